@@ -1,0 +1,88 @@
+//! The owner's data as an app sees it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, Head};
+
+/// A name in a context. Contexts are independent namespaces, and the default one is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, Serialize, Deserialize)]
+pub struct Key {
+    /// The namespace.
+    pub context: String,
+    /// The name in it.
+    pub name: String,
+}
+
+impl Key {
+    /// The key `name` in `context`.
+    pub fn new(context: impl Into<String>, name: impl Into<String>) -> Self {
+        Self { context: context.into(), name: name.into() }
+    }
+}
+
+impl From<&str> for Key {
+    fn from(name: &str) -> Self {
+        Self::new("", name)
+    }
+}
+
+/// Which facts a read looks at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Settled facts with the pending ones laid over them.
+    Latest,
+    /// Settled facts only. This view never goes backward.
+    Settled,
+}
+
+/// How safe a save is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SaveState {
+    /// Durable on its origin only, as far as this phone knows.
+    Pending,
+    /// Durable on a quorum of guardians.
+    Acknowledged,
+    /// Readable, but its author was removed before it was acknowledged.
+    Orphaned,
+    /// It was pending in a data folder that was lost, and no peer has supplied it.
+    Lost,
+}
+
+/// One value of a key. A key has several after concurrent puts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The put.
+    pub save: Head,
+    /// The value's length.
+    pub bytes: u64,
+    /// How safe it is.
+    pub state: SaveState,
+}
+
+/// A key and its values, the preferred one first. The order is the same on every device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The key.
+    pub key: Key,
+    /// At least one value.
+    pub versions: Vec<Version>,
+}
+
+/// What one replica shows of a journal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// The number of commits.
+    pub epoch: u64,
+    /// A digest of all that the replica holds.
+    pub holds: Hash,
+    /// A digest of the roster and the settled facts.
+    pub state: Hash,
+    /// Whether this phone is one of the owner's devices, and so can read values.
+    pub device: bool,
+    /// How many facts of each log are settled, by the log's seat, stream and lane.
+    pub settled: BTreeMap<String, u64>,
+}

@@ -1,0 +1,140 @@
+//! What a runtime gives a node and gets back: settings, time, links and events.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::Limits;
+use crate::{FactId, Hash, JournalId, Key, OperationId, OperationState, PeerKey};
+
+/// A node's settings. None of them can weaken a promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The name that other people see for this phone.
+    pub name: String,
+    /// Where other phones can dial this one, if anywhere. It goes into new seats.
+    pub address: Option<String>,
+    /// The relays. All phones of an app use one list.
+    pub relays: Vec<Contact>,
+    /// How many relays keep a mailbox for each journal: 2.
+    pub mailboxes: usize,
+    /// When to dial other phones.
+    pub direct: Direct,
+    /// Whether to emit [`Event::Held`].
+    pub report_held: bool,
+    /// The bounds.
+    pub limits: Limits,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            address: None,
+            relays: Vec::new(),
+            mailboxes: 2,
+            direct: Direct::Fallback,
+            report_held: false,
+            limits: Limits::phone(),
+        }
+    }
+}
+
+/// When a phone dials the other phones of a journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direct {
+    /// When none of the journal's mailboxes can be reached.
+    Fallback,
+    /// On every wake.
+    Always,
+}
+
+/// How to reach a phone or relay, and how to know it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Contact {
+    /// The key that it must prove.
+    pub key: PeerKey,
+    /// `host:port`, if it listens.
+    pub address: Option<String>,
+}
+
+/// The two clocks. Neither decides anything in the protocol.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Time {
+    /// Never goes back while a node is open. It paces retries.
+    pub monotonic_ms: u64,
+    /// Seconds since 1970, possibly wrong. It paces waiting periods and labels reports.
+    pub wall_s: u64,
+}
+
+/// An authenticated, ordered stream of frames to one peer. A runtime never reuses an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// What a node asks of its runtime. Everything behind it is already durable.
+#[derive(Debug)]
+pub enum Output {
+    /// Tell the app. Events come before the frames of the same flush.
+    Event(Event),
+    /// Connect, then call `link_up` or `dial_failed`.
+    Dial(Contact),
+    /// Send one frame.
+    Send(LinkId, Vec<u8>),
+    /// Close the link after its frames. The node has forgotten it.
+    Close(LinkId),
+    /// On a relay: this phone is not connected, and an agreement or recovery waits for it.
+    UrgentMail(PeerKey),
+}
+
+/// Something that an app may want to show or act on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// More facts are settled. On the owner's devices, pending saves may now be acknowledged.
+    Settled(JournalId),
+    /// These keys of the owner's data were written. `None` stands for too many to list.
+    Changed(Option<Vec<Key>>),
+    /// These facts are durable on this guardian or friend. No receipt for them has left yet.
+    Held(JournalId, Vec<FactId>),
+    /// This phone applied a commit.
+    Committed {
+        /// The journal.
+        journal: JournalId,
+        /// The state hash before.
+        prior: Hash,
+        /// The state hash after.
+        state: Hash,
+    },
+    /// An operation of this phone changed state.
+    Operation(OperationId, OperationState),
+    /// The questions about this journal changed: one waits for this guardian's answer, or
+    /// someone asks to recover this device's identity.
+    Asked(JournalId),
+    /// This phone may no longer sign for this journal, and needs a new seat (R15).
+    SeatLost(JournalId),
+    /// A guardian signed two closings for one epoch. The journal has stopped.
+    Halted(JournalId),
+}
+
+/// Counts since a node was opened, and its present size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Counters {
+    pub facts_stored: u64,
+    pub statements_stored: u64,
+    pub commits_applied: u64,
+    /// Statements, runs and frames that were forged, malformed or from outside the roster.
+    pub refused: u64,
+    pub busy_sent: u64,
+    pub busy_received: u64,
+    pub full_sent: u64,
+    pub frames_sent: u64,
+    pub frames_received: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub store_commits: u64,
+    pub vault_writes: u64,
+    pub links: u64,
+    pub channels: u64,
+    pub held_bytes: u64,
+}

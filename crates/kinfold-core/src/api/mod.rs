@@ -1,0 +1,9 @@
+//! The plain values that pass between a node and whoever drives it.
+
+mod data;
+mod driver;
+mod people;
+
+pub use data::*;
+pub use driver::*;
+pub use people::*;

@@ -1,0 +1,230 @@
+//! Rosters, operations and the questions that people answer.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, IdentityId, JournalId, PeerKey};
+
+/// What a seat does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Reads and writes.
+    Device,
+    /// Holds, gives receipts and votes.
+    Guardian,
+    /// Holds and forwards.
+    Friend,
+}
+
+/// Who holds a journal. A phone that has newly accepted an invitation gets that new seat, and any
+/// other keeps the seat that it has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holders {
+    /// The guardians.
+    pub guardians: Vec<PeerKey>,
+    /// The other friends.
+    pub friends: Vec<PeerKey>,
+    /// The size of a quorum: over half of the guardians, with at least two to spare.
+    pub threshold: u8,
+    /// How long each guardian holds back its yes to a recovery.
+    pub wait_s: u64,
+}
+
+/// A change that needs the guardians' agreement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Operation {
+    /// Change the data key.
+    Rotate,
+    /// Give this device a new seat key.
+    ReplaceKey,
+    /// Seat a phone whose acceptance was admitted. It replaces any seat that the phone had.
+    AddDevice(PeerKey),
+    /// Remove a device.
+    RemoveDevice(PeerKey),
+    /// Change the holders and deal fresh shares. With the same holders, only deal.
+    SetHolders(Holders),
+    /// Let replicas drop the bodies of overwritten and deleted values.
+    Compact,
+}
+
+/// Names an operation or recovery among those of one phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, Serialize, Deserialize)]
+pub struct OperationId(pub u64);
+
+/// How far an operation or recovery has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationState {
+    /// Not yet tied to a state.
+    Queued,
+    /// Proposed on this prior state. It moves to a newer one if it loses and can be made again.
+    Proposed(Hash),
+    /// Won on this prior state. The take-over or the base is still to come.
+    Committed(Hash),
+    /// Complete, having won on this prior state.
+    Done(Hash),
+    /// It will never take effect, for this reason.
+    Refused(String),
+}
+
+/// How far a recovery has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryProgress {
+    /// Guardians known to have approved.
+    pub approvals: usize,
+    /// Guardians known to have declined.
+    pub declines: usize,
+    /// Approvals needed.
+    pub threshold: usize,
+    /// Whether the guardians have committed it.
+    pub committed: bool,
+    /// Bytes of facts fetched.
+    pub restored_bytes: u64,
+    /// Bytes of facts that the guardian who gave the link held.
+    pub expected_bytes: u64,
+}
+
+impl fmt::Display for RecoveryProgress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.committed {
+            write!(f, "{} of about {} bytes restored", self.restored_bytes, self.expected_bytes)
+        } else {
+            write!(f, "{} of {} guardians have approved", self.approvals, self.threshold)
+        }
+    }
+}
+
+/// Something that needs a guardian's own yes. The owner's devices see recoveries too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    /// Names the question when answering or objecting.
+    pub id: Hash,
+    /// The journal.
+    pub journal: JournalId,
+    /// The owner's name.
+    pub owner: String,
+    /// The name that the asking phone gave itself.
+    pub asker: String,
+    /// What is asked.
+    pub subject: Subject,
+    /// The short code to compare by voice.
+    pub code: String,
+    /// This guardian's answer so far.
+    pub answer: Answer,
+    /// Guardians known to have approved.
+    pub approvals: usize,
+    /// Approvals needed.
+    pub threshold: usize,
+    /// Other open requests to recover the same identity.
+    pub rivals: Vec<Hash>,
+    /// The names of the owner's devices that object.
+    pub objections: Vec<String>,
+    /// When this phone last received something new from one of the owner's devices.
+    pub owner_active_s: Option<u64>,
+}
+
+/// What a question asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    /// To make the asking phone the only device.
+    Recovery,
+    /// To seat these holders, given by name.
+    Holders {
+        /// The guardians.
+        guardians: Vec<String>,
+        /// The other friends.
+        friends: Vec<String>,
+        /// The size of a quorum.
+        threshold: u8,
+        /// The waiting period.
+        wait_s: u64,
+    },
+    /// To drop the bodies of this many facts.
+    Compaction(u64),
+}
+
+/// A guardian's answer to a question.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// None yet.
+    Open,
+    /// A yes that is held back until this wall time, and can be withdrawn until then.
+    Waiting(u64),
+    /// Yes, for good.
+    Approved,
+    /// No.
+    Declined,
+}
+
+/// One journal as this phone knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The journal.
+    pub journal: JournalId,
+    /// The identity, once this phone has seen its genesis.
+    pub identity: Option<IdentityId>,
+    /// The owner's name.
+    pub owner: String,
+    /// This phone's role, or the one that it was invited to or last had.
+    pub role: Role,
+    /// Whether this phone can act in that role.
+    pub phase: Phase,
+    /// The number of commits.
+    pub epoch: u64,
+    /// The size of a quorum.
+    pub threshold: usize,
+    /// The waiting period for recoveries.
+    pub wait_s: u64,
+    /// Facts held.
+    pub facts: u64,
+    /// Facts held that are not settled.
+    pub pending_facts: u64,
+    /// This device's facts that went with a lost data folder.
+    pub lost_facts: u64,
+    /// Bytes of facts held.
+    pub bytes: u64,
+    /// The roster.
+    pub members: Vec<Member>,
+}
+
+/// Where a phone stands in a journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// The owner has not signed the genesis. Saves are kept, pending.
+    Draft,
+    /// It accepted an invitation and has no seat yet.
+    Invited,
+    /// Its recovery is not done.
+    Recovering,
+    /// It holds less than it once did (R14).
+    CatchingUp,
+    /// It acts in its role.
+    Active,
+    /// Its vault was stale (R15).
+    SeatLost,
+    /// It left the roster, or its recovery lost.
+    Removed,
+    /// A guardian signed two closings for one epoch.
+    Halted,
+}
+
+/// One seat of a roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The phone in the seat.
+    pub phone: PeerKey,
+    /// Its name.
+    pub name: String,
+    /// Its role.
+    pub role: Role,
+    /// For a guardian, how many of the facts held here its receipts cover.
+    pub receipted_facts: Option<u64>,
+    /// Whether it reported a stale vault or a bad share, and so needs a new seat.
+    pub needs_seat: bool,
+}

@@ -1,0 +1,63 @@
+//! What the protocol asks of a disk: a store for the data folder, and a vault.
+
+/// A key and its value.
+pub type Row = (Vec<u8>, Vec<u8>);
+
+/// An ordered map of bytes with atomic, durable commits.
+///
+/// Reads see uncommitted writes. Dropping a store discards them. A read returns what was written
+/// or fails with [`DiskError::Damaged`]: it never returns other bytes, and never misses a row.
+/// Keys are at most 2 KiB and values at most 1 MiB. After any error the node is dropped and the
+/// store opened again, so a failed sync is never retried.
+pub trait Store: Send {
+    /// The value of `key`.
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError>;
+
+    /// The first `count` rows with `from <= key < to`, in order.
+    fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError>;
+
+    /// Sets the value of `key`.
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError>;
+
+    /// Removes the rows with `from <= key < to`.
+    fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError>;
+
+    /// Makes every write since the last commit survive a power loss, all or none.
+    fn commit(&mut self) -> Result<(), DiskError>;
+
+    /// Discards uncommitted writes and rows that cannot be read, and leaves the store sound.
+    fn salvage(&mut self) -> Result<(), DiskError>;
+}
+
+/// One small secret blob that the platform keeps out of backups.
+pub trait Vault: Send {
+    /// The blob that was stored last.
+    fn load(&mut self) -> Result<VaultContents, DiskError>;
+
+    /// Replaces the blob atomically, and returns once that survives a power loss.
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError>;
+}
+
+/// What a vault holds when it is opened.
+pub enum VaultContents {
+    /// Nothing was ever stored.
+    Empty,
+    /// The newest blob.
+    Current(Vec<u8>),
+    /// A blob that was put back from a copy, so it may not be the newest. Its seats are lost.
+    Copied(Vec<u8>),
+}
+
+/// Why a store or vault failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+pub enum DiskError {
+    /// There is no room.
+    #[error("the disk is full")]
+    Full,
+    /// Stored bytes changed or vanished.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// Anything else, such as a failed sync or a locked phone.
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}

@@ -1,0 +1,56 @@
+//! Errors, sorted by whose fault they are.
+
+use serde::{Deserialize, Serialize};
+
+use crate::DiskError;
+
+/// The result of a call on a node.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call did nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    /// The caller's input is malformed or past a limit.
+    #[error("{0}")]
+    Invalid(String),
+    /// The caller named something that this phone does not have.
+    #[error("{0}")]
+    NotFound(String),
+    /// The call is well formed, but this phone may not make it, now or later.
+    #[error("{0}")]
+    Refused(String),
+    /// Not now. Nothing was stored, and the same call can succeed later.
+    #[error("busy: {0}")]
+    Busy(Busy),
+    /// The journal has used its quota.
+    #[error("the journal is full: it holds {used_bytes} of {quota_bytes} bytes")]
+    Full {
+        /// Bytes held.
+        used_bytes: u64,
+        /// Bytes allowed.
+        quota_bytes: u64,
+    },
+    /// The disk failed. Drop the node and open it again.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+}
+
+/// What a phone is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Busy {
+    /// Its queues are full.
+    #[error("overloaded")]
+    Overloaded,
+    /// It does not yet hold the journal, or holds less than it once did.
+    #[error("catching up")]
+    CatchingUp,
+    /// It is a device that guardians have not yet given a data key.
+    #[error("waiting for keys from the guardians")]
+    Keys,
+    /// Its recovery is not done.
+    #[error("recovering: {0}")]
+    Recovering(crate::RecoveryProgress),
+    /// Its vault was put back from a copy, so it waits for a new seat.
+    #[error("this phone's vault was put back from a copy, so it needs a new seat")]
+    SeatLost,
+}

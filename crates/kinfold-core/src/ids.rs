@@ -1,0 +1,138 @@
+//! The names of things: hashes, keys, logs and positions in logs.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Defines a 32-byte name: raw bytes in binary formats, hex in readable ones.
+macro_rules! name {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+        pub struct $name(pub [u8; 32]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{self:.8}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text.trim()).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_bytes(&self.0)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    serde_bytes::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+name! {
+    /// A BLAKE3 hash.
+    Hash
+}
+name! {
+    /// The draft id of an identity. It names the journal in invitations and on the wire, because
+    /// it exists before the genesis does.
+    JournalId
+}
+name! {
+    /// The hash of an identity's genesis: its public name, and its first state hash.
+    IdentityId
+}
+name! {
+    /// The hash of a fact, which covers the whole log below it.
+    FactId
+}
+name! {
+    /// The Ed25519 key with which a phone or relay authenticates its connections.
+    PeerKey
+}
+name! {
+    /// The Ed25519 key of one seat in one roster.
+    SeatKey
+}
+
+impl Hash {
+    /// Hashes the binary encoding of `value` under `domain`.
+    pub fn of(domain: &str, value: &impl Serialize) -> Self {
+        Self(blake3::hash(&encode(&(domain, value))).into())
+    }
+
+    /// The first eight bytes, for places where a collision costs only time.
+    pub(crate) fn short(&self) -> u64 {
+        let [a, b, c, d, e, f, g, h, ..] = self.0;
+        u64::from_le_bytes([a, b, c, d, e, f, g, h])
+    }
+}
+
+/// Which of a device's two logs a fact is in. A photo in one does not hold up a note in the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small values, deletes and bases.
+    Main,
+    /// Values in chunks.
+    Bulk,
+}
+
+/// One hash-chained log of one device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    /// The author's seat, counted in the order in which seats joined the roster.
+    pub seat: u32,
+    /// Drawn afresh when a device has lost its data folder, so that it does not fork its log.
+    pub stream: u32,
+    /// The lane.
+    pub lane: Lane,
+}
+
+/// A fact and its place. As a head, it also stands for all the fact's ancestors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Head {
+    /// The log.
+    pub log: LogId,
+    /// The position in the log, from 1.
+    pub seq: u64,
+    /// The fact's hash.
+    pub fact: FactId,
+}
+
+/// The binary encoding of everything that is hashed, stored or sent.
+pub(crate) fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(256)).expect("a vector takes any length")
+}
+
+/// Decodes `bytes`, all of which must be used.
+pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Some(value),
+        _ => None,
+    }
+}

@@ -1,0 +1,100 @@
+//! Every bound (R16). Constants are part of the formats. [`Limits`] are a node's own choice.
+
+use serde::{Deserialize, Serialize};
+
+/// The largest frame. A peer that sends more is disconnected.
+pub const FRAME_BYTES_MAX: usize = 1 << 20;
+/// A frame takes no further messages once it is this large.
+pub const FRAME_BYTES_FULL: usize = 128 << 10;
+/// The largest statement, commit or run of facts.
+pub const STATEMENT_BYTES_MAX: usize = 768 << 10;
+/// A run takes no further facts once its bodies are this large.
+pub const RUN_BYTES_FULL: usize = 128 << 10;
+/// The most facts in one run.
+pub const RUN_FACTS_MAX: usize = 1024;
+/// Values are cut into chunks of this size. Shorter ones go in one fact of the main lane.
+pub const CHUNK_BYTES: usize = 64 << 10;
+/// The largest value. A longer one is refused.
+pub const VALUE_BYTES_MAX: u64 = 128 << 20;
+/// The longest key name, in UTF-8.
+pub const KEY_BYTES_MAX: usize = 1024;
+/// The longest context, display name or address, in UTF-8.
+pub const NAME_BYTES_MAX: usize = 128;
+/// The most devices in a roster.
+pub const DEVICES_MAX: usize = 8;
+/// The most guardians and friends in a roster, together.
+pub const HOLDERS_MAX: usize = 9;
+/// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
+pub const SEAT_BRANCHES_MAX: usize = 64;
+/// The most proposals of one device in one epoch. Further ones are taken only if a vote names them.
+pub const DEVICE_PROPOSALS_MAX: usize = 4;
+/// The most proposals that one guardian approves in one epoch.
+pub const APPROVALS_MAX: usize = 16;
+/// The most recovery requests that one guardian passes on in one generation.
+pub const REQUESTS_MAX: usize = 16;
+/// The most operations that wait on one device. A further one is answered `busy`.
+pub const OPERATIONS_MAX: usize = 16;
+/// How long leavers keep data, and compacted bodies stay: 30 days.
+pub const GRACE_S: u64 = 30 * 24 * 3600;
+
+/// The bounds that a node sets for itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Facts held for one journal: 256 MiB. Past it, saves and peers are answered `full`.
+    pub journal_bytes_max: u64,
+    /// Facts held for all journals: 16 GiB on a phone, 1 TiB on a relay. Past it, `full`.
+    pub total_bytes_max: u64,
+    /// Journals that a phone holds: 256. A further invitation is refused. Unused by relays.
+    pub journals_max: usize,
+    /// Journals kept decoded in memory, about 6 KiB each: 64 on a phone, 8,192 on a relay.
+    pub cached_journals_max: usize,
+    /// Open links: 512 on a phone, 200,000 on a relay. A further one is answered `busy`.
+    pub links_max: usize,
+    /// Journals open on all links together, about 200 bytes each: 8,192 on a phone, 1,000,000 on
+    /// a relay. Past it, `busy`.
+    pub channels_max: usize,
+    /// Bytes sent on one link and not yet confirmed: 1 MiB. At it, the link's facts wait.
+    pub link_window_bytes: usize,
+    /// The same over all links: 4 MiB on a phone, 64 MiB on a relay. At it, links take turns.
+    pub window_bytes: usize,
+    /// Journals being sent to or fetched from peers at once: 512 on a phone, 16,384 on a relay.
+    /// Past it, facts are answered `busy`, while votes and receipts still flow.
+    pub transfers_max: usize,
+}
+
+impl Limits {
+    /// The defaults for a phone.
+    pub fn phone() -> Self {
+        Self {
+            journal_bytes_max: 256 << 20,
+            total_bytes_max: 16 << 30,
+            journals_max: 256,
+            cached_journals_max: 64,
+            links_max: 512,
+            channels_max: 8192,
+            link_window_bytes: 1 << 20,
+            window_bytes: 4 << 20,
+            transfers_max: 512,
+        }
+    }
+
+    /// The defaults for a relay.
+    pub fn relay() -> Self {
+        Self {
+            total_bytes_max: 1 << 40,
+            cached_journals_max: 8192,
+            links_max: 200_000,
+            channels_max: 1_000_000,
+            window_bytes: 64 << 20,
+            transfers_max: 16_384,
+            ..Self::phone()
+        }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self::phone()
+    }
+}
