@@ -11,6 +11,7 @@ mod disk;
 mod error;
 mod ids;
 pub mod limits;
+pub mod memory;
 
 pub use api::*;
 pub use disk::{DiskError, Row, Store, Vault, VaultContents};

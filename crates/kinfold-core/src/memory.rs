@@ -1,0 +1,326 @@
+//! A disk in memory, for simulators and tests: a [`Store`] and a [`Vault`] that fail on demand.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::{DiskError, Row, Store, Vault, VaultContents};
+
+/// One phone's or relay's data folder and vault. Clones are handles on the same disk, which
+/// outlives the nodes that are opened on it.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<Disk>>);
+
+/// What was durable on a disk at one moment. Taking and cloning one copies no values.
+#[derive(Clone, Default)]
+pub struct Snapshot {
+    rows: Arc<Rows>,
+    blob: Option<Arc<[u8]>>,
+    copied: bool,
+}
+
+/// One failure. From then on every write fails, until the store is opened again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fault {
+    /// Which calls count.
+    pub point: Point,
+    /// How many of them succeed first.
+    pub after: u32,
+    /// What the failing call returns.
+    pub error: DiskError,
+    /// Whether the failing call takes effect anyway, like a sync that ends as the power does.
+    pub lands: bool,
+}
+
+/// The calls at which a [`Fault`] can strike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Point {
+    /// Every call that changes the store or the vault.
+    Write,
+    /// Only the store's commits and the vault's writes.
+    Sync,
+}
+
+impl MemoryDisk {
+    /// Opens the store, as after a power loss: writes that were not committed are gone.
+    pub fn store(&self) -> Box<dyn Store> {
+        let disk = &mut *self.lock();
+        roll_back(&mut disk.now.rows, &std::mem::take(&mut disk.undo));
+        disk.failed = None;
+        Box::new(self.clone())
+    }
+
+    /// Opens the vault.
+    pub fn vault(&self) -> Box<dyn Vault> {
+        Box::new(self.clone())
+    }
+
+    /// What would be left if the power failed now.
+    pub fn snapshot(&self) -> Snapshot {
+        let disk = self.lock();
+        let mut snapshot = disk.now.clone();
+        roll_back(&mut snapshot.rows, &disk.undo);
+        snapshot
+    }
+
+    /// Rises whenever what is durable changes.
+    pub fn version(&self) -> u64 {
+        self.lock().version
+    }
+
+    /// Empties the data folder. The vault stays.
+    pub fn wipe(&self) {
+        self.restore_data(&Snapshot::default());
+    }
+
+    /// Puts back the data folder of `snapshot`. The vault stays.
+    pub fn restore_data(&self, snapshot: &Snapshot) {
+        let mut disk = self.lock();
+        disk.undo.clear();
+        disk.now.rows = snapshot.rows.clone();
+        disk.version += 1;
+    }
+
+    /// Puts back the data folder and a file copy of the vault, which the vault notices.
+    pub fn restore_everything(&self, snapshot: &Snapshot) {
+        self.restore_data(snapshot);
+        self.lock().now = Snapshot { copied: true, ..snapshot.clone() };
+    }
+
+    /// Damages one durable row, chosen by `pick`, so that reading it fails. Returns its key.
+    pub fn rot(&self, pick: u64) -> Option<Vec<u8>> {
+        let durable = self.snapshot().rows;
+        let index = pick.checked_rem(durable.len() as u64)?;
+        let key = durable.keys().nth(index as usize)?.clone();
+        drop(durable);
+        let disk = &mut *self.lock();
+        match disk.undo.iter_mut().find(|(written, _)| *written == key) {
+            Some((_, before)) => *before = Some(Cell::Rotten),
+            None => drop(Arc::make_mut(&mut disk.now.rows).insert(key.clone(), Cell::Rotten)),
+        }
+        disk.version += 1;
+        Some(key.to_vec())
+    }
+
+    /// Arms `fault` in place of any earlier one. `None` disarms.
+    pub fn set_fault(&self, fault: Option<Fault>) {
+        self.lock().fault = fault;
+    }
+
+    /// While the disk is full, no row or vault can be written.
+    pub fn set_full(&self, full: bool) {
+        self.lock().full = full;
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Disk> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Snapshot {
+    /// A separate disk with these contents. Its vault cannot tell, as with a block-level copy.
+    pub fn to_disk(&self) -> MemoryDisk {
+        MemoryDisk(Arc::new(Mutex::new(Disk { now: self.clone(), ..Disk::default() })))
+    }
+
+    /// The rows that can be read, in order.
+    pub fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.rows.iter().filter_map(|(key, cell)| Some((&**key, cell.read().ok()?)))
+    }
+}
+
+impl Store for MemoryDisk {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        self.lock().now.rows.get(key).map(|cell| Ok(cell.read()?.to_vec())).transpose()
+    }
+
+    fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
+        let disk = self.lock();
+        let rows = between(&disk.now.rows, from, to).take(count);
+        rows.map(|(key, cell)| Ok((key.to_vec(), cell.read()?.to_vec()))).collect()
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        let mut disk = self.lock();
+        disk.require_room()?;
+        disk.write(Point::Write, |disk| disk.set(key.into(), Some(Cell::Sound(value.into()))))
+    }
+
+    fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
+        self.lock().write(Point::Write, |disk| {
+            let keys: Vec<_> = between(&disk.now.rows, from, to).map(|row| row.0.clone()).collect();
+            keys.into_iter().for_each(|key| disk.set(key, None));
+        })
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        self.lock().write(Point::Sync, |disk| {
+            disk.undo = Vec::new();
+            disk.version += 1;
+        })
+    }
+
+    fn salvage(&mut self) -> Result<(), DiskError> {
+        self.lock().write(Point::Sync, |disk| {
+            roll_back(&mut disk.now.rows, &std::mem::take(&mut disk.undo));
+            Arc::make_mut(&mut disk.now.rows).retain(|_, cell| cell.read().is_ok());
+            disk.version += 1;
+        })
+    }
+}
+
+impl Vault for MemoryDisk {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        let disk = self.lock();
+        Ok(match &disk.now.blob {
+            None => VaultContents::Empty,
+            Some(blob) if disk.now.copied => VaultContents::Copied(blob.to_vec()),
+            Some(blob) => VaultContents::Current(blob.to_vec()),
+        })
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        let mut disk = self.lock();
+        disk.require_room()?;
+        disk.write(Point::Sync, |disk| {
+            disk.now.blob = Some(blob.into());
+            disk.now.copied = false;
+            disk.version += 1;
+        })
+    }
+}
+
+type Rows = BTreeMap<Arc<[u8]>, Cell>;
+/// A key that was written since the last commit, and what it held before.
+type Undo = (Arc<[u8]>, Option<Cell>);
+
+#[derive(Default)]
+struct Disk {
+    /// The contents with uncommitted writes applied.
+    now: Snapshot,
+    undo: Vec<Undo>,
+    version: u64,
+    full: bool,
+    fault: Option<Fault>,
+    failed: Option<DiskError>,
+}
+
+impl Disk {
+    fn require_room(&mut self) -> Result<(), DiskError> {
+        if self.full { Err(self.failed.insert(DiskError::Full).clone()) } else { Ok(()) }
+    }
+
+    fn write(&mut self, point: Point, change: impl FnOnce(&mut Self)) -> Result<(), DiskError> {
+        if let Some(error) = &self.failed {
+            return Err(error.clone());
+        }
+        let counts = |fault: &Fault| fault.point == Point::Write || point == Point::Sync;
+        if let Some(fault) = self.fault.take_if(|fault| counts(fault) && fault.after == 0) {
+            if fault.lands {
+                change(self);
+            }
+            return Err(self.failed.insert(fault.error).clone());
+        }
+        if let Some(fault) = self.fault.as_mut().filter(|fault| counts(fault)) {
+            fault.after -= 1;
+        }
+        change(self);
+        Ok(())
+    }
+
+    fn set(&mut self, key: Arc<[u8]>, cell: Option<Cell>) {
+        let before = replace(&mut self.now.rows, key.clone(), cell);
+        self.undo.push((key, before));
+    }
+}
+
+#[derive(Clone)]
+enum Cell {
+    Sound(Arc<[u8]>),
+    Rotten,
+}
+
+impl Cell {
+    fn read(&self) -> Result<&[u8], DiskError> {
+        match self {
+            Self::Sound(value) => Ok(value),
+            Self::Rotten => Err(DiskError::Damaged("a row fails its checksum".into())),
+        }
+    }
+}
+
+fn replace(rows: &mut Arc<Rows>, key: Arc<[u8]>, cell: Option<Cell>) -> Option<Cell> {
+    match cell {
+        Some(cell) => Arc::make_mut(rows).insert(key, cell),
+        None => Arc::make_mut(rows).remove(&key),
+    }
+}
+
+fn roll_back(rows: &mut Arc<Rows>, undo: &[Undo]) {
+    for (key, before) in undo.iter().rev() {
+        replace(rows, key.clone(), before.clone());
+    }
+}
+
+fn between<'a>(
+    rows: &'a Rows,
+    from: &[u8],
+    to: &[u8],
+) -> impl Iterator<Item = (&'a Arc<[u8]>, &'a Cell)> + use<'a> {
+    rows.range::<[u8], _>((Bound::Included(from), Bound::Excluded(to.max(from))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn disk_with(key: &[u8]) -> (MemoryDisk, Box<dyn Store>) {
+        let disk = MemoryDisk::default();
+        let mut store = disk.store();
+        store.put(key, b"old").unwrap();
+        store.commit().unwrap();
+        (disk, store)
+    }
+
+    #[test]
+    fn only_committed_writes_are_durable() {
+        let (disk, mut store) = disk_with(b"a");
+        store.delete(b"a", b"b").unwrap();
+        store.put(b"c", b"new").unwrap();
+        assert_eq!(store.scan(b"", b"z", 9).unwrap(), [(b"c".to_vec(), b"new".to_vec())]);
+        assert_eq!(disk.snapshot().rows().collect::<Vec<_>>(), [(&b"a"[..], &b"old"[..])]);
+        assert_eq!(disk.store().scan(b"", b"z", 9).unwrap(), [(b"a".to_vec(), b"old".to_vec())]);
+    }
+
+    #[test]
+    fn a_failed_sync_may_land_and_is_never_retried() {
+        for lands in [false, true] {
+            let (disk, mut store) = disk_with(b"a");
+            let error = DiskError::Failed("sync".into());
+            disk.set_fault(Some(Fault { point: Point::Sync, after: 0, error, lands }));
+            store.put(b"b", b"new").unwrap();
+            assert!(store.commit().is_err());
+            assert!(store.commit().is_err());
+            assert_eq!(disk.store().get(b"b").unwrap().is_some(), lands);
+        }
+    }
+
+    #[test]
+    fn a_rotten_row_fails_reads_until_it_is_salvaged() {
+        let (disk, mut store) = disk_with(b"a");
+        assert_eq!(disk.rot(7), Some(b"a".to_vec()));
+        assert!(matches!(store.scan(b"", b"z", 9), Err(DiskError::Damaged(_))));
+        store.salvage().unwrap();
+        assert_eq!(store.get(b"a"), Ok(None));
+    }
+
+    #[test]
+    fn a_vault_notices_a_file_copy_until_it_is_written() {
+        let disk = MemoryDisk::default();
+        disk.vault().store(b"one").unwrap();
+        disk.restore_everything(&disk.snapshot());
+        assert!(matches!(disk.vault().load(), Ok(VaultContents::Copied(_))));
+        disk.vault().store(b"two").unwrap();
+        assert!(matches!(disk.vault().load(), Ok(VaultContents::Current(_))));
+    }
+}
