@@ -1,0 +1,84 @@
+//! The fields of one line, read with errors that name the field.
+
+use std::collections::HashSet;
+
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
+
+/// Why a line is malformed.
+pub type Checked<T> = Result<T, String>;
+
+/// A line's JSON object. Fields that nobody asks for are ignored, so that the format can grow.
+pub struct Fields(Map<String, Value>);
+
+/// The declared names of phones, or of identities.
+pub struct Names {
+    kind: &'static str,
+    declared: HashSet<String>,
+}
+
+impl Fields {
+    pub fn parse(text: &str) -> Checked<Self> {
+        match serde_json::from_str(text) {
+            Ok(Value::Object(fields)) => Ok(Self(fields)),
+            Ok(_) => Err("not a JSON object".into()),
+            Err(error) => Err(format!("not valid JSON at column {}", error.column())),
+        }
+    }
+
+    pub fn has(&self, field: &str) -> bool {
+        self.0.contains_key(field)
+    }
+
+    pub fn optional<T: DeserializeOwned>(&mut self, field: &str) -> Checked<Option<T>> {
+        let value = self.0.remove(field).map(serde_json::from_value).transpose();
+        value.map_err(|error| format!("`{field}`: {error}"))
+    }
+
+    pub fn required<T: DeserializeOwned>(&mut self, field: &str) -> Checked<T> {
+        self.optional(field)?.ok_or_else(|| format!("`{field}` is missing"))
+    }
+
+    /// The declared name in `field`.
+    pub fn name(&mut self, field: &str, names: &Names) -> Checked<String> {
+        names.check(self.required(field)?)
+    }
+
+    /// The declared, distinct names in `field`.
+    pub fn names(&mut self, field: &str, names: &Names) -> Checked<Vec<String>> {
+        let listed: Vec<String> = self.required(field)?;
+        if let Some(name) = repeated(listed.iter().collect()) {
+            return Err(format!("`{field}` lists {name:?} twice"));
+        }
+        listed.into_iter().map(|name| names.check(name)).collect()
+    }
+}
+
+impl Names {
+    pub fn new(kind: &'static str) -> Self {
+        Self { kind, declared: HashSet::new() }
+    }
+
+    pub fn declare(&mut self, name: &str) -> Checked<()> {
+        if name.is_empty() {
+            return Err(format!("the {}'s name is empty", self.kind));
+        }
+        match self.declared.insert(name.into()) {
+            false => Err(format!("{} {name:?} is declared twice", self.kind)),
+            true => Ok(()),
+        }
+    }
+
+    fn check(&self, name: String) -> Checked<String> {
+        match self.declared.contains(&name) {
+            true => Ok(name),
+            false => Err(format!("{} {name:?} is not declared", self.kind)),
+        }
+    }
+}
+
+/// An item that occurs more than once.
+pub fn repeated<T: Ord + Copy>(mut items: Vec<T>) -> Option<T> {
+    items.sort_unstable();
+    items.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0])
+}

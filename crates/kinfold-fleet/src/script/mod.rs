@@ -1,0 +1,212 @@
+//! A script: which phones exist, when each is online, and what happens to it.
+//!
+//! Times are script seconds. Phones and identities go by their names.
+
+mod fields;
+mod parse;
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+/// A line's number, from 1 and counting blank lines. It names a step in the history.
+pub type Line = u64;
+
+/// A well-formed script.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Script {
+    /// The phones, in the order declared.
+    pub phones: Vec<PhoneSpec>,
+    /// The identities, in the order declared.
+    pub identities: Vec<Identity>,
+    /// The steps in the order in which they run. The last, and no other, is [`Action::End`].
+    pub steps: Vec<Step>,
+}
+
+/// A declared phone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhoneSpec {
+    /// Its name in the script and the history.
+    pub name: String,
+    /// Sorted, disjoint and not empty in themselves. Always online is one window with no end.
+    pub windows: Vec<Window>,
+    /// Added to its wall clock.
+    pub clock_s: f64,
+    /// The speed of its simulated link.
+    pub mbit: f64,
+    /// The round trip of its simulated link.
+    pub rtt_ms: f64,
+}
+
+/// A time in which a phone is online.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    /// Included.
+    pub start: f64,
+    /// Not included. It may be infinite.
+    pub end: f64,
+}
+
+/// An identity that is set up before time 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Its name in the script and the history.
+    pub name: String,
+    /// The owner's devices. There is at least one.
+    pub devices: Vec<String>,
+    /// The guardians.
+    pub guardians: Vec<String>,
+    /// The holders who do not vote.
+    pub friends: Vec<String>,
+    /// The size of a quorum.
+    pub threshold: u8,
+}
+
+/// One timed line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// Its line.
+    pub line: Line,
+    /// Its time.
+    pub at: f64,
+    /// What happens.
+    pub action: Action,
+}
+
+/// What a step does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Action {
+    /// The app on `phone` makes a call about `identity`.
+    Call { identity: String, phone: String, call: Call },
+    /// Something befalls `phone` or its disk.
+    Fault { phone: String, fault: Fault },
+    /// Relay `index`, or every relay, changes state.
+    Relays { state: RelayState, index: Option<usize> },
+    /// The script ends.
+    End,
+}
+
+/// What an app is asked to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Call {
+    /// Save [`crate::history::value`] of the step's line.
+    Put { key: String, bytes: u64 },
+    /// Delete a key.
+    Delete { key: String },
+    /// Report this replica's view.
+    Read,
+    /// Rotate the keys.
+    Rotate,
+    /// Seat another device.
+    AddDevice { device: String },
+    /// Remove a device.
+    RemoveDevice { device: String },
+    /// Change the guardians. Everyone asked approves.
+    SetGuardians { guardians: Vec<String> },
+    /// Ask to become the only device. Only the approvers say yes.
+    Recover { approvers: Vec<String> },
+}
+
+/// What can befall a phone. With `everything`, the vault is copied as well as the data folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Fault {
+    /// The app dies and starts again.
+    Crash,
+    /// The phone and its disk are gone for good.
+    Lose,
+    /// It starts again with an empty data folder.
+    Wipe,
+    /// Its files are copied.
+    Backup { everything: bool },
+    /// It starts again from the newest copy.
+    Restore { everything: bool },
+}
+
+/// What a `relays` line does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RelayState {
+    /// Die.
+    Down,
+    /// Start again, if down.
+    Up,
+    /// Start again with an empty disk.
+    Wipe,
+}
+
+/// Why there is no script.
+#[derive(Debug, thiserror::Error)]
+pub enum ScriptError {
+    /// A line breaks the format.
+    #[error("line {0}: {1}")]
+    Malformed(Line, String),
+    /// The file cannot be opened.
+    #[error("cannot open the script {0:?}: {1}")]
+    Unreadable(PathBuf, io::Error),
+}
+
+impl Script {
+    /// Reads and checks the script in a file.
+    pub fn load(path: &Path) -> Result<Self, ScriptError> {
+        let file = File::open(path).map_err(|error| ScriptError::Unreadable(path.into(), error))?;
+        parse::script(BufReader::new(file))
+    }
+
+    /// Checks the script in `text`.
+    pub fn parse(text: &str) -> Result<Self, ScriptError> {
+        parse::script(text.as_bytes())
+    }
+
+    /// The time of the last line.
+    pub fn end(&self) -> f64 {
+        self.steps.last().map_or(0.0, |step| step.at)
+    }
+
+    /// The step on `line`, if that line is one.
+    pub fn step(&self, line: Line) -> Option<&Step> {
+        self.steps.get(self.steps.binary_search_by_key(&line, |step| step.line).ok()?)
+    }
+}
+
+impl fmt::Display for Script {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (phones, identities) = (self.phones.len(), self.identities.len());
+        let (steps, end) = (self.steps.len(), self.end());
+        write!(f, "{phones} phones, {identities} identities, {steps} steps in {end} script seconds")
+    }
+}
+
+impl PhoneSpec {
+    /// The window that `time` falls in, or else the next one.
+    pub fn window_from(&self, time: f64) -> Option<Window> {
+        self.windows.get(self.windows.partition_point(|window| window.end <= time)).copied()
+    }
+
+    /// Whether the phone is online at `time`.
+    pub fn is_online(&self, time: f64) -> bool {
+        self.window_from(time).is_some_and(|window| window.start <= time)
+    }
+}
+
+impl Identity {
+    /// The devices, then the guardians, then the friends.
+    pub fn members(&self) -> impl Iterator<Item = &String> {
+        self.devices.iter().chain(&self.guardians).chain(&self.friends)
+    }
+}
+
+impl Action {
+    /// The phone that it happens on, if any.
+    pub fn phone(&self) -> Option<&str> {
+        match self {
+            Self::Call { phone, .. } | Self::Fault { phone, .. } => Some(phone),
+            Self::Relays { .. } | Self::End => None,
+        }
+    }
+}

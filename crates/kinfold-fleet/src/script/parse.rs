@@ -1,0 +1,241 @@
+//! Reads a script line by line, and stops at the first that is malformed.
+
+use std::collections::HashMap;
+use std::io::BufRead;
+
+use kinfold_core::limits::{DEVICES_MAX, HOLDERS_MAX};
+
+use super::fields::{Checked, Fields, Names, repeated};
+use super::{Action, Call, Fault, Identity, Line, PhoneSpec, Script, ScriptError, Step, Window};
+
+/// The latest time of a step, about 300 years, so that nanoseconds fit in 64 bits.
+const AT_MAX_S: f64 = 1e10;
+
+pub fn script(reader: impl BufRead) -> Result<Script, ScriptError> {
+    let mut parser = Parser {
+        script: Script::default(),
+        phones: Names::new("phone"),
+        identities: Names::new("identity"),
+        owners: HashMap::new(),
+    };
+    let mut last = 1;
+    for (line, text) in (1..).zip(reader.lines()) {
+        let text = text.map_err(|error| ScriptError::Malformed(line, error.to_string()))?;
+        let text = text.trim_start_matches('\u{feff}').trim();
+        if !text.is_empty() {
+            parser.line(line, text).map_err(|why| ScriptError::Malformed(line, why))?;
+            last = line;
+        }
+    }
+    if !parser.ended() {
+        return Err(ScriptError::Malformed(last, "the last line must be an `end`".into()));
+    }
+    Ok(parser.script)
+}
+
+struct Parser {
+    script: Script,
+    phones: Names,
+    identities: Names,
+    owners: HashMap<String, String>,
+}
+
+impl Parser {
+    fn ended(&self) -> bool {
+        self.script.steps.last().is_some_and(|step| step.action == Action::End)
+    }
+
+    fn line(&mut self, line: Line, text: &str) -> Checked<()> {
+        let fields = Fields::parse(text)?;
+        if self.ended() {
+            Err("nothing may follow `end`".into())
+        } else if fields.has("do") || fields.has("at") {
+            self.step(line, fields)
+        } else if !self.script.steps.is_empty() {
+            Err("declarations must come before the first event".into())
+        } else if fields.has("identity") {
+            self.identity(fields)
+        } else if fields.has("phone") {
+            self.phone(fields)
+        } else {
+            Err("expected a `phone`, an `identity` or a `do`".into())
+        }
+    }
+
+    fn phone(&mut self, mut fields: Fields) -> Checked<()> {
+        let online = fields.optional("online")?.unwrap_or(vec![(0.0, f64::INFINITY)]);
+        let phone = PhoneSpec {
+            name: fields.required("phone")?,
+            windows: windows(online)?,
+            clock_s: fields.optional("clock")?.unwrap_or(0.0),
+            mbit: fields.optional("mbit")?.unwrap_or(20.0),
+            rtt_ms: fields.optional("rtt_ms")?.unwrap_or(60.0),
+        };
+        if phone.mbit <= 0.0 {
+            return Err("`mbit` must be above 0".into());
+        }
+        if phone.rtt_ms < 0.0 {
+            return Err("`rtt_ms` must not be negative".into());
+        }
+        self.phones.declare(&phone.name)?;
+        self.script.phones.push(phone);
+        Ok(())
+    }
+
+    fn identity(&mut self, mut fields: Fields) -> Checked<()> {
+        let identity = Identity {
+            name: fields.required("identity")?,
+            devices: fields.names("devices", &self.phones)?,
+            guardians: fields.names("guardians", &self.phones)?,
+            friends: match fields.has("friends") {
+                true => fields.names("friends", &self.phones)?,
+                false => Vec::new(),
+            },
+            threshold: fields.optional("threshold")?.unwrap_or(3),
+        };
+        self.identities.declare(&identity.name)?;
+        check_sizes(&identity)?;
+        if let Some(phone) = repeated(identity.members().collect()) {
+            return Err(format!("phone {phone:?} has two roles"));
+        }
+        for device in &identity.devices {
+            if let Some(other) = self.owners.insert(device.clone(), identity.name.clone()) {
+                return Err(format!("phone {device:?} is already a device of {other:?}"));
+            }
+        }
+        self.script.identities.push(identity);
+        Ok(())
+    }
+
+    fn step(&mut self, line: Line, mut fields: Fields) -> Checked<()> {
+        let at: f64 = fields.required("at")?;
+        if !(0.0..=AT_MAX_S).contains(&at) {
+            return Err(format!("`at` must be from 0 to {AT_MAX_S}"));
+        }
+        if at < self.script.end() {
+            return Err(format!("`at` goes back from {} to {at}", self.script.end()));
+        }
+        let action = self.action(&mut fields)?;
+        self.script.steps.push(Step { line, at, action });
+        Ok(())
+    }
+
+    fn action(&self, fields: &mut Fields) -> Checked<Action> {
+        let verb: String = fields.required("do")?;
+        let mut everything = || fields.optional("everything").map(Option::unwrap_or_default);
+        let fault = match verb.as_str() {
+            "crash" => Fault::Crash,
+            "lose" => Fault::Lose,
+            "wipe" => Fault::Wipe,
+            "backup" => Fault::Backup { everything: everything()? },
+            "restore" => Fault::Restore { everything: everything()? },
+            "end" => return Ok(Action::End),
+            "relays" => {
+                let (state, index) = (fields.required("state")?, fields.optional("index")?);
+                return Ok(Action::Relays { state, index });
+            }
+            _ => return self.call(&verb, fields),
+        };
+        Ok(Action::Fault { phone: fields.name("phone", &self.phones)?, fault })
+    }
+
+    fn call(&self, verb: &str, fields: &mut Fields) -> Checked<Action> {
+        let phones = &self.phones;
+        let call = match verb {
+            "put" => Call::Put { key: fields.required("key")?, bytes: fields.required("bytes")? },
+            "delete" => Call::Delete { key: fields.required("key")? },
+            "read" => Call::Read,
+            "rotate" => Call::Rotate,
+            "add_device" => Call::AddDevice { device: fields.name("device", phones)? },
+            "remove_device" => Call::RemoveDevice { device: fields.name("device", phones)? },
+            "set_guardians" => Call::SetGuardians { guardians: fields.names("guardians", phones)? },
+            "recover" => Call::Recover { approvers: fields.names("approvers", phones)? },
+            _ => return Err(format!("`do`: {verb:?} is not an event")),
+        };
+        let identity = fields.name("identity", &self.identities)?;
+        Ok(Action::Call { identity, phone: fields.name("phone", phones)?, call })
+    }
+}
+
+fn windows(online: Vec<(f64, f64)>) -> Checked<Vec<Window>> {
+    let mut earliest = 0.0;
+    for &(start, end) in &online {
+        if end <= start {
+            return Err(format!("`online`: the window [{start}, {end}] must end after it starts"));
+        }
+        if start < earliest {
+            return Err(format!(
+                "`online`: windows must be sorted and disjoint from 0, but [{start}, {end}] \
+                 starts before {earliest}"
+            ));
+        }
+        earliest = end;
+    }
+    Ok(online.into_iter().map(|(start, end)| Window { start, end }).collect())
+}
+
+fn check_sizes(identity: &Identity) -> Checked<()> {
+    let (guardians, threshold) = (identity.guardians.len(), usize::from(identity.threshold));
+    if !(1..=DEVICES_MAX).contains(&identity.devices.len()) {
+        Err(format!("an identity has 1 to {DEVICES_MAX} devices"))
+    } else if guardians + identity.friends.len() > HOLDERS_MAX {
+        Err(format!("an identity has at most {HOLDERS_MAX} guardians and friends"))
+    } else if 2 * threshold <= guardians || threshold + 2 > guardians {
+        Err(format!(
+            "a threshold of {threshold} does not fit {guardians} guardians: it must be over half \
+             of them, with two to spare"
+        ))
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../../scripts/never-together.jsonl");
+
+    #[test]
+    fn line_endings_and_a_byte_order_mark_change_nothing() {
+        let windows = format!("\u{feff}{}\r\n  \r\n", EXAMPLE.replace('\n', "\r\n"));
+        assert_eq!(Script::parse(&windows).unwrap(), Script::parse(EXAMPLE).unwrap());
+    }
+
+    #[test]
+    fn blank_lines_are_counted() {
+        let script = Script::parse(&format!("\n\n{EXAMPLE}")).unwrap();
+        let call = Call::Put { key: "notes/1".into(), bytes: 300 };
+        let (identity, phone) = ("ann".into(), "ann-1".into());
+        assert_eq!(script.step(11).unwrap().action, Action::Call { identity, phone, call });
+    }
+
+    #[test]
+    fn a_window_includes_its_start_only() {
+        let phone = &Script::parse(EXAMPLE).unwrap().phones[1];
+        assert_eq!([99.9, 100.0, 180.0].map(|time| phone.is_online(time)), [false, true, false]);
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_cause() {
+        for (from, to, expected) in [
+            (r#"{"phone": "cy-1""#, r#"{phone: "cy-1""#, "line 3: not valid JSON"),
+            (r#"{"phone": "cy-1""#, r#"{"phone": "bob-1""#, "line 3: phone \"bob-1\" is declared"),
+            ("[700, 780]", "[70, 780]", "line 1: `online`: windows must be sorted"),
+            ("[700, 780]", "[780, 700]", "line 1: `online`: the window"),
+            (r#", "flo-1"]"#, "]", "line 8: a threshold of 3 does not fit 4"),
+            (r#", "flo-1"]"#, r#", "ann-1"]"#, "line 8: phone \"ann-1\" has two roles"),
+            (r#", "flo-1"]"#, r#", "zed"]"#, "line 8: phone \"zed\" is not declared"),
+            (r#""bytes": 300"#, r#""bytes": -1"#, "line 9: `bytes`"),
+            (r#""key": "photo", "#, "", "line 10: `key` is missing"),
+            (r#""at": 30,"#, r#""at": 3,"#, "line 11: `at` goes back"),
+            (r#""delete""#, r#""erase""#, "line 14: `do`: \"erase\""),
+            (r#"{"at": 2100, "do": "end"}"#, "", "line 17: the last line must be"),
+            (r#"{"at": 2100, "do": "end"}"#, r#"{"phone": "x"}"#, "line 18: declarations"),
+            (r#"2060, "do": "read""#, r#"2060, "do": "end""#, "line 17: nothing may follow"),
+        ] {
+            let error = Script::parse(&EXAMPLE.replace(from, to)).unwrap_err().to_string();
+            assert!(error.starts_with(expected), "{error:?} should start with {expected:?}");
+        }
+    }
+}
