@@ -7,11 +7,13 @@
 
 pub mod agreement;
 mod api;
+pub mod crypto;
 mod disk;
 mod error;
 mod ids;
 pub mod limits;
 pub mod memory;
+mod text;
 
 pub use api::*;
 pub use disk::{DiskError, Row, Store, Vault, VaultContents};

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Hash, Head};
 
 /// A name in a context. Contexts are independent namespaces, and the default one is empty.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, Serialize, Deserialize,
+)]
 pub struct Key {
     /// The namespace.
     pub context: String,

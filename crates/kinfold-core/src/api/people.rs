@@ -51,7 +51,9 @@ pub enum Operation {
 }
 
 /// Names an operation or recovery among those of one phone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, Serialize, Deserialize,
+)]
 pub struct OperationId(pub u64);
 
 /// How far an operation or recovery has come.

@@ -1,0 +1,125 @@
+//! Encryption of the owner's keys and values.
+
+use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::Rng;
+use super::bytes::Secret;
+
+const NONCE_BYTES: usize = 12;
+const TAG_BYTES: usize = 16;
+
+/// A ChaCha20-Poly1305 key with synthetic nonces.
+///
+/// The nonce is a keyed hash of the whole input, so a phone that is put back from a snapshot cannot
+/// use one nonce for two messages. In return, equal inputs give equal ciphertexts: put the
+/// message's place in `aad` to hide repeats.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Secret", into = "Secret")]
+pub struct DataKey {
+    root: Secret,
+    cipher: Secret,
+    nonce: Secret,
+}
+
+impl DataKey {
+    /// How much longer a ciphertext is than its plaintext.
+    pub const OVERHEAD_BYTES: usize = NONCE_BYTES + TAG_BYTES;
+
+    /// A new key.
+    pub fn generate(rng: &mut Rng) -> Self {
+        Secret(rng.bytes()).into()
+    }
+
+    /// The key for `domain` that follows from secret `material`.
+    pub fn derive(domain: &'static str, material: &[u8]) -> Self {
+        Secret(blake3::derive_key(domain, material)).into()
+    }
+
+    /// Returns the nonce, the ciphertext and the tag. `aad` is authenticated but not included.
+    pub fn encrypt(&self, aad: &[u8], plain: &[u8]) -> Vec<u8> {
+        let mut nonce = [0; NONCE_BYTES];
+        let mut hasher = blake3::Hasher::new_keyed(&self.nonce.0);
+        // The plaintext goes first, where BLAKE3 can hash its chunks in parallel.
+        hasher.update(plain).update(aad).update(&(aad.len() as u64).to_le_bytes());
+        hasher.finalize_xof().fill(&mut nonce);
+
+        let mut out = Vec::with_capacity(plain.len() + Self::OVERHEAD_BYTES);
+        out.extend_from_slice(&nonce);
+        out.extend_from_slice(plain);
+        let body = (&mut out[NONCE_BYTES..]).into();
+        let tag = self.aead().encrypt_inout_detached(&nonce.into(), aad, body);
+        out.extend_from_slice(&tag.expect("a message is shorter than 256 GiB"));
+        out
+    }
+
+    /// Returns the plaintext, unless the key, `aad` or any byte differs.
+    pub fn decrypt(&self, aad: &[u8], cipher: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, rest) = cipher.split_first_chunk::<NONCE_BYTES>()?;
+        let (body, tag) = rest.split_last_chunk::<TAG_BYTES>()?;
+        let mut plain = body.to_vec();
+        let body = plain.as_mut_slice().into();
+        self.aead().decrypt_inout_detached(nonce.into(), aad, body, tag.into()).ok()?;
+        Some(plain)
+    }
+
+    fn aead(&self) -> ChaCha20Poly1305 {
+        ChaCha20Poly1305::new((&self.cipher.0).into())
+    }
+}
+
+impl From<Secret> for DataKey {
+    fn from(root: Secret) -> Self {
+        let hasher = || Zeroizing::new(blake3::Hasher::new_keyed(&root.0));
+        let subkey = |name: &[u8]| Secret(hasher().update(name).finalize().into());
+        Self { cipher: subkey(b"cipher"), nonce: subkey(b"nonce"), root }
+    }
+}
+
+impl From<DataKey> for Secret {
+    fn from(key: DataKey) -> Self {
+        key.root
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{decode, encode};
+
+    #[test]
+    fn a_stored_key_decrypts_any_length() {
+        let key = DataKey::generate(&mut Rng::new([0; 32]));
+        let loaded: DataKey = decode(&encode(&key)).unwrap();
+        for length in [0, 1, 256, 65_536] {
+            let cipher = key.encrypt(b"aad", &vec![7; length]);
+            assert_eq!(cipher.len(), length + DataKey::OVERHEAD_BYTES);
+            assert_eq!(loaded.decrypt(b"aad", &cipher), Some(vec![7; length]));
+        }
+    }
+
+    #[test]
+    fn any_change_is_refused() {
+        let key = DataKey::derive("one", b"material");
+        let cipher = key.encrypt(b"aad", b"plain");
+        assert_eq!(key.decrypt(b"other", &cipher), None);
+        assert_eq!(DataKey::derive("two", b"material").decrypt(b"aad", &cipher), None);
+        for index in 0..cipher.len() {
+            let mut changed = cipher.clone();
+            changed[index] ^= 1;
+            assert_eq!(key.decrypt(b"aad", &changed), None);
+            assert_eq!(key.decrypt(b"aad", &cipher[..index]), None);
+        }
+    }
+
+    #[test]
+    fn different_inputs_get_different_nonces() {
+        let key = DataKey::derive("one", b"material");
+        let inputs = [("", "ab"), ("b", "a"), ("ab", ""), ("a", "b"), ("a", "c"), ("c", "b")];
+        let nonces = inputs.map(|(aad, plain)| {
+            key.encrypt(aad.as_bytes(), plain.as_bytes())[..NONCE_BYTES].to_vec()
+        });
+        assert_eq!(std::collections::BTreeSet::from(nonces).len(), inputs.len());
+    }
+}

@@ -1,0 +1,132 @@
+//! Ed25519 keys for seats and peers.
+
+use std::fmt;
+use std::sync::OnceLock;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::bytes::{Public, Secret};
+use super::seal::SealSecret;
+use super::{Rng, SealKey, Sealed};
+use crate::Hash;
+
+/// The secret of one seat or peer. It signs, and opens what is sealed to it.
+///
+/// A vault holds one for each journal and a wake uses few, so keys are expanded on first use.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct SigningSecret {
+    seed: Secret,
+    #[serde(skip)]
+    signing: OnceLock<Box<SigningKey>>,
+    #[serde(skip)]
+    sealing: OnceLock<Box<SealSecret>>,
+}
+
+/// An Ed25519 signature on a hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Signature(Public<64>);
+
+impl SigningSecret {
+    /// A new secret.
+    pub fn generate(rng: &mut Rng) -> Self {
+        Self::from_bytes(rng.bytes())
+    }
+
+    /// The secret with this RFC 8032 seed.
+    pub fn from_bytes(seed: [u8; 32]) -> Self {
+        Self { seed: Secret(seed), signing: OnceLock::new(), sealing: OnceLock::new() }
+    }
+
+    /// The RFC 8032 seed. The caller must erase its copy.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.seed.0
+    }
+
+    /// The Ed25519 public key.
+    pub fn public(&self) -> [u8; 32] {
+        self.signing().verifying_key().to_bytes()
+    }
+
+    /// Signs `digest`, which must cover the kind of statement and its identity.
+    pub fn sign(&self, digest: &Hash) -> Signature {
+        Signature(Public(self.signing().sign(&digest.0).to_bytes()))
+    }
+
+    /// The key to which others seal. It comes from the same seed, but is a separate key.
+    pub fn seal_key(&self) -> SealKey {
+        self.sealing().public()
+    }
+
+    /// Opens what was sealed to [`Self::seal_key`] under the same `context`.
+    pub fn open(&self, context: &[u8], sealed: &Sealed) -> Option<Zeroizing<Vec<u8>>> {
+        self.sealing().open(context, sealed)
+    }
+
+    fn signing(&self) -> &SigningKey {
+        self.signing.get_or_init(|| Box::new(SigningKey::from_bytes(&self.seed.0)))
+    }
+
+    fn sealing(&self) -> &SealSecret {
+        self.sealing.get_or_init(|| Box::new(SealSecret::derive(&self.seed)))
+    }
+}
+
+impl fmt::Debug for SigningSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("SigningSecret").field(&self.seed).finish()
+    }
+}
+
+impl Signature {
+    /// A placeholder that is valid under no key.
+    pub const NONE: Self = Self(Public([0; 64]));
+
+    /// Whether `key` signed `digest`. The check is strict, so all replicas give the same answer.
+    #[must_use]
+    pub fn verify(&self, key: &[u8; 32], digest: &Hash) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&self.0.0);
+        VerifyingKey::from_bytes(key)
+            .and_then(|key| key.verify_strict(&digest.0, &signature))
+            .is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{decode, encode};
+
+    #[test]
+    fn a_signature_binds_key_and_digest() {
+        let [secret, other] = [1, 2].map(|byte| SigningSecret::from_bytes([byte; 32]));
+        let signature = secret.sign(&Hash([1; 32]));
+        assert!(signature.verify(&secret.public(), &Hash([1; 32])));
+        assert!(!signature.verify(&secret.public(), &Hash([2; 32])));
+        assert!(!signature.verify(&other.public(), &Hash([1; 32])));
+        assert!(!Signature::NONE.verify(&secret.public(), &Hash([1; 32])));
+    }
+
+    #[test]
+    fn a_key_of_small_order_signs_nothing() {
+        // Under the lax equation, this signature is valid for the neutral key on every message.
+        let (mut key, mut signature) = ([0; 32], [0; 64]);
+        (key[0], signature[0]) = (1, 1);
+        assert!(!Signature(Public(signature)).verify(&key, &Hash::default()));
+        assert!(!Signature::NONE.verify(&[0; 32], &Hash::default()));
+    }
+
+    #[test]
+    fn a_secret_is_stored_as_its_seed_and_expanded_on_use() {
+        let secret = SigningSecret::from_bytes([7; 32]);
+        let public = (secret.public(), secret.seal_key());
+        let stored = encode(&secret);
+        assert_eq!(stored[1..], [7; 32]);
+        let loaded: SigningSecret = decode(&stored).unwrap();
+        assert!(loaded.signing.get().is_none() && loaded.sealing.get().is_none());
+        assert_eq!((loaded.public(), loaded.seal_key()), public);
+        assert_eq!(format!("{loaded:?}"), "SigningSecret(<secret>)");
+    }
+}
