@@ -57,6 +57,9 @@ pub enum DiskError {
     /// Stored bytes changed or vanished.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
+    /// Another process, or another handle in this one, has the named folder open.
+    #[error("{0} is in use by another process")]
+    InUse(String),
     /// Anything else, such as a failed sync or a locked phone.
     #[error("the disk failed: {0}")]
     Failed(String),

@@ -1,0 +1,106 @@
+//! The SQLite database inside a store: its format, settings and errors.
+
+use std::path::Path;
+
+use kinfold_core::DiskError;
+use rusqlite::config::DbConfig;
+use rusqlite::wal::CheckpointMode;
+use rusqlite::{Connection, ErrorCode, FileControl, MAIN_DB, OpenFlags};
+
+use super::pages::{CHECKSUM_BYTES, FRAME_BYTES, PAGE_BYTES, check_log};
+use super::vfs;
+
+/// The version of the files' layout, kept in SQLite's `user_version`.
+const FORMAT: u32 = 1;
+
+/// Values stay out of the index, because SQLite loads a whole record to compare it with a key.
+/// `OR FAIL` spares SQLite the journal that would let it undo a single statement.
+pub(super) const PUT: &str = "INSERT OR FAIL INTO rows (key, value) VALUES (?1, ?2) \
+                              ON CONFLICT (key) DO UPDATE SET value = ?2";
+
+/// Opens a database. Nothing is read yet, so this succeeds on a damaged one.
+pub(super) fn connect(path: &Path) -> Result<Connection, DiskError> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
+        | OpenFlags::SQLITE_OPEN_CREATE
+        | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags_and_vfs(path, flags, vfs::name()?).disk()?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).disk()?;
+    connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE").disk()?;
+    Ok(connection)
+}
+
+/// Checks the format, and sets the database up for use.
+pub(super) fn configure(connection: &Connection, cache_bytes: usize) -> Result<(), DiskError> {
+    match connection.query_row("PRAGMA user_version", [], |row| row.get(0)).disk()? {
+        FORMAT => {}
+        0 => return Err(DiskError::Damaged("the store's file is empty".into())),
+        other => {
+            return Err(DiskError::Failed(format!(
+                "the store has format {other}, and this version of Kinfold reads format {FORMAT}"
+            )));
+        }
+    }
+    let cache_pages = cache_bytes / PAGE_BYTES;
+    let settings = format!(
+        "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = {cache_pages}"
+    );
+    connection.execute_batch(&settings).disk()
+}
+
+/// Writes a new database with the rows that `fill` puts in, and syncs it. It has no log meanwhile,
+/// so it must not bear the store's name until this returns.
+pub(super) fn create(
+    path: &Path,
+    fill: impl FnOnce(&Connection) -> Result<(), DiskError>,
+) -> Result<(), DiskError> {
+    let connection = connect(path)?;
+    let page_size = format!("PRAGMA page_size = {PAGE_BYTES}; PRAGMA journal_mode = OFF");
+    connection.execute_batch(&page_size).disk()?;
+    let mut reserved = CHECKSUM_BYTES as _;
+    connection.file_control(Some(MAIN_DB), FileControl::ReserveBytes(&mut reserved)).disk()?;
+    let schema = format!(
+        "PRAGMA synchronous = OFF; BEGIN; PRAGMA user_version = {FORMAT};
+         CREATE TABLE rows (key BLOB UNIQUE, value BLOB)"
+    );
+    connection.execute_batch(&schema).disk()?;
+    fill(&connection)?;
+    connection.execute_batch("COMMIT; PRAGMA synchronous = FULL").disk()?;
+    // This syncs the whole file, but only after its one row. `execute_batch` would miss a failure.
+    connection.query_one("PRAGMA journal_mode = WAL", [], |_| Ok(())).disk()
+}
+
+/// Moves the log into the database and empties it, if it is longer than `log_bytes_max`.
+///
+/// Damage cuts a log short, and its first pages would then mix with newer ones in the database.
+/// So a damaged log is not moved at all, and one that was moved does not stay.
+pub(super) fn checkpoint(
+    connection: &Connection,
+    log: &Path,
+    log_bytes_max: usize,
+) -> Result<(), DiskError> {
+    let (frames, _) = connection.wal_checkpoint_v2(Some(MAIN_DB), CheckpointMode::NOOP).disk()?;
+    let frames = usize::try_from(frames).unwrap_or(0);
+    if frames > log_bytes_max / FRAME_BYTES {
+        check_log(log, frames)?;
+        connection.wal_checkpoint_v2(Some(MAIN_DB), CheckpointMode::TRUNCATE).disk()?;
+    }
+    Ok(())
+}
+
+/// Turns SQLite's error into a [`DiskError`].
+pub(super) trait Disk<T> {
+    fn disk(self) -> Result<T, DiskError>;
+}
+
+impl<T> Disk<T> for rusqlite::Result<T> {
+    fn disk(self) -> Result<T, DiskError> {
+        self.map_err(|error| match (error.sqlite_error_code(), vfs::take_error()) {
+            (Some(ErrorCode::SystemIoFailure), Some(cause)) => cause,
+            (Some(ErrorCode::DiskFull), _) => DiskError::Full,
+            (Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase), _) => {
+                DiskError::Damaged(error.to_string())
+            }
+            _ => DiskError::Failed(error.to_string()),
+        })
+    }
+}

@@ -1,0 +1,201 @@
+//! The data folder: an ordered map in SQLite, with a checksum on every page.
+//!
+//! | File | Holds |
+//! | --- | --- |
+//! | `store` | the database |
+//! | `store-wal` | the log of the newest commits, which stays between opens |
+//! | `lock` | the lock; it is one byte long while a commit may be unsynced |
+//!
+//! SQLite's own tools do not know the checksums, and would discard the log.
+
+mod database;
+mod pages;
+mod salvage;
+mod vfs;
+
+use std::path::Path;
+
+use kinfold_core::{DiskError, Row, Store};
+use rusqlite::{Connection, OptionalExtension, Params};
+
+use self::database::Disk;
+use crate::folder::{At, Folder, open_private};
+
+const DATABASE: &str = "store";
+const LOG: &str = "store-wal";
+/// A database that is being written, and means nothing yet.
+const UNFINISHED: &str = "store.unfinished";
+/// A whole database that is about to replace the old one and its log.
+const FINISHED: &str = "store.finished";
+
+/// The log is emptied before a write once it is longer than this, and than the cache.
+const OPEN_LOG_BYTES_MAX: usize = 4 << 20;
+/// The log is emptied on closing if it is longer than this, because each open reads all of it.
+const CLOSED_LOG_BYTES_MAX: usize = 256 << 10;
+
+/// A [`Store`] in one folder. A commit costs one sync. Opening, reading and closing cost none.
+pub struct SqliteStore {
+    /// After any error, that error: SQLite may have dropped some of the uncommitted writes.
+    connection: Result<Connection, DiskError>,
+    cache_bytes: usize,
+    /// Whether the lock file says that a commit may be unsynced.
+    marked: bool,
+    folder: Folder,
+}
+
+impl SqliteStore {
+    /// Opens the store in `dir`, making both if they are missing. It keeps about `cache_bytes` of
+    /// pages in memory.
+    ///
+    /// Fails with [`DiskError::InUse`] if it is open already, here or in another process. A damaged
+    /// store opens, and every call but [`Store::salvage`] then reports the damage.
+    pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self, DiskError> {
+        let folder = Folder::open(dir)?;
+        let exists = |name| folder.path().join(name).try_exists().at(dir);
+        if exists(FINISHED)? {
+            install(&folder)?;
+        } else if !exists(DATABASE)? {
+            replace(&folder, |_| Ok(()))?;
+        }
+        let marked = folder.lock_file().metadata().at(dir)?.len() > 0;
+        let connection = match connect(&folder, cache_bytes, marked) {
+            Err(damage @ DiskError::Damaged(_)) => Err(damage),
+            result => Ok(result?),
+        };
+        Ok(Self { connection, cache_bytes, marked, folder })
+    }
+
+    fn run<T>(
+        &mut self,
+        action: impl FnOnce(&Connection) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let result = action(self.connection.as_ref().map_err(Clone::clone)?);
+        if let Err(error) = &result {
+            self.connection = Err(error.clone());
+        }
+        result
+    }
+
+    fn write(&mut self, statement: &str, arguments: [&[u8]; 2]) -> Result<(), DiskError> {
+        if !self.marked {
+            self.folder.lock_file().set_len(1).at(self.folder.path())?;
+            self.marked = true;
+        }
+        if !self.is_writing()? {
+            self.checkpoint(OPEN_LOG_BYTES_MAX.max(self.cache_bytes))?;
+            self.execute("BEGIN", [])?;
+        }
+        self.execute(statement, arguments)
+    }
+
+    fn is_writing(&mut self) -> Result<bool, DiskError> {
+        self.run(|connection| Ok(!connection.is_autocommit()))
+    }
+
+    fn execute(&mut self, statement: &str, arguments: impl Params) -> Result<(), DiskError> {
+        self.run(|connection| {
+            connection.prepare_cached(statement).disk()?.execute(arguments).map(drop).disk()
+        })
+    }
+
+    fn checkpoint(&mut self, log_bytes_max: usize) -> Result<(), DiskError> {
+        let log = self.folder.path().join(LOG);
+        self.run(|connection| database::checkpoint(connection, &log, log_bytes_max))
+    }
+
+    fn close(&mut self) -> Result<(), DiskError> {
+        if self.is_writing()? {
+            self.execute("ROLLBACK", [])?;
+        }
+        self.checkpoint(CLOSED_LOG_BYTES_MAX)?;
+        self.folder.lock_file().set_len(0).at(self.folder.path())
+    }
+}
+
+impl Store for SqliteStore {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        self.run(|connection| {
+            let query = "SELECT value FROM rows WHERE key = ?1";
+            let mut statement = connection.prepare_cached(query).disk()?;
+            statement.query_row([key], |row| row.get(0)).optional().disk()
+        })
+    }
+
+    fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
+        self.run(|connection| {
+            let query = "SELECT key, value FROM rows WHERE key >= ?1 AND key < ?2 ORDER BY key";
+            let mut statement = connection.prepare_cached(query).disk()?;
+            let rows = statement.query_map([from, to], |row| Row::try_from(row)).disk()?;
+            rows.take(count).map(Disk::disk).collect()
+        })
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        self.write(database::PUT, [key, value])
+    }
+
+    fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
+        self.write("DELETE FROM rows WHERE key >= ?1 AND key < ?2", [from, to])
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        if self.is_writing()? { self.execute("COMMIT", []) } else { Ok(()) }
+    }
+
+    /// Needs room for a second copy of the rows. A crash leaves the old store or the new one.
+    fn salvage(&mut self) -> Result<(), DiskError> {
+        self.connection = Err(DiskError::Failed("the store's salvage did not finish".into()));
+        let damaged = self.folder.path().join(DATABASE);
+        replace(&self.folder, |target| salvage::copy_rows(&damaged, target))?;
+        self.connection = Ok(connect(&self.folder, self.cache_bytes, false)?);
+        Ok(())
+    }
+}
+
+impl Drop for SqliteStore {
+    fn drop(&mut self) {
+        if self.marked {
+            // On failure the mark stays, and the next open does this work.
+            let _ = self.close();
+        }
+    }
+}
+
+fn connect(folder: &Folder, cache_bytes: usize, marked: bool) -> Result<Connection, DiskError> {
+    let connection = database::connect(&folder.path().join(DATABASE))?;
+    database::configure(&connection, cache_bytes)?;
+    if marked {
+        // The last commit may have been cut before its sync, or its sync may have failed. It can
+        // then be read and yet not be on disk, so it is written afresh before anyone relies on it.
+        folder.remove(UNFINISHED)?;
+        folder.sync()?;
+        match database::checkpoint(&connection, &folder.path().join(LOG), 0) {
+            // A checkpoint syncs the log first. A full disk must not stop reads.
+            Ok(()) | Err(DiskError::Full) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(connection)
+}
+
+/// Atomically replaces the database, if there is one, by one with the rows that `fill` puts in.
+fn replace(
+    folder: &Folder,
+    fill: impl FnOnce(&Connection) -> Result<(), DiskError>,
+) -> Result<(), DiskError> {
+    folder.remove(UNFINISHED)?;
+    if let Err(error) = database::create(&folder.path().join(UNFINISHED), fill) {
+        folder.remove(UNFINISHED)?;
+        return Err(error);
+    }
+    folder.rename(UNFINISHED, FINISHED)?;
+    install(folder)
+}
+
+/// The old log must be gone for good before the new database could meet it.
+fn install(folder: &Folder) -> Result<(), DiskError> {
+    folder.remove(LOG)?;
+    open_private(&folder.path().join(LOG)).at(folder.path())?;
+    folder.sync()?;
+    folder.rename(FINISHED, DATABASE)
+}

@@ -1,0 +1,178 @@
+//! A vault in a folder, which notices when it is put back from a copy (R15).
+//!
+//! The folder holds one file, `vault.N`, where N counts the blobs stored so far. Its two halves
+//! take the blobs in turn, so a torn write leaves the last one whole. After each write the file
+//! takes the next name. So an old copy gives itself away however it comes back:
+//!
+//! - Copied over the folder, it lies beside the newer file under its older name.
+//! - In place of the newer file, it has another inode or birth time than the ones written in it.
+//!
+//! Renaming a parent folder, changing owners or modes, and rebooting change none of these.
+
+mod slot;
+
+use std::fs::{self, File, Metadata};
+use std::io::Read;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use kinfold_core::{DiskError, Vault, VaultContents};
+use zeroize::Zeroizing;
+
+use self::slot::{Origin, Slot};
+use crate::folder::{At, Folder, open_private};
+
+const PREFIX: &str = "vault.";
+const UNFINISHED: &str = "unfinished";
+/// Halves are whole blocks, so that a write to one never touches the other.
+const BLOCK_BYTES: usize = 4096;
+
+/// A [`Vault`] in one folder, for platforms without a key store of their own.
+pub struct FileVault {
+    /// The serial numbers in the names of the folder's files, in order. More than one means a copy.
+    serials: Vec<u64>,
+    /// The newest file, once it is known to be no copy.
+    current: Option<Current>,
+    folder: Folder,
+}
+
+struct Current {
+    file: File,
+    origin: Origin,
+    half_bytes: usize,
+}
+
+impl FileVault {
+    /// Opens the vault in `dir`, making the folder if it is missing.
+    ///
+    /// Fails with [`DiskError::InUse`] if it is open already, here or in another process.
+    pub fn open(dir: &Path) -> Result<Self, DiskError> {
+        let folder = Folder::open(dir)?;
+        let mut serials = Vec::new();
+        for entry in fs::read_dir(dir).at(dir)? {
+            serials.extend(entry.at(dir)?.file_name().to_str().and_then(serial_of));
+        }
+        serials.sort_unstable();
+        Ok(Self { serials, current: None, folder })
+    }
+
+    /// Writes `blob` to a new file with room to grow, which replaces the file named `name`.
+    fn write_new(&self, name: &str, serial: u64, blob: &[u8]) -> Result<Current, DiskError> {
+        let path = self.folder.path().join(UNFINISHED);
+        self.folder.remove(UNFINISHED)?;
+        let file = open_private(&path).at(&path)?;
+        let origin = self.origin(&file.metadata().at(&path)?)?;
+        let half_bytes = (Slot::length(blob) * 5 / 4).next_multiple_of(BLOCK_BYTES);
+        // Real blocks, not a hole, so that later writes fit on a full disk.
+        file.write_all_at(&vec![0; 2 * half_bytes], 0).at(&path)?;
+        let current = Current { file, origin, half_bytes };
+        self.write(&current, serial, blob)?;
+        current.file.sync_all().at(&path)?;
+        // Where the lock file's time stands in for a birth time, it must last too.
+        self.folder.lock_file().sync_all().at(&path)?;
+        self.folder.rename(UNFINISHED, name)?;
+        Ok(current)
+    }
+
+    fn write(&self, current: &Current, serial: u64, blob: &[u8]) -> Result<(), DiskError> {
+        let bytes = Slot { serial, origin: current.origin, blob }.encode()?;
+        let offset = serial % 2 * current.half_bytes as u64;
+        current.file.write_all_at(&bytes, offset).at(self.folder.path())
+    }
+
+    fn origin(&self, file: &Metadata) -> Result<Origin, DiskError> {
+        let lock = self.folder.lock_file().metadata().at(self.folder.path())?;
+        Ok(origin(file.ino(), file.created().ok(), &lock))
+    }
+}
+
+impl Vault for FileVault {
+    /// If the newest blob is damaged and the one before it is not, that one comes back as `Copied`.
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.current = None;
+        let Some(&serial) = self.serials.last() else { return Ok(VaultContents::Empty) };
+        let path = self.folder.path().join(name_of(serial));
+        let mut file = open_private(&path).at(&path)?;
+        let mut bytes = Zeroizing::new(Vec::new());
+        file.read_to_end(&mut bytes).at(&path)?;
+        let half_bytes = bytes.len() / 2;
+        let halves = [Slot::decode(&bytes[..half_bytes])?, Slot::decode(&bytes[half_bytes..])?];
+        let Some(slot) = halves.into_iter().flatten().max_by_key(|slot| slot.serial) else {
+            return Err(DiskError::Damaged(format!("{} fails its checksum", path.display())));
+        };
+        let origin = self.origin(&file.metadata().at(&path)?)?;
+        if self.serials.len() > 1 || slot.serial < serial || slot.origin != origin {
+            return Ok(VaultContents::Copied(slot.blob.to_vec()));
+        }
+        self.current = Some(Current { file, origin, half_bytes });
+        if slot.serial > serial {
+            // A store was cut short, maybe before its sync. Finish it before anyone relies on it.
+            self.store(slot.blob)?;
+        }
+        Ok(VaultContents::Current(slot.blob.to_vec()))
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        let last = self.serials.last().copied();
+        let serial = last.map_or(Some(1), |last| last.checked_add(1)).ok_or(DiskError::Full)?;
+        let name = name_of(last.unwrap_or(serial));
+        let current = match self.current.take() {
+            Some(current) if Slot::length(blob) <= current.half_bytes => {
+                self.write(&current, serial, blob)?;
+                current.file.sync_data().at(self.folder.path())?;
+                current
+            }
+            _ => self.write_new(&name, serial, blob)?,
+        };
+        for &copy in self.serials.iter().rev().skip(1) {
+            self.folder.remove(&name_of(copy))?;
+        }
+        self.folder.rename(&name, &name_of(serial))?;
+        self.serials = vec![serial];
+        self.current = Some(current);
+        Ok(())
+    }
+}
+
+fn name_of(serial: u64) -> String {
+    format!("{PREFIX}{serial}")
+}
+
+fn serial_of(name: &str) -> Option<u64> {
+    name.strip_prefix(PREFIX)?.parse().ok().filter(|serial| name_of(*serial) == name)
+}
+
+/// A freed inode is soon used again, so the inode alone proves little. Where the file system keeps
+/// no birth time, the lock file's change time stands in: nothing here changes that file, and no
+/// copy can set that time.
+fn origin(inode: u64, birth: Option<SystemTime>, lock: &Metadata) -> Origin {
+    let birth = birth.and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
+    let (seconds, nanoseconds) = match birth.filter(|birth| !birth.is_zero()) {
+        Some(birth) => (birth.as_secs(), birth.subsec_nanos().into()),
+        None => (lock.ctime().cast_unsigned(), lock.ctime_nsec().cast_unsigned()),
+    };
+    let mut origin = Origin::default();
+    origin.copy_from_slice([inode, seconds, nanoseconds].map(u64::to_le_bytes).as_flattened());
+    origin
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn without_birth_times_a_copied_folder_still_differs() {
+        let dir = tempfile::tempdir().unwrap();
+        let lock = dir.path().join("lock");
+        fs::write(&lock, []).unwrap();
+        let now = || origin(7, None, &lock.metadata().unwrap());
+        let before = now();
+        assert_eq!(origin(7, Some(UNIX_EPOCH), &lock.metadata().unwrap()), before);
+        // Longer than a tick of the coarsest file clock in use.
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        assert_eq!(now(), before);
+        fs::write(&lock, []).unwrap();
+        assert_ne!(now(), before);
+    }
+}

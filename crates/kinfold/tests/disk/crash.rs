@@ -1,0 +1,126 @@
+//! A child process writes until it is killed, or until its disk is full.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+use std::{env, thread};
+
+use kinfold::store::SqliteStore;
+use kinfold::vault::FileVault;
+use kinfold::{DiskError, Store, Vault, VaultContents};
+use tempfile::tempdir;
+
+use crate::{open, pattern, read_all};
+
+const HOME: &str = "KINFOLD_TEST_WRITER_HOME";
+const ROWS: u64 = 8;
+
+/// Every row and the vault name the round that wrote them, and change size with it.
+fn value(round: u64, row: u64) -> Vec<u8> {
+    let length = (round * 7919 + row * 104_729) % 60_000;
+    [round.to_le_bytes().to_vec(), pattern(round + row, length as usize)].concat()
+}
+
+fn round_of(value: &[u8]) -> u64 {
+    u64::from_le_bytes(*value.first_chunk().unwrap())
+}
+
+/// The child: commits, then stores the vault, then reports the round, as a phone does (R13).
+#[test]
+#[ignore = "the other tests run this in a process of its own"]
+fn writer() {
+    let Some(home) = env::var_os(HOME) else { return };
+    println!("\nstopped: {:?}", write_rounds(home.as_ref()));
+}
+
+fn write_rounds(home: &Path) -> Result<(), DiskError> {
+    let mut vault = FileVault::open(&home.join("vault"))?;
+    vault.load()?;
+    loop {
+        let mut store = SqliteStore::open(&home.join("data"), 64 << 10)?;
+        let last = store.get(&[0])?.map_or(0, |value| round_of(&value));
+        for round in last + 1..last + 4 {
+            (0..ROWS).try_for_each(|row| store.put(&[row as u8], &value(round, row)))?;
+            store.commit()?;
+            vault.store(&value(round, 0))?;
+            println!("\nround {round}");
+            if round % 5 == 0 {
+                store.salvage()?;
+            }
+        }
+    }
+}
+
+/// Starts the writer after the shell commands in `limits`.
+fn spawn(home: &Path, limits: &str) -> (Child, impl Iterator<Item = String> + use<>) {
+    let mut child = Command::new("sh")
+        .args(["-c", &format!("{limits} exec \"$0\" --exact crash::writer --ignored --nocapture")])
+        .arg(env::current_exe().unwrap())
+        .env(HOME, home)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    (child, lines)
+}
+
+fn reported_round(line: &str) -> Option<u64> {
+    line.strip_prefix("round ")?.parse().ok()
+}
+
+/// Checks that one whole round is there, no older than `reported`.
+fn check(home: &Path, reported: u64) {
+    let rows = read_all(&mut open(&home.join("data"))).unwrap();
+    let round = rows.values().next().map_or(0, |value| round_of(value));
+    assert!(round == 0 || rows.into_values().eq((0..ROWS).map(|row| value(round, row))));
+    let remembered = match FileVault::open(&home.join("vault")).unwrap().load().unwrap() {
+        VaultContents::Empty => 0,
+        VaultContents::Current(blob) => {
+            assert!(blob == value(round_of(&blob), 0));
+            round_of(&blob)
+        }
+        VaultContents::Copied(_) => panic!("a crash was taken for a copy"),
+    };
+    assert!(reported <= remembered && remembered <= round, "{reported} {remembered} {round}");
+}
+
+#[test]
+fn a_kill_at_any_moment_keeps_every_reported_round() {
+    let kills = env::var("KINFOLD_TEST_KILLS").map_or(60, |kills| kills.parse().unwrap());
+    let home = tempdir().unwrap();
+    let mut reported = 0;
+    for kill in 0..kills {
+        let (mut child, lines) = spawn(home.path(), "");
+        let mut rounds = lines.filter_map(|line| reported_round(&line));
+        // The other kills fall during start-up, which cleans up after the last kill.
+        if kill % 2 == 1 {
+            reported = rounds.next().expect("the writer can always write again");
+            let second = SqliteStore::open(&home.path().join("vault"), 0);
+            assert!(matches!(second, Err(DiskError::InUse(_))));
+        }
+        thread::sleep(Duration::from_micros(kill * 1237 % 20_000));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        reported = rounds.last().unwrap_or(reported);
+        if kill % 3 != 0 {
+            check(home.path(), reported);
+        }
+    }
+}
+
+/// A limit on the size of files stands in for a full disk, which only root could arrange.
+#[test]
+fn a_full_disk_is_named_and_loses_nothing() {
+    let home = tempdir().unwrap();
+    let mut reported = 0;
+    for blocks in (0..1000).step_by(23) {
+        let (mut child, lines) = spawn(home.path(), &format!("trap '' XFSZ; ulimit -f {blocks};"));
+        let lines: Vec<_> = lines.collect();
+        child.wait().unwrap();
+        assert!(lines.iter().any(|line| line == "stopped: Err(Full)"), "{lines:?}");
+        reported = lines.iter().filter_map(|line| reported_round(line)).max().unwrap_or(reported);
+        check(home.path(), reported);
+    }
+    assert!(reported > 0);
+}

@@ -1,0 +1,52 @@
+//! The store and the vault on real files.
+
+#![allow(clippy::unwrap_used)]
+
+mod crash;
+mod damage;
+mod store;
+mod vault;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use kinfold::store::SqliteStore;
+use kinfold::{DiskError, Store};
+
+type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Sorts after every key in these tests.
+const END: &[u8] = &[0xff; 16];
+
+/// The cache is small, so that pages are really written and read again.
+fn open(dir: &Path) -> SqliteStore {
+    SqliteStore::open(dir, 64 << 10).unwrap()
+}
+
+fn read_all(store: &mut SqliteStore) -> Result<Rows, DiskError> {
+    Ok(store.scan(&[], END, usize::MAX)?.into_iter().collect())
+}
+
+/// Bytes that differ with `seed` and all along their length.
+fn pattern(seed: u64, length: usize) -> Vec<u8> {
+    let words =
+        (0..).map(|word: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&word.to_le_bytes(), seed));
+    words.flat_map(u64::to_le_bytes).take(length).collect()
+}
+
+fn flip_bit(path: &Path, bit: u64) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, bit / 8).unwrap();
+    file.write_all_at(&[byte[0] ^ (1 << (bit % 8))], bit / 8).unwrap();
+}
+
+fn length(path: &Path) -> u64 {
+    path.metadata().unwrap().len()
+}
+
+fn truncate(path: &Path, length: u64) {
+    File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+}
