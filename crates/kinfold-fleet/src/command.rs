@@ -3,11 +3,23 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use crate::generate::{Scenario, generate};
 use crate::script::{Script, ScriptError};
 
 /// A `kinfold fleet` command.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Draw a script from a scenario, and print it
+    Generate {
+        /// The scenario, in TOML
+        scenario: PathBuf,
+        /// Use this seed instead of the scenario's
+        #[arg(long)]
+        seed: Option<u64>,
+        /// Override a field of the scenario, such as `wakes=20` or `faults.crash=0.1`
+        #[arg(long = "set", value_name = "FIELD=VALUE")]
+        settings: Vec<String>,
+    },
     /// Check that a script is well formed, and count what is in it
     Lint {
         /// The script, in JSON Lines
@@ -24,6 +36,11 @@ pub fn run(command: Command) -> ExitCode {
 
 fn dispatch(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Generate { scenario, seed, settings } => {
+            let mut scenario = Scenario::load(&scenario, &settings)?;
+            scenario.seed = seed.unwrap_or(scenario.seed);
+            Ok(generate(&scenario)?.write(std::io::stdout().lock())?)
+        }
         Command::Lint { script } => {
             println!("{}", Script::load(&script)?);
             Ok(())

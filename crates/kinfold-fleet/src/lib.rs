@@ -3,5 +3,6 @@
 //! The formats and commands are described in `docs/fleet.md`.
 
 pub mod command;
+pub mod generate;
 pub mod history;
 pub mod script;

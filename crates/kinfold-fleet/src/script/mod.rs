@@ -4,6 +4,7 @@
 
 mod fields;
 mod parse;
+mod write;
 
 use std::fmt;
 use std::fs::File;
@@ -182,7 +183,17 @@ impl fmt::Display for Script {
     }
 }
 
+impl Window {
+    /// The one window of a phone that is always online.
+    pub const ALWAYS: Self = Self { start: 0.0, end: f64::INFINITY };
+}
+
 impl PhoneSpec {
+    /// A phone with a right clock and the default link.
+    pub fn new(name: String, windows: Vec<Window>) -> Self {
+        Self { name, windows, clock_s: 0.0, mbit: 20.0, rtt_ms: 60.0 }
+    }
+
     /// The window that `time` falls in, or else the next one.
     pub fn window_from(&self, time: f64) -> Option<Window> {
         self.windows.get(self.windows.partition_point(|window| window.end <= time)).copied()

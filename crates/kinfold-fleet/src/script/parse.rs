@@ -63,14 +63,11 @@ impl Parser {
     }
 
     fn phone(&mut self, mut fields: Fields) -> Checked<()> {
-        let online = fields.optional("online")?.unwrap_or(vec![(0.0, f64::INFINITY)]);
-        let phone = PhoneSpec {
-            name: fields.required("phone")?,
-            windows: windows(online)?,
-            clock_s: fields.optional("clock")?.unwrap_or(0.0),
-            mbit: fields.optional("mbit")?.unwrap_or(20.0),
-            rtt_ms: fields.optional("rtt_ms")?.unwrap_or(60.0),
-        };
+        let windows = fields.optional("online")?.map_or(Ok(vec![Window::ALWAYS]), windows)?;
+        let mut phone = PhoneSpec::new(fields.required("phone")?, windows);
+        phone.clock_s = fields.optional("clock")?.unwrap_or(phone.clock_s);
+        phone.mbit = fields.optional("mbit")?.unwrap_or(phone.mbit);
+        phone.rtt_ms = fields.optional("rtt_ms")?.unwrap_or(phone.rtt_ms);
         if phone.mbit <= 0.0 {
             return Err("`mbit` must be above 0".into());
         }
