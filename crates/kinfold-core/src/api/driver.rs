@@ -50,7 +50,7 @@ pub enum Direct {
 }
 
 /// How to reach a phone or relay, and how to know it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Contact {
     /// The key that it must prove.
     pub key: PeerKey,

@@ -1,5 +1,6 @@
 //! The plain values that pass between a node and whoever drives it.
 
+mod contact;
 mod data;
 mod driver;
 mod people;
