@@ -6,6 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::ROUND_LEAD_MAX;
+
 /// A round and a proposal. `P` orders recoveries above other proposals, then by hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot<P> {
@@ -45,11 +47,8 @@ impl<P: Copy + Ord> Vote<P> {
 
     /// Raises this vote as far as `known` allows, and returns the decision if there is one.
     pub fn step(&mut self, known: Known<'_, P>) -> Option<P> {
-        // A vote or closing for a proposal without its approvals counts as not yet delivered.
-        // Otherwise one guardian could lead the rest to a recovery that only it approved.
         let eligible = |proposal: &P| known.eligible.contains(proposal);
-        let others = known.others.iter().filter(|v| v.accept.is_none_or(|a| eligible(&a.proposal)));
-        let mut votes: Vec<Self> = [*self].into_iter().chain(others.copied()).collect();
+        let mut votes = self.with_credible_others(known);
         let closed = known.closed.iter().copied().find(eligible);
         if let Some(decision) = closed.or_else(|| decided(&votes, known.threshold)) {
             return Some(decision);
@@ -81,6 +80,30 @@ impl<P: Copy + Ord> Vote<P> {
         }
         decided(&votes, known.threshold)
     }
+
+    /// This vote, then each other that an honest guardian could have given on what `known` shows.
+    ///
+    /// The rest count as not yet delivered, which is always safe. Following them would let one
+    /// guardian lead the others to a recovery that only it approved, or use up the rounds.
+    fn with_credible_others(&self, known: Known<'_, P>) -> Vec<Self> {
+        let (_, runner_up) =
+            known.others.iter().fold((self.round(), 0), |(first, second), vote| {
+                (vote.round().max(first), vote.round().min(first).max(second))
+            });
+        let approved = |ballot: Ballot<P>| known.eligible.contains(&ballot.proposal);
+        let credible = known.others.iter().filter(|vote| {
+            vote.accept.is_none_or(approved)
+                && vote.promise.is_none_or(|ballot| ballot.round == 1 || approved(ballot))
+                && vote.round() <= runner_up.saturating_add(ROUND_LEAD_MAX)
+        });
+        let mut votes = Vec::with_capacity(known.others.len() + 1);
+        votes.extend([self].into_iter().chain(credible));
+        votes
+    }
+
+    fn round(&self) -> u64 {
+        self.promise.max(self.accept).map_or(0, |ballot| ballot.round)
+    }
 }
 
 /// The proposal of a ballot that a quorum has accepted.
@@ -88,4 +111,36 @@ fn decided<P: Copy + Ord>(votes: &[Vote<P>], threshold: usize) -> Option<P> {
     let accepts = || votes.iter().filter_map(|vote| vote.accept);
     let won = accepts().find(|ballot| accepts().filter(|a| a == ballot).count() >= threshold);
     won.map(|ballot| ballot.proposal)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn vote(promise: (u64, u8), accept: Option<(u64, u8)>) -> Vote<u8> {
+        let ballot = |(round, proposal)| Ballot { round, proposal };
+        Vote { promise: Some(ballot(promise)), accept: accept.map(ballot) }
+    }
+
+    fn first_vote(others: &[Vote<u8>], eligible: &[u8]) -> Vote<u8> {
+        let mut own = Vote::NONE;
+        own.step(Known { threshold: 3, others, eligible, closed: &[], approved: None });
+        own
+    }
+
+    #[test]
+    fn a_vote_far_ahead_of_all_others_is_not_followed() {
+        let last = vote((u64::MAX, 1), Some((1, 0)));
+        assert_eq!(first_vote(&[last], &[0, 1]), vote((1, 1), None));
+        let far = vote((ROUND_LEAD_MAX + 5, 0), None);
+        assert_eq!(first_vote(&[far, vote((4, 0), None)], &[0]), vote((4, 0), None));
+        assert_eq!(first_vote(&[far, vote((5, 0), None)], &[0]), far);
+        assert_eq!(first_vote(&[last, far], &[0, 1]), far);
+    }
+
+    #[test]
+    fn a_promise_without_approvals_counts_only_in_the_first_round() {
+        assert_eq!(first_vote(&[vote((1, 1), None)], &[0]), vote((2, 0), None));
+        assert_eq!(first_vote(&[vote((u64::MAX, 1), None); 2], &[0]), vote((1, 0), None));
+    }
 }

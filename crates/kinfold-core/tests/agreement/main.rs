@@ -1,0 +1,137 @@
+//! Checks of the production agreement step (R7, R8): a model check, its traps, and wake counts.
+//!
+//! The ignored tests are the same checks with wider bounds:
+//! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
+
+mod mailbox;
+mod model;
+mod traps;
+mod wakes;
+
+use kinfold_core::agreement::{self, Ballot, Known};
+use model::{
+    Agreement, CONTESTED, DECIDES, ONE_DECISION, ONLY_ELIGIBLE, PROGRESS, Search, VOTES_RISE,
+};
+use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
+
+type Proposal = u8;
+type Vote = agreement::Vote<Proposal>;
+type Step = fn(&mut Vote, Known<'_, Proposal>) -> Option<Proposal>;
+
+/// Two eligible proposals, 0 and 1, with ballots up to this round and proposal.
+fn rivals(guardians: usize, threshold: usize, (round, proposal): (u64, Proposal)) -> Agreement {
+    Agreement {
+        step: Vote::step,
+        guardians,
+        threshold,
+        eligible: vec![0, 1],
+        ineligible: vec![],
+        ballot_max: Ballot { round, proposal },
+        liars: 0,
+        search: Search::Widened,
+        checked: vec![ONE_DECISION, ONLY_ELIGIBLE, VOTES_RISE, PROGRESS, DECIDES, CONTESTED],
+        memo: Default::default(),
+    }
+}
+
+/// 3 of 5 with one eligible proposal, and liars who push a higher one that lacks a quorum.
+fn with_liars(liars: usize) -> Agreement {
+    let mut model =
+        Agreement { eligible: vec![0], ineligible: vec![1], liars, ..rivals(5, 3, (2, 0)) };
+    model.checked.retain(|property| *property != CONTESTED);
+    model
+}
+
+/// Visits every state of `model`.
+fn exhaust(model: Agreement) {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).threads(threads);
+    let checker = checker.spawn_bfs().join();
+    checker.assert_properties();
+    println!("{} distinct states, depth {}", checker.unique_state_count(), checker.max_depth());
+}
+
+/// Seeded random walks with three eligible proposals, one that is not, and up to 8 rounds.
+///
+/// Progress costs far more to check than safety, so it gets walks of its own, a twentieth as long.
+fn walk(guardians: usize, threshold: usize, states: usize) {
+    let safety = vec![ONE_DECISION, ONLY_ELIGIBLE, VOTES_RISE, DECIDES, CONTESTED];
+    for (seed, checked, states) in [(0, safety, states), (1, vec![PROGRESS], states / 20)] {
+        let model = Agreement {
+            eligible: vec![0, 1, 3],
+            ineligible: vec![2],
+            search: Search::Sampled(4),
+            checked,
+            ..rivals(guardians, threshold, (8, 3))
+        };
+        let walks = model.checker().target_state_count(states);
+        let checker = walks.spawn_simulation(seed, UniformChooser).join();
+        checker.assert_properties();
+        println!("{} states, depth {}", checker.state_count(), checker.max_depth());
+    }
+}
+
+#[test]
+fn every_state_of_3_of_5_in_four_ballots() {
+    exhaust(rivals(5, 3, (2, 1)));
+}
+
+#[test]
+fn every_state_of_4_of_7_and_5_of_9_in_two_ballots() {
+    exhaust(rivals(7, 4, (1, 1)));
+    exhaust(rivals(9, 5, (1, 1)));
+}
+
+#[test]
+fn one_liar_can_neither_lead_nor_block_the_only_eligible_proposal() {
+    exhaust(with_liars(1));
+}
+
+#[test]
+fn walks_through_many_rounds() {
+    for (guardians, threshold) in [(5, 3), (7, 4), (9, 5)] {
+        walk(guardians, threshold, 2_000);
+    }
+}
+
+mod wide {
+    use super::*;
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn every_state_of_3_of_5_in_six_ballots() {
+        exhaust(rivals(5, 3, (3, 1)));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn every_state_of_3_of_5_with_three_proposals_in_four_ballots() {
+        exhaust(Agreement { eligible: vec![0, 1, 2], ..rivals(5, 3, (2, 0)) });
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn every_state_of_4_of_7_in_four_ballots() {
+        exhaust(rivals(7, 4, (2, 1)));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn every_state_of_5_of_9_in_three_ballots() {
+        exhaust(rivals(9, 5, (2, 0)));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn two_liars_can_neither_lead_nor_block_the_only_eligible_proposal() {
+        exhaust(with_liars(2));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn walks_through_many_rounds() {
+        for (guardians, threshold) in [(5, 3), (7, 4), (9, 5), (7, 5), (9, 7)] {
+            walk(guardians, threshold, 300_000);
+        }
+    }
+}
