@@ -4,10 +4,9 @@ use std::path::Path;
 
 use kinfold_core::DiskError;
 use rusqlite::config::DbConfig;
-use rusqlite::wal::CheckpointMode;
 use rusqlite::{Connection, ErrorCode, FileControl, MAIN_DB, OpenFlags};
 
-use super::pages::{CHECKSUM_BYTES, FRAME_BYTES, PAGE_BYTES, check_log};
+use super::pages::{CHECKSUM_BYTES, PAGE_BYTES};
 use super::vfs;
 
 /// The version of the files' layout, kept in SQLite's `user_version`.
@@ -67,24 +66,6 @@ pub(super) fn create(
     connection.execute_batch("COMMIT; PRAGMA synchronous = FULL").disk()?;
     // This syncs the whole file, but only after its one row. `execute_batch` would miss a failure.
     connection.query_one("PRAGMA journal_mode = WAL", [], |_| Ok(())).disk()
-}
-
-/// Moves the log into the database and empties it, if it is longer than `log_bytes_max`.
-///
-/// Damage cuts a log short, and its first pages would then mix with newer ones in the database.
-/// So a damaged log is not moved at all, and one that was moved does not stay.
-pub(super) fn checkpoint(
-    connection: &Connection,
-    log: &Path,
-    log_bytes_max: usize,
-) -> Result<(), DiskError> {
-    let (frames, _) = connection.wal_checkpoint_v2(Some(MAIN_DB), CheckpointMode::NOOP).disk()?;
-    let frames = usize::try_from(frames).unwrap_or(0);
-    if frames > log_bytes_max / FRAME_BYTES {
-        check_log(log, frames)?;
-        connection.wal_checkpoint_v2(Some(MAIN_DB), CheckpointMode::TRUNCATE).disk()?;
-    }
-    Ok(())
 }
 
 /// Turns SQLite's error into a [`DiskError`].

@@ -9,6 +9,7 @@
 //! SQLite's own tools do not know the checksums, and would discard the log.
 
 mod database;
+mod log;
 mod pages;
 mod salvage;
 mod vfs;
@@ -19,6 +20,7 @@ use kinfold_core::{DiskError, Row, Store};
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use self::database::Disk;
+use self::log::Log;
 use crate::folder::{At, Folder, open_private};
 
 const DATABASE: &str = "store";
@@ -56,6 +58,8 @@ impl SqliteStore {
             install(&folder)?;
         } else if !exists(DATABASE)? {
             replace(&folder, |_| Ok(()))?;
+        } else if !exists(LOG)? {
+            start_log(&folder)?;
         }
         let marked = folder.lock_file().metadata().at(dir)?.len() > 0;
         let connection = match connect(&folder, cache_bytes, marked) {
@@ -82,7 +86,7 @@ impl SqliteStore {
             self.marked = true;
         }
         if !self.is_writing()? {
-            self.checkpoint(OPEN_LOG_BYTES_MAX.max(self.cache_bytes))?;
+            self.move_log(OPEN_LOG_BYTES_MAX.max(self.cache_bytes))?;
             self.execute("BEGIN", [])?;
         }
         self.execute(statement, arguments)
@@ -98,16 +102,17 @@ impl SqliteStore {
         })
     }
 
-    fn checkpoint(&mut self, log_bytes_max: usize) -> Result<(), DiskError> {
-        let log = self.folder.path().join(LOG);
-        self.run(|connection| database::checkpoint(connection, &log, log_bytes_max))
+    fn move_log(&mut self, log_bytes_max: usize) -> Result<(), DiskError> {
+        let log = log_in(&self.folder);
+        self.run(|connection| log.move_if_over(connection, log_bytes_max))
     }
 
+    /// With uncommitted writes this is like a crash: the mark stays.
     fn close(&mut self) -> Result<(), DiskError> {
         if self.is_writing()? {
-            self.execute("ROLLBACK", [])?;
+            return Ok(());
         }
-        self.checkpoint(CLOSED_LOG_BYTES_MAX)?;
+        self.move_log(CLOSED_LOG_BYTES_MAX)?;
         self.folder.lock_file().set_len(0).at(self.folder.path())
     }
 }
@@ -146,7 +151,9 @@ impl Store for SqliteStore {
     fn salvage(&mut self) -> Result<(), DiskError> {
         self.connection = Err(DiskError::Failed("the store's salvage did not finish".into()));
         let damaged = self.folder.path().join(DATABASE);
-        replace(&self.folder, |target| salvage::copy_rows(&damaged, target))?;
+        replace(&self.folder, |target| {
+            salvage::copy_rows(&damaged, &log_in(&self.folder), target)
+        })?;
         self.connection = Ok(connect(&self.folder, self.cache_bytes, false)?);
         Ok(())
     }
@@ -164,18 +171,23 @@ impl Drop for SqliteStore {
 fn connect(folder: &Folder, cache_bytes: usize, marked: bool) -> Result<Connection, DiskError> {
     let connection = database::connect(&folder.path().join(DATABASE))?;
     database::configure(&connection, cache_bytes)?;
+    log_in(folder).check_seal(&connection)?;
     if marked {
         // The last commit may have been cut before its sync, or its sync may have failed. It can
         // then be read and yet not be on disk, so it is written afresh before anyone relies on it.
         folder.remove(UNFINISHED)?;
         folder.sync()?;
-        match database::checkpoint(&connection, &folder.path().join(LOG), 0) {
-            // A checkpoint syncs the log first. A full disk must not stop reads.
+        match log_in(folder).move_if_over(&connection, 0) {
+            // The log is synced before it is moved. A full disk must not stop reads.
             Ok(()) | Err(DiskError::Full) => {}
             Err(error) => return Err(error),
         }
     }
     Ok(connection)
+}
+
+fn log_in(folder: &Folder) -> Log {
+    Log(folder.path().join(LOG))
 }
 
 /// Atomically replaces the database, if there is one, by one with the rows that `fill` puts in.
@@ -194,8 +206,13 @@ fn replace(
 
 /// The old log must be gone for good before the new database could meet it.
 fn install(folder: &Folder) -> Result<(), DiskError> {
+    start_log(folder)?;
+    folder.rename(FINISHED, DATABASE)
+}
+
+/// Puts an empty log in place. A commit syncs only the file, so its name must be on disk already.
+fn start_log(folder: &Folder) -> Result<(), DiskError> {
     folder.remove(LOG)?;
     open_private(&folder.path().join(LOG)).at(folder.path())?;
-    folder.sync()?;
-    folder.rename(FINISHED, DATABASE)
+    folder.sync()
 }

@@ -17,15 +17,15 @@ pub(super) const PAGE_BYTES: usize = 4096;
 pub(super) const CHECKSUM_BYTES: usize = 8;
 /// SQLite's header, at the start of the first page.
 const DATABASE_HEADER_BYTES: u64 = 100;
-const LOG_HEADER_BYTES: usize = 32;
-const FRAME_HEADER_BYTES: usize = 24;
+pub(super) const LOG_HEADER_BYTES: usize = 32;
+pub(super) const FRAME_HEADER_BYTES: usize = 24;
 /// A page in the log, with its header.
 pub(super) const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 /// Adjacent writes are gathered until they are this long.
 const GATHERED_BYTES_FULL: usize = 60 << 10;
 
 /// Which of a store's two files this is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Kind {
     Database,
     Log,
@@ -37,6 +37,9 @@ pub(super) struct PageFile {
     kind: Kind,
     gathered: Vec<u8>,
     gathered_offset: u64,
+    /// Whether the last gathered frame lacks its header. SQLite writes a new frame's page first,
+    /// and leaves the header alone when it overwrites the page.
+    has_gap: bool,
     /// The first failed write, which may have been reported to a call that ignores errors.
     written: Result<(), DiskError>,
 }
@@ -50,6 +53,7 @@ impl PageFile {
             kind,
             gathered: Vec::new(),
             gathered_offset: 0,
+            has_gap: false,
             written: Ok(()),
         })
     }
@@ -86,18 +90,31 @@ impl PageFile {
 
     /// Queues a write. Every other call finishes the queued ones first, and reports their failure.
     pub(super) fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), DiskError> {
-        let adjacent = offset == self.gathered_offset + self.gathered.len() as u64;
-        if !adjacent || self.gathered.len() >= GATHERED_BYTES_FULL {
-            self.write_gathered()?;
-            self.gathered_offset = offset;
-        }
+        let end = self.gathered_offset + self.gathered.len() as u64;
         match (self.kind, bytes.len()) {
-            (_, PAGE_BYTES) if bytes.ends_with(&[0; CHECKSUM_BYTES]) => {
+            (kind, PAGE_BYTES) if bytes.ends_with(&[0; CHECKSUM_BYTES]) => {
+                let gap_bytes = if kind == Kind::Log { FRAME_HEADER_BYTES } else { 0 };
+                let start = offset.saturating_sub(gap_bytes as u64);
+                if start != end || self.has_gap || self.gathered.len() >= GATHERED_BYTES_FULL {
+                    self.write_gathered()?;
+                    self.gathered_offset = start;
+                }
                 let body = &bytes[..PAGE_BYTES - CHECKSUM_BYTES];
+                self.gathered.resize(self.gathered.len() + gap_bytes, 0);
                 self.gathered.extend_from_slice(body);
                 self.gathered.extend_from_slice(&checksum(body, offset).to_le_bytes());
+                self.has_gap = gap_bytes > 0;
+            }
+            (Kind::Log, FRAME_HEADER_BYTES)
+                if self.has_gap && offset + FRAME_BYTES as u64 == end =>
+            {
+                let frame = self.gathered.len() - FRAME_BYTES;
+                self.gathered[frame..][..FRAME_HEADER_BYTES].copy_from_slice(bytes);
+                self.has_gap = false;
             }
             (Kind::Log, LOG_HEADER_BYTES | FRAME_HEADER_BYTES) => {
+                self.write_gathered()?;
+                self.gathered_offset = offset;
                 self.gathered.extend_from_slice(bytes);
             }
             _ => return Err(self.damaged(offset, "has no room for a checksum")),
@@ -122,7 +139,17 @@ impl PageFile {
     }
 
     fn write_gathered(&mut self) -> Result<(), DiskError> {
-        let result = self.file.write_all_at(&self.gathered, self.gathered_offset).at(&self.path);
+        let length = self.gathered.len();
+        let (before, after) = if self.has_gap {
+            (length - FRAME_BYTES, length - PAGE_BYTES)
+        } else {
+            (length, length)
+        };
+        let result = [0..before, after..length].into_iter().try_for_each(|part| {
+            let offset = self.gathered_offset + part.start as u64;
+            self.file.write_all_at(&self.gathered[part], offset).at(&self.path)
+        });
+        self.has_gap = false;
         self.gathered.clear();
         if self.written.is_ok() {
             self.written.clone_from(&result);
@@ -148,18 +175,6 @@ impl PageFile {
     fn damaged(&self, offset: u64, fault: &str) -> DiskError {
         DiskError::Damaged(format!("{}: the page at byte {offset} {fault}", self.path.display()))
     }
-}
-
-/// Checks the pages of the first `frames` frames of the log at `path`.
-pub(super) fn check_log(path: &Path, frames: usize) -> Result<(), DiskError> {
-    let mut log = PageFile::open(path, Kind::Log)?;
-    let mut page = [0; PAGE_BYTES];
-    (0..frames).try_for_each(|frame| {
-        log.read(
-            &mut page,
-            (LOG_HEADER_BYTES + FRAME_HEADER_BYTES) as u64 + frame as u64 * FRAME_BYTES as u64,
-        )
-    })
 }
 
 /// The offset is the seed, so a page that was written to the wrong place fails too.

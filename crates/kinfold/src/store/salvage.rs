@@ -10,6 +10,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
 
 use super::database::{self, Disk, PUT};
+use super::log::Log;
 
 const NEXT: &str = "SELECT rowid FROM rows WHERE rowid >= ?1 ORDER BY rowid LIMIT 1";
 const PREVIOUS: &str = "SELECT rowid FROM rows WHERE rowid <= ?1 ORDER BY rowid DESC LIMIT 1";
@@ -18,11 +19,13 @@ const READ: &str = "SELECT key, value FROM rows WHERE rowid = ?1";
 const STRIDE_DIVISOR: i64 = 256;
 
 /// Puts the readable rows of the database at `path` into `target`.
-pub(super) fn copy_rows(path: &Path, target: &Connection) -> Result<(), DiskError> {
+pub(super) fn copy_rows(path: &Path, log: &Log, target: &Connection) -> Result<(), DiskError> {
     let source = database::connect(path)?;
     // Without this, SQLite refuses to read any of a file that is shorter than its header says.
     source.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true).disk()?;
-    if readable(source.table_exists(None, "rows"))? != Some(true) {
+    if readable(source.table_exists(None, "rows").disk())? != Some(true)
+        || readable(log.check_seal(&source))?.is_none()
+    {
         return Ok(());
     }
     let copier = Copier { source: &source, target };
@@ -54,7 +57,7 @@ impl Copier<'_> {
     /// The nearest row's number: `None` if damage is in the way, `Some(None)` past the last row.
     fn seek(&self, query: &str, position: i64) -> Result<Option<Option<i64>>, DiskError> {
         let mut statement = self.source.prepare_cached(query).disk()?;
-        readable(statement.query_row([position], |row| row.get(0)).optional())
+        readable(statement.query_row([position], |row| row.get(0)).optional().disk())
     }
 
     /// Copies the rows that a stride skipped: from `position` down to the damage, or to `copied`.
@@ -69,7 +72,7 @@ impl Copier<'_> {
     fn copy(&self, number: i64) -> Result<(), DiskError> {
         let mut statement = self.source.prepare_cached(READ).disk()?;
         let row = statement.query_row([number], |row| <(Vec<u8>, Vec<u8>)>::try_from(row));
-        if let Some(row) = readable(row)? {
+        if let Some(row) = readable(row.disk())? {
             self.target.prepare_cached(PUT).disk()?.execute(row).disk()?;
         }
         Ok(())
@@ -77,8 +80,8 @@ impl Copier<'_> {
 }
 
 /// `None` for damage. Any other error stops the salvage, since the rows may be fine.
-fn readable<T>(result: rusqlite::Result<T>) -> Result<Option<T>, DiskError> {
-    match result.disk() {
+fn readable<T>(result: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
+    match result {
         Err(DiskError::Damaged(_)) => Ok(None),
         result => result.map(Some),
     }

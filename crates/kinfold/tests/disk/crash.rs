@@ -11,7 +11,7 @@ use kinfold::vault::FileVault;
 use kinfold::{DiskError, Store, Vault, VaultContents};
 use tempfile::tempdir;
 
-use crate::{open, pattern, read_all};
+use crate::{flip_bit, length, open, pattern, read_all};
 
 const HOME: &str = "KINFOLD_TEST_WRITER_HOME";
 const ROWS: u64 = 8;
@@ -123,4 +123,28 @@ fn a_full_disk_is_named_and_loses_nothing() {
         check(home.path(), reported);
     }
     assert!(reported > 0);
+}
+
+#[test]
+fn a_log_damaged_after_half_of_it_was_moved_never_mixes_two_states() {
+    for spot in 0..8 {
+        let home = tempdir().unwrap();
+        let data = home.path().join("data");
+        let mut store = open(&data);
+        (0..ROWS).for_each(|row| store.put(&[row as u8], &value(1, row)).unwrap());
+        store.put(b"filler", &pattern(0, 1 << 20)).unwrap();
+        store.commit().unwrap();
+        drop(store);
+        // The log fits under the limit. The database's last pages do not, so the move stops there.
+        let (mut child, lines) = spawn(home.path(), "trap '' XFSZ; ulimit -f 2000;");
+        assert!(lines.collect::<Vec<_>>().iter().any(|line| line == "stopped: Err(Full)"));
+        child.wait().unwrap();
+        let log = data.join("store-wal");
+        assert_eq!(length(&log) % 2, 1, "the log is sealed");
+        flip_bit(&log, length(&log) * spot);
+        let mut store = open(&data);
+        assert!(matches!(read_all(&mut store), Err(DiskError::Damaged(_))));
+        store.salvage().unwrap();
+        assert!(read_all(&mut store).unwrap().is_empty());
+    }
 }

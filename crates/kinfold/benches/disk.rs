@@ -2,8 +2,6 @@
 //!
 //! `cargo bench -p kinfold --bench disk`. The files go in `TMPDIR`, which must be on a real disk.
 
-mod rivals;
-
 use std::error::Error;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -18,8 +16,6 @@ use rustix::time::{ClockId, clock_gettime};
 use tempfile::tempdir;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
-type OpenStore = fn(&Path, usize) -> Result<Box<dyn Store>>;
-type OpenVault = fn(&Path) -> Result<Box<dyn Vault>>;
 
 const PHONE_CACHE_BYTES: usize = 1 << 20;
 const RELAY_CACHE_BYTES: usize = 64 << 20;
@@ -27,44 +23,32 @@ const JOURNALS: u64 = 30;
 static VALUE: [u8; 128 << 10] = [0x5a; 128 << 10];
 
 fn main() -> Result {
-    let store: (_, OpenStore) =
-        ("store", |dir, cache| Ok(Box::new(SqliteStore::open(dir, cache)?)));
-    for (name, open) in [store].into_iter().chain(rivals::STORES) {
-        println!("{name}");
-        phone(open)?;
-        relay(open)?;
-        import(open)?;
-        rivals::flips(open)?;
-    }
-    let file: (_, OpenVault) = ("vault", |dir| Ok(Box::new(FileVault::open(dir)?)));
-    for (name, open) in [file].into_iter().chain(rivals::VAULTS) {
-        println!("{name}");
-        vault(open)?;
-    }
-    Ok(())
+    phone()?;
+    relay()?;
+    import()?;
+    vault()
 }
 
-fn phone(open: OpenStore) -> Result {
+fn phone() -> Result {
     let dir = tempdir()?;
     let home = |number: u64| dir.path().join(number.to_string());
-    measure("create", 50, |round| open(&home(round), PHONE_CACHE_BYTES).map(drop))?;
-    println!("  {:<34}{:>10} KiB", "empty, on disk", disk_bytes(&home(0))? >> 10);
-    let mut store = open(&home(0), PHONE_CACHE_BYTES)?;
+    measure("create", 50, |round| {
+        Ok(SqliteStore::open(&home(round), PHONE_CACHE_BYTES).map(drop)?)
+    })?;
+    println!("{:<36}{:>9} KiB", "empty, on disk", disk_bytes(&home(0))? >> 10);
+    let mut store = SqliteStore::open(&home(0), PHONE_CACHE_BYTES)?;
     for row in 0..JOURNALS * 200 {
         store.put(&key(row % JOURNALS, row / JOURNALS), &VALUE[..1000 + row as usize % 2000])?;
     }
     store.commit()?;
     drop(store);
     let wake = |round: u64, commits: u64| -> Result {
-        let mut store = open(&home(0), PHONE_CACHE_BYTES)?;
+        let mut store = SqliteStore::open(&home(0), PHONE_CACHE_BYTES)?;
         for row in 0..JOURNALS * 2 {
             store.get(&key(row / 2, row % 2))?.ok_or("a row is missing")?;
         }
         for step in round * 8..round * 8 + commits * 4 {
-            store.put(
-                &key(step % JOURNALS, 0),
-                &VALUE[step as usize % 2..][..1500 + step as usize % 99],
-            )?;
+            store.put(&key(step % JOURNALS, 0), &VALUE[..1500 + step as usize % 99])?;
             store.put(&key(step % JOURNALS, 1000 + step), &VALUE[..600])?;
             if step % 4 == 3 {
                 store.commit()?;
@@ -74,7 +58,7 @@ fn phone(open: OpenStore) -> Result {
     };
     measure("wake: 60 reads", 1000, |round| wake(round, 0))?;
     measure("wake: 60 reads, 2 commits of 8 rows", 300, |round| wake(round, 2))?;
-    let mut store = open(&home(0), PHONE_CACHE_BYTES)?;
+    let mut store = SqliteStore::open(&home(0), PHONE_CACHE_BYTES)?;
     measure("commit of 2 rows", 1000, |round| {
         store.put(&key(0, 0), &VALUE[..1500 + round as usize % 99])?;
         store.put(&key(0, 100_000 + round), &VALUE[..400])?;
@@ -82,9 +66,9 @@ fn phone(open: OpenStore) -> Result {
     })
 }
 
-fn relay(open: OpenStore) -> Result {
+fn relay() -> Result {
     let dir = tempdir()?;
-    let mut store = open(dir.path(), RELAY_CACHE_BYTES)?;
+    let mut store = SqliteStore::open(dir.path(), RELAY_CACHE_BYTES)?;
     let journals = 100_000;
     (0..journals).try_for_each(|journal| store.put(&key(journal, 0), &VALUE[..1500]))?;
     store.commit()?;
@@ -100,7 +84,7 @@ fn relay(open: OpenStore) -> Result {
     })
 }
 
-fn import(open: OpenStore) -> Result {
+fn import() -> Result {
     let dir = tempdir()?;
     let mut rng = Rng::new([0; 32]);
     for (name, rows, bytes, shuffled) in [
@@ -109,7 +93,8 @@ fn import(open: OpenStore) -> Result {
         ("import: 50 MiB in 128 KiB rows", 400, VALUE.len(), false),
     ] {
         measure(name, 3, |round| {
-            let mut store = open(&dir.path().join(format!("{name}{round}")), PHONE_CACHE_BYTES)?;
+            let mut store =
+                SqliteStore::open(&dir.path().join(format!("{name}{round}")), PHONE_CACHE_BYTES)?;
             for row in 0..rows {
                 store.put(&key(0, if shuffled { rng.u64() } else { row }), &VALUE[..bytes])?;
             }
@@ -119,15 +104,15 @@ fn import(open: OpenStore) -> Result {
     Ok(())
 }
 
-fn vault(open: OpenVault) -> Result {
+fn vault() -> Result {
     for kibibytes in [3, 40] {
         let dir = tempdir()?;
-        let mut vault = open(dir.path())?;
+        let mut vault = FileVault::open(dir.path())?;
         let blob = &VALUE[..kibibytes << 10];
-        measure(&format!("store {kibibytes} KiB"), 500, |_| Ok(vault.store(blob)?))?;
+        measure(&format!("vault: store {kibibytes} KiB"), 500, |_| Ok(vault.store(blob)?))?;
         drop(vault);
-        measure(&format!("open and load {kibibytes} KiB"), 500, |_| {
-            Ok(open(dir.path())?.load().map(drop)?)
+        measure(&format!("vault: open and load {kibibytes} KiB"), 500, |_| {
+            Ok(FileVault::open(dir.path())?.load().map(drop)?)
         })?;
     }
     Ok(())
@@ -151,6 +136,6 @@ fn measure(name: &str, rounds: u64, round: impl FnMut(u64) -> Result) -> Result 
     (0..rounds).try_for_each(round)?;
     let [wall_ms, cpu_ms] =
         [start.elapsed().as_secs_f64(), cpu_s() - start_cpu_s].map(|s| s * 1e3 / rounds as f64);
-    println!("  {name:<36}{wall_ms:>9.3} ms {cpu_ms:>9.3} ms CPU");
+    println!("{name:<36}{wall_ms:>9.3} ms {cpu_ms:>9.3} ms CPU");
     Ok(())
 }
