@@ -6,8 +6,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::ROUND_LEAD_MAX;
-
 /// A round and a proposal. `P` orders recoveries above other proposals, then by hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot<P> {
@@ -86,23 +84,14 @@ impl<P: Copy + Ord> Vote<P> {
     /// The rest count as not yet delivered, which is always safe. Following them would let one
     /// guardian lead the others to a recovery that only it approved, or use up the rounds.
     fn with_credible_others(&self, known: Known<'_, P>) -> Vec<Self> {
-        let (_, runner_up) =
-            known.others.iter().fold((self.round(), 0), |(first, second), vote| {
-                (vote.round().max(first), vote.round().min(first).max(second))
-            });
         let approved = |ballot: Ballot<P>| known.eligible.contains(&ballot.proposal);
         let credible = known.others.iter().filter(|vote| {
             vote.accept.is_none_or(approved)
                 && vote.promise.is_none_or(|ballot| ballot.round == 1 || approved(ballot))
-                && vote.round() <= runner_up.saturating_add(ROUND_LEAD_MAX)
         });
         let mut votes = Vec::with_capacity(known.others.len() + 1);
         votes.extend([self].into_iter().chain(credible));
         votes
-    }
-
-    fn round(&self) -> u64 {
-        self.promise.max(self.accept).map_or(0, |ballot| ballot.round)
     }
 }
 
@@ -129,13 +118,10 @@ mod tests {
     }
 
     #[test]
-    fn a_vote_far_ahead_of_all_others_is_not_followed() {
-        let last = vote((u64::MAX, 1), Some((1, 0)));
-        assert_eq!(first_vote(&[last], &[0, 1]), vote((1, 1), None));
-        let far = vote((ROUND_LEAD_MAX + 5, 0), None);
-        assert_eq!(first_vote(&[far, vote((4, 0), None)], &[0]), vote((4, 0), None));
-        assert_eq!(first_vote(&[far, vote((5, 0), None)], &[0]), far);
-        assert_eq!(first_vote(&[last, far], &[0, 1]), far);
+    fn an_accept_counts_only_with_its_approvals() {
+        let accepted = vote((1, 1), Some((1, 1)));
+        assert_eq!(first_vote(&[accepted], &[0]), vote((1, 0), None));
+        assert_eq!(first_vote(&[accepted], &[0, 1]), accepted);
     }
 
     #[test]

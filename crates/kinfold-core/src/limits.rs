@@ -30,8 +30,6 @@ pub const SEAT_BRANCHES_MAX: usize = 64;
 pub const DEVICE_PROPOSALS_MAX: usize = 4;
 /// The most proposals that one guardian approves in one epoch.
 pub const APPROVALS_MAX: usize = 16;
-/// How many rounds a vote may be ahead of all others. One further ahead is held but not followed.
-pub const ROUND_LEAD_MAX: u64 = 1 << 16;
 /// The most recovery requests that one guardian passes on in one generation.
 pub const REQUESTS_MAX: usize = 16;
 /// The most operations that wait on one device. A further one is answered `busy`.

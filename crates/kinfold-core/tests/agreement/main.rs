@@ -51,23 +51,28 @@ fn exhaust(model: Agreement) {
     println!("{} distinct states, depth {}", checker.unique_state_count(), checker.max_depth());
 }
 
-/// Seeded random walks with three eligible proposals, one that is not, and up to 8 rounds.
+/// Takes seeded random walks through `model`, for this many states in all.
+fn walk(model: Agreement, seed: u64, states: usize) {
+    let walks =
+        Agreement { search: Search::Sampled(4), ..model }.checker().target_state_count(states);
+    let checker = walks.spawn_simulation(seed, UniformChooser).join();
+    checker.assert_properties();
+    println!("{} states, depth {}", checker.state_count(), checker.max_depth());
+}
+
+/// Walks with three eligible proposals, one that is not, and up to 8 rounds.
 ///
 /// Progress costs far more to check than safety, so it gets walks of its own, a twentieth as long.
-fn walk(guardians: usize, threshold: usize, states: usize) {
+fn walk_many_rounds(guardians: usize, threshold: usize, states: usize) {
     let safety = vec![ONE_DECISION, ONLY_ELIGIBLE, VOTES_RISE, DECIDES, CONTESTED];
     for (seed, checked, states) in [(0, safety, states), (1, vec![PROGRESS], states / 20)] {
         let model = Agreement {
             eligible: vec![0, 1, 3],
             ineligible: vec![2],
-            search: Search::Sampled(4),
             checked,
             ..rivals(guardians, threshold, (8, 3))
         };
-        let walks = model.checker().target_state_count(states);
-        let checker = walks.spawn_simulation(seed, UniformChooser).join();
-        checker.assert_properties();
-        println!("{} states, depth {}", checker.state_count(), checker.max_depth());
+        walk(model, seed, states);
     }
 }
 
@@ -83,14 +88,15 @@ fn every_state_of_4_of_7_and_5_of_9_in_two_ballots() {
 }
 
 #[test]
-fn one_liar_can_neither_lead_nor_block_the_only_eligible_proposal() {
-    exhaust(with_liars(1));
+fn liars_can_neither_lead_nor_block_the_only_eligible_proposal() {
+    walk(with_liars(1), 0, 2_000);
+    walk(with_liars(2), 0, 200);
 }
 
 #[test]
 fn walks_through_many_rounds() {
     for (guardians, threshold) in [(5, 3), (7, 4), (9, 5)] {
-        walk(guardians, threshold, 2_000);
+        walk_many_rounds(guardians, threshold, 2_000);
     }
 }
 
@@ -123,7 +129,8 @@ mod wide {
 
     #[test]
     #[ignore = "takes minutes"]
-    fn two_liars_can_neither_lead_nor_block_the_only_eligible_proposal() {
+    fn every_state_with_one_liar_and_with_two() {
+        exhaust(with_liars(1));
         exhaust(with_liars(2));
     }
 
@@ -131,7 +138,7 @@ mod wide {
     #[ignore = "takes minutes"]
     fn walks_through_many_rounds() {
         for (guardians, threshold) in [(5, 3), (7, 4), (9, 5), (7, 5), (9, 7)] {
-            walk(guardians, threshold, 300_000);
+            walk_many_rounds(guardians, threshold, 300_000);
         }
     }
 }
