@@ -1,21 +1,37 @@
 //! Kinfold's protocol as a pure state machine: frames and time in, writes and frames out.
 //!
 //! Nothing here opens a socket, reads a clock or touches a file. The real runtime and the
-//! simulator drive the same `Node` through the [`Store`] and [`Vault`] traits.
+//! simulator drive the same [`Node`] through the [`Store`] and [`Vault`] traits.
 
 #![forbid(unsafe_code)]
 
 pub mod agreement;
 mod api;
+mod chain;
 pub mod crypto;
 mod disk;
 mod error;
+mod fact;
 mod ids;
+mod journal;
 pub mod limits;
 pub mod memory;
+mod node;
+mod proposal;
+mod rendezvous;
+mod roster;
+mod rows;
+mod statement;
 mod text;
+mod token;
+mod wire;
 
 pub use api::*;
+pub use chain::{Chain, ChainSummary, CommitSignature};
 pub use disk::{DiskError, Row, Store, Vault, VaultContents};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
+pub use node::{Node, Upload};
+pub use rendezvous::mailboxes;
+pub use token::{Acceptance, Card, Invitation, RecoveryLink, Request};
+pub use wire::WIRE_VERSION;

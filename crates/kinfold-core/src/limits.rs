@@ -26,6 +26,24 @@ pub const DEVICES_MAX: usize = 8;
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
 pub const SEAT_BRANCHES_MAX: usize = 64;
+/// Past this many branches in a journal, each seat may have only one for each lane.
+pub const JOURNAL_BRANCHES_FULL: usize = 512;
+/// The most heads in one message or statement, and so the most branches in a journal's life.
+pub const HEADS_MAX: usize = 4096;
+/// The most journals open on one link. A further one is answered `busy`.
+pub const LINK_CHANNELS_MAX: usize = 2048;
+/// Messages that wait for one link. Past it, news is skipped and the journal compared later.
+pub const LINK_QUEUE_BYTES_FULL: usize = 512 << 10;
+/// News of up to this size is pushed to peers unasked. They pull anything larger.
+pub const PUSH_BYTES_MAX: usize = 96 << 10;
+/// The most receipts of one journal that wait in memory for the facts that they name.
+pub const PARKED_RECEIPTS_MAX: usize = 64;
+/// The most keys that one `Changed` event lists.
+pub const CHANGED_KEYS_MAX: usize = 256;
+/// The most key shares for one device in one statement. Further ones go on the next page.
+pub const KEY_SHARES_PAGE_MAX: usize = 128;
+/// The most facts that one health challenge samples.
+pub const CHALLENGE_FACTS_MAX: usize = 8;
 /// The most proposals of one device in one epoch. Further ones are taken only if a vote names them.
 pub const DEVICE_PROPOSALS_MAX: usize = 4;
 /// The most proposals that one guardian approves in one epoch.

@@ -184,7 +184,7 @@ pub struct Status {
     pub wait_s: u64,
     /// Facts held.
     pub facts: u64,
-    /// Facts held that are not settled.
+    /// Facts of current devices that are not settled.
     pub pending_facts: u64,
     /// This device's facts that went with a lost data folder.
     pub lost_facts: u64,
@@ -229,4 +229,30 @@ pub struct Member {
     pub receipted_facts: Option<u64>,
     /// Whether it reported a stale vault or a bad share, and so needs a new seat.
     pub needs_seat: bool,
+}
+
+/// Whether the owner could recover today.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// Whether a quorum of guardians has met a challenge in the last 30 days and still has a seat.
+    pub recoverable: bool,
+    /// The size of a quorum.
+    pub threshold: usize,
+    /// Each guardian.
+    pub guardians: Vec<GuardianHealth>,
+}
+
+/// What one guardian has proved to this device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuardianHealth {
+    /// Its phone.
+    pub phone: PeerKey,
+    /// Its name.
+    pub name: String,
+    /// The wall time of the last challenge that it met, on random stored bytes and on its share.
+    pub proved_s: Option<u64>,
+    /// Whether it reported a stale vault or a bad share.
+    pub needs_seat: bool,
+    /// If it has resigned, the wall time until which it keeps the data.
+    pub resigned_until_s: Option<u64>,
 }

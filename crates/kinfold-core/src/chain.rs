@@ -1,0 +1,161 @@
+//! The commit chain: a genesis, then one threshold-signed commit for each prior state.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::threshold::GroupSignature;
+use crate::proposal::{Change, Proposal, ProposalId};
+use crate::roster::{Deal, Epoch, Genesis};
+use crate::statement::Statement;
+use crate::{Card, Error, Hash, IdentityId, JournalId, Result};
+
+/// The namespace in which guardians sign commits.
+pub(crate) const COMMIT_NAMESPACE: &[u8] = b"kinfold 1 commit";
+const CHAIN_VERSION: u32 = 1;
+
+/// An identity's whole commit chain, which anyone can check offline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chain {
+    version: u32,
+    genesis: Genesis,
+    commits: Vec<Commit>,
+}
+
+/// Where a chain ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainSummary {
+    /// The number of commits.
+    pub epoch: u64,
+    /// The last state hash.
+    pub state: Hash,
+    /// The devices.
+    pub devices: Vec<Card>,
+    /// The guardians.
+    pub guardians: Vec<Card>,
+    /// The size of a quorum.
+    pub threshold: usize,
+    /// Each commit's threshold signature, for other BLS libraries to check.
+    pub signatures: Vec<CommitSignature>,
+}
+
+/// The parts of one commit's BLS signature, in hex.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitSignature {
+    /// The group's key, a compressed G2 point.
+    pub public_key: String,
+    /// The namespace.
+    pub namespace: String,
+    /// The identity, the prior state hash and the proposal's hash.
+    pub message: String,
+    /// The signature, a compressed G1 point.
+    pub signature: String,
+}
+
+/// What began an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Beginning {
+    Genesis(Genesis),
+    Commit(Commit),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub proposal: Proposal,
+    pub signature: GroupSignature,
+    /// A quorum of closings, without which a dealer that kept the secret could forge a commit.
+    pub closings: Vec<Statement>,
+}
+
+impl Chain {
+    /// Follows the chain from `identity` to its current devices.
+    pub fn verify(&self, identity: IdentityId) -> Result<ChainSummary> {
+        if self.version != CHAIN_VERSION {
+            return Err(Error::Invalid(format!("chain format {} is unknown", self.version)));
+        }
+        let mut epoch = self.genesis.begin().map_err(Error::Invalid)?;
+        if epoch.identity != identity {
+            return Err(Error::Invalid(format!("this is the chain of {}", epoch.identity)));
+        }
+        let journal = JournalId::of(self.genesis.founding_key);
+        let mut signatures = Vec::new();
+        for (number, commit) in (1..).zip(&self.commits) {
+            signatures.push(CommitSignature {
+                public_key: epoch.group.iter().map(|g| hex::encode(g.public_key())).collect(),
+                namespace: hex::encode(COMMIT_NAMESPACE),
+                message: hex::encode(epoch.commit_message(commit.proposal.id())),
+                signature: hex::encode(commit.signature.as_bytes()),
+            });
+            let next = commit.verify(journal, &epoch);
+            epoch = next.map_err(|why| Error::Invalid(format!("commit {number}: {why}")))?;
+        }
+        Ok(ChainSummary {
+            epoch: epoch.number,
+            state: epoch.state,
+            threshold: epoch.quorum(),
+            devices: epoch.devices.into_iter().map(|device| device.seat.card).collect(),
+            guardians: epoch.circle.guardians.into_iter().map(|seat| seat.card).collect(),
+            signatures,
+        })
+    }
+
+    pub(crate) fn new(genesis: Genesis, commits: Vec<Commit>) -> Self {
+        Self { version: CHAIN_VERSION, genesis, commits }
+    }
+}
+
+impl Beginning {
+    pub fn proposal(&self) -> Option<&Proposal> {
+        match self {
+            Self::Genesis(_) => None,
+            Self::Commit(commit) => Some(&commit.proposal),
+        }
+    }
+
+    pub fn deal(&self) -> Option<&Deal> {
+        match self {
+            Self::Genesis(genesis) => Some(&genesis.deal),
+            Self::Commit(commit) => match commit.proposal.change()? {
+                Change::Deal { deal, .. } => Some(deal),
+                _ => None,
+            },
+        }
+    }
+}
+
+impl Commit {
+    /// Checks this commit on `epoch`, and returns the epoch that it begins.
+    pub fn verify(&self, journal: JournalId, epoch: &Epoch) -> Result<Epoch, String> {
+        let next = epoch.follow(&self.proposal)?;
+        let id = self.proposal.id();
+        if !epoch.is_closed_by(journal, id, &self.closings) {
+            return Err("it lacks a quorum of closings".into());
+        }
+        let group = epoch.group.as_ref().ok_or("there is no genesis")?;
+        if !group.verify(COMMIT_NAMESPACE, &epoch.commit_message(id), &self.signature) {
+            return Err("its threshold signature is bad".into());
+        }
+        Ok(next)
+    }
+}
+
+impl Epoch {
+    pub fn commit_message(&self, proposal: ProposalId) -> Vec<u8> {
+        [self.identity.0, self.state.0, proposal.hash.0].concat()
+    }
+
+    /// Whether `closings` are those of a quorum of this epoch's guardians, all for `proposal`.
+    pub fn is_closed_by(
+        &self,
+        journal: JournalId,
+        proposal: ProposalId,
+        closings: &[Statement],
+    ) -> bool {
+        closings.len() >= self.quorum()
+            && closings.iter().enumerate().all(|(index, statement)| {
+                statement.epoch == self.number
+                    && statement.closing().is_some_and(|closing| closing.proposal == proposal)
+                    && self.circle.guardian(statement.author).is_some()
+                    && closings[..index].iter().all(|earlier| earlier.author != statement.author)
+                    && statement.signature.verify(&statement.author.0, &statement.digest(journal))
+            })
+    }
+}

@@ -1,0 +1,128 @@
+//! Facts, as replicas store and send them: in runs that share one signature (R1).
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Signature;
+use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_MAX};
+use crate::statement::Statement;
+use crate::{FactId, Hash, Head, JournalId, LogId};
+
+/// What a fact costs against a quota besides its body.
+pub(crate) const FACT_OVERHEAD_BYTES: u64 = 64;
+
+/// Consecutive facts of one log. The signature is on the last, and vouches for the chain below.
+///
+/// Only the first fact can name other logs, so runs never depend on each other in a circle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub log: LogId,
+    /// The position of the first fact.
+    pub first: u64,
+    /// The fact before the first, or all zeros.
+    pub previous: FactId,
+    /// The heads of other logs that the first fact names.
+    pub parents: Vec<Head>,
+    /// Set if the first fact is a base.
+    pub base: Option<Base>,
+    pub bodies: Vec<FactBody>,
+    pub signature: Signature,
+}
+
+/// Names a commit, by the epoch that it began, and a quorum of its closings (R11).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Base {
+    pub epoch: u64,
+    pub closings: Vec<Statement>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum FactBody {
+    /// Ciphertext that only the owner's devices can open.
+    Held(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The hash of a body that a compaction let go.
+    Dropped(Hash),
+}
+
+impl FactBody {
+    pub fn hash(&self) -> Hash {
+        match self {
+            Self::Held(bytes) => Hash(blake3::hash(bytes).into()),
+            Self::Dropped(hash) => *hash,
+        }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Held(bytes) => bytes,
+            Self::Dropped(_) => &[],
+        }
+    }
+}
+
+impl Run {
+    pub fn last(&self) -> u64 {
+        self.first + self.bodies.len() as u64 - 1
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        (1..=RUN_FACTS_MAX).contains(&self.bodies.len())
+            && (1..u64::MAX / 2).contains(&self.first)
+            && (self.first == 1) == (self.previous == FactId::default())
+    }
+
+    /// What the run costs against a quota.
+    pub fn weight_bytes(&self) -> u64 {
+        let closings = self.base.iter().flat_map(|base| &base.closings);
+        let heads: usize = closings.filter_map(Statement::closing).map(|c| c.heads.len()).sum();
+        let bodies: usize = self.bodies.iter().map(|body| body.bytes().len()).sum();
+        bodies as u64
+            + (self.bodies.len() + self.parents.len() + heads) as u64 * FACT_OVERHEAD_BYTES
+    }
+
+    /// Whether a run of this weight and length can take `facts` more.
+    pub fn has_room(&self, weight_bytes: u64, facts: usize) -> bool {
+        weight_bytes < RUN_BYTES_FULL as u64 && self.bodies.len() + facts <= RUN_FACTS_MAX
+    }
+
+    /// The hash of each fact.
+    pub fn ids(&self, journal: JournalId) -> Vec<FactId> {
+        let mut ids = Vec::with_capacity(self.bodies.len());
+        while ids.len() < self.bodies.len() {
+            ids.push(self.next_id(journal, &ids));
+        }
+        ids
+    }
+
+    /// The hash of the fact after those of `ids`.
+    pub fn next_id(&self, journal: JournalId, ids: &[FactId]) -> FactId {
+        let mut hasher = blake3::Hasher::new_keyed(b"kinfold 1 fact..................");
+        match ids.last() {
+            Some(previous) => hasher.update(&previous.0),
+            None if self.first > 1 => hasher.update(&self.previous.0),
+            None => hasher.update(&Hash::of("kinfold 1 log", &(journal, self.log)).0),
+        };
+        hasher.update(&self.bodies[ids.len()].hash().0);
+        if ids.is_empty() && self.names_others() {
+            hasher.update(&Hash::of("kinfold 1 parents", &(&self.parents, &self.base)).0);
+        }
+        FactId(hasher.finalize().into())
+    }
+
+    pub fn names_others(&self) -> bool {
+        !self.parents.is_empty() || self.base.is_some()
+    }
+
+    /// Leaves out the first `count` facts, of which the last has the hash `previous`.
+    pub fn skip(&mut self, count: usize, previous: FactId) {
+        self.bodies.drain(..count);
+        self.first += count as u64;
+        (self.previous, self.parents, self.base) = (previous, Vec::new(), None);
+    }
+}
+
+impl Head {
+    /// What the author signs.
+    pub(crate) fn digest(&self, journal: JournalId) -> Hash {
+        Hash::of("kinfold 1 head", &(journal, self))
+    }
+}

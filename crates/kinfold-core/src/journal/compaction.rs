@@ -1,0 +1,124 @@
+//! Dropping the bodies that a committed compaction names (R17).
+
+use serde::{Deserialize, Serialize};
+
+use super::{Journal, Place, Segment};
+use crate::fact::{FactBody, Run};
+use crate::limits::GRACE_S;
+use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
+use crate::rows::{Rows, missing};
+use crate::{Head, LogId, Result};
+
+/// A committed compaction whose bodies this replica still holds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Due {
+    epoch: u64,
+    /// The wall time at which they may go, once this replica has started to count.
+    at_s: Option<u64>,
+}
+
+impl Journal {
+    /// Drops the bodies of each compaction that was committed 30 days ago by this node's clock,
+    /// and whose heads are settled here.
+    pub fn compact(&mut self, rows: &mut Rows, wall_s: u64) -> Result<()> {
+        while let Some(index) = self.root.compactions.iter().position(|due| due.at_s.is_none()) {
+            let after_s = self.compaction(rows, self.root.compactions[index].epoch)?.after_s;
+            self.root.compactions[index].at_s = Some(after_s.max(wall_s.saturating_add(GRACE_S)));
+            self.dirty = true;
+        }
+        while let Some(due) = self.root.compactions.first().filter(|due| due.at_s <= Some(wall_s)) {
+            let logs = self.compaction(rows, due.epoch)?.logs;
+            let heads: Vec<Head> = logs.iter().map(|(head, _)| *head).collect();
+            let named = self.find_all(rows, &heads)?;
+            if !named.is_some_and(|named| self.root.settled.covers(&named.ancestors)) {
+                break;
+            }
+            for (head, spans) in logs {
+                let top = self.find(rows, &head)?.ok_or_else(missing)?;
+                self.drop_bodies(rows, top, &spans)?;
+            }
+            self.root.compactions.remove(0);
+            self.dirty = true;
+        }
+        Ok(())
+    }
+
+    /// Notes a proposal that has just won. A recovery cancels the compactions that still wait.
+    pub(super) fn note_compaction(&mut self, proposal: &Proposal) {
+        match &proposal.motion {
+            Motion::Recover(_) => self.root.compactions.clear(),
+            Motion::Change { change: Change::Compact(_), .. } => {
+                self.root.compactions.push(Due { epoch: self.epoch.number, at_s: None });
+                self.root.compacted.push(self.epoch.number);
+            }
+            Motion::Change { .. } => {}
+        }
+    }
+
+    /// Whether every body that `run` lacks is named by a compaction whose time has come.
+    pub(super) fn may_lack_bodies(&self, rows: &mut Rows, run: &Run, wall_s: u64) -> Result<bool> {
+        let dropped =
+            (run.first..).zip(&run.bodies).filter(|(_, b)| matches!(b, FactBody::Dropped(_)));
+        self.are_compacted(rows, run.log, dropped.map(|(seq, _)| seq).collect(), wall_s)
+    }
+
+    /// Whether a compaction names the body of `head`.
+    pub fn is_compacted(&self, rows: &mut Rows, head: &Head) -> Result<bool> {
+        self.are_compacted(rows, head.log, vec![head.seq], u64::MAX)
+    }
+
+    fn are_compacted(
+        &self,
+        rows: &mut Rows,
+        log: LogId,
+        mut dropped: Vec<u64>,
+        wall_s: u64,
+    ) -> Result<bool> {
+        for epoch in self.root.compacted.iter().rev() {
+            if dropped.is_empty() {
+                break;
+            }
+            let compaction = self.compaction(rows, *epoch)?;
+            for (head, spans) in &compaction.logs {
+                if head.log == log && compaction.after_s <= wall_s {
+                    dropped.retain(|seq| *seq > head.seq || !includes(spans, *seq));
+                }
+            }
+        }
+        Ok(dropped.is_empty())
+    }
+
+    fn compaction(&self, rows: &mut Rows, epoch: u64) -> Result<Compaction> {
+        match self.winner(rows, epoch - 1)?.motion {
+            Motion::Change { change: Change::Compact(compaction), .. } => Ok(compaction),
+            _ => Err(missing()),
+        }
+    }
+
+    fn drop_bodies(&mut self, rows: &mut Rows, top: Place, spans: &[Span]) -> Result<()> {
+        let mut seq = 1;
+        for span in spans {
+            seq = seq.max(span.first);
+            while let Some(place) = self.below(top, seq).filter(|_| seq < span.end()) {
+                let mut segment: Segment = self.segment(rows, place)?;
+                let key = self.segment_key(Place { seq: segment.run.last(), ..place });
+                for (at, body) in (segment.run.first..).zip(&mut segment.run.bodies) {
+                    // Past a fork, the rest of this segment is not below `top`.
+                    if self.below(top, at) == Some(Place { seq: at, ..place }) {
+                        seq = seq.max(at + 1);
+                        if includes(spans, at) {
+                            self.root.bytes -= body.bytes().len() as u64;
+                            *body = FactBody::Dropped(body.hash());
+                        }
+                    }
+                }
+                rows.put(&key, &segment)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn includes(spans: &[Span], seq: u64) -> bool {
+    spans.get(spans.partition_point(|span| span.end() <= seq)).is_some_and(|span| span.first <= seq)
+}

@@ -1,0 +1,183 @@
+//! Finding facts in a journal's logs. A log is a tree of branches if it forked (R2).
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cut, Journal, Place};
+use crate::fact::{FactBody, Run};
+use crate::rows::{RowKey, Rows, Table, missing};
+use crate::{FactId, Head, Result};
+
+/// An unforked stretch of one log. Its tip is all the replay state that its facts need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    pub tip: Head,
+    /// The position before its first fact: 0, or the fork.
+    pub start: u64,
+    /// The branch that holds that position.
+    pub parent: Option<usize>,
+    /// The lineage of its facts from `lineage_from` to the tip.
+    pub lineage: Lineage,
+    pub lineage_from: u64,
+}
+
+/// What a fact follows from, besides the earlier facts of its branch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    pub ancestors: Cut,
+    /// The latest epoch that it or an ancestor is a base for, or 0.
+    pub based: u64,
+}
+
+/// A stored run.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub index: SegmentIndex,
+    pub run: Run,
+}
+
+/// The start of a [`Segment`], which can be decoded without its bodies.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SegmentIndex {
+    pub first: u64,
+    pub ids: Vec<FactId>,
+    pub lineage: Lineage,
+}
+
+impl Lineage {
+    pub fn join(&mut self, other: &Self) {
+        self.ancestors.join(&other.ancestors);
+        self.based = self.based.max(other.based);
+    }
+}
+
+impl Journal {
+    /// The heads of everything held, in an order that all replicas share.
+    pub fn tips(&self) -> Vec<Head> {
+        let mut tips: Vec<Head> = self.root.branches.iter().map(|branch| branch.tip).collect();
+        tips.sort_unstable();
+        tips
+    }
+
+    /// Each branch with the place of its tip.
+    pub fn branches(&self) -> impl Iterator<Item = (Place, &Branch)> {
+        let branches = self.root.branches.iter().enumerate();
+        branches.map(|(branch, held)| (Place { branch, seq: held.tip.seq }, held))
+    }
+
+    /// The branches of current devices.
+    pub fn live_branches(&self) -> impl Iterator<Item = (Place, &Branch)> {
+        self.branches().filter(|(_, branch)| self.epoch.has_device(branch.tip.log.seat))
+    }
+
+    /// Where this replica holds `head`.
+    pub fn find(&self, rows: &mut Rows, head: &Head) -> Result<Option<Place>> {
+        for (tip, branch) in self.branches() {
+            let place = Place { seq: head.seq, ..tip };
+            if branch.tip.log == head.log
+                && (branch.start + 1..=tip.seq).contains(&head.seq)
+                && self.head_at(rows, place)? == *head
+            {
+                return Ok(Some(place));
+            }
+        }
+        Ok(None)
+    }
+
+    /// `heads` and all their ancestors, if they are all held.
+    pub fn find_all(&self, rows: &mut Rows, heads: &[Head]) -> Result<Option<Lineage>> {
+        let mut all = Lineage::default();
+        for head in heads {
+            let Some(place) = self.find(rows, head)? else { return Ok(None) };
+            all.join(&self.closure(rows, place)?);
+        }
+        Ok(Some(all))
+    }
+
+    pub fn head_at(&self, rows: &mut Rows, place: Place) -> Result<Head> {
+        let tip = self.root.branches[place.branch].tip;
+        if place.seq == tip.seq {
+            return Ok(tip);
+        }
+        let index: SegmentIndex = self.segment(rows, place)?;
+        let offset = place.seq.checked_sub(index.first).ok_or_else(missing)?;
+        let fact = *index.ids.get(offset as usize).ok_or_else(missing)?;
+        Ok(Head { seq: place.seq, fact, ..tip })
+    }
+
+    /// The fact at `place` and all its ancestors.
+    pub fn closure(&self, rows: &mut Rows, place: Place) -> Result<Lineage> {
+        let branch = &self.root.branches[place.branch];
+        let mut lineage = if place.seq >= branch.lineage_from {
+            branch.lineage.clone()
+        } else {
+            self.segment::<SegmentIndex>(rows, place)?.lineage
+        };
+        lineage.ancestors.raise(place);
+        Ok(lineage)
+    }
+
+    /// The last facts of `cut` in each log, in an order that all replicas share.
+    pub fn heads(&self, rows: &mut Rows, cut: &Cut) -> Result<Vec<Head>> {
+        let continues = |place: Place| {
+            self.branches().any(|(child, branch)| {
+                (branch.parent, branch.start) == (Some(place.branch), place.seq)
+                    && cut.get(child.branch) > 0
+            })
+        };
+        let leaves = cut.places().filter(|place| !continues(*place));
+        let mut heads =
+            leaves.map(|place| self.head_at(rows, place)).collect::<Result<Vec<_>>>()?;
+        heads.sort_unstable();
+        Ok(heads)
+    }
+
+    /// How many facts are in `cut`.
+    pub fn count(&self, cut: &Cut) -> u64 {
+        cut.places().map(|place| place.seq - self.root.branches[place.branch].start).sum()
+    }
+
+    pub fn fact_count(&self) -> u64 {
+        self.root.branches.iter().map(|branch| branch.tip.seq - branch.start).sum()
+    }
+
+    /// The place of position `seq` on the way down from `place` to the start of its log.
+    pub fn below(&self, mut place: Place, seq: u64) -> Option<Place> {
+        if seq == 0 || seq > place.seq {
+            return None;
+        }
+        while seq <= self.root.branches[place.branch].start {
+            place.branch = self.root.branches[place.branch].parent?;
+        }
+        Some(Place { seq, ..place })
+    }
+
+    /// The [`Segment`] or [`SegmentIndex`] that holds `place`.
+    pub fn segment<T: serde::de::DeserializeOwned>(
+        &self,
+        rows: &mut Rows,
+        place: Place,
+    ) -> Result<T> {
+        let end = self.key(Table::Segment).index(place.branch).end();
+        let found = rows.scan(&self.segment_key(place), &end, 1)?.pop();
+        found.map(|(_, segment)| segment).ok_or_else(missing)
+    }
+
+    /// The run from `place` to the end of its segment.
+    pub fn run_from(&self, rows: &mut Rows, place: Place) -> Result<Segment> {
+        let mut segment: Segment = self.segment(rows, place)?;
+        let skipped = place.seq.checked_sub(segment.index.first).ok_or_else(missing)? as usize;
+        if let Some(previous) = segment.index.ids.drain(..skipped).next_back() {
+            segment.run.skip(skipped, previous);
+            segment.index.first = place.seq;
+        }
+        Ok(segment)
+    }
+
+    pub fn body(&self, rows: &mut Rows, place: Place) -> Result<FactBody> {
+        self.run_from(rows, place)?.run.bodies.into_iter().next().ok_or_else(missing)
+    }
+
+    pub(super) fn segment_key(&self, last: Place) -> RowKey {
+        self.key(Table::Segment).index(last.branch).number(last.seq)
+    }
+}

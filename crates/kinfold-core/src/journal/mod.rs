@@ -1,0 +1,166 @@
+//! One replica of one journal: what it holds, and what follows from that.
+//!
+//! Phones and relays share all of this. Nothing here signs or decrypts. A journal in memory is
+//! one roster and one summary, however long its history.
+
+mod commits;
+mod compaction;
+mod cut;
+mod logs;
+mod poll;
+mod rebuild;
+mod runs;
+mod settle;
+mod statements;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::cut::{Cut, Place};
+pub(crate) use self::logs::{Branch, Lineage, Segment, SegmentIndex};
+pub(crate) use self::poll::Poll;
+pub(crate) use self::runs::Admission;
+use crate::fact::Run;
+use crate::roster::Epoch;
+use crate::rows::{RowKey, Rows, Table};
+use crate::statement::{Item, Statement};
+use crate::{Contact, FactId, Hash, JournalId, Result};
+
+pub(crate) struct Journal {
+    pub id: JournalId,
+    pub root: Root,
+    pub epoch: Epoch,
+    /// What was stored since the node last looked.
+    pub news: Vec<News>,
+    /// Whether `root` differs from its row.
+    pub dirty: bool,
+}
+
+/// The part of a journal that changes in place.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Root {
+    /// The prefix of this journal's rows, or 0 while it has none.
+    pub number: u64,
+    /// The genesis and commits held.
+    pub chain: u64,
+    pub branches: Vec<Branch>,
+    /// The acknowledged facts and their ancestors (R5).
+    pub settled: Cut,
+    /// What each current guardian's receipts and closings cover, in this epoch or earlier.
+    pub covers: Vec<Cut>,
+    /// The standing statements and those since the previous epoch, sorted.
+    pub recent: Vec<Item>,
+    /// The sum of the ids of all older statements.
+    pub shelved: u64,
+    /// Heads that closings name and this replica lacks.
+    pub waiting: u64,
+    pub bytes: u64,
+    /// Whether every current guardian has taken over from the last deal's leavers.
+    pub leavers_free: bool,
+    pub halted: bool,
+    /// Compactions whose bodies are still held.
+    pub compactions: Vec<compaction::Due>,
+    /// The epochs that began with a compaction.
+    pub compacted: Vec<u64>,
+    /// When something new last arrived from one of the owner's devices.
+    pub owner_active_s: Option<u64>,
+    pub local: Local,
+}
+
+/// How far a phone has come with work that it can do again after losing its data folder.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Local {
+    /// On a device: it holds all data keys below this number.
+    pub keys: u64,
+    /// On a device: the highest data key that it holds.
+    pub newest_key: Option<u64>,
+    /// On a device: the facts that its index has seen.
+    pub indexed: Cut,
+    /// On a guardian: it has given key shares for all epochs below this one.
+    pub shared: u64,
+    /// On a guardian: the deal whose share it checked, and whether that was good.
+    pub checked: Option<(u64, bool)>,
+    /// On a guardian: the sum of the ids of the challenges that it has answered.
+    pub answered: u64,
+}
+
+/// Something that a journal newly holds.
+pub(crate) enum News {
+    Epoch { number: u64, prior: Hash, state: Hash },
+    Statement(Statement),
+    Facts(Run, Vec<FactId>),
+    Settled,
+    Halted,
+}
+
+/// What became of something that was offered to a journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Stored,
+    /// Held already, or replaced by something newer.
+    Known,
+    /// It names facts that are not held yet.
+    NeedsFacts,
+    /// It follows a commit that is not held yet.
+    NeedsCommits,
+    /// Past a bound.
+    Full,
+    /// Forged, malformed or from outside the roster.
+    Refused,
+}
+
+impl Journal {
+    /// Loads a journal. One that the store lacks is empty, and leaves no trace until it changes.
+    pub fn load(rows: &mut Rows, id: JournalId) -> Result<Self> {
+        let mut journal = Self::empty(id);
+        if let Some(root) = rows.get::<Root>(&Self::root_key(id))? {
+            journal.root = root;
+            let number = journal.root.chain.saturating_sub(1);
+            journal.epoch = rows.need(&journal.key(Table::Epoch).number(number))?;
+        }
+        Ok(journal)
+    }
+
+    pub fn empty(id: JournalId) -> Self {
+        Self { id, root: Root::default(), epoch: Epoch::default(), news: Vec::new(), dirty: false }
+    }
+
+    pub fn save(&mut self, rows: &mut Rows) -> Result<()> {
+        if std::mem::take(&mut self.dirty) && self.root.number != 0 {
+            rows.put(&Self::root_key(self.id), &self.root)?;
+        }
+        Ok(())
+    }
+
+    pub fn key(&self, table: Table) -> RowKey {
+        RowKey::new(self.root.number, table)
+    }
+
+    pub fn epoch_at(&self, rows: &mut Rows, number: u64) -> Result<Epoch> {
+        if number == self.epoch.number {
+            return Ok(self.epoch.clone());
+        }
+        rows.need(&self.key(Table::Epoch).number(number))
+    }
+
+    /// The phones of the roster that can be dialled.
+    pub fn contacts(&self) -> Vec<Contact> {
+        let contacts = self.epoch.seats().map(|(_, seat)| &seat.card.contact);
+        contacts.filter(|contact| contact.address.is_some()).cloned().collect()
+    }
+
+    /// A digest of all that this replica holds.
+    pub fn holds(&self) -> Hash {
+        let recent = self.root.recent.iter().fold(0u64, |sum, item| sum.wrapping_add(item.id));
+        Hash::of("kinfold 1 holds", &(self.epoch.state, self.tips(), recent, self.root.shelved))
+    }
+
+    /// A digest of the roster and the settled facts.
+    pub fn state(&self, rows: &mut Rows) -> Result<Hash> {
+        let settled = self.heads(rows, &self.root.settled)?;
+        Ok(Hash::of("kinfold 1 view", &(self.epoch.state, settled)))
+    }
+
+    fn root_key(id: JournalId) -> RowKey {
+        RowKey::new(0, Table::Root).bytes(&id.0)
+    }
+}

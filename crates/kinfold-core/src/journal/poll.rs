@@ -1,0 +1,114 @@
+//! The open agreement of the current epoch, as far as this replica knows it (R6, R12).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Journal;
+use crate::agreement::Vote;
+use crate::proposal::{Change, Motion, Proposal, ProposalId};
+use crate::rows::Rows;
+use crate::statement::{Body, Kind, Section, Stance, Statement};
+use crate::{Result, SeatKey};
+
+#[derive(Default)]
+pub(crate) struct Poll {
+    /// Devices' proposals, and those derived from this generation's requests.
+    pub proposals: BTreeMap<ProposalId, Proposal>,
+    /// Who approved each proposal.
+    pub approvers: BTreeSet<(ProposalId, SeatKey)>,
+    /// Who declined each recovery.
+    pub decliners: BTreeSet<(ProposalId, SeatKey)>,
+    /// Who is ready for each guardian change.
+    pub ready: BTreeSet<(ProposalId, SeatKey)>,
+    pub votes: Vec<(SeatKey, Vote<ProposalId>)>,
+    pub closings: Vec<Statement>,
+}
+
+impl Poll {
+    pub fn proposal(&self, id: ProposalId) -> Option<&Proposal> {
+        self.proposals.get(&id)
+    }
+
+    pub fn approvals(&self, id: ProposalId) -> usize {
+        self.approvers.iter().filter(|(approved, _)| *approved == id).count()
+    }
+
+    /// The proposals that a quorum has approved, and whose new guardians are ready.
+    pub fn eligible(&self, journal: &Journal) -> Vec<ProposalId> {
+        let old = &journal.epoch.circle;
+        let ready = |id: ProposalId, proposal: &Proposal| {
+            let Some(Change::Deal { circle, .. }) = proposal.change() else { return true };
+            let (ready, unready): (Vec<_>, Vec<_>) =
+                circle.guardians.iter().partition(|seat| self.ready.contains(&(id, seat.key)));
+            ready.len() >= circle.quorum() && unready.iter().all(|s| old.guardian(s.key).is_some())
+        };
+        let eligible = (self.proposals.iter())
+            .filter(|(id, proposal)| self.approvals(**id) >= old.quorum() && ready(**id, proposal));
+        eligible.map(|(id, _)| *id).collect()
+    }
+}
+
+impl Journal {
+    pub fn poll(&self, rows: &mut Rows) -> Result<Poll> {
+        let mut poll = Poll::default();
+        let open = [Section::STANDING, Section::of(self.epoch.number)];
+        for item in &self.root.recent {
+            if !item.slot.kind.is_agreement() || !open.contains(&item.slot.section) {
+                continue;
+            }
+            let statement: Statement = rows.need(&self.slot_key(item.slot))?;
+            let author = statement.author;
+            match statement.body {
+                Body::Vote { approved, vote } => {
+                    let changes = approved.into_iter().filter(|id| !id.recovery);
+                    poll.approvers.extend(changes.map(|id| (id, author)));
+                    poll.votes.push((author, vote));
+                }
+                Body::Proposal(proposal) => drop(poll.proposals.insert(proposal.id(), *proposal)),
+                Body::Ready(id) => drop(poll.ready.insert((id, author))),
+                Body::Closing(_) => poll.closings.push(statement),
+                Body::Stance(stance) => self.poll_requests(rows, &mut poll, author, stance)?,
+                _ => {}
+            }
+        }
+        Ok(poll)
+    }
+
+    pub fn stances(&self, rows: &mut Rows) -> Result<Vec<(SeatKey, Stance)>> {
+        let statements = self.statements(rows, Section::STANDING, Kind::Stance)?.into_iter();
+        let stances = statements.filter_map(|statement| match statement.body {
+            Body::Stance(stance) => Some((statement.author, stance)),
+            _ => None,
+        });
+        Ok(stances.collect())
+    }
+
+    /// How many guardians say that they have taken over the last guardian change.
+    pub fn taken_over_count(&self, rows: &mut Rows) -> Result<usize> {
+        Ok(self.stances(rows)?.iter().filter(|(_, s)| s.taken_over >= self.epoch.dealt).count())
+    }
+
+    fn poll_requests(
+        &self,
+        rows: &mut Rows,
+        poll: &mut Poll,
+        guardian: SeatKey,
+        stance: Stance,
+    ) -> Result<()> {
+        for (request, answer) in stance.requests {
+            if request.generation != self.epoch.generation {
+                continue;
+            }
+            let proposal = Proposal { prior: self.epoch.state, motion: Motion::Recover(request) };
+            let id = proposal.id();
+            if poll.proposals.contains_key(&id) || self.admit(rows, &proposal)?.is_ok() {
+                poll.proposals.insert(id, proposal);
+                match answer {
+                    Some(true) => poll.approvers.insert((id, guardian)),
+                    Some(false) => poll.decliners.insert((id, guardian)),
+                    None => false,
+                };
+            }
+        }
+        Ok(())
+    }
+}

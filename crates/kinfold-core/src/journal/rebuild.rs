@@ -1,0 +1,72 @@
+//! Making a journal again from its own rows, as if they came from a peer.
+
+use std::collections::BTreeMap;
+
+use super::{Admission, Journal, Segment, Verdict};
+use crate::chain::Beginning;
+use crate::rows::{RowKey, Rows, Table};
+use crate::statement::Statement;
+use crate::{JournalId, Result};
+
+impl Journal {
+    /// Rebuilds, under prefix `new`, the commits under prefix `old` that still check, and with
+    /// `whole` the facts and statements too. The old rows go.
+    pub fn rebuild(rows: &mut Rows, old: u64, new: u64, whole: bool) -> Result<Option<Self>> {
+        let mut rebuilt = None;
+        let beginning = |number| RowKey::new(old, Table::Beginning).number(number);
+        if let Some(Beginning::Genesis(genesis)) = rows.get(&beginning(0))? {
+            let mut journal = Self::empty(JournalId::of(genesis.founding_key));
+            while let number = journal.root.chain
+                && let Some(next) = rows.get(&beginning(number))?
+                && journal.offer_beginning(rows, number, &next, || new)? == Verdict::Stored
+            {
+                journal.news.clear();
+            }
+            if whole {
+                journal.replay_runs(rows, old)?;
+                journal.replay_statements(rows, old)?;
+            }
+            journal.news.clear();
+            journal.save(rows)?;
+            rebuilt = Some(journal);
+        }
+        rows.delete_range(&RowKey::journal(old), &RowKey::journal(old + 1))?;
+        Ok(rebuilt)
+    }
+
+    fn replay_runs(&mut self, rows: &mut Rows, old: u64) -> Result<()> {
+        let table = RowKey::new(old, Table::Segment);
+        let mut cursors = BTreeMap::new();
+        let mut from = table.clone();
+        while let Some((key, ())) = rows.scan(&from, &table.clone().end(), 1)?.pop() {
+            from = table.clone().bytes(key.after(&table).get(..4).unwrap_or(&[u8::MAX])).end();
+            cursors.insert(cursors.len(), (key, from.clone()));
+        }
+        // A branch waits at a run whose parents are in another, until no branch moves.
+        let mut moved = true;
+        while std::mem::take(&mut moved) {
+            for (from, to) in cursors.values_mut() {
+                while let Some((key, Segment { run, .. })) = rows.scan(from, to, 1)?.pop()
+                    && run.is_well_formed()
+                    && let ids = run.ids(self.id)
+                    && self.offer_run(rows, run, ids, Admission::UNLIMITED)? == Verdict::Stored
+                {
+                    (*from, moved) = (key.next(), true);
+                    self.news.clear();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_statements(&mut self, rows: &mut Rows, old: u64) -> Result<()> {
+        let mut from = RowKey::new(old, Table::Statement);
+        let to = from.clone().end();
+        while let Some((key, statement)) = rows.scan::<Statement>(&from, &to, 1)?.pop() {
+            self.offer_statement(rows, &statement)?;
+            self.news.clear();
+            from = key.next();
+        }
+        Ok(())
+    }
+}

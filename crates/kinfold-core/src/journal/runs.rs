@@ -1,0 +1,217 @@
+//! Taking runs of facts in, and choosing the next run for a peer.
+
+use super::logs::{Lineage, SegmentIndex};
+use super::{Branch, Cut, Journal, News, Place, Segment, Verdict};
+use crate::fact::{Base, Run};
+use crate::limits::{JOURNAL_BRANCHES_FULL, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX};
+use crate::rows::Rows;
+use crate::statement::Statement;
+use crate::{FactId, Head, Lane, Result};
+
+/// The terms on which a replica takes facts.
+#[derive(Clone, Copy)]
+pub(crate) struct Admission {
+    /// What the quotas have left.
+    pub room_bytes: u64,
+    /// What the reserve for take-overs and bases has left (R16).
+    pub reserve_bytes: u64,
+    pub wall_s: u64,
+}
+
+impl Admission {
+    pub const UNLIMITED: Self = Self { room_bytes: u64::MAX, reserve_bytes: 0, wall_s: u64::MAX };
+}
+
+impl Journal {
+    /// Checks and stores a run from a peer. `ids` are its facts' hashes.
+    pub fn offer_run(
+        &mut self,
+        rows: &mut Rows,
+        mut run: Run,
+        mut ids: Vec<FactId>,
+        terms: Admission,
+    ) -> Result<Verdict> {
+        let (log, first) = (run.log, run.first);
+        let head = |index: usize| Head { log, seq: first + index as u64, fact: ids[index] };
+        let last = head(ids.len() - 1);
+        let Some(tenure) = self.tenure(rows, log.seat)? else { return Ok(Verdict::NeedsCommits) };
+
+        // Count the facts of the run that are held already. Most runs continue a tip.
+        let before = Head { log, seq: first - 1, fact: run.previous };
+        let mut after = self.find(rows, &before)?;
+        if after.is_none() && first > 1 {
+            return Ok(Verdict::NeedsFacts);
+        }
+        if self.find(rows, &last)?.is_some() {
+            return Ok(Verdict::Known);
+        }
+        let (mut held, mut lacking) = (0, ids.len() - 1);
+        while held < lacking {
+            let middle = (held + lacking) / 2;
+            match self.find(rows, &head(middle))? {
+                Some(place) => (held, after) = (middle + 1, Some(place)),
+                None => lacking = middle,
+            }
+        }
+        if let Some(previous) = ids.drain(..held).next_back() {
+            run.skip(held, previous);
+        }
+
+        let Some(lineage) = self.lineage_of(rows, &run, after)? else {
+            return Ok(Verdict::NeedsFacts);
+        };
+        let weight_bytes = run.weight_bytes();
+        let crowded = !self.is_tip(after) && !self.has_room_for_branch(log.seat);
+        if weight_bytes > terms.room_bytes || crowded {
+            let new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
+            let reserved = (new_base && !crowded) || self.is_awaited(rows, log, run.first)?;
+            if !reserved || weight_bytes > terms.reserve_bytes {
+                return Ok(Verdict::Full);
+            }
+        }
+        if weight_bytes > STATEMENT_BYTES_MAX as u64
+            || !run.signature.verify(&tenure.key.0, &last.digest(self.id))
+            || !self.may_lack_bodies(rows, &run, terms.wall_s)?
+        {
+            return Ok(Verdict::Refused);
+        }
+        if let Some(base) = &run.base {
+            if base.epoch > self.epoch.number {
+                return Ok(Verdict::NeedsCommits);
+            }
+            if !tenure.includes(base.epoch) || !self.is_whole_base(rows, base, &lineage)? {
+                return Ok(Verdict::Refused);
+            }
+        }
+        self.append(rows, run, ids, after, lineage)?;
+        Ok(Verdict::Stored)
+    }
+
+    /// What the first fact of `run` follows from, if all that is held. `after` is its previous.
+    pub fn lineage_of(
+        &self,
+        rows: &mut Rows,
+        run: &Run,
+        after: Option<Place>,
+    ) -> Result<Option<Lineage>> {
+        let Some(mut lineage) = self.find_all(rows, &run.parents)? else { return Ok(None) };
+        if let Some(after) = after {
+            lineage.join(&self.closure(rows, after)?);
+        }
+        Ok(Some(lineage))
+    }
+
+    /// Stores a run that was checked or written here, and returns the place of its last fact.
+    pub fn append(
+        &mut self,
+        rows: &mut Rows,
+        run: Run,
+        ids: Vec<FactId>,
+        after: Option<Place>,
+        mut lineage: Lineage,
+    ) -> Result<Place> {
+        lineage.based = lineage.based.max(run.base.as_ref().map_or(0, |base| base.epoch));
+        let tip = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
+        let branch = match after.filter(|_| self.is_tip(after)) {
+            Some(after) => after.branch,
+            None => {
+                let (start, parent) = (run.first - 1, after.map(|place| place.branch));
+                let lineage = lineage.clone();
+                self.root.branches.push(Branch {
+                    tip,
+                    start,
+                    parent,
+                    lineage,
+                    lineage_from: run.first,
+                });
+                self.root.branches.len() - 1
+            }
+        };
+        let held = &mut self.root.branches[branch];
+        held.tip = tip;
+        if run.names_others() {
+            (held.lineage, held.lineage_from) = (lineage.clone(), run.first);
+        }
+        self.root.bytes += run.weight_bytes();
+        self.dirty = true;
+
+        let last = Place { branch, seq: tip.seq };
+        let segment = Segment { index: SegmentIndex { first: run.first, ids, lineage }, run };
+        rows.put(&self.segment_key(last), &segment)?;
+        let first = segment.run.first;
+        self.news.push(News::Facts(segment.run, segment.index.ids));
+        self.credit_arrived(rows, first, tip)?;
+        Ok(last)
+    }
+
+    /// The next run that a peer holding `theirs` can store, main lane first. Adds it to `theirs`.
+    pub fn next_run(&self, rows: &mut Rows, theirs: &mut Cut, bulk: bool) -> Result<Option<Run>> {
+        let mut lacking: Vec<_> = self.branches().filter(|(tip, _)| !theirs.has(*tip)).collect();
+        lacking.retain(|(_, branch)| bulk || branch.tip.log.lane == Lane::Main);
+        lacking.sort_by_key(|(_, branch)| branch.tip.log.lane);
+        for (tip, branch) in lacking {
+            let seq = theirs.get(tip.branch).max(branch.start) + 1;
+            let Segment { index, mut run } = self.run_from(rows, Place { seq, ..tip })?;
+            if !theirs.covers(&index.lineage.ancestors) {
+                continue;
+            }
+            // Neighbours travel under the signature of the last one.
+            let mut weight_bytes = run.weight_bytes();
+            while run.last() < tip.seq && run.has_room(weight_bytes, 1) {
+                let next = self.run_from(rows, Place { seq: run.last() + 1, ..tip })?.run;
+                weight_bytes += next.weight_bytes();
+                if next.names_others() || !run.has_room(weight_bytes, next.bodies.len()) {
+                    break;
+                }
+                run.bodies.extend(next.bodies);
+                run.signature = next.signature;
+            }
+            theirs.raise(Place { seq: run.last(), ..tip });
+            return Ok(Some(run));
+        }
+        Ok(None)
+    }
+
+    /// The heads of `closings` that a base must name, given the bases among its ancestors (R11).
+    pub fn base_parents(
+        &self,
+        rows: &mut Rows,
+        closings: &[Statement],
+        based: u64,
+    ) -> Result<Vec<Head>> {
+        let mut parents = Vec::new();
+        for head in closings.iter().filter_map(Statement::closing).flat_map(|c| &c.heads) {
+            let left = self.tenure(rows, head.log.seat)?.and_then(|tenure| tenure.left);
+            if left.is_none_or(|left| left > based) && !parents.contains(head) {
+                parents.push(*head);
+            }
+        }
+        Ok(parents)
+    }
+
+    pub fn has_room_for_branch(&self, seat: u32) -> bool {
+        let most =
+            if self.root.branches.len() < JOURNAL_BRANCHES_FULL { SEAT_BRANCHES_MAX } else { 2 };
+        self.branches().filter(|(_, branch)| branch.tip.log.seat == seat).count() < most
+    }
+
+    /// The latest epoch that a fact of a current device is, or follows, a base for.
+    pub fn based(&self) -> u64 {
+        self.live_branches().map(|(_, branch)| branch.lineage.based).max().unwrap_or(0)
+    }
+
+    fn is_whole_base(&self, rows: &mut Rows, base: &Base, lineage: &Lineage) -> Result<bool> {
+        let Some(closed) = base.epoch.checked_sub(1) else { return Ok(false) };
+        let won = self.winner(rows, closed)?.id();
+        if !self.epoch_at(rows, closed)?.is_closed_by(self.id, won, &base.closings) {
+            return Ok(false);
+        }
+        let parents = self.base_parents(rows, &base.closings, lineage.based)?;
+        let needed = self.find_all(rows, &parents)?;
+        Ok(needed.is_some_and(|needed| lineage.ancestors.covers(&needed.ancestors)))
+    }
+
+    fn is_tip(&self, place: Option<Place>) -> bool {
+        place.is_some_and(|place| self.root.branches[place.branch].tip.seq == place.seq)
+    }
+}

@@ -1,0 +1,138 @@
+//! From receipts and closings to the settled facts (R4, R5) and to take-overs (R10).
+
+use super::{Cut, Journal, News, Place};
+use crate::ids::encode;
+use crate::roster::Epoch;
+use crate::rows::{RowKey, Rows, Table};
+use crate::statement::{Kind, Section, Statement};
+use crate::{Head, LogId, Result, SeatKey};
+
+/// A head that a closing names: the epoch, the guardian and the head.
+type Awaited = (u64, SeatKey, Head);
+
+impl Journal {
+    /// Counts `held` for `guardian` in epoch `from` and each later one in which it has its seat.
+    /// It never counts for an earlier epoch, whose closings may not name it.
+    pub(super) fn credit(
+        &mut self,
+        rows: &mut Rows,
+        from: u64,
+        guardian: SeatKey,
+        held: &Cut,
+    ) -> Result<()> {
+        for number in from..self.epoch.number {
+            let epoch = self.epoch_at(rows, number)?;
+            let key = self.key(Table::Covers).number(number);
+            let mut covers: Vec<Cut> = rows.need(&key)?;
+            if !epoch.circle.guardian(guardian).is_some_and(|index| covers[index].join(held)) {
+                return Ok(());
+            }
+            rows.put(&key, &covers)?;
+            self.settle(rows, self.acknowledged(&epoch, &covers))?;
+        }
+        if from <= self.epoch.number
+            && let Some(index) = self.epoch.circle.guardian(guardian)
+            && self.root.covers[index].join(held)
+        {
+            self.dirty = true;
+            self.settle_current(rows)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn settle_current(&mut self, rows: &mut Rows) -> Result<()> {
+        self.settle(rows, self.acknowledged(&self.epoch, &self.root.covers))
+    }
+
+    /// Counts the heads of a closing that are held, and remembers the rest.
+    pub(super) fn credit_closing(
+        &mut self,
+        rows: &mut Rows,
+        epoch: u64,
+        guardian: SeatKey,
+        heads: &[Head],
+    ) -> Result<()> {
+        let mut held = Cut::default();
+        for head in heads {
+            if let Some(place) = self.find(rows, head)? {
+                held.join(&self.closure(rows, place)?.ancestors);
+                continue;
+            }
+            let awaited: Awaited = (epoch, guardian, *head);
+            let key = self.waiting_key(head.log, head.seq).bytes(&encode(&awaited));
+            if rows.get::<Awaited>(&key)?.is_none() {
+                rows.put(&key, &awaited)?;
+                self.root.waiting += 1;
+            }
+        }
+        self.credit(rows, epoch, guardian, &held)
+    }
+
+    /// Counts the closings that waited for the facts from position `first` to `tip`.
+    pub(super) fn credit_arrived(&mut self, rows: &mut Rows, first: u64, tip: Head) -> Result<()> {
+        let mut from = self.waiting_key(tip.log, first);
+        let to = self.waiting_key(tip.log, tip.seq + 1);
+        while self.root.waiting > 0
+            && let Some((key, (epoch, guardian, head))) = rows.scan::<Awaited>(&from, &to, 1)?.pop()
+        {
+            if let Some(held) = self.find_all(rows, &[head])? {
+                rows.delete(&key)?;
+                self.root.waiting -= 1;
+                self.credit(rows, epoch, guardian, &held.ancestors)?;
+            }
+            from = key.next();
+        }
+        Ok(())
+    }
+
+    /// Whether a closing names a fact of `log`, at `seq` or above, that is not held.
+    pub(super) fn is_awaited(&self, rows: &mut Rows, log: LogId, seq: u64) -> Result<bool> {
+        let (from, to) = (self.waiting_key(log, seq), self.waiting_key(log, u64::MAX));
+        Ok(self.root.waiting > 0 && !rows.scan::<()>(&from, &to, 1)?.is_empty())
+    }
+
+    /// A quorum of the closings behind epoch `number` whose heads are all held, if there is one.
+    /// Every fact that was acknowledged before that epoch is below those heads.
+    pub fn take_over(&self, rows: &mut Rows, number: u64) -> Result<Option<Vec<Statement>>> {
+        let Some(closed) = number.checked_sub(1) else { return Ok(Some(Vec::new())) };
+        let won = self.winner(rows, closed)?.id();
+        let quorum = self.epoch_at(rows, closed)?.quorum();
+        let mut whole = Vec::new();
+        for statement in self.statements(rows, Section::of(closed), Kind::Closing)? {
+            if whole.len() < quorum
+                && let Some(closing) = statement.closing().filter(|c| c.proposal == won)
+                && self.find_all(rows, &closing.heads)?.is_some()
+            {
+                whole.push(statement);
+            }
+        }
+        Ok((whole.len() == quorum).then_some(whole))
+    }
+
+    /// The last fact in each branch of `epoch`'s devices that a quorum of `covers` includes.
+    fn acknowledged(&self, epoch: &Epoch, covers: &[Cut]) -> Vec<Place> {
+        let authored = self.branches().filter(|(_, held)| epoch.has_device(held.tip.log.seat));
+        let places = authored.filter_map(|(Place { branch, .. }, _)| {
+            let mut seqs: Vec<u64> = covers.iter().map(|cover| cover.get(branch)).collect();
+            seqs.sort_unstable_by(|a, b| b.cmp(a));
+            Some(Place { branch, seq: *seqs.get(epoch.quorum().checked_sub(1)?)? })
+        });
+        places.collect()
+    }
+
+    fn settle(&mut self, rows: &mut Rows, acknowledged: Vec<Place>) -> Result<()> {
+        for place in acknowledged {
+            if !self.root.settled.has(place) {
+                let closure = self.closure(rows, place)?;
+                self.root.settled.join(&closure.ancestors);
+                self.news.push(News::Settled);
+                self.dirty = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn waiting_key(&self, log: LogId, seq: u64) -> RowKey {
+        self.key(Table::Waiting).bytes(&encode(&log)).number(seq)
+    }
+}

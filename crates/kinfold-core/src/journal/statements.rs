@@ -1,0 +1,235 @@
+//! Taking statements in, and listing the ones held.
+
+use super::{Journal, News, Verdict};
+use crate::ids::encode;
+use crate::limits::{
+    APPROVALS_MAX, CHALLENGE_FACTS_MAX, DEVICE_PROPOSALS_MAX, HEADS_MAX, KEY_SHARES_PAGE_MAX,
+    REQUESTS_MAX, STATEMENT_BYTES_MAX,
+};
+use crate::proposal::{Change, Motion};
+use crate::roster::Epoch;
+use crate::rows::{RowKey, Rows, Table};
+use crate::statement::{Body, Item, Kind, Section, Slot, Statement};
+use crate::{Result, Role, SeatKey};
+
+impl Journal {
+    /// Checks and stores a statement from a peer.
+    pub fn offer_statement(&mut self, rows: &mut Rows, statement: &Statement) -> Result<Verdict> {
+        self.take_statement(rows, statement, false)
+    }
+
+    /// Stores a statement that was signed or checked here.
+    pub fn keep_statement(&mut self, rows: &mut Rows, statement: &Statement) -> Result<Verdict> {
+        self.take_statement(rows, statement, true)
+    }
+
+    /// The inventory of one section.
+    pub fn items(&self, rows: &mut Rows, section: Section) -> Result<Vec<Item>> {
+        if self.is_shelved(section) {
+            return Ok(rows.get(&self.shelf_key(section))?.unwrap_or_default());
+        }
+        Ok(self.root.recent.iter().filter(|item| item.slot.section == section).copied().collect())
+    }
+
+    pub fn item(&self, rows: &mut Rows, slot: Slot) -> Result<Option<Item>> {
+        Ok(self.items(rows, slot.section)?.into_iter().find(|item| item.slot == slot))
+    }
+
+    pub fn statement(&self, rows: &mut Rows, slot: Slot) -> Result<Option<Statement>> {
+        self.item(rows, slot)?.map(|_| rows.need(&self.slot_key(slot))).transpose()
+    }
+
+    pub fn statements(
+        &self,
+        rows: &mut Rows,
+        section: Section,
+        kind: Kind,
+    ) -> Result<Vec<Statement>> {
+        let items = self.items(rows, section)?.into_iter().filter(|item| item.slot.kind == kind);
+        items.map(|item| rows.need(&self.slot_key(item.slot))).collect()
+    }
+
+    /// The sections below this one are no longer in `recent`.
+    pub fn first_recent(&self) -> Section {
+        Section::of(self.epoch.number.saturating_sub(1))
+    }
+
+    pub fn slot_key(&self, slot: Slot) -> RowKey {
+        self.key(Table::Statement).number(slot.section.0).bytes(&[slot.kind as u8]).bytes(&slot.tag)
+    }
+
+    /// Brings the statements in line with an epoch that has just begun.
+    pub(super) fn turn_over(&mut self, rows: &mut Rows) -> Result<()> {
+        let (mut shelf, mut early) = (Vec::new(), Vec::new());
+        for item in std::mem::take(&mut self.root.recent) {
+            let (slot, key) = (item.slot, self.slot_key(item.slot));
+            let current = slot.section == Section::of(self.epoch.number);
+            let mut kept = !slot.kind.is_passing();
+            if current || slot.section == Section::STANDING {
+                let statement: Statement = rows.need(&key)?;
+                kept = signer(&self.epoch, &statement).is_some();
+                early.extend((kept && current).then_some(statement));
+            }
+            match (kept, self.is_shelved(slot.section)) {
+                (false, _) => rows.delete(&key)?,
+                (true, false) => self.root.recent.push(item),
+                (true, true) => shelf.push(item),
+            }
+        }
+        if let Some(item) = shelf.first() {
+            rows.put(&self.shelf_key(item.slot.section), &shelf)?;
+            self.root.shelved =
+                shelf.iter().fold(self.root.shelved, |sum, i| sum.wrapping_add(i.id));
+        }
+        early.iter().try_for_each(|statement| self.count_statement(rows, statement))
+    }
+
+    fn take_statement(
+        &mut self,
+        rows: &mut Rows,
+        statement: &Statement,
+        checked: bool,
+    ) -> Result<Verdict> {
+        let (slot, current) = (statement.slot(), self.epoch.number);
+        // A guardian that has closed may speak in the next epoch before its commit exists.
+        let ahead = u64::from(matches!(slot.kind, Kind::Receipt | Kind::KeyShares));
+        if self.root.chain == 0 || statement.epoch > current + ahead {
+            return Ok(Verdict::NeedsCommits);
+        }
+        let digest = statement.digest(self.id);
+        let item = Item { slot, version: statement.version, id: digest.short() };
+        let replaced = self.item(rows, slot)?;
+        if replaced >= Some(item) || (slot.kind.is_passing() && statement.epoch < current) {
+            return Ok(Verdict::Known);
+        }
+
+        let past = statement.epoch < current && !slot.kind.is_standing();
+        let past = past.then(|| self.epoch_at(rows, statement.epoch)).transpose()?;
+        let epoch = past.as_ref().unwrap_or(&self.epoch);
+        let key = match &statement.body {
+            Body::Ready(_) => Some(statement.author.0),
+            _ => signer(epoch, statement),
+        };
+        let genuine = |key| checked || statement.signature.verify(&key, &digest);
+        if !key.is_some_and(genuine) || !self.is_allowed(rows, epoch, statement)? {
+            return Ok(Verdict::Refused);
+        }
+        // A receipt replaces an older one, so it must count for at least as much from the start.
+        if let Body::Receipt { heads, .. } = &statement.body
+            && self.find_all(rows, heads)?.is_none()
+        {
+            return Ok(Verdict::NeedsFacts);
+        }
+
+        rows.put(&self.slot_key(slot), statement)?;
+        if self.is_shelved(slot.section) {
+            let mut shelf = self.items(rows, slot.section)?;
+            place(&mut shelf, item);
+            rows.put(&self.shelf_key(slot.section), &shelf)?;
+            let gone = replaced.map_or(0, |item| item.id);
+            self.root.shelved = self.root.shelved.wrapping_add(item.id).wrapping_sub(gone);
+        } else {
+            place(&mut self.root.recent, item);
+        }
+        self.dirty = true;
+        self.news.push(News::Statement(statement.clone()));
+        self.count_statement(rows, statement)?;
+        Ok(Verdict::Stored)
+    }
+
+    /// Whether a genuine statement is well formed and within its author's quota.
+    fn is_allowed(&self, rows: &mut Rows, epoch: &Epoch, statement: &Statement) -> Result<bool> {
+        let author = statement.author;
+        Ok(match &statement.body {
+            Body::Vote { approved, vote } => {
+                approved.len() <= APPROVALS_MAX && vote.accept <= vote.promise
+            }
+            Body::Proposal(proposal) => {
+                let Motion::Change { proposer, .. } = proposal.motion else { return Ok(false) };
+                let within_quota = self.count_by(rows, statement, author)? < DEVICE_PROPOSALS_MAX
+                    || self.poll(rows)?.approvals(proposal.id()) > 0;
+                proposer == author
+                    && within_quota
+                    && encode(proposal).len() <= STATEMENT_BYTES_MAX / 2
+                    && self.admit(rows, proposal)?.is_ok()
+            }
+            Body::Ready(id) => matches!(
+                self.poll(rows)?.proposal(*id).and_then(|proposal| proposal.change()),
+                Some(Change::Deal { circle, .. }) if circle.guardian(author).is_some()
+            ),
+            Body::Closing(closing) => {
+                closing.heads.len() <= HEADS_MAX && self.count_by(rows, statement, author)? < 2
+            }
+            Body::KeyShares { page, .. } => {
+                let page_bytes_max = 1024 * (KEY_SHARES_PAGE_MAX + 1);
+                *page <= (statement.epoch - epoch.dealt + 1) / KEY_SHARES_PAGE_MAX as u64
+                    && encode(statement).len() <= page_bytes_max
+            }
+            Body::Receipt { heads, .. } => heads.len() <= HEADS_MAX,
+            Body::Stance(stance) => {
+                let mut requests = stance.requests.iter().map(|(request, _)| request);
+                requests.len() <= REQUESTS_MAX
+                    && requests.all(|r| r.journal() == self.id && r.is_genuine())
+            }
+            Body::Objections(requests) => requests.len() <= REQUESTS_MAX,
+            Body::Challenge { facts, .. } => facts.len() <= CHALLENGE_FACTS_MAX,
+            Body::SeatLost | Body::Proof { .. } => true,
+        })
+    }
+
+    /// Draws the consequences of a stored statement.
+    fn count_statement(&mut self, rows: &mut Rows, statement: &Statement) -> Result<()> {
+        let Statement { author, epoch, .. } = *statement;
+        match &statement.body {
+            Body::Receipt { heads, .. } => {
+                let held = self.find_all(rows, heads)?.unwrap_or_default();
+                self.credit(rows, epoch, author, &held.ancestors)
+            }
+            Body::Closing(closing) => {
+                if !self.root.halted && self.count_by(rows, statement, author)? > 1 {
+                    self.root.halted = true;
+                    self.news.push(News::Halted);
+                }
+                self.credit_closing(rows, epoch, author, &closing.heads)
+            }
+            Body::Stance(_) if !self.root.leavers_free => {
+                self.root.leavers_free = self.taken_over_count(rows)? == self.root.covers.len();
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// How many statements like `statement`, in kind and section, `author` has here.
+    fn count_by(&self, rows: &mut Rows, statement: &Statement, author: SeatKey) -> Result<usize> {
+        let Slot { section, kind, .. } = statement.slot();
+        Ok(self.statements(rows, section, kind)?.iter().filter(|s| s.author == author).count())
+    }
+
+    fn is_shelved(&self, section: Section) -> bool {
+        section != Section::STANDING && section < self.first_recent()
+    }
+
+    fn shelf_key(&self, section: Section) -> RowKey {
+        self.key(Table::Shelf).number(section.0)
+    }
+}
+
+/// The key that must have signed `statement`, if its author may make it in `epoch`.
+fn signer(epoch: &Epoch, statement: &Statement) -> Option<[u8; 32]> {
+    let (role, seat) = epoch.seat(statement.author)?;
+    let needed = match &statement.body {
+        Body::SeatLost => return Some(seat.phone().0),
+        Body::Proposal(_) | Body::Objections(_) | Body::Challenge { .. } => Role::Device,
+        Body::Proof { device, .. } => epoch.device(*device).map(|_| Role::Guardian)?,
+        _ => Role::Guardian,
+    };
+    (role == needed).then_some(seat.key.0)
+}
+
+fn place(items: &mut Vec<Item>, item: Item) {
+    match items.binary_search_by_key(&item.slot, |held| held.slot) {
+        Ok(index) => items[index] = item,
+        Err(index) => items.insert(index, item),
+    }
+}

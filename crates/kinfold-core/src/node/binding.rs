@@ -1,0 +1,244 @@
+//! Keeping the vault and the store in step: data first, then the vault, then the network (R13).
+//!
+//! Each change to the vault goes into the store's own commit first, under a stamp that names the
+//! vault's stamp before it. So a node that opens can tell a crash between the two writes, which it
+//! completes, from an old data folder or an old vault.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::record::{Own, Record};
+use crate::crypto::{DataKey, Rng, SigningSecret};
+use crate::ids::{decode, encode};
+use crate::rows::{RowKey, Rows, Table};
+use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Vault, VaultContents};
+
+/// The version of the vault's contents.
+const VAULT_VERSION: u32 = 1;
+
+/// The vault in memory. A relay has an empty one that is never stored.
+pub(super) struct Keeper {
+    vault: Option<Box<dyn Vault>>,
+    secrets: Secrets,
+    bound: Bound,
+    /// `bound` as the vault holds it.
+    stored: Vec<u8>,
+    changed: BTreeSet<JournalId>,
+    own_changed: bool,
+    new_secret: bool,
+}
+
+/// How the store and the vault stand to each other.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Standing {
+    InStep,
+    StoreBehind,
+    VaultStale,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Secrets {
+    phone: SigningSecret,
+    /// Encrypts the data keys in the store, which may be backed up.
+    local: DataKey,
+    seats: BTreeMap<SeatKey, SigningSecret>,
+    /// A repair has begun, so the store may lack rows.
+    repairing: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Bound {
+    stamp: Stamp,
+    records: BTreeMap<JournalId, Record>,
+    own: Own,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Stamp {
+    count: u64,
+    nonce: u64,
+}
+
+/// One change to [`Bound`]: the stamps before and after, and the parts that changed.
+type Binding<R, O> = (Stamp, Stamp, Vec<(JournalId, R)>, O);
+
+impl Keeper {
+    pub fn new(vault: Option<Box<dyn Vault>>, rng: &mut Rng) -> Self {
+        let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
+        let secrets = Secrets { phone, local, seats: BTreeMap::new(), repairing: false };
+        Self::with(vault, secrets, Bound::default())
+    }
+
+    /// Reads the vault, and says whether it is a copy. An empty one makes a new phone.
+    pub fn load(mut vault: Box<dyn Vault>, rng: &mut Rng) -> Result<(Self, bool)> {
+        let (blob, copied) = match vault.load()? {
+            VaultContents::Current(blob) => (Zeroizing::new(blob), false),
+            VaultContents::Copied(blob) => (Zeroizing::new(blob), true),
+            VaultContents::Empty => return Ok((Self::new(Some(vault), rng), true)),
+        };
+        let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
+        let (version, rest) = postcard::take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
+        if version != VAULT_VERSION {
+            return Err(Error::Invalid(format!("vault format {version} needs a newer Kinfold")));
+        }
+        let (secrets, bound) = decode(rest).ok_or_else(unreadable)?;
+        Ok((Self::with(Some(vault), secrets, bound), copied))
+    }
+
+    /// Compares the store with the vault, and completes a change that a crash cut in two.
+    pub fn compare(&mut self, rows: &mut Rows) -> Result<Standing> {
+        let binding: Option<Binding<Record, Own>> = rows.get(&binding_key())?;
+        let Some((before, after, records, own)) = binding else { return Ok(Standing::StoreBehind) };
+        if before == self.bound.stamp && before.count > 0 {
+            self.bound.records.extend(records);
+            (self.bound.own, self.bound.stamp) = (own, after);
+            // The commit that a killed process left in the page cache may not be on disk yet.
+            rows.put(&RowKey::new(0, Table::Version), &crate::rows::STORE_VERSION)?;
+            rows.commit()?;
+            self.store_bound()?;
+        }
+        Ok(match after == self.bound.stamp {
+            true => Standing::InStep,
+            false if after.count > self.bound.stamp.count => Standing::VaultStale,
+            false => Standing::StoreBehind,
+        })
+    }
+
+    /// Syncs the store and then the vault, each only if it changed.
+    pub fn commit(
+        &mut self,
+        rows: &mut Rows,
+        rng: &mut Rng,
+        counters: &mut Counters,
+    ) -> Result<()> {
+        // A secret is never in the store, so it must be in the vault before the store names it.
+        if std::mem::take(&mut self.new_secret) {
+            counters.vault_writes += 1;
+            self.store_vault()?;
+        }
+        let binds = std::mem::take(&mut self.own_changed) || !self.changed.is_empty();
+        if binds {
+            let before = self.bound.stamp;
+            self.bound.stamp = Stamp { count: before.count + 1, nonce: rng.u64() };
+            let changed = std::mem::take(&mut self.changed).into_iter();
+            let records =
+                changed.filter_map(|id| Some((id, self.bound.records.get(&id)?))).collect();
+            let binding: Binding<&Record, &Own> =
+                (before, self.bound.stamp, records, &self.bound.own);
+            rows.put(&binding_key(), &binding)?;
+        }
+        if rows.dirty {
+            counters.store_commits += 1;
+            rows.commit()?;
+        }
+        if binds {
+            counters.vault_writes += 1;
+            self.store_bound()?;
+        }
+        Ok(())
+    }
+
+    /// Stores the records under a stamp that no store has, so that none is trusted to match.
+    pub fn store_now(&mut self) -> Result<()> {
+        self.bound.stamp.nonce = !self.bound.stamp.nonce;
+        self.store_bound()
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.vault.is_none()
+    }
+
+    pub fn is_repairing(&self) -> bool {
+        self.secrets.repairing
+    }
+
+    /// Notes, before any row goes, that the store is about to lose some.
+    pub fn begin_repair(&mut self) -> Result<()> {
+        self.secrets.repairing = true;
+        self.store_vault()
+    }
+
+    /// Takes effect with the next commit.
+    pub fn end_repair(&mut self) {
+        self.secrets.repairing = false;
+    }
+
+    pub fn phone(&self) -> &SigningSecret {
+        &self.secrets.phone
+    }
+
+    pub fn local_key(&self) -> &DataKey {
+        &self.secrets.local
+    }
+
+    pub fn secret(&self, seat: SeatKey) -> Result<&SigningSecret> {
+        let secret = self.secrets.seats.get(&seat);
+        secret.ok_or_else(|| Error::Refused("this phone no longer has that seat".into()))
+    }
+
+    /// Makes a key. It is erased once no record names it.
+    pub fn new_secret(&mut self, rng: &mut Rng) -> SeatKey {
+        let secret = SigningSecret::generate(rng);
+        let key = SeatKey(secret.public());
+        self.secrets.seats.insert(key, secret);
+        self.new_secret = true;
+        key
+    }
+
+    pub fn records(&self) -> &BTreeMap<JournalId, Record> {
+        &self.bound.records
+    }
+
+    pub fn record(&self, id: JournalId) -> Result<&Record> {
+        self.bound.records.get(&id).ok_or_else(|| unknown(id))
+    }
+
+    pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
+        let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
+        self.changed.insert(id);
+        Ok(record)
+    }
+
+    pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
+        self.changed.insert(id);
+        self.bound.records.entry(id).or_insert(new)
+    }
+
+    pub fn own(&self) -> &Own {
+        &self.bound.own
+    }
+
+    pub fn own_mut(&mut self) -> &mut Own {
+        self.own_changed = true;
+        &mut self.bound.own
+    }
+
+    fn with(vault: Option<Box<dyn Vault>>, secrets: Secrets, bound: Bound) -> Self {
+        let (stored, changed) = (encode(&bound), BTreeSet::new());
+        Self { vault, secrets, bound, stored, changed, own_changed: false, new_secret: false }
+    }
+
+    fn store_bound(&mut self) -> Result<()> {
+        let records = self.bound.records.values();
+        let named: BTreeSet<_> = records.flat_map(|r| r.seats.iter().chain(&r.founding)).collect();
+        self.secrets.seats.retain(|key, _| named.contains(key));
+        self.stored = encode(&self.bound);
+        self.store_vault()
+    }
+
+    fn store_vault(&mut self) -> Result<()> {
+        let Some(vault) = &mut self.vault else { return Ok(()) };
+        let secrets = Zeroizing::new(encode(&(VAULT_VERSION, &self.secrets)));
+        Ok(vault.store(&Zeroizing::new([&secrets[..], &self.stored].concat()))?)
+    }
+}
+
+fn binding_key() -> RowKey {
+    RowKey::new(0, Table::Binding)
+}
+
+fn unknown(id: JournalId) -> Error {
+    Error::NotFound(format!("this phone does not hold journal {id:.16}"))
+}

@@ -1,0 +1,149 @@
+//! Everything that a phone does for one journal without being asked, and how it signs.
+
+use super::Node;
+use super::record::Record;
+use crate::journal::Journal;
+use crate::statement::{Body, Kind, Slot, Statement};
+use crate::{Event, JournalId, Result, Role, SeatKey};
+
+impl Node {
+    /// Does every step that what the phone holds allows.
+    pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
+        journal.compact(&mut self.rows, self.now.wall_s)?;
+        if self.keeper.record(journal.id).is_err() {
+            return Ok(());
+        }
+        self.follow_roster(journal)?;
+        self.plan(journal)?;
+        if self.own_journal() == Some(journal.id) {
+            self.gather_keys(journal)?;
+            self.index(journal)?;
+        }
+        self.catch_up(journal)?;
+        if self.keeper.record(journal.id)?.behind {
+            return Ok(());
+        }
+        // A phone fetches before it signs: a peer may hold proof that its vault is stale (R15).
+        let may_sign = self.net.has_fetched(journal.id) && !journal.root.halted;
+        if may_sign {
+            self.report_lost_seat(journal)?;
+            self.guard(journal)?;
+        }
+        if self.own_journal() == Some(journal.id) {
+            self.serve_owner(journal, may_sign)?;
+        }
+        self.retire_if_free(journal)
+    }
+
+    /// Ends "catching up" once the store holds all that the vault remembers (R14).
+    pub(super) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        if !record.behind || journal.root.chain < record.chain {
+            return Ok(());
+        }
+        let shown = journal.find_all(&mut self.rows, &record.shown)?;
+        if !shown.is_some_and(|shown| journal.root.settled.covers(&shown.ancestors))
+            || journal.find_all(&mut self.rows, &record.guardian.held)?.is_none()
+        {
+            return Ok(());
+        }
+        let record = self.keeper.record_mut(journal.id)?;
+        record.behind = false;
+        for statement in record.guardian.vote.iter().chain(&record.guardian.closing) {
+            journal.keep_statement(&mut self.rows, statement)?;
+        }
+        self.emit(Event::Settled(journal.id));
+        journal.try_commit(&mut self.rows)
+    }
+
+    /// Signs and stores a statement. It leaves only after the vault remembers its version.
+    pub(super) fn say(
+        &mut self,
+        journal: &mut Journal,
+        author: SeatKey,
+        epoch: u64,
+        body: Body,
+    ) -> Result<Statement> {
+        // Key shares bind nobody, so they may be given again and need no write to the vault.
+        let version = if let Body::KeyShares { .. } = body {
+            0
+        } else {
+            let record = self.keeper.record_mut(journal.id)?;
+            record.chain = journal.root.chain;
+            record.version += 1;
+            record.version
+        };
+        let statement = Statement::new(author, epoch, version, body);
+        let statement = statement.sign(journal.id, self.keeper.secret(author)?);
+        journal.keep_statement(&mut self.rows, &statement)?;
+        Ok(statement)
+    }
+
+    /// Makes the vault remember the view that is about to be shown.
+    pub(super) fn bind_view(&mut self, journal: &Journal) -> Result<()> {
+        let shown = journal.heads(&mut self.rows, &journal.root.settled)?;
+        let record = self.keeper.record(journal.id)?;
+        if (&record.shown, record.chain) != (&shown, journal.root.chain) {
+            let record = self.keeper.record_mut(journal.id)?;
+            (record.shown, record.chain) = (shown, journal.root.chain);
+        }
+        Ok(())
+    }
+
+    pub(super) fn lose_seats(&mut self, id: JournalId) -> Result<()> {
+        if !self.keeper.record(id)?.seats.is_empty() {
+            self.keeper.record_mut(id)?.lose_seats();
+            self.emit(Event::SeatLost(id));
+            self.due.insert(id);
+        }
+        if self.own_journal() == Some(id) {
+            self.refuse_all("this phone's vault was stale, so it lost its seat");
+        }
+        Ok(())
+    }
+
+    fn report_lost_seat(&mut self, journal: &mut Journal) -> Result<()> {
+        let lost = self.keeper.record(journal.id)?.lost.iter();
+        if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
+            && journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat, 0))?.is_none()
+        {
+            let statement = Statement::new(seat, 0, 0, Body::SeatLost);
+            journal
+                .keep_statement(&mut self.rows, &statement.sign(journal.id, self.keeper.phone()))?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the record's role and contacts in line with the roster.
+    fn follow_roster(&mut self, journal: &Journal) -> Result<()> {
+        let (record, epoch) = (self.keeper.record(journal.id)?, &journal.epoch);
+        if journal.root.chain == 0 || journal.root.chain < record.chain {
+            return Ok(());
+        }
+        let seated = match record.unseated {
+            Some(seat) => journal.was_seated(&mut self.rows, &seat.0)?,
+            None => false,
+        };
+        let seat = record.seat_in(epoch);
+        let role = seat.map_or(record.role, |(role, _)| role);
+        // A phone that is not seated yet keeps the contacts that it was handed, which may be newer.
+        let contacts =
+            seat.map(|_| journal.contacts()).filter(|contacts| *contacts != record.contacts);
+        if seated || role != record.role || contacts.is_some() || record.identity.is_none() {
+            let record: &mut Record = self.keeper.record_mut(journal.id)?;
+            (record.role, record.identity) = (role, Some(epoch.identity));
+            record.unseated = record.unseated.filter(|_| !seated);
+            if let Some(contacts) = contacts {
+                record.contacts = contacts;
+            }
+            if seat.is_some() {
+                record.chain = journal.root.chain;
+                record.lost.clear();
+            }
+            if role != Role::Device {
+                self.due.extend(self.own_journal());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
+
+use super::{DAY_S, Node};
+use crate::journal::{Journal, Place};
+use crate::limits::{CHALLENGE_FACTS_MAX, GRACE_S};
+use crate::statement::{Body, Kind, Section, Slot};
+use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey};
+
+const NAMESPACE: &[u8] = b"kinfold 1 health";
+/// A device challenges its guardians this often by itself.
+const CHALLENGE_EVERY_S: u64 = 7 * DAY_S;
+
+impl Node {
+    /// Challenges every guardian now. Each answers in its next wake.
+    pub fn check_health(&mut self) -> Result<()> {
+        self.with(self.own()?, |node, journal| {
+            let phase = node.phase(journal)?;
+            if phase != Phase::Active {
+                return Err(node.inactive(journal, phase)?);
+            }
+            node.note_proofs(journal)?;
+            node.keeper.record_mut(journal.id)?.device.wants_challenge = true;
+            node.due.insert(journal.id);
+            Ok(())
+        })
+    }
+
+    /// When each guardian last proved that it holds the data and its share.
+    pub fn health(&mut self) -> Result<Health> {
+        self.with(self.own()?, |node, journal| {
+            node.note_proofs(journal)?;
+            let members =
+                node.members(journal)?.into_iter().filter(|member| member.role == Role::Guardian);
+            let (stances, record) =
+                (journal.stances(&mut node.rows)?, &node.keeper.record(journal.id)?.device);
+            let guardians =
+                members.zip(&journal.epoch.circle.guardians).map(|(member, seat)| GuardianHealth {
+                    phone: member.phone,
+                    name: member.name,
+                    proved_s: record
+                        .proved
+                        .iter()
+                        .find(|(by, _)| *by == seat.key)
+                        .map(|(_, at_s)| *at_s),
+                    needs_seat: member.needs_seat,
+                    resigned_until_s: stances
+                        .iter()
+                        .find(|(by, _)| *by == seat.key)
+                        .and_then(|(_, s)| s.resigned_until_s),
+                });
+            let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.now.wall_s);
+            let sound = guardians.iter().filter(|guardian| {
+                guardian.proved_s.is_some_and(|at_s| wall_s.abs_diff(at_s) <= GRACE_S)
+                    && guardian.resigned_until_s.is_none_or(|until_s| wall_s < until_s)
+                    && !guardian.needs_seat
+            });
+            let threshold = journal.epoch.quorum();
+            Ok(Health {
+                recoverable: threshold > 0 && sound.count() >= threshold,
+                threshold,
+                guardians,
+            })
+        })
+    }
+
+    pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
+        let (record, wall_s) = (&self.keeper.record(journal.id)?.device, self.now.wall_s);
+        let due =
+            record.wants_challenge || record.challenged_s.abs_diff(wall_s) >= CHALLENGE_EVERY_S;
+        let Some(device) = self.device(journal).filter(|_| due) else { return Ok(()) };
+        self.note_proofs(journal)?;
+        let settled: Vec<Place> = journal.root.settled.places().collect();
+        let mut facts = Vec::new();
+        for _ in (0..CHALLENGE_FACTS_MAX).filter(|_| !settled.is_empty()) {
+            let top = settled[self.rng.below(settled.len() as u64) as usize];
+            let place = journal.below(top, 1 + self.rng.below(top.seq)).unwrap_or(top);
+            facts.push(journal.head_at(&mut self.rows, place)?);
+        }
+        let nonce = Hash(self.rng.bytes());
+        self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
+        let record = &mut self.keeper.record_mut(journal.id)?.device;
+        (record.challenged_s, record.wants_challenge) = (wall_s, false);
+        Ok(())
+    }
+
+    /// A guardian's answers to the challenges that it has not met yet.
+    pub(super) fn prove(&mut self, journal: &mut Journal) -> Result<()> {
+        let challenges =
+            journal.root.recent.iter().filter(|item| item.slot.kind == Kind::Challenge);
+        let asked = challenges.fold(0u64, |sum, item| sum.wrapping_add(item.id));
+        let me = self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
+        let Some(me) = me.filter(|_| asked != journal.root.local.answered) else { return Ok(()) };
+        let deal = self.deal_at(journal, journal.epoch.dealt)?;
+        let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(()) };
+        let mut all = true;
+        for challenge in journal.statements(&mut self.rows, Section::STANDING, Kind::Challenge)? {
+            let Body::Challenge { nonce, facts } = challenge.body else { continue };
+            let Some(digest) = self.sample(journal, me.1, nonce, &facts)? else {
+                all = false;
+                continue;
+            };
+            let (device, share) = (challenge.author, share.sign(NAMESPACE, &nonce.0));
+            let body = Body::Proof { device, nonce, digest, share };
+            if journal
+                .statement(&mut self.rows, proof_slot(me.1, device))?
+                .is_none_or(|said| said.body != body)
+            {
+                self.say(journal, me.1, 0, body)?;
+            }
+        }
+        if all {
+            (journal.root.local.answered, journal.dirty) = (asked, true);
+        }
+        Ok(())
+    }
+
+    /// Checks the answers to this device's last challenge.
+    fn note_proofs(&mut self, journal: &Journal) -> Result<()> {
+        let (Some(device), Some(group)) = (self.device(journal), &journal.epoch.group) else {
+            return Ok(());
+        };
+        let challenge =
+            journal.statement(&mut self.rows, Slot::new(0, Kind::Challenge, device.seat.key, 0))?;
+        let record = self.keeper.record(journal.id)?;
+        let Some(Body::Challenge { nonce, facts }) =
+            challenge.filter(|_| !record.behind).map(|c| c.body)
+        else {
+            return Ok(());
+        };
+        let (at_s, mut proved) = (record.device.challenged_s, record.device.proved.clone());
+        proved.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());
+        for (index, seat) in journal.epoch.circle.guardians.iter().enumerate() {
+            if !proved.contains(&(seat.key, at_s))
+                && let Some(proof) =
+                    journal.statement(&mut self.rows, proof_slot(seat.key, device.seat.key))?
+                && let Body::Proof { digest, share, .. } = proof.body
+                && self.sample(journal, seat.key, nonce, &facts)? == Some(digest)
+                && group.verify_partial(index, NAMESPACE, &nonce.0, &share)
+            {
+                proved.retain(|(by, _)| *by != seat.key);
+                proved.push((seat.key, at_s));
+            }
+        }
+        if proved != self.keeper.record(journal.id)?.device.proved {
+            self.keeper.record_mut(journal.id)?.device.proved = proved;
+        }
+        Ok(())
+    }
+
+    /// A digest of the bodies of `facts` that only their holder can make, if they are all held.
+    fn sample(
+        &mut self,
+        journal: &Journal,
+        guardian: SeatKey,
+        nonce: Hash,
+        facts: &[Head],
+    ) -> Result<Option<Hash>> {
+        let mut hasher =
+            blake3::Hasher::new_keyed(&Hash::of("kinfold 1 proof", &(nonce, guardian)).0);
+        for head in facts {
+            let Some(place) = journal.find(&mut self.rows, head)? else { return Ok(None) };
+            // Replicas drop compacted bodies at different times, so those prove nothing.
+            if !journal.is_compacted(&mut self.rows, head)? {
+                hasher.update(journal.body(&mut self.rows, place)?.bytes());
+            }
+        }
+        Ok(Some(Hash(hasher.finalize().into())))
+    }
+}
+
+fn proof_slot(guardian: SeatKey, device: SeatKey) -> Slot {
+    Slot::new(0, Kind::Proof, guardian, Hash(device.0).short())
+}

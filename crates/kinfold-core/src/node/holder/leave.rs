@@ -1,0 +1,72 @@
+//! Leaving a roster: when a phone may stop following a journal and drop its data (R10).
+
+use crate::journal::Journal;
+use crate::limits::GRACE_S;
+use crate::node::Node;
+use crate::node::record::GuardianRecord;
+use crate::{Error, JournalId, Result, Role};
+
+impl Node {
+    /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it is
+    /// replaced, or for 30 days. A friend promises nothing, so it leaves at once.
+    pub fn resign(&mut self, journal: JournalId) -> Result<()> {
+        let wall_s = self.now.wall_s;
+        let notice_s = match self.keeper.record(journal)?.role {
+            Role::Guardian => GRACE_S,
+            Role::Friend => 0,
+            Role::Device => {
+                return Err(Error::Refused("a device is removed, and cannot resign".into()));
+            }
+        };
+        self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(wall_s + notice_s);
+        self.due.insert(journal);
+        Ok(())
+    }
+
+    pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
+        let (record, wall_s) = (self.keeper.record(journal.id)?, self.now.wall_s);
+        let resigned = record.guardian.resigned_until_s.is_some_and(|until_s| until_s <= wall_s);
+        let stays = journal.root.chain == 0
+            || record.unseated.is_some()
+            || !record.lost.is_empty()
+                && journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key))
+            || record.seat_in(&journal.epoch).is_some();
+        if record.retired || (stays && !resigned) {
+            return Ok(());
+        }
+        if record.role == Role::Guardian && !resigned && !self.is_relieved(journal)? {
+            return Ok(());
+        }
+        let record = self.keeper.record_mut(journal.id)?;
+        (record.retired, record.unseated) = (true, None);
+        (record.seats, record.contacts) = (Vec::new(), Vec::new());
+        record.guardian = GuardianRecord::default();
+        if record.role != Role::Device {
+            // Only the commits stay, so this phone can no longer show the view that it showed.
+            record.behind = true;
+            if journal.root.number != 0 {
+                let (old, new) = (journal.root.number, self.totals.allocate());
+                let rebuilt = Journal::rebuild(&mut self.rows, old, new, false)?;
+                *journal = rebuilt.ok_or_else(crate::rows::missing)?;
+            }
+            self.due.extend(self.own_journal());
+        }
+        self.review_access(journal)?;
+        self.plan(journal)
+    }
+
+    /// Whether all of the new guardians hold the data, or a quorum has for 30 days.
+    fn is_relieved(&mut self, journal: &Journal) -> Result<bool> {
+        if journal.root.leavers_free {
+            return Ok(true);
+        }
+        let free_at_s = self.keeper.record(journal.id)?.guardian.free_at_s;
+        if free_at_s.is_none()
+            && journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
+        {
+            self.keeper.record_mut(journal.id)?.guardian.free_at_s =
+                Some(self.now.wall_s + GRACE_S);
+        }
+        Ok(free_at_s.is_some_and(|at_s| at_s <= self.now.wall_s))
+    }
+}

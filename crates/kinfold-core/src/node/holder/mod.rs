@@ -1,0 +1,37 @@
+//! What a phone does for the journals of other people.
+
+mod key_shares;
+mod leave;
+mod receipts;
+mod stance;
+mod vote;
+
+use super::Node;
+use crate::journal::Journal;
+use crate::{Result, Role};
+
+impl Node {
+    /// A guardian's duties. It has fetched, and holds all that its vault remembers.
+    pub(super) fn guard(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        if journal.root.chain == 0 || record.retired || record.role == Role::Device {
+            return Ok(());
+        }
+        // Each of these can complete a commit, after which there is more to do.
+        loop {
+            let chain = journal.root.chain;
+            self.close_past_epochs(journal)?;
+            self.publish_stance(journal)?;
+            self.confirm_deals(journal)?;
+            self.vote(journal)?;
+            journal.try_commit(&mut self.rows)?;
+            if journal.root.chain == chain {
+                break;
+            }
+        }
+        let decided = self.decided(journal)?;
+        self.give_key_shares(journal, decided.as_ref())?;
+        self.give_receipts(journal, decided.as_ref())?;
+        self.prove(journal)
+    }
+}

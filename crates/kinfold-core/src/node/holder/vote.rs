@@ -1,0 +1,150 @@
+//! A guardian's part in agreement: approve (R6), vote (R8), confirm a deal (R10), close (R9).
+
+use crate::agreement::{Known, Vote};
+use crate::chain::COMMIT_NAMESPACE;
+use crate::journal::{Journal, Poll};
+use crate::limits::APPROVALS_MAX;
+use crate::node::Node;
+use crate::node::record::advance;
+use crate::proposal::{Change, ProposalId};
+use crate::roster::Epoch;
+use crate::statement::{Body, Closing, Statement};
+use crate::{Result, SeatKey};
+
+impl Node {
+    pub(super) fn vote(&mut self, journal: &mut Journal) -> Result<()> {
+        let (record, number) = (self.keeper.record(journal.id)?, journal.epoch.number);
+        let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
+        if record.guardian.next_closing > number {
+            return Ok(());
+        }
+        let mut poll = journal.poll(&mut self.rows)?;
+        if poll.proposals.is_empty() {
+            return Ok(());
+        }
+        // Its own vote comes from the vault, never from the store.
+        let before = match &record.guardian.vote {
+            Some(Statement { epoch, body: Body::Vote { approved, vote }, .. })
+                if *epoch == number =>
+            {
+                (approved.clone(), *vote)
+            }
+            _ => (Vec::new(), Vote::NONE),
+        };
+        let (mut approved, mut vote) = before.clone();
+        approve(journal, &poll, &record.guardian.answers, &mut approved);
+        poll.approvers.extend(approved.iter().map(|id| (*id, seat)));
+
+        let others: Vec<_> =
+            poll.votes.iter().filter(|(by, _)| *by != seat).map(|(_, vote)| *vote).collect();
+        let closed: Vec<_> =
+            poll.closings.iter().filter_map(Statement::closing).map(|c| c.proposal).collect();
+        let decision = vote.step(Known {
+            threshold: journal.epoch.quorum(),
+            others: &others,
+            eligible: &poll.eligible(journal),
+            closed: &closed,
+            approved: poll.approvers.iter().filter(|(_, by)| *by == seat).map(|(id, _)| *id).max(),
+        });
+        if (&approved, vote) != (&before.0, before.1) {
+            let statement = self.say(journal, seat, number, Body::Vote { approved, vote })?;
+            self.keeper.record_mut(journal.id)?.guardian.vote = Some(statement);
+        }
+        match decision {
+            Some(proposal) => self.close_epoch(journal, &journal.epoch.clone(), proposal),
+            None => Ok(()),
+        }
+    }
+
+    /// Signs the closings that this guardian owes for epochs whose commits it already holds.
+    pub(super) fn close_past_epochs(&mut self, journal: &mut Journal) -> Result<()> {
+        let mut owes = false;
+        for number in self.keeper.record(journal.id)?.guardian.next_closing..journal.epoch.number {
+            let epoch = journal.epoch_at(&mut self.rows, number)?;
+            if self.keeper.record(journal.id)?.guardian_in(&epoch.circle).is_some() {
+                let won = journal.winner(&mut self.rows, number)?.id();
+                self.close_epoch(journal, &epoch, won)?;
+                owes = self.keeper.record(journal.id)?.guardian.next_closing <= number;
+            } else if !owes {
+                self.keeper.record_mut(journal.id)?.guardian.next_closing = number + 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says that it is ready for each proposed deal whose share is good and whose heads it holds.
+    pub(super) fn confirm_deals(&mut self, journal: &mut Journal) -> Result<()> {
+        let poll = journal.poll(&mut self.rows)?;
+        for (id, proposal) in &poll.proposals {
+            if let Some(Change::Deal { circle, deal, heads }) = proposal.change()
+                && let Some((index, seat)) = self.keeper.record(journal.id)?.guardian_in(circle)
+                && !poll.ready.contains(&(*id, seat))
+                && journal.find_all(&mut self.rows, heads)?.is_some()
+                && let Some(share) = self.open_share(journal.id, deal, (index, seat))
+                && deal.group.check_share(index, &share)
+            {
+                self.say(journal, seat, journal.epoch.number, Body::Ready(*id))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The next epoch, if this guardian has closed the current one.
+    pub(super) fn decided(&mut self, journal: &Journal) -> Result<Option<Epoch>> {
+        let closing = self.keeper.record(journal.id)?.guardian.closing.as_ref();
+        let closing = closing.filter(|statement| statement.epoch == journal.epoch.number);
+        let Some(closing) = closing.and_then(Statement::closing) else { return Ok(None) };
+        let poll = journal.poll(&mut self.rows)?;
+        Ok(poll.proposal(closing.proposal).and_then(|proposal| journal.epoch.follow(proposal).ok()))
+    }
+
+    /// Signs the one closing of `epoch`, if this guardian has taken that epoch over.
+    fn close_epoch(
+        &mut self,
+        journal: &mut Journal,
+        epoch: &Epoch,
+        proposal: ProposalId,
+    ) -> Result<()> {
+        let me: Option<(usize, SeatKey)> =
+            self.keeper.record(journal.id)?.guardian_in(&epoch.circle);
+        let Some(me) = me else { return Ok(()) };
+        if journal.take_over(&mut self.rows, epoch.number)?.is_none() {
+            return Ok(());
+        }
+        let deal = self.deal_at(journal, epoch.dealt)?;
+        let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(()) };
+        let share = share.sign(COMMIT_NAMESPACE, &epoch.commit_message(proposal));
+        let heads = journal.tips();
+        let closing = Closing { proposal, share, heads: heads.clone() };
+        let statement = self.say(journal, me.1, epoch.number, Body::Closing(closing))?;
+        let guardian = &mut self.keeper.record_mut(journal.id)?.guardian;
+        advance(&mut guardian.held, &heads);
+        guardian.next_closing = epoch.number + 1;
+        guardian.closing = Some(statement);
+        guardian.vote.take_if(|vote| vote.epoch < journal.epoch.number);
+        Ok(())
+    }
+}
+
+/// Adds the devices' proposals that this guardian may now approve (R6, R12).
+fn approve(
+    journal: &Journal,
+    poll: &Poll,
+    answers: &[(crate::Hash, bool)],
+    approved: &mut Vec<ProposalId>,
+) {
+    let eligible = poll.eligible(journal);
+    if eligible.iter().any(|id| id.recovery) {
+        return;
+    }
+    for (id, proposal) in poll.proposals.iter().rev().filter(|(id, _)| !id.recovery) {
+        let wanted = match proposal.question() {
+            Some(question) => answers.contains(&(question, true)),
+            // Half of the quota is kept for what people approve.
+            None => eligible.is_empty() && approved.len() < APPROVALS_MAX / 2,
+        };
+        if wanted && approved.len() < APPROVALS_MAX && !approved.contains(id) {
+            approved.push(*id);
+        }
+    }
+}

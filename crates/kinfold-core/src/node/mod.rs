@@ -1,0 +1,234 @@
+//! A phone or relay: its journals, its vault and its links, driven by calls and frames.
+
+mod binding;
+mod duties;
+mod health;
+mod holder;
+mod open;
+mod owner;
+mod questions;
+mod record;
+mod seats;
+mod shares;
+mod status;
+mod sync;
+mod timers;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use self::binding::Keeper;
+pub use self::owner::Upload;
+use self::timers::{Timer, Timers};
+use crate::crypto::{DataKey, Rng};
+use crate::journal::{Journal, Place};
+use crate::rows::{RowKey, Rows, Table};
+use crate::{Config, Counters, Error, Event, Head, JournalId, LinkId, Output, Result, Time};
+
+/// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
+const RELAY_COMMIT_MS: u64 = 50;
+/// How much of the store is checked at a time: daily on a phone, each minute on a relay.
+const SCRUB_BYTES: u64 = 32 << 20;
+const DAY_S: u64 = 24 * 3600;
+
+/// One phone or relay.
+///
+/// Make any number of calls, then [`flush`](Self::flush). A call's result may be shown only once
+/// that has returned, because only then is it durable. After any [`Error::Disk`], drop the node
+/// with its links and open it again, with `repair` if the data was damaged.
+pub struct Node {
+    config: Config,
+    now: Time,
+    rng: Rng,
+    rows: Rows,
+    totals: Totals,
+    totals_stored: Totals,
+    /// Decoded journals, each with the tick of its last use.
+    cache: BTreeMap<JournalId, (u64, Box<Journal>)>,
+    cache_order: BTreeMap<u64, JournalId>,
+    /// Cached journals whose summary is not yet in the store.
+    unsaved: BTreeSet<JournalId>,
+    keeper: Keeper,
+    net: sync::Net,
+    timers: Timers,
+    /// Journals in which this phone may have something to do.
+    due: BTreeSet<JournalId>,
+    /// This device's facts since the last signature.
+    unsigned: Option<owner::Unsigned>,
+    data_keys: Vec<(u64, DataKey)>,
+    opened: Vec<owner::Opened>,
+    read_last: Option<(Head, Place)>,
+    events: Vec<Event>,
+    outputs: Vec<Output>,
+    counters: Counters,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Totals {
+    /// The last prefix given to a journal.
+    numbers: u64,
+    bytes: u64,
+    scrubbed_s: u64,
+    scrub_from: Vec<u8>,
+}
+
+impl Node {
+    /// Sets both clocks. Call it before each batch of calls.
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// Does every step that is possible now, syncs the store and then the vault, and only then
+    /// returns what may leave (R13).
+    pub fn flush(&mut self) -> Result<Vec<Output>> {
+        self.seal_own()?;
+        let mut commit = !self.is_relay();
+        loop {
+            if let Some(id) = self.due.pop_first() {
+                self.with(id, Self::do_duties)?;
+            } else if let Some(timer) = self.timers.pop(self.now.monotonic_ms) {
+                commit |= timer == Timer::Commit;
+                self.fire(timer)?;
+            } else {
+                break;
+            }
+        }
+        self.write_frames()?;
+        if commit {
+            self.commit()?;
+        } else if self.rows.dirty || !self.unsaved.is_empty() {
+            self.arm(Timer::Commit, RELAY_COMMIT_MS);
+        }
+        Ok(self.events.drain(..).map(Output::Event).chain(self.outputs.drain(..)).collect())
+    }
+
+    /// Makes everything durable, for a clean shutdown.
+    pub fn close(mut self) -> Result<()> {
+        self.seal_own()?;
+        self.commit()
+    }
+
+    /// The monotonic time at which to flush again.
+    pub fn next_timer(&self) -> Option<u64> {
+        let work = !self.due.is_empty() || !self.outputs.is_empty() || self.can_write_frames();
+        if work { Some(self.now.monotonic_ms) } else { self.timers.next() }
+    }
+
+    /// Counts since this node was opened.
+    pub fn counters(&self) -> Counters {
+        let (links, channels) = self.net.size();
+        Counters { links, channels, held_bytes: self.totals.bytes, ..self.counters }
+    }
+
+    /// Reads about `bytes` of the store, from where the last scrub stopped, and says whether it
+    /// reached the end. Damage is an error, after which a repair refetches what was hit.
+    pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
+        let rest = self.rows.read_through(std::mem::take(&mut self.totals.scrub_from), bytes)?;
+        self.totals.scrubbed_s = self.now.wall_s;
+        self.totals.scrub_from = rest.unwrap_or_default();
+        Ok(self.totals.scrub_from.is_empty())
+    }
+
+    fn is_relay(&self) -> bool {
+        self.keeper.is_relay()
+    }
+
+    /// Runs `work` on a journal, and passes on whatever that stored.
+    fn with<T>(
+        &mut self,
+        id: JournalId,
+        work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        if self.own_journal() == Some(id) {
+            self.seal_own()?;
+        }
+        self.with_unsealed(id, work)
+    }
+
+    fn with_unsealed<T>(
+        &mut self,
+        id: JournalId,
+        work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        let tick = self.cache_order.last_key_value().map_or(0, |(tick, _)| tick + 1);
+        let mut journal = match self.cache.remove(&id) {
+            Some((used, journal)) => {
+                self.cache_order.remove(&used);
+                journal
+            }
+            None => Box::new(Journal::load(&mut self.rows, id)?),
+        };
+        let bytes_before = journal.root.bytes;
+        let result = work(self, &mut journal);
+        if let Err(Error::Disk(_)) = result {
+            return result;
+        }
+        self.announce(&mut journal, None)?;
+        self.totals.bytes = (self.totals.bytes + journal.root.bytes).saturating_sub(bytes_before);
+        if journal.dirty {
+            self.unsaved.insert(id);
+        }
+        self.cache.insert(id, (tick, journal));
+        self.cache_order.insert(tick, id);
+        if self.cache.len() > self.config.limits.cached_journals_max
+            && let Some((_, oldest)) = self.cache_order.pop_first()
+            && let Some((_, mut journal)) = self.cache.remove(&oldest)
+        {
+            journal.save(&mut self.rows)?;
+        }
+        result
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        while let Some(id) = self.unsaved.pop_first() {
+            if let Some((_, journal)) = self.cache.get_mut(&id) {
+                journal.save(&mut self.rows)?;
+            }
+        }
+        if self.totals != self.totals_stored {
+            self.rows.put(&RowKey::new(0, Table::Totals), &self.totals)?;
+            self.totals_stored.clone_from(&self.totals);
+        }
+        self.keeper.commit(&mut self.rows, &mut self.rng, &mut self.counters)
+    }
+
+    fn fire(&mut self, timer: Timer) -> Result<()> {
+        match timer {
+            Timer::Commit => {}
+            Timer::Scrub if self.is_relay() => {
+                self.scrub(SCRUB_BYTES)?;
+                self.arm(Timer::Scrub, 60_000);
+            }
+            Timer::Scrub => drop(self.scrub(SCRUB_BYTES)?),
+            Timer::Due(id) => drop(self.due.insert(id)),
+            Timer::Dial(peer) => self.redial(peer),
+            Timer::Stall(link) => self.check_link(link),
+            Timer::Pull(id) => self.with(id, Self::check_pull)?,
+            Timer::Reopen(id, link) => self.with(id, |node, journal| node.reopen(journal, link))?,
+        }
+        Ok(())
+    }
+
+    fn arm(&mut self, timer: Timer, after_ms: u64) {
+        self.timers.arm(timer, self.now.monotonic_ms.saturating_add(after_ms));
+    }
+
+    fn emit(&mut self, event: Event) {
+        if !self.is_relay() && self.events.last() != Some(&event) {
+            self.events.push(event);
+        }
+    }
+
+    fn close_link(&mut self, link: LinkId) {
+        self.link_down(link);
+        self.outputs.push(Output::Close(link));
+    }
+}
+
+impl Totals {
+    fn allocate(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+}

@@ -1,0 +1,155 @@
+//! Opening a node on whatever its disk holds: current, old, empty or damaged (R14, R15).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::binding::{Keeper, Standing};
+use super::timers::{Timer, Timers};
+use super::{Node, Totals};
+use crate::crypto::Rng;
+use crate::journal::Journal;
+use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
+use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
+
+impl Node {
+    /// Opens a phone, offline. An empty vault makes a new one. `seed` is fresh entropy.
+    pub fn open_phone(
+        store: Box<dyn Store>,
+        vault: Box<dyn Vault>,
+        config: Config,
+        seed: [u8; 32],
+        now: Time,
+        repair: bool,
+    ) -> Result<Self> {
+        let mut rng = Rng::new(seed);
+        let (keeper, copied) = Keeper::load(vault, &mut rng)?;
+        let mut node = Self::new(store, keeper, config, rng, now);
+        node.card()?.check().map_err(Error::Invalid)?;
+        if copied {
+            // First, so that no later write can make a copied vault look current.
+            node.lose_all_seats()?;
+            node.keeper.store_now()?;
+        }
+        let repair = repair || node.keeper.is_repairing();
+        if repair {
+            node.keeper.begin_repair()?;
+        }
+        node.open_store(repair)?;
+        node.keeper.end_repair();
+        let standing = node.keeper.compare(&mut node.rows)?;
+        if standing == Standing::VaultStale {
+            node.lose_all_seats()?;
+        }
+        if repair || standing != Standing::InStep {
+            for id in node.journals() {
+                node.with(id, Self::fall_behind)?;
+            }
+            node.keeper.own_mut();
+            node.commit()?;
+        }
+        Ok(node)
+    }
+
+    /// Opens a relay. It never dials, and holds no keys.
+    pub fn open_relay(
+        store: Box<dyn Store>,
+        config: Config,
+        seed: [u8; 32],
+        now: Time,
+        repair: bool,
+    ) -> Result<Self> {
+        let mut rng = Rng::new(seed);
+        let keeper = Keeper::new(None, &mut rng);
+        let mut node = Self::new(store, keeper, config, rng, now);
+        node.open_store(repair)?;
+        node.commit()?;
+        node.arm(Timer::Scrub, 60_000);
+        Ok(node)
+    }
+
+    fn new(store: Box<dyn Store>, keeper: Keeper, config: Config, rng: Rng, now: Time) -> Self {
+        Self {
+            config,
+            now,
+            rng,
+            rows: Rows::new(store),
+            totals: Totals::default(),
+            totals_stored: Totals::default(),
+            cache: BTreeMap::new(),
+            cache_order: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            keeper,
+            net: super::sync::Net::default(),
+            timers: Timers::default(),
+            due: BTreeSet::new(),
+            unsigned: None,
+            data_keys: Vec::new(),
+            opened: Vec::new(),
+            read_last: None,
+            events: Vec::new(),
+            outputs: Vec::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    fn open_store(&mut self, repair: bool) -> Result<()> {
+        if repair {
+            self.rows.salvage()?;
+        }
+        let key = RowKey::new(0, Table::Version);
+        match self.rows.get::<u32>(&key)? {
+            Some(STORE_VERSION) => {}
+            Some(other) => {
+                return Err(Error::Invalid(format!("store format {other} needs a newer Kinfold")));
+            }
+            None => self.rows.put(&key, &STORE_VERSION)?,
+        }
+        self.totals = Totals { scrubbed_s: self.now.wall_s, ..Totals::default() };
+        if repair {
+            return self.rebuild_all();
+        }
+        if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
+            (self.totals, self.totals_stored) = (totals.clone(), totals);
+        }
+        Ok(())
+    }
+
+    /// Makes every journal again from the rows that survived. Peers supply the rest.
+    fn rebuild_all(&mut self) -> Result<()> {
+        let mut numbers = Vec::new();
+        let end = RowKey::journal(u64::MAX);
+        while let from = RowKey::journal(self.totals.numbers + 1)
+            && let Some((key, ())) = self.rows.scan(&from, &end, 1)?.pop()
+        {
+            self.totals.numbers = key.journal_number();
+            numbers.push(self.totals.numbers);
+        }
+        let roots = RowKey::new(0, Table::Root);
+        self.rows.delete_range(&roots, &roots.clone().end())?;
+        for old in numbers {
+            let rebuilt = Journal::rebuild(&mut self.rows, old, self.totals.allocate(), true)?;
+            self.totals.bytes += rebuilt.map_or(0, |journal| journal.root.bytes);
+        }
+        Ok(())
+    }
+
+    fn lose_all_seats(&mut self) -> Result<()> {
+        let ids: Vec<JournalId> = self.journals();
+        ids.into_iter().try_for_each(|id| self.lose_seats(id))
+    }
+
+    /// The data folder may hold less than the vault remembers of this journal.
+    fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.keeper.record_mut(journal.id)?;
+        record.behind = true;
+        record.guardian.stance = record.guardian.stance.map(|_| crate::Hash::default());
+        let device = &mut record.device;
+        let current: Vec<_> =
+            device.written.iter().filter(|h| h.log.stream == device.stream).copied().collect();
+        if journal.find_all(&mut self.rows, &current)?.is_none() {
+            device.stream += 1;
+            device.unsure = true;
+        }
+        self.redraft(journal)?;
+        self.catch_up(journal)
+    }
+}

@@ -1,0 +1,108 @@
+//! What is inside a fact's body.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::DataKey;
+use crate::fact::FactBody;
+use crate::ids::encode;
+use crate::journal::{Journal, Place};
+use crate::node::Node;
+use crate::proposal::Span;
+use crate::{JournalId, Key, LogId, Result};
+
+/// The start of a body, in the clear. The ciphertext follows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    /// 0 is the founder's own key, and `e + 1` is that of epoch `e`.
+    pub key_number: u64,
+    /// Whether the plaintext is a piece of a value rather than a [`Mutation`].
+    pub chunk: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Mutation<'a> {
+    pub context: &'a str,
+    pub name: &'a str,
+    #[serde(borrow)]
+    pub value: Value<'a>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Value<'a> {
+    Deleted,
+    Whole(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The chunks are earlier facts of the same log.
+    Chunks {
+        bytes: u64,
+        spans: Vec<Span>,
+    },
+}
+
+/// The bodies of a stored run that was read lately.
+pub(in crate::node) struct Opened {
+    first: Place,
+    bodies: Vec<FactBody>,
+}
+
+impl Envelope {
+    pub fn split(body: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(body).ok()
+    }
+
+    pub fn close(
+        self,
+        key: &DataKey,
+        journal: JournalId,
+        log: LogId,
+        seq: u64,
+        plain: &[u8],
+    ) -> Vec<u8> {
+        [encode(&self), key.encrypt(&encode(&(journal, log, seq, self)), plain)].concat()
+    }
+
+    pub fn open(
+        self,
+        key: &DataKey,
+        journal: JournalId,
+        log: LogId,
+        seq: u64,
+        cipher: &[u8],
+    ) -> Option<Vec<u8>> {
+        key.decrypt(&encode(&(journal, log, seq, self)), cipher)
+    }
+}
+
+impl<'a> Mutation<'a> {
+    pub fn new(key: &'a Key, value: Value<'a>) -> Self {
+        Self { context: &key.context, name: &key.name, value }
+    }
+}
+
+impl Node {
+    /// The plaintext of the fact at `place`, unless it was dropped or does not open.
+    pub(super) fn plaintext(&mut self, journal: &Journal, place: Place) -> Result<Option<Vec<u8>>> {
+        let holds = |run: &Opened| {
+            let seqs = run.first.seq..run.first.seq + run.bodies.len() as u64;
+            run.first.branch == place.branch && seqs.contains(&place.seq)
+        };
+        // Two are enough for a value's last fact and the chunks that are being read.
+        let run = match self.opened.iter().position(holds) {
+            Some(index) => self.opened.remove(index),
+            None => {
+                let run = journal.segment::<crate::journal::Segment>(&mut self.rows, place)?.run;
+                Opened { first: Place { seq: run.first, ..place }, bodies: run.bodies }
+            }
+        };
+        let body = run.bodies.get(place.seq.wrapping_sub(run.first.seq) as usize);
+        let mut plain = None;
+        if let Some((envelope, cipher)) = body.and_then(|body| Envelope::split(body.bytes()))
+            && let Some(key) = self.data_key(journal, envelope.key_number)?
+        {
+            let log = journal.root.branches[place.branch].tip.log;
+            plain = envelope.open(&key, journal.id, log, place.seq, cipher);
+        }
+        self.opened.truncate(1);
+        self.opened.insert(0, run);
+        Ok(plain)
+    }
+}

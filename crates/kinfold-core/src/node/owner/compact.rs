@@ -1,0 +1,70 @@
+//! Choosing the bodies that a compaction may drop (R17).
+
+use std::collections::BTreeMap;
+
+use super::index::{Write, key_of, older_key};
+use crate::Result;
+use crate::journal::Journal;
+use crate::limits::GRACE_S;
+use crate::node::Node;
+use crate::proposal::{Compaction, Span};
+use crate::rows::Table;
+
+/// Keeps a compaction within the size of a proposal. The rest of the bodies stay.
+const SPANS_MAX: usize = 32_768;
+
+impl Node {
+    /// Names every settled write that a settled write replaced, with its chunks.
+    pub(super) fn plan_compaction(&mut self, journal: &Journal) -> Result<Compaction> {
+        let mut dead: BTreeMap<usize, Vec<Span>> = BTreeMap::new();
+        let mut bury = |Write { place, chunks, .. }| {
+            let start = journal.root.branches[place.branch].start;
+            let chunks = chunks
+                .into_iter()
+                .filter(|span: &Span| span.first > start && span.end() <= place.seq);
+            dead.entry(place.branch)
+                .or_default()
+                .extend(chunks.chain([Span { first: place.seq, count: 1 }]));
+        };
+        let mut from = journal.key(Table::Newest);
+        let to = from.clone().end();
+        while let Some((row, newest)) = self.rows.scan::<Vec<Write>>(&from, &to, 1)?.pop() {
+            let (key, mut settled) = (key_of(journal, &row), Vec::new());
+            for write in &newest {
+                settled.extend(self.settled_write(journal, &key, write)?);
+            }
+            for Write { place, .. } in &settled {
+                let older = older_key(journal, &key.context, &key.name, place.branch);
+                let (mut from, to) = (older.clone().number(!place.seq).next(), older.end());
+                while let Some((row, write)) = self.rows.scan(&from, &to, 1)?.pop() {
+                    bury(write);
+                    from = row.next();
+                }
+            }
+            self.rank(journal, settled)?.1.into_iter().for_each(&mut bury);
+            from = row.next();
+        }
+
+        // Every settled head is named, so that a replica drops nothing before it has what replaced it.
+        let (mut logs, mut room) = (Vec::new(), SPANS_MAX);
+        for place in journal.root.settled.places() {
+            let mut spans = merge(dead.remove(&place.branch).unwrap_or_default());
+            spans.drain(..spans.len().saturating_sub(room));
+            room -= spans.len();
+            logs.push((journal.head_at(&mut self.rows, place)?, spans));
+        }
+        Ok(Compaction { after_s: self.now.wall_s + GRACE_S, logs })
+    }
+}
+
+fn merge(mut spans: Vec<Span>) -> Vec<Span> {
+    spans.sort_unstable_by_key(|span| span.first);
+    spans.dedup_by(|next, kept| {
+        let touches = next.first <= kept.end();
+        if touches {
+            kept.count = kept.end().max(next.end()) - kept.first;
+        }
+        touches
+    });
+    spans
+}

@@ -1,0 +1,221 @@
+//! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
+//!
+//! A write replaces exactly the writes of its key that are its ancestors. The index does not
+//! change when facts settle: a read picks, in each branch, the last write that its scope includes.
+
+use serde::{Deserialize, Serialize};
+
+use super::body::{Envelope, Mutation, Value};
+use crate::ids::decode;
+use crate::journal::{Journal, Place};
+use crate::limits::{CHANGED_KEYS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX};
+use crate::node::Node;
+use crate::proposal::Span;
+use crate::rows::{RowKey, Table};
+use crate::{Error, Event, FactId, Hash, Head, Key, Result, SaveState, Scope, Version};
+
+/// A put or a delete.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Write {
+    pub place: Place,
+    pub fact: FactId,
+    pub key_number: u64,
+    /// The value's length, or `None` for a delete.
+    pub bytes: Option<u64>,
+    pub chunks: Vec<Span>,
+}
+
+impl Node {
+    /// Adds the new facts to the index. A branch waits at a fact whose key is still to come.
+    pub(in crate::node) fn index(&mut self, journal: &mut Journal) -> Result<()> {
+        let mut changed = Vec::new();
+        'branches: for branch in 0..journal.root.branches.len() {
+            let (tip, start) =
+                (journal.root.branches[branch].tip, journal.root.branches[branch].start);
+            while let seq = journal.root.local.indexed.get(branch).max(start) + 1
+                && seq <= tip.seq
+                && journal.root.local.newest_key.is_some()
+            {
+                let left =
+                    journal.tenure(&mut self.rows, tip.log.seat)?.and_then(|tenure| tenure.left);
+                let segment = journal.run_from(&mut self.rows, Place { branch, seq })?;
+                for ((seq, body), fact) in (seq..).zip(&segment.run.bodies).zip(segment.index.ids) {
+                    let place = Place { branch, seq };
+                    // A removed device never had the keys from after it left, so such a fact is junk.
+                    let opens = |(envelope, _): &(Envelope, _)| {
+                        left.is_none_or(|left| envelope.key_number <= left)
+                    };
+                    if let Some((envelope, cipher)) = Envelope::split(body.bytes()).filter(opens) {
+                        let Some(key) = self.data_key(journal, envelope.key_number)? else {
+                            continue 'branches;
+                        };
+                        if !envelope.chunk
+                            && let Some(plain) =
+                                envelope.open(&key, journal.id, tip.log, seq, cipher)
+                            && let Some(Mutation { context, name, value }) = decode(&plain)
+                            && check_key(context, name).is_ok()
+                        {
+                            let write = Write::new(place, fact, envelope.key_number, value);
+                            self.index_write(journal, context, name, write)?;
+                            if changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED) {
+                                changed.push(Key::new(context, name));
+                            }
+                        }
+                    }
+                    journal.dirty |= journal.root.local.indexed.raise(place);
+                }
+            }
+        }
+        if !changed.is_empty() && self.keeper.record(journal.id)?.device.ready {
+            self.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
+        }
+        Ok(())
+    }
+
+    /// The last write of `key` in each branch.
+    pub(super) fn newest(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
+        Ok(self.rows.get(&newest_key(journal, &key.context, &key.name))?.unwrap_or_default())
+    }
+
+    /// The last settled write of `key` in the branch of `newest`.
+    pub(super) fn settled_write(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: &Write,
+    ) -> Result<Option<Write>> {
+        let Place { branch, seq } = newest.place;
+        let settled = journal.root.settled.get(branch);
+        if seq <= settled {
+            return Ok(Some(newest.clone()));
+        }
+        let older = older_key(journal, &key.context, &key.name, branch);
+        let found = self.rows.scan(&older.clone().number(!settled), &older.end(), 1)?.pop();
+        Ok(found.map(|(_, write)| write))
+    }
+
+    /// The values of `key` in `scope`, given its [`newest`](Self::newest) writes.
+    pub(super) fn reduce(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        scope: Scope,
+    ) -> Result<Vec<Version>> {
+        let (mut writes, mut orphans) = (Vec::new(), Vec::new());
+        for write in newest {
+            let seat = journal.root.branches[write.place.branch].tip.log.seat;
+            let left = journal.tenure(&mut self.rows, seat)?.and_then(|tenure| tenure.left);
+            if journal.root.settled.has(write.place) || (scope == Scope::Latest && left.is_none()) {
+                writes.push(write);
+            } else {
+                writes.extend(self.settled_write(journal, key, &write)?);
+                orphans.extend(left.filter(|_| scope == Scope::Latest).map(|left| (left, write)));
+            }
+        }
+        // An orphan comes last, until a device that knew of the removal writes the key.
+        orphans.retain(|(left, _)| writes.iter().all(|write| write.key_number <= *left));
+        let (current, _) = self.rank(journal, writes)?;
+        let shown = current.into_iter().chain(orphans.into_iter().map(|(_, write)| write));
+        let versions = shown.filter_map(|write| {
+            let log = journal.root.branches[write.place.branch].tip.log;
+            let save = Head { log, seq: write.place.seq, fact: write.fact };
+            Some(Version { save, bytes: write.bytes?, state: save_state(journal, write.place) })
+        });
+        Ok(versions.collect())
+    }
+
+    /// Splits writes of one key into the current and the replaced. The current ones are ordered by
+    /// how many ancestors they have, then by hash.
+    pub(super) fn rank(
+        &mut self,
+        journal: &Journal,
+        writes: Vec<Write>,
+    ) -> Result<(Vec<Write>, Vec<Write>)> {
+        if writes.len() < 2 {
+            return Ok((writes, Vec::new()));
+        }
+        let mut ranked = Vec::new();
+        for write in writes {
+            ranked.push((journal.closure(&mut self.rows, write.place)?.ancestors, write));
+        }
+        ranked.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
+        let replaced = |write: &Write| {
+            ranked.iter().any(|(cut, by)| by.place != write.place && cut.has(write.place))
+        };
+        Ok(ranked.iter().map(|(_, write)| write.clone()).partition(|write| !replaced(write)))
+    }
+
+    fn index_write(
+        &mut self,
+        journal: &Journal,
+        context: &str,
+        name: &str,
+        write: Write,
+    ) -> Result<()> {
+        let row = newest_key(journal, context, name);
+        let mut newest: Vec<Write> = self.rows.get(&row)?.unwrap_or_default();
+        if let Some(index) = newest.iter().position(|old| old.place.branch == write.place.branch) {
+            let old = newest.swap_remove(index);
+            self.rows.put(
+                &older_key(journal, context, name, old.place.branch).number(!old.place.seq),
+                &old,
+            )?;
+        }
+        newest.push(write);
+        self.rows.put(&row, &newest)
+    }
+}
+
+impl Write {
+    fn new(place: Place, fact: FactId, key_number: u64, value: Value<'_>) -> Self {
+        let (bytes, chunks) = match value {
+            Value::Deleted => (None, Vec::new()),
+            Value::Whole(bytes) => (Some(bytes.len() as u64), Vec::new()),
+            Value::Chunks { bytes, spans } => (Some(bytes), spans),
+        };
+        Self { place, fact, key_number, bytes, chunks }
+    }
+}
+
+/// Contexts that start with this are the library's own.
+pub(super) const RESERVED: &str = "kinfold:";
+
+pub(super) fn check_key(context: &str, name: &str) -> Result<()> {
+    let why = if name.is_empty() || name.len() > KEY_BYTES_MAX {
+        format!("a key's name must have 1 to {KEY_BYTES_MAX} bytes, and this has {}", name.len())
+    } else if context.len() > NAME_BYTES_MAX || context.contains('\0') {
+        format!("a context may have at most {NAME_BYTES_MAX} bytes, and no NUL")
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(why))
+}
+
+/// How safe the fact at `place` is.
+pub(super) fn save_state(journal: &Journal, place: Place) -> SaveState {
+    if journal.root.settled.has(place) {
+        SaveState::Acknowledged
+    } else if journal.epoch.has_device(journal.root.branches[place.branch].tip.log.seat) {
+        SaveState::Pending
+    } else {
+        SaveState::Orphaned
+    }
+}
+
+pub(super) fn newest_key(journal: &Journal, context: &str, name: &str) -> RowKey {
+    journal.key(Table::Newest).bytes(context.as_bytes()).bytes(&[0]).bytes(name.as_bytes())
+}
+
+/// The key that a row of the `Newest` table is for.
+pub(super) fn key_of(journal: &Journal, row: &RowKey) -> Key {
+    let text = String::from_utf8_lossy(row.after(&journal.key(Table::Newest))).into_owned();
+    text.split_once('\0').map(|(context, name)| Key::new(context, name)).unwrap_or_default()
+}
+
+pub(super) fn older_key(journal: &Journal, context: &str, name: &str, branch: usize) -> RowKey {
+    journal
+        .key(Table::Older)
+        .bytes(&Hash::of("kinfold 1 key", &(context, name)).0[..16])
+        .index(branch)
+}

@@ -1,0 +1,182 @@
+//! A device's data keys: combining the guardians' shares, and dealing a new group.
+
+use std::collections::BTreeMap;
+
+use zeroize::Zeroizing;
+
+use crate::crypto::DataKey;
+use crate::crypto::threshold::{self, GroupSecret, Partial};
+use crate::ids::{decode, encode};
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::node::shares::{Label, Wrapped, derive_key, key_shares_context, share_context};
+use crate::roster::{Circle, Deal};
+use crate::rows::{RowKey, Table, missing};
+use crate::statement::{Body, Kind, Section};
+use crate::{Error, Result, SeatKey};
+
+const CACHED_KEYS_MAX: usize = 8;
+
+impl Node {
+    /// Makes every key for which a quorum's shares are held, and opens what those keys wrap.
+    pub(in crate::node) fn gather_keys(&mut self, journal: &mut Journal) -> Result<()> {
+        if journal.root.chain == 0 || journal.root.local.keys > journal.root.chain {
+            return Ok(());
+        }
+        let Some(device) = self.device(journal) else { return Ok(()) };
+        for number in
+            device.joined.max(journal.root.local.keys.saturating_sub(1))..journal.root.chain
+        {
+            self.combine_shares(journal, device.seat.key, number)?;
+        }
+        let mut dealt = journal.epoch.dealt;
+        while journal.root.local.keys <= dealt
+            && let Some(key) = self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?
+            && let Some(plain) = key.decrypt(&journal.id.0, &self.deal_at(journal, dealt)?.wrapped)
+            && let Some(Wrapped { first_number, keys, earlier }) = decode(&Zeroizing::new(plain))
+        {
+            for (number, key) in (first_number..=dealt).zip(&keys) {
+                self.keep_data_key(journal, number, key)?;
+            }
+            let Some((earlier, before)) = earlier.zip(dealt.checked_sub(1)) else { break };
+            dealt = journal.epoch_at(&mut self.rows, before)?.dealt;
+            self.keep_key(journal, Label::Wrap(dealt), &earlier)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn data_key(&mut self, journal: &Journal, number: u64) -> Result<Option<DataKey>> {
+        if let Some((_, key)) = self.data_keys.iter().find(|(cached, _)| *cached == number) {
+            return Ok(Some(key.clone()));
+        }
+        let key = self.stored_key(journal, &journal.key(Table::DataKey).number(number))?;
+        if let Some(key) = &key {
+            self.data_keys.truncate(CACHED_KEYS_MAX - 1);
+            self.data_keys.insert(0, (number, key.clone()));
+        }
+        Ok(key)
+    }
+
+    pub(in crate::node) fn keep_key(
+        &mut self,
+        journal: &mut Journal,
+        label: Label,
+        key: &DataKey,
+    ) -> Result<()> {
+        match label {
+            Label::Data(epoch) => self.keep_data_key(journal, epoch + 1, key),
+            Label::Wrap(_) => self.store_key(journal, &key_row(journal, label), key),
+        }
+    }
+
+    pub(in crate::node) fn keep_data_key(
+        &mut self,
+        journal: &mut Journal,
+        number: u64,
+        key: &DataKey,
+    ) -> Result<()> {
+        if self.data_key(journal, number)?.is_none() {
+            self.store_key(journal, &journal.key(Table::DataKey).number(number), key)?;
+            journal.root.local.newest_key = journal.root.local.newest_key.max(Some(number));
+            journal.dirty = true;
+        }
+        while self.data_key(journal, journal.root.local.keys)?.is_some() {
+            journal.root.local.keys += 1;
+        }
+        Ok(())
+    }
+
+    /// Deals a group for `circle` on the current state, or `None` while this device lacks a key
+    /// that the deal must wrap. The caller erases the secret by dropping it.
+    pub(in crate::node) fn deal(
+        &mut self,
+        journal: &Journal,
+        circle: &Circle,
+    ) -> Result<Option<(Deal, GroupSecret)>> {
+        let (chain, dealt) = (journal.root.chain, journal.epoch.dealt);
+        let earlier = self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?;
+        if journal.root.local.keys <= chain || (chain > 0 && earlier.is_none()) {
+            return Ok(None);
+        }
+        let first_number = if chain == 0 { 0 } else { dealt + 1 };
+        let keys = (first_number..=chain)
+            .map(|number| self.data_key(journal, number)?.ok_or_else(missing));
+        let wrapped = Wrapped { first_number, keys: keys.collect::<Result<_>>()?, earlier };
+
+        let (group, secret, shares) =
+            threshold::deal(&mut self.rng, circle.guardians.len(), circle.quorum());
+        let label = Label::Wrap(chain);
+        let wrap_key =
+            derive_key(&secret.sign(label.namespace(), &self.key_message(journal, label)?));
+        let wrapped = wrap_key.encrypt(&journal.id.0, &Zeroizing::new(encode(&wrapped)));
+        let context = share_context(journal.id, group.public_key());
+        let shares = circle.guardians.iter().zip(&shares).map(|(seat, share)| {
+            let sealed = seat.seal.seal(&mut self.rng, &context, &Zeroizing::new(encode(share)));
+            sealed.ok_or_else(|| {
+                Error::Invalid(format!("{:?} accepted with a bad key", seat.card.name))
+            })
+        });
+        let shares = shares.collect::<Result<_>>()?;
+        Ok(Some((Deal { group, shares, wrapped }, secret)))
+    }
+
+    /// Makes the keys whose shares the guardians of epoch `number` sealed to `seat`.
+    fn combine_shares(&mut self, journal: &mut Journal, seat: SeatKey, number: u64) -> Result<()> {
+        let statements =
+            journal.statements(&mut self.rows, Section::of(number), Kind::KeyShares)?;
+        if statements.is_empty() {
+            return Ok(());
+        }
+        let epoch = journal.epoch_at(&mut self.rows, number)?;
+        let Some(group) = epoch.group.as_ref().filter(|_| statements.len() >= epoch.quorum())
+        else {
+            return Ok(());
+        };
+        let mut shares: BTreeMap<Label, Vec<(usize, Partial)>> = BTreeMap::new();
+        for statement in statements {
+            let context = key_shares_context(journal.id, statement.author, number);
+            if let Body::KeyShares { sealed, .. } = &statement.body
+                && let Some(index) = epoch.circle.guardian(statement.author)
+                && let Some((_, sealed)) = sealed.iter().find(|(device, _)| *device == seat)
+                && let Some(plain) = self.keeper.secret(seat)?.open(&context, sealed)
+            {
+                for (label, partial) in decode::<Vec<(Label, Partial)>>(&plain).unwrap_or_default()
+                {
+                    shares.entry(label).or_default().push((index, partial));
+                }
+            }
+        }
+        for (label, shares) in shares {
+            let of_this_group = match label {
+                Label::Data(of) => (epoch.dealt..=number).contains(&of),
+                Label::Wrap(of) => of == epoch.dealt,
+            };
+            if of_this_group
+                && self.stored_key(journal, &key_row(journal, label))?.is_none()
+                && let Some(signature) =
+                    group.combine(label.namespace(), &self.key_message(journal, label)?, &shares)
+            {
+                self.keep_key(journal, label, &derive_key(&signature))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn stored_key(&mut self, journal: &Journal, row: &RowKey) -> Result<Option<DataKey>> {
+        let Some(cipher) = self.rows.get::<Vec<u8>>(row)? else { return Ok(None) };
+        let plain = self.keeper.local_key().decrypt(&journal.id.0, &cipher).map(Zeroizing::new);
+        plain.and_then(|plain| decode(&plain)).map(Some).ok_or_else(missing)
+    }
+
+    fn store_key(&mut self, journal: &Journal, row: &RowKey, key: &DataKey) -> Result<()> {
+        self.rows
+            .put(row, &self.keeper.local_key().encrypt(&journal.id.0, &Zeroizing::new(encode(key))))
+    }
+}
+
+fn key_row(journal: &Journal, label: Label) -> RowKey {
+    match label {
+        Label::Data(epoch) => journal.key(Table::DataKey).number(epoch + 1),
+        Label::Wrap(dealt) => journal.key(Table::WrapKey).number(dealt),
+    }
+}

@@ -1,0 +1,126 @@
+//! What a phone does as a device of its own identity.
+
+mod body;
+mod compact;
+mod index;
+mod keys;
+mod operations;
+mod read;
+mod wards;
+mod write;
+
+pub(super) use self::body::Opened;
+pub(super) use self::write::Unsigned;
+pub use self::write::Upload;
+use super::Node;
+use crate::fact::Base;
+use crate::journal::Journal;
+use crate::roster::Device;
+use crate::statement::Statement;
+use crate::{Error, JournalId, Result};
+
+impl Node {
+    /// The journal of the identity of which this phone is, or is becoming, a device.
+    pub fn own_journal(&self) -> Option<JournalId> {
+        self.keeper.own().journal
+    }
+
+    pub(super) fn own(&self) -> Result<JournalId> {
+        self.own_journal().ok_or_else(|| Error::NotFound("this phone has no identity yet".into()))
+    }
+
+    /// This phone's seat among the current devices.
+    pub(super) fn device(&self, journal: &Journal) -> Option<Device> {
+        let (_, seat) = self.keeper.record(journal.id).ok()?.seat_in(&journal.epoch)?;
+        journal.epoch.device(seat).cloned()
+    }
+
+    /// A device's duties. It holds all that its vault remembers.
+    pub(super) fn serve_owner(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
+        if let Some(device) = self.device(journal) {
+            if may_sign {
+                self.sign_base(journal, &device)?;
+                self.publish_objections(journal, &device)?;
+            }
+            self.become_ready(journal, &device)?;
+            self.review_saves(journal, &device)?;
+            if self.keeper.record(journal.id)?.device.ready {
+                self.note_wards(journal)?;
+                if may_sign {
+                    self.challenge_when_due(journal)?;
+                }
+            }
+        }
+        self.advance_operations(journal, may_sign)
+    }
+
+    /// Signs a base if a removal has none yet, or if this device needs one of its own (R11).
+    fn sign_base(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
+        let record = &self.keeper.record(journal.id)?.device;
+        let mut own = journal.branches().filter(|(_, branch)| branch.tip.log.seat == device.number);
+        let lacks_own =
+            record.needs_base && !own.any(|(_, branch)| branch.lineage.based >= device.joined);
+        let adopts = record.written.iter().any(|head| head.log.seat != device.number)
+            && journal.branches().all(|(_, branch)| branch.tip.log.seat != device.number);
+        drop(own);
+        let epoch = journal.epoch.removal.max(device.joined);
+        if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
+            return Ok(());
+        }
+        let Some(closings) = journal.take_over(&mut self.rows, epoch)? else { return Ok(()) };
+        let named: Vec<_> =
+            closings.iter().filter_map(Statement::closing).flat_map(|c| c.heads.clone()).collect();
+        let based = journal.find_all(&mut self.rows, &named)?.unwrap_or_default().based;
+        let parents = journal.base_parents(&mut self.rows, &closings, based)?;
+        self.write_base(journal, device, Base { epoch, closings }, parents)
+    }
+
+    /// A new device shows the data only once it has the keys and all that was acknowledged before.
+    fn become_ready(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
+        let record = &self.keeper.record(journal.id)?.device;
+        let root = &journal.root;
+        if record.ready
+            || root.local.keys < device.joined + 2
+            || !root.local.indexed.covers(&root.settled)
+        {
+            return Ok(());
+        }
+        let mut ready =
+            !record.needs_base && journal.take_over(&mut self.rows, device.joined)?.is_some();
+        for place in root.settled.places() {
+            let own = root.branches[place.branch].tip.log.seat == device.number;
+            ready |= own && journal.closure(&mut self.rows, place)?.based >= device.joined.max(1);
+        }
+        if ready {
+            let record = &mut self.keeper.record_mut(journal.id)?.device;
+            (record.ready, record.needs_base, record.challenged_s) = (true, false, self.now.wall_s);
+            self.bind_view(journal)?;
+            self.emit(crate::Event::Changed(None));
+        }
+        Ok(())
+    }
+
+    /// Binds the view when one of this device's saves is newly acknowledged, in the same sync as
+    /// the receipts, and forgets the logs of its earlier seats once they are settled.
+    fn review_saves(&mut self, journal: &Journal, device: &Device) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        let shown = |log, seq| record.shown.iter().any(|head| head.log == log && head.seq >= seq);
+        let acknowledged = journal.root.settled.places().any(|place| {
+            let log = journal.root.branches[place.branch].tip.log;
+            record.device.written.iter().any(|head| head.log == log) && !shown(log, place.seq)
+        });
+        let done = |head: &crate::Head| head.log.seat != device.number && shown(head.log, head.seq);
+        let written: Vec<_> =
+            record.device.written.iter().copied().filter(|head| !done(head)).collect();
+        let unsure = record.device.unsure && !self.net.has_drained(journal.id);
+        if (&written, unsure) != (&record.device.written, record.device.unsure) {
+            let record = &mut self.keeper.record_mut(journal.id)?.device;
+            (record.written, record.unsure) = (written, unsure);
+            self.emit(crate::Event::Settled(journal.id));
+        }
+        if acknowledged {
+            self.bind_view(journal)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,297 @@
+//! A device's operations, from the queue to done or refused (R9, R12).
+
+use crate::journal::Journal;
+use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
+use crate::node::Node;
+use crate::node::record::{Intent, OpenOperation};
+use crate::proposal::{Change, Motion, Proposal};
+use crate::statement::Body;
+use crate::{
+    Busy, Error, Event, Operation, OperationId, OperationState, Phase, Request, Result, Role,
+};
+
+impl Node {
+    /// Queues an operation behind this device's earlier ones. It outlives a crash.
+    pub fn propose(&mut self, operation: Operation) -> Result<OperationId> {
+        self.with(self.own()?, |node, journal| {
+            match node.phase(journal)? {
+                Phase::Active => {}
+                // Whatever needs no roster can wait in the queue.
+                Phase::CatchingUp
+                    if matches!(operation, Operation::Rotate | Operation::Compact) => {}
+                Phase::SeatLost => return Err(Error::Refused(Busy::SeatLost.to_string())),
+                phase => return Err(node.inactive(journal, phase)?),
+            }
+            let queued = node.keeper.own().open.len();
+            if queued >= OPERATIONS_MAX {
+                return Err(Error::Busy(Busy::Overloaded));
+            }
+            let intent = match operation {
+                Operation::Rotate => Intent::Rotate,
+                Operation::Compact => Intent::Compact,
+                Operation::RemoveDevice(phone) => Intent::RemoveDevice(phone),
+                Operation::ReplaceKey => Intent::SeatDevice(node.new_seat(journal.id)?),
+                Operation::AddDevice(phone) => {
+                    Intent::SeatDevice(node.seat_for(journal, phone, Role::Device, false)?)
+                }
+                Operation::SetHolders(holders) => Intent::Deal(node.circle(journal, &holders)?),
+            };
+            if queued == 0 {
+                check(journal, &intent).map_err(Error::Invalid)?;
+            }
+            node.due.insert(journal.id);
+            Ok(node.queue(intent))
+        })
+    }
+
+    /// Stops waiting for an operation that has not won. Guardians who hold it may still commit it.
+    pub fn cancel(&mut self, id: OperationId) -> Result<()> {
+        let operation = self.keeper.own().open.iter().find(|operation| operation.id == id);
+        let operation =
+            operation.ok_or_else(|| Error::NotFound(format!("operation {} is not open", id.0)))?;
+        let why = match (&operation.state, &operation.intent) {
+            (OperationState::Committed(_), _) => {
+                return Err(Error::Refused("it has already won".into()));
+            }
+            (_, Intent::Recover { .. }) => {
+                return Err(Error::Refused("only guardians can end a request".into()));
+            }
+            (OperationState::Queued, _) => "it was cancelled",
+            _ => "it was cancelled, though guardians who already hold it may still commit it",
+        };
+        self.set_state(id, OperationState::Refused(why.into()));
+        self.due.extend(self.own_journal());
+        Ok(())
+    }
+
+    /// The last finished operations, then the open ones.
+    pub fn operations(&self) -> Vec<(OperationId, OperationState)> {
+        let own = self.keeper.own();
+        own.finished
+            .iter()
+            .cloned()
+            .chain(own.open.iter().map(|open| (open.id, open.state.clone())))
+            .collect()
+    }
+
+    pub(in crate::node) fn queue(&mut self, intent: Intent) -> OperationId {
+        let (nonce, own) = (self.rng.u64(), self.keeper.own_mut());
+        own.operations += 1;
+        let id = OperationId(own.operations);
+        own.open.push(OpenOperation {
+            id,
+            nonce,
+            intent,
+            state: OperationState::Queued,
+            proposed: None,
+        });
+        id
+    }
+
+    pub(in crate::node) fn refuse_all(&mut self, why: &str) {
+        while let Some(operation) = self.keeper.own().open.first() {
+            self.set_state(operation.id, OperationState::Refused(why.into()));
+        }
+    }
+
+    pub(super) fn advance_operations(
+        &mut self,
+        journal: &mut Journal,
+        may_sign: bool,
+    ) -> Result<()> {
+        while let Some(operation) = self.keeper.own().open.first().cloned() {
+            match &operation.intent {
+                Intent::Recover { request, .. } => {
+                    self.advance_recovery(journal, &operation, request)?
+                }
+                _ => self.advance_change(journal, &operation, may_sign)?,
+            }
+            if self.keeper.own().open.first().is_some_and(|first| first.id == operation.id) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_recovery(
+        &mut self,
+        journal: &Journal,
+        operation: &OpenOperation,
+        request: &Request,
+    ) -> Result<()> {
+        let (id, epoch) = (operation.id, &journal.epoch);
+        if journal.root.chain <= request.generation {
+            return Ok(());
+        }
+        let committed = matches!(operation.state, OperationState::Committed(_));
+        if epoch.generation == request.generation {
+            self.set_state(id, OperationState::Proposed(epoch.state));
+            return Ok(());
+        }
+        // The epoch in which the request's generation ended.
+        let mut last = journal.epoch_at(&mut self.rows, epoch.generation.saturating_sub(1))?;
+        while last.generation > request.generation {
+            last = journal.epoch_at(&mut self.rows, last.generation - 1)?;
+        }
+        if !committed {
+            self.set_state(id, OperationState::Proposed(last.state));
+        }
+        if epoch.device(request.seat.key).is_some() {
+            self.set_state(id, OperationState::Committed(last.state));
+            if self.keeper.record(journal.id)?.device.ready {
+                self.set_state(id, OperationState::Done(last.state));
+            }
+            return Ok(());
+        }
+        let seated = journal.was_seated(&mut self.rows, &request.seat.key.0)?;
+        let ended = if seated { epoch.removal.saturating_sub(1) } else { last.number };
+        let winner = if epoch.number > 0 {
+            journal.winner(&mut self.rows, ended)?.describe()
+        } else {
+            "the genesis".into()
+        };
+        self.keeper.record_mut(journal.id)?.unseated = None;
+        self.set_state(id, OperationState::Refused(format!("it lost to {winner}")));
+        Ok(())
+    }
+
+    fn advance_change(
+        &mut self,
+        journal: &mut Journal,
+        operation: &OpenOperation,
+        may_sign: bool,
+    ) -> Result<()> {
+        let (id, device) = (operation.id, self.device(journal));
+        if let Some((number, seat)) =
+            operation.proposed.filter(|(number, _)| *number < journal.epoch.number)
+        {
+            let winner = journal.winner(&mut self.rows, number)?;
+            if matches!(winner.motion, Motion::Change { proposer, nonce, .. } if (proposer, nonce) == (seat, operation.nonce))
+            {
+                self.set_state(id, OperationState::Committed(winner.prior));
+                let done = match operation.intent {
+                    Intent::Deal(_) => {
+                        journal.epoch.number > number + 1
+                            || journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
+                    }
+                    _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
+                };
+                if done {
+                    self.erase_old_seats(journal)?;
+                    self.set_state(id, OperationState::Done(winner.prior));
+                }
+                return Ok(());
+            }
+            if device.is_none() || journal.epoch.generation > number {
+                self.set_state(
+                    id,
+                    OperationState::Refused(format!("it lost to {}", winner.describe())),
+                );
+                return Ok(());
+            }
+        }
+        let Some(device) = device else {
+            self.set_state(id, OperationState::Refused("this phone is no longer a device".into()));
+            return Ok(());
+        };
+        let proposer = device.seat.key;
+        let poll = journal.poll(&mut self.rows)?;
+        let nonces = poll.proposals.values().filter_map(|proposal| match proposal.motion {
+            Motion::Change { proposer: by, nonce, .. } if by == proposer => Some(nonce),
+            _ => None,
+        });
+        let nonces: Vec<u64> = nonces.collect();
+        if !may_sign || nonces.contains(&operation.nonce) || nonces.len() >= DEVICE_PROPOSALS_MAX {
+            return Ok(());
+        }
+        let change = match self.change(journal, &operation.intent) {
+            Ok(Some(change)) => Ok(change),
+            Ok(None) => return Ok(()),
+            Err(Error::Invalid(why)) => Err(why),
+            Err(error) => return Err(error),
+        };
+        let prior = journal.epoch.state;
+        let mut proposal = change.map(|change| Proposal {
+            prior,
+            motion: Motion::Change { proposer, nonce: operation.nonce, change },
+        });
+        if let Ok(made) = &proposal {
+            proposal = journal.admit(&mut self.rows, made)?.and(proposal);
+        }
+        match proposal {
+            Err(why) => self.set_state(id, OperationState::Refused(why)),
+            Ok(proposal) => {
+                let number = journal.epoch.number;
+                self.say(journal, proposer, number, Body::Proposal(Box::new(proposal)))?;
+                self.keeper.own_mut().open[0].proposed = Some((number, proposer));
+                self.set_state(id, OperationState::Proposed(prior));
+            }
+        }
+        Ok(())
+    }
+
+    /// The change that `intent` means on the current state, or `None` while a key is missing.
+    fn change(&mut self, journal: &Journal, intent: &Intent) -> Result<Option<Change>> {
+        check(journal, intent).map_err(Error::Invalid)?;
+        Ok(match intent {
+            Intent::Rotate => Some(Change::Rotate),
+            Intent::SeatDevice(seat) => Some(Change::SeatDevice(seat.clone())),
+            Intent::RemoveDevice(phone) => {
+                let mut seats = journal.epoch.devices.iter().map(|device| &device.seat);
+                seats.find(|seat| seat.phone() == *phone).map(|seat| Change::RemoveDevice(seat.key))
+            }
+            Intent::Deal(circle) => {
+                let heads = journal.heads(&mut self.rows, &journal.root.settled)?;
+                self.deal(journal, circle)?.map(|(deal, _)| Change::Deal {
+                    circle: circle.clone(),
+                    deal,
+                    heads,
+                })
+            }
+            Intent::Compact if journal.root.local.indexed.covers(&journal.root.settled) => {
+                Some(Change::Compact(self.plan_compaction(journal)?))
+            }
+            Intent::Compact | Intent::Recover { .. } => None,
+        })
+    }
+
+    fn erase_old_seats(&mut self, journal: &Journal) -> Result<()> {
+        for seat in self.keeper.record(journal.id)?.seats.clone() {
+            if journal.epoch.seat(seat).is_none() && journal.was_seated(&mut self.rows, &seat.0)? {
+                self.keeper.record_mut(journal.id)?.seats.retain(|kept| *kept != seat);
+            }
+        }
+        Ok(())
+    }
+
+    fn set_state(&mut self, id: OperationId, state: OperationState) {
+        let open = &self.keeper.own().open;
+        let Some(index) = open.iter().position(|open| open.id == id && open.state != state) else {
+            return;
+        };
+        let own = self.keeper.own_mut();
+        own.open[index].state = state.clone();
+        if let OperationState::Done(_) | OperationState::Refused(_) = state {
+            own.open.remove(index);
+            own.finished.drain(..own.finished.len().saturating_sub(OPERATIONS_MAX - 1));
+            own.finished.push((id, state.clone()));
+        }
+        self.emit(Event::Operation(id, state));
+    }
+}
+
+/// Says why `intent` would not give a valid roster now.
+fn check(journal: &Journal, intent: &Intent) -> Result<(), String> {
+    let (epoch, devices) =
+        (&journal.epoch, journal.epoch.devices.iter().map(|device| &device.seat));
+    let without = |phone| devices.clone().filter(move |seat| seat.phone() != phone);
+    match intent {
+        Intent::Deal(circle) => circle.check(devices),
+        Intent::SeatDevice(seat) => epoch.circle.check(without(seat.phone()).chain([seat])),
+        Intent::RemoveDevice(phone) if without(*phone).count() == devices.len() => {
+            Err("that phone is not one of the devices".into())
+        }
+        Intent::RemoveDevice(phone) => epoch.circle.check(without(*phone)),
+        Intent::Rotate | Intent::Compact | Intent::Recover { .. } => Ok(()),
+    }
+}

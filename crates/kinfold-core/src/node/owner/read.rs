@@ -1,0 +1,181 @@
+//! Reading the owner's data.
+
+use super::body::{Mutation, Value};
+use super::index::{RESERVED, Write, check_key, key_of, newest_key, save_state};
+use crate::ids::decode;
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::rows::Table;
+use crate::{Busy, Entry, Error, Head, Key, Phase, Result, SaveState, Scope, Version};
+
+/// How many index rows a listing reads at a time.
+const PAGE_ROWS: usize = 256;
+
+impl Node {
+    /// The values of `key`, the preferred one first. Empty if it has none.
+    pub fn get(&mut self, key: &Key, scope: Scope) -> Result<Vec<Version>> {
+        check_key(&key.context, &key.name)?;
+        self.reading(|node, journal| {
+            let newest = node.newest(journal, key)?;
+            node.reduce(journal, key, newest, scope)
+        })
+    }
+
+    /// Up to `count` keys of `context` that start with `prefix` and come after `after`, in order.
+    pub fn list(
+        &mut self,
+        context: &str,
+        prefix: &str,
+        after: Option<&str>,
+        count: usize,
+        scope: Scope,
+    ) -> Result<Vec<Entry>> {
+        check_key(context, if prefix.is_empty() { "/" } else { prefix })?;
+        self.reading(|node, journal| node.entries(journal, context, prefix, after, count, scope))
+    }
+
+    /// The contexts that have a key with a value, in order.
+    pub fn contexts(&mut self) -> Result<Vec<String>> {
+        self.reading(|node, journal| {
+            let (mut from, mut contexts) = (journal.key(Table::Newest), Vec::new());
+            let to = from.clone().end();
+            while let Some((row, ())) = node.rows.scan(&from, &to, 1)?.pop() {
+                let context = key_of(journal, &row).context;
+                from = newest_key(journal, &context, "").end();
+                if !context.starts_with(RESERVED)
+                    && !node.entries(journal, &context, "", None, 1, Scope::Latest)?.is_empty()
+                {
+                    contexts.push(context);
+                }
+            }
+            Ok(contexts)
+        })
+    }
+
+    /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
+    pub fn read_chunk(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
+        self.reading(|node, journal| node.chunk(journal, &version.save, index))
+    }
+
+    /// A whole value.
+    pub fn read(&mut self, version: &Version) -> Result<Vec<u8>> {
+        self.reading(|node, journal| node.value(journal, version))
+    }
+
+    /// How safe a save is. Within one log, saves are acknowledged in order.
+    pub fn save_state(&mut self, save: &Head) -> Result<SaveState> {
+        self.with(self.own()?, |node, journal| {
+            let record = node.keeper.record(journal.id)?;
+            let shown =
+                record.shown.iter().any(|head| head.log == save.log && head.seq >= save.seq);
+            let own = record.device.written.iter().any(|head| head.log == save.log);
+            if record.behind {
+                // Its own logs cannot have forked, or it would have lost its seat.
+                return Ok(if shown && own { SaveState::Acknowledged } else { SaveState::Pending });
+            }
+            let Some(place) = journal.find(&mut node.rows, save)? else {
+                let unsure = record.device.unsure || !record.device.ready;
+                return Ok(if unsure { SaveState::Pending } else { SaveState::Lost });
+            };
+            // What it wrote from a seat that it replaced becomes an ancestor of its next fact.
+            let adopted = own && node.device(journal).is_some();
+            Ok(match save_state(journal, place) {
+                SaveState::Orphaned if adopted => SaveState::Pending,
+                SaveState::Acknowledged if !shown => {
+                    node.bind_view(journal).map(|()| SaveState::Acknowledged)?
+                }
+                state => state,
+            })
+        })
+    }
+
+    /// Fails unless this device may show its data, and binds the view that it is about to show.
+    pub(in crate::node) fn check_readable(&mut self, journal: &mut Journal) -> Result<()> {
+        let (phase, record) = (self.phase(journal)?, self.keeper.record(journal.id)?);
+        let readable =
+            matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
+        if !readable || !record.device.ready || record.behind {
+            return Err(self.inactive(journal, phase)?);
+        }
+        if !journal.root.local.indexed.covers(&journal.root.settled) {
+            self.gather_keys(journal)?;
+            self.index(journal)?;
+        }
+        if !journal.root.local.indexed.covers(&journal.root.settled) {
+            return Err(Error::Busy(Busy::Keys));
+        }
+        self.bind_view(journal)
+    }
+
+    pub(super) fn reading<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.with(self.own()?, |node, journal| {
+            node.check_readable(journal)?;
+            read(node, journal)
+        })
+    }
+
+    pub(super) fn entries(
+        &mut self,
+        journal: &Journal,
+        context: &str,
+        prefix: &str,
+        after: Option<&str>,
+        count: usize,
+        scope: Scope,
+    ) -> Result<Vec<Entry>> {
+        let to = newest_key(journal, context, prefix).end();
+        let mut from = match after.filter(|after| *after >= prefix) {
+            Some(after) => newest_key(journal, context, after).next(),
+            None => newest_key(journal, context, prefix),
+        };
+        let mut entries = Vec::new();
+        while let page =
+            self.rows.scan::<Vec<Write>>(&from, &to, PAGE_ROWS.min(count - entries.len()))?
+            && !page.is_empty()
+        {
+            for (row, newest) in page {
+                let key = key_of(journal, &row);
+                let versions = self.reduce(journal, &key, newest, scope)?;
+                entries.extend((!versions.is_empty()).then_some(Entry { key, versions }));
+                from = row.next();
+            }
+        }
+        Ok(entries)
+    }
+
+    pub(super) fn value(&mut self, journal: &Journal, version: &Version) -> Result<Vec<u8>> {
+        let mut value =
+            Vec::with_capacity(version.bytes.min(crate::limits::VALUE_BYTES_MAX) as usize);
+        for index in 0.. {
+            let more = (value.len() as u64) < version.bytes;
+            match more.then(|| self.chunk(journal, &version.save, index)).transpose()?.flatten() {
+                Some(chunk) => value.extend(chunk),
+                None => break,
+            }
+        }
+        Ok(value)
+    }
+
+    fn chunk(&mut self, journal: &Journal, save: &Head, index: u64) -> Result<Option<Vec<u8>>> {
+        let gone = || Error::NotFound("this phone no longer holds that value".into());
+        let place = match self.read_last.filter(|(head, _)| head == save) {
+            Some((_, place)) => place,
+            None => journal.find(&mut self.rows, save)?.ok_or_else(gone)?,
+        };
+        self.read_last = Some((*save, place));
+        let plain = self.plaintext(journal, place)?.ok_or_else(gone)?;
+        match decode::<Mutation<'_>>(&plain).ok_or_else(gone)?.value {
+            Value::Deleted => Err(gone()),
+            Value::Whole(bytes) => Ok((index == 0 && !bytes.is_empty()).then(|| bytes.to_vec())),
+            Value::Chunks { spans, .. } => {
+                let mut seqs = spans.iter().flat_map(|span| span.first..span.end());
+                let Some(seq) = seqs.nth(index as usize) else { return Ok(None) };
+                let place = journal.below(place, seq).ok_or_else(gone)?;
+                self.plaintext(journal, place)?.map(Some).ok_or_else(gone)
+            }
+        }
+    }
+}

@@ -1,0 +1,323 @@
+//! Saving: turning puts and deletes into facts. Those of one flush share a signature.
+
+use super::body::{Envelope, Mutation, Value};
+use super::index::{RESERVED, check_key};
+use crate::crypto::Signature;
+use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
+use crate::ids::encode;
+use crate::journal::{Journal, Lineage, Place};
+use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
+use crate::node::Node;
+use crate::node::record::advance;
+use crate::proposal::Span;
+use crate::roster::Device;
+use crate::rows::missing;
+use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Phase, Result, SeatKey};
+
+/// A value that is being saved piece by piece. Nothing of it shows until it is finished.
+pub struct Upload {
+    key: Key,
+    buffer: Vec<u8>,
+    bytes: u64,
+    log: Option<LogId>,
+    spans: Vec<Span>,
+    failed: Option<Error>,
+}
+
+/// The facts that wait for their signature.
+pub(in crate::node) struct Unsigned {
+    seat: SeatKey,
+    run: Run,
+    ids: Vec<FactId>,
+    after: Option<Place>,
+    lineage: Lineage,
+    weight_bytes: u64,
+}
+
+impl Node {
+    /// Saves a value. It is durable here after the flush, and pending until it is acknowledged.
+    pub fn put(&mut self, key: &Key, value: &[u8]) -> Result<Head> {
+        let mut upload = self.begin_put(key)?;
+        if value.len() <= CHUNK_BYTES {
+            return self.mutate(key, Lane::Main, Value::Whole(value));
+        }
+        check_length(value.len() as u64)?;
+        self.with_unsealed(self.own()?, |node, journal| {
+            node.check_room(journal, value.len() as u64, 0)
+        })?;
+        self.write(&mut upload, value)?;
+        self.finish_put(upload)
+    }
+
+    /// Deletes the values of `key` that this device holds. A concurrent put survives.
+    pub fn delete(&mut self, key: &Key) -> Result<Head> {
+        check_own_key(key)?;
+        self.mutate(key, Lane::Main, Value::Deleted)
+    }
+
+    /// Starts to save a value of any length up to the limit.
+    pub fn begin_put(&mut self, key: &Key) -> Result<Upload> {
+        check_own_key(key)?;
+        let key = key.clone();
+        Ok(Upload { key, buffer: Vec::new(), bytes: 0, log: None, spans: Vec::new(), failed: None })
+    }
+
+    /// Adds `bytes` to the value. After an error, the upload only repeats it.
+    pub fn write(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
+        upload.failed.clone().map_or(Ok(()), Err)?;
+        upload.bytes += bytes.len() as u64;
+        upload.failed = check_length(upload.bytes).and_then(|()| self.buffer(upload, bytes)).err();
+        upload.failed.clone().map_or(Ok(()), Err)
+    }
+
+    /// Saves the value under its key.
+    pub fn finish_put(&mut self, mut upload: Upload) -> Result<Head> {
+        upload.failed.clone().map_or(Ok(()), Err)?;
+        if upload.spans.is_empty() {
+            return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer));
+        }
+        self.write_chunk(&mut upload)?;
+        self.mutate(
+            &upload.key,
+            Lane::Bulk,
+            Value::Chunks { bytes: upload.bytes, spans: upload.spans },
+        )
+    }
+
+    /// Signs and stores the facts that wait for it.
+    pub(in crate::node) fn seal_own(&mut self) -> Result<()> {
+        match self.own_journal().filter(|_| self.unsigned.is_some()) {
+            Some(id) => self.with_unsealed(id, Self::seal),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn write_base(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+        base: Base,
+        mut parents: Vec<Head>,
+    ) -> Result<()> {
+        parents.extend(self.seen(journal, None)?);
+        self.append(journal, device, Lane::Main, parents, Some(base), |_, _| Vec::new())?;
+        self.seal(journal)
+    }
+
+    pub(super) fn write_mutation(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        lane: Lane,
+        value: Value<'_>,
+    ) -> Result<Head> {
+        if self.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
+            self.seal(journal)?;
+        }
+        // Deletes may go a little over the quota, or a full journal could never be compacted.
+        let slack_bytes =
+            if let Value::Deleted = value { self.config.limits.journal_bytes_max / 16 } else { 0 };
+        let (plain, parents) = (encode(&Mutation::new(key, value)), self.seen(journal, Some(key))?);
+        self.write_fact(journal, lane, false, &plain, parents, slack_bytes)
+    }
+
+    pub(super) fn seal(&mut self, journal: &mut Journal) -> Result<()> {
+        let Some(Unsigned { seat, mut run, ids, after, lineage, .. }) = self.unsigned.take() else {
+            return Ok(());
+        };
+        let head = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
+        run.signature = self.keeper.secret(seat)?.sign(&head.digest(journal.id));
+        journal.append(&mut self.rows, run, ids, after, lineage)?;
+        advance(&mut self.keeper.record_mut(journal.id)?.device.written, &[head]);
+        self.index(journal)
+    }
+
+    fn buffer(&mut self, upload: &mut Upload, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            if upload.buffer.len() == CHUNK_BYTES {
+                self.write_chunk(upload)?;
+            }
+            let (now, later) = bytes.split_at(bytes.len().min(CHUNK_BYTES - upload.buffer.len()));
+            upload.buffer.extend_from_slice(now);
+            bytes = later;
+        }
+        Ok(())
+    }
+
+    fn write_chunk(&mut self, upload: &mut Upload) -> Result<()> {
+        let head = self.with_unsealed(self.own()?, |node, journal| {
+            node.write_fact(journal, Lane::Bulk, true, &upload.buffer, Vec::new(), 0)
+        })?;
+        if *upload.log.get_or_insert(head.log) != head.log {
+            return Err(Error::Refused(
+                "this device's seat changed during the save: save it again".into(),
+            ));
+        }
+        Span::extend(&mut upload.spans, head.seq);
+        upload.buffer.clear();
+        Ok(())
+    }
+
+    fn mutate(&mut self, key: &Key, lane: Lane, value: Value<'_>) -> Result<Head> {
+        self.with_unsealed(self.own()?, |node, journal| {
+            node.write_mutation(journal, key, lane, value)
+        })
+    }
+
+    fn write_fact(
+        &mut self,
+        journal: &mut Journal,
+        lane: Lane,
+        chunk: bool,
+        plain: &[u8],
+        parents: Vec<Head>,
+        slack_bytes: u64,
+    ) -> Result<Head> {
+        let device = self.writer(journal)?;
+        let key_number = journal.root.local.newest_key.ok_or(Error::Busy(Busy::Keys))?;
+        let key = self.data_key(journal, key_number)?.ok_or_else(missing)?;
+        self.check_room(journal, plain.len() as u64, slack_bytes)?;
+        let (id, envelope) = (journal.id, Envelope { key_number, chunk });
+        self.append(journal, &device, lane, parents, None, |log, seq| {
+            envelope.close(&key, id, log, seq, plain)
+        })
+    }
+
+    /// This phone's seat, if it may save now.
+    fn writer(&mut self, journal: &Journal) -> Result<Device> {
+        match (self.phase(journal)?, self.device(journal)) {
+            (Phase::Draft | Phase::Active | Phase::CatchingUp | Phase::Halted, Some(device)) => {
+                Ok(device)
+            }
+            (Phase::SeatLost, _) => Err(Error::Refused(Busy::SeatLost.to_string())),
+            (phase, _) => Err(self.inactive(journal, phase)?),
+        }
+    }
+
+    fn check_room(&self, journal: &Journal, bytes: u64, slack_bytes: u64) -> Result<()> {
+        let used_bytes = journal.root.bytes + self.unsigned.as_ref().map_or(0, |u| u.weight_bytes);
+        let quota_bytes = self.config.limits.journal_bytes_max;
+        if used_bytes + bytes + FACT_OVERHEAD_BYTES > quota_bytes.saturating_add(slack_bytes) {
+            return Err(Error::Full { used_bytes, quota_bytes });
+        }
+        Ok(())
+    }
+
+    /// The heads that a write names: the main lanes of the current devices, what this phone wrote
+    /// from an earlier seat, and the writes of `key` that it replaces. A removed device's later
+    /// writes are left out, so that they do not settle (R11).
+    fn seen(&mut self, journal: &Journal, key: Option<&Key>) -> Result<Vec<Head>> {
+        let main = journal.live_branches().map(|(_, branch)| branch.tip);
+        let mut heads: Vec<Head> = main.filter(|tip| tip.log.lane == Lane::Main).collect();
+        for head in &self.keeper.record(journal.id)?.device.written {
+            if !journal.epoch.has_device(head.log.seat)
+                && journal.find(&mut self.rows, head)?.is_some()
+            {
+                heads.push(*head);
+            }
+        }
+        let Some(key) = key.filter(|_| heads.len() < journal.root.branches.len()) else {
+            return Ok(heads);
+        };
+        for write in self.newest(journal, key)? {
+            let log = journal.root.branches[write.place.branch].tip.log;
+            let live = journal.epoch.has_device(log.seat);
+            let write = if live { Some(write) } else { self.settled_write(journal, key, &write)? };
+            heads.extend(write.map(|write| Head { log, seq: write.place.seq, fact: write.fact }));
+        }
+        Ok(heads)
+    }
+
+    fn append(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+        lane: Lane,
+        heads: Vec<Head>,
+        base: Option<Base>,
+        body: impl FnOnce(LogId, u64) -> Vec<u8>,
+    ) -> Result<Head> {
+        let log = LogId {
+            seat: device.number,
+            stream: self.keeper.record(journal.id)?.device.stream,
+            lane,
+        };
+        let known = match self.unsigned.as_ref().filter(|unsigned| unsigned.run.log == log) {
+            Some(unsigned) => Some(&unsigned.lineage),
+            None => journal
+                .branches()
+                .find(|(_, b)| b.tip.log == log)
+                .map(|(_, branch)| &branch.lineage),
+        };
+        let mut parents = Vec::new();
+        for head in heads.into_iter().filter(|head| head.log != log) {
+            let place = journal.find(&mut self.rows, &head)?.ok_or_else(missing)?;
+            if !known.is_some_and(|known| known.ancestors.has(place)) && !parents.contains(&head) {
+                parents.push(head);
+            }
+        }
+        let continues = |u: &Unsigned| u.run.log == log && u.run.has_room(u.weight_bytes, 1);
+        let mut unsigned =
+            match self.unsigned.take_if(|u| continues(u) && parents.is_empty() && base.is_none()) {
+                Some(unsigned) => unsigned,
+                None => {
+                    self.seal(journal)?;
+                    self.start_run(journal, device.seat.key, log, parents, base)?
+                }
+            };
+        let seq = unsigned.run.first + unsigned.ids.len() as u64;
+        let body = body(log, seq);
+        unsigned.weight_bytes += body.len() as u64 + FACT_OVERHEAD_BYTES;
+        unsigned.run.bodies.push(FactBody::Held(body));
+        let fact = unsigned.run.next_id(journal.id, &unsigned.ids);
+        unsigned.ids.push(fact);
+        self.unsigned = Some(unsigned);
+        Ok(Head { log, seq, fact })
+    }
+
+    fn start_run(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+        log: LogId,
+        parents: Vec<Head>,
+        base: Option<Base>,
+    ) -> Result<Unsigned> {
+        let tip = journal.branches().find(|(_, branch)| branch.tip.log == log);
+        if tip.is_none() && !journal.has_room_for_branch(log.seat) {
+            return Err(Error::Refused(
+                "this device has started too many logs: replace its key".into(),
+            ));
+        }
+        let (first, previous) =
+            tip.map_or((1, FactId::default()), |(_, b)| (b.tip.seq + 1, b.tip.fact));
+        let run = Run {
+            log,
+            first,
+            previous,
+            parents,
+            base,
+            bodies: Vec::new(),
+            signature: Signature::NONE,
+        };
+        let after = tip.map(|(place, _)| place);
+        let lineage = journal.lineage_of(&mut self.rows, &run, after)?.ok_or_else(missing)?;
+        Ok(Unsigned { seat, run, ids: Vec::new(), after, lineage, weight_bytes: 0 })
+    }
+}
+
+fn check_own_key(key: &Key) -> Result<()> {
+    if key.context.starts_with(RESERVED) {
+        return Err(Error::Invalid(format!("contexts that start with {RESERVED:?} are reserved")));
+    }
+    check_key(&key.context, &key.name)
+}
+
+fn check_length(bytes: u64) -> Result<()> {
+    if bytes > VALUE_BYTES_MAX {
+        return Err(Error::Invalid(format!(
+            "the value is over the limit of {VALUE_BYTES_MAX} bytes"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,260 @@
+//! The questions that people answer: recoveries, guardian changes and compactions (R6, R12).
+
+use super::Node;
+use crate::journal::Journal;
+use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
+use crate::proposal::{Change, Motion, Proposal};
+use crate::roster::{Device, Seat};
+use crate::statement::{Body, Kind, Section, Slot};
+use crate::{
+    Answer, Error, Event, Hash, JournalId, Question, Request, Result, Role, Subject, text,
+};
+
+impl Node {
+    /// Takes a request that this guardian was handed. It approves nothing by itself.
+    pub fn hand_request(&mut self, request: &Request) -> Result<Hash> {
+        let id = request.journal();
+        self.check_guardian(id)?;
+        if !request.is_genuine()
+            || self.keeper.record(id)?.identity.is_some_and(|known| known != request.identity)
+        {
+            return Err(Error::Invalid(
+                "this request has a bad signature, or names another identity".into(),
+            ));
+        }
+        if self.with(id, |_, journal| Ok(request.generation < journal.epoch.generation))? {
+            let why = "this request is void: there has been a recovery or a guardian change since its link";
+            return Err(Error::Refused(why.into()));
+        }
+        self.remember(request)?;
+        self.emit(Event::Asked(id));
+        Ok(request.id())
+    }
+
+    /// What this phone is asked as a guardian, and the requests to recover its own identity.
+    pub fn questions(&mut self) -> Result<Vec<Question>> {
+        let mut questions = Vec::new();
+        for id in self.journals() {
+            let record = self.keeper.record(id)?;
+            if !record.retired && record.role != Role::Friend {
+                questions.extend(self.with(id, |node, journal| node.questions_in(journal))?);
+            }
+        }
+        Ok(questions)
+    }
+
+    /// Gives this guardian's answer. A yes is final once it is no longer held back.
+    pub fn answer(&mut self, journal: JournalId, question: Hash, yes: bool) -> Result<()> {
+        self.check_guardian(journal)?;
+        self.due.insert(journal);
+        self.with(journal, |node, journal| {
+            let (asked, _) = node
+                .asked(journal)?
+                .into_iter()
+                .find(|(p, _)| p.question() == Some(question))
+                .ok_or_else(|| unknown(question))?;
+            let given = node.answer_given(journal.id, question)?;
+            let answer = match (given, yes) {
+                (Answer::Approved, false) => {
+                    return Err(Error::Refused("a yes that was given cannot be withdrawn".into()));
+                }
+                (Answer::Approved | Answer::Waiting(_), true) => return Ok(()),
+                (_, false) => Answer::Declined,
+                // The waiting period is in the roster, so a guardian without it cannot say yes yet.
+                (_, true) if journal.root.chain < node.keeper.record(journal.id)?.chain.max(1) => {
+                    Answer::Waiting(UNTIMED)
+                }
+                (_, true) => node.timed_yes(journal),
+            };
+            if let Motion::Recover(request) = &asked.motion {
+                *node.remember(request)? = answer;
+            } else {
+                let answers = &mut node.keeper.record_mut(journal.id)?.guardian.answers;
+                answers.retain(|(answered, _)| *answered != question);
+                answers.drain(..answers.len().saturating_sub(APPROVALS_MAX - 1));
+                answers.push((question, yes));
+            }
+            Ok(())
+        })
+    }
+
+    /// Tells the guardians that this device objects to a request to recover its identity.
+    pub fn object(&mut self, question: Hash) -> Result<()> {
+        self.with(self.own()?, |node, journal| {
+            let asked: Vec<_> =
+                node.asked(journal)?.iter().filter_map(|(p, _)| p.question()).collect();
+            if !asked.contains(&question) {
+                return Err(unknown(question));
+            }
+            let objections = &mut node.keeper.record_mut(journal.id)?.device.objections;
+            objections.retain(|old| *old != question && asked.contains(old));
+            objections.insert(0, question);
+            objections.truncate(REQUESTS_MAX);
+            node.due.insert(journal.id);
+            Ok(())
+        })
+    }
+
+    pub(super) fn publish_objections(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+    ) -> Result<()> {
+        let objections = &self.keeper.record(journal.id)?.device.objections;
+        if !objections.is_empty() {
+            let (body, seat) = (Body::Objections(objections.clone()), device.seat.key);
+            let said =
+                journal.statement(&mut self.rows, Slot::new(0, Kind::Objections, seat, 0))?;
+            if said.is_none_or(|said| said.body != body) {
+                self.say(journal, seat, 0, body)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A yes to a recovery that is given now, under the roster's waiting period.
+    pub(super) fn timed_yes(&self, journal: &Journal) -> Answer {
+        match journal.epoch.circle.wait_s {
+            0 => Answer::Approved,
+            wait_s => Answer::Waiting(self.now.wall_s.saturating_add(wait_s).min(UNTIMED - 1)),
+        }
+    }
+
+    /// The open proposals that need a yes, each with its approvals. A device sees recoveries only.
+    fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {
+        let (poll, record) = (journal.poll(&mut self.rows)?, self.keeper.record(journal.id)?);
+        let handed = record.guardian.requests.iter().map(|(request, _)| request);
+        let handed = handed.filter(|request| request.generation >= journal.epoch.generation);
+        let handed = handed.map(|request| Proposal {
+            prior: journal.epoch.state,
+            motion: Motion::Recover(request.clone()),
+        });
+        let votes = record.guardian_in(&journal.epoch.circle).is_some();
+        let own = self.keeper.own().request().map(Request::id);
+        let mut asked: Vec<(Proposal, usize)> = Vec::new();
+        for proposal in poll.proposals.values().cloned().chain(handed) {
+            let (id, question) = (proposal.id(), proposal.question());
+            if question.is_some()
+                && question != own
+                && (votes || id.recovery)
+                && asked.iter().all(|(p, _)| p.question() != question)
+            {
+                asked.push((proposal, poll.approvals(id)));
+            }
+        }
+        Ok(asked)
+    }
+
+    fn questions_in(&mut self, journal: &Journal) -> Result<Vec<Question>> {
+        let asked = self.asked(journal)?;
+        let requests: Vec<Hash> = asked
+            .iter()
+            .filter(|(p, _)| p.change().is_none())
+            .filter_map(|(p, _)| p.question())
+            .collect();
+        let objections = journal.statements(&mut self.rows, Section::STANDING, Kind::Objections)?;
+        let name = |key| journal.epoch.seat(key).map(|(_, seat)| seat.card.name.clone());
+        let names = |seats: &[Seat]| seats.iter().map(|seat| seat.card.name.clone()).collect();
+        let mut questions = Vec::new();
+        for (proposal, approvals) in asked {
+            let id = proposal.question().unwrap_or_default();
+            let (asker, subject) = match proposal.motion {
+                Motion::Recover(request) => (Some(request.seat.card.name), Subject::Recovery),
+                Motion::Change { proposer, change: Change::Deal { circle, .. }, .. } => {
+                    let (guardians, friends) = (names(&circle.guardians), names(&circle.friends));
+                    (
+                        name(proposer),
+                        Subject::Holders {
+                            guardians,
+                            friends,
+                            threshold: circle.threshold,
+                            wait_s: circle.wait_s,
+                        },
+                    )
+                }
+                Motion::Change { proposer, change: Change::Compact(compaction), .. } => {
+                    let spans = compaction.logs.iter().flat_map(|(_, spans)| spans);
+                    (
+                        name(proposer),
+                        Subject::Compaction(
+                            spans.fold(0, |sum, span| span.count.saturating_add(sum)),
+                        ),
+                    )
+                }
+                Motion::Change { .. } => continue,
+            };
+            let objecting = objections
+                .iter()
+                .filter(|s| matches!(&s.body, Body::Objections(to) if to.contains(&id)));
+            questions.push(Question {
+                id,
+                journal: journal.id,
+                owner: self.keeper.record(journal.id)?.owner.clone(),
+                asker: asker.unwrap_or_default(),
+                subject,
+                code: text::short_code(&id),
+                answer: self.answer_given(journal.id, id)?,
+                approvals,
+                threshold: journal.epoch.quorum(),
+                rivals: requests.iter().copied().filter(|request| *request != id).collect(),
+                objections: objecting.filter_map(|statement| name(statement.author)).collect(),
+                owner_active_s: journal.root.owner_active_s,
+            });
+        }
+        Ok(questions)
+    }
+
+    fn answer_given(&self, id: JournalId, question: Hash) -> Result<Answer> {
+        let guardian = &self.keeper.record(id)?.guardian;
+        let request = guardian.requests.iter().find(|(request, _)| request.id() == question);
+        Ok(match (request, guardian.answers.iter().find(|(answered, _)| *answered == question)) {
+            (Some((_, Answer::Waiting(until_s))), _) if *until_s <= self.now.wall_s => {
+                Answer::Approved
+            }
+            (Some((_, answer)), _) => *answer,
+            (None, Some((_, true))) => Answer::Approved,
+            (None, Some((_, false))) => Answer::Declined,
+            (None, None) => Answer::Open,
+        })
+    }
+
+    /// Puts a request in the vault, in place of the oldest one without a yes if there is no room.
+    fn remember(&mut self, request: &Request) -> Result<&mut Answer> {
+        self.due.insert(request.journal());
+        let requests = &mut self.keeper.record_mut(request.journal())?.guardian.requests;
+        if let Some(index) = requests.iter().position(|(known, _)| known.id() == request.id()) {
+            return Ok(&mut requests[index].1);
+        }
+        if requests.len() >= REQUESTS_MAX {
+            let spare = requests
+                .iter()
+                .position(|(_, answer)| matches!(answer, Answer::Open | Answer::Declined));
+            requests.remove(spare.ok_or_else(|| {
+                Error::Refused(format!(
+                    "this guardian has approved {REQUESTS_MAX} requests already"
+                ))
+            })?);
+        }
+        Ok(&mut requests.push_mut((request.clone(), Answer::Open)).1)
+    }
+
+    fn check_guardian(&self, id: JournalId) -> Result<()> {
+        let record = self.keeper.record(id)?;
+        let may_be = record.role == Role::Guardian
+            || (record.role == Role::Friend && record.unseated.is_some());
+        if !may_be || record.seats.is_empty() {
+            return Err(Error::Refused(format!(
+                "this phone is not a guardian of {:?}",
+                record.owner
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// Marks a yes whose waiting period starts once the guardian holds the roster.
+pub(super) const UNTIMED: u64 = u64::MAX;
+
+fn unknown(question: Hash) -> Error {
+    Error::NotFound(format!("there is no open question {question:.16}"))
+}

@@ -1,0 +1,180 @@
+//! What a phone's vault remembers (R13).
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{Circle, Epoch, Seat};
+use crate::statement::Statement;
+use crate::{
+    Answer, Contact, Hash, Head, IdentityId, Invitation, JournalId, OperationId, OperationState,
+    PeerKey, Request, Role, SeatKey,
+};
+
+/// What binds a phone in one journal, and how to find that journal again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub role: Role,
+    pub owner: String,
+    pub identity: Option<IdentityId>,
+    pub contacts: Vec<Contact>,
+    /// The seats for which it may sign.
+    pub seats: Vec<SeatKey>,
+    /// The one of them that is not in the roster yet.
+    pub unseated: Option<SeatKey>,
+    /// The seats that it had when its vault was found stale.
+    pub lost: Vec<SeatKey>,
+    /// The key that will sign the genesis.
+    pub founding: Option<SeatKey>,
+    /// It has left the roster and only serves the commits.
+    pub retired: bool,
+    /// Whether the owner's own journal notes that this phone holds this one.
+    pub noted: bool,
+
+    /// The version of its last statement.
+    pub version: u64,
+    /// The genesis and commits that it held when it last spoke or showed a view.
+    pub chain: u64,
+    /// The settled heads that it last showed.
+    pub shown: Vec<Head>,
+    /// The data folder holds less than this record says (R14).
+    pub behind: bool,
+
+    pub guardian: GuardianRecord,
+    pub device: DeviceRecord,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct GuardianRecord {
+    /// The heads that its receipts and closings name.
+    pub held: Vec<Head>,
+    pub vote: Option<Statement>,
+    pub closing: Option<Statement>,
+    /// It signs no closing for an epoch below this one.
+    pub next_closing: u64,
+    /// The requests that it was handed or has answered, in this generation or a later one.
+    pub requests: Vec<(Request, Answer)>,
+    /// Its latest answers about guardian changes and compactions.
+    pub answers: Vec<(Hash, bool)>,
+    /// The hash of the stance that it last published.
+    pub stance: Option<Hash>,
+    pub taken_over: u64,
+    pub resigned_until_s: Option<u64>,
+    /// As a leaver: when it may drop the data even if some of the new set lack it.
+    pub free_at_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct DeviceRecord {
+    /// Whether it has the keys and the earlier facts, so that it may show the data.
+    pub ready: bool,
+    /// Whether it is ready only once its own base is acknowledged.
+    pub needs_base: bool,
+    pub stream: u32,
+    /// The tips of its own logs.
+    pub written: Vec<Head>,
+    /// Saves may be missing, and it has not yet asked a peer for them.
+    pub unsure: bool,
+    pub objections: Vec<Hash>,
+    /// When it last challenged its guardians, or became ready.
+    pub challenged_s: u64,
+    pub wants_challenge: bool,
+    /// The time of the last challenge that each guardian met.
+    pub proved: Vec<(SeatKey, u64)>,
+}
+
+/// The identity of which a phone is a device, and its operations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Own {
+    pub journal: Option<JournalId>,
+    pub open: Vec<OpenOperation>,
+    pub finished: Vec<(OperationId, OperationState)>,
+    pub operations: u64,
+    pub recovery: Option<OperationId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct OpenOperation {
+    pub id: OperationId,
+    pub nonce: u64,
+    pub intent: Intent,
+    pub state: OperationState,
+    /// The epoch in which it was last proposed, and by which seat.
+    pub proposed: Option<(u64, SeatKey)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Intent {
+    Rotate,
+    SeatDevice(Seat),
+    RemoveDevice(PeerKey),
+    Deal(Circle),
+    Compact,
+    Recover { request: Request, threshold: u8, expected_bytes: u64 },
+}
+
+impl Record {
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            owner: String::new(),
+            identity: None,
+            contacts: Vec::new(),
+            seats: Vec::new(),
+            unseated: None,
+            lost: Vec::new(),
+            founding: None,
+            retired: false,
+            noted: false,
+            version: 0,
+            chain: 0,
+            shown: Vec::new(),
+            behind: false,
+            guardian: GuardianRecord::default(),
+            device: DeviceRecord::default(),
+        }
+    }
+
+    pub fn invitation(&self, journal: JournalId, role: Role) -> Invitation {
+        Invitation {
+            journal,
+            role,
+            owner: self.owner.clone(),
+            identity: self.identity,
+            contacts: self.contacts.clone(),
+        }
+    }
+
+    /// This phone's seat in `epoch`.
+    pub fn seat_in(&self, epoch: &Epoch) -> Option<(Role, SeatKey)> {
+        self.seats.iter().find_map(|key| Some((epoch.seat(*key)?.0, *key)))
+    }
+
+    /// This phone's seat among the guardians of `circle`, with its index.
+    pub fn guardian_in(&self, circle: &Circle) -> Option<(usize, SeatKey)> {
+        self.seats.iter().find_map(|key| Some((circle.guardian(*key)?, *key)))
+    }
+
+    /// Gives up every seat: what they said may no longer all be remembered (R15).
+    pub fn lose_seats(&mut self) {
+        if !self.seats.is_empty() {
+            self.lost = std::mem::take(&mut self.seats);
+        }
+        (self.unseated, self.founding) = (None, None);
+        self.guardian = GuardianRecord::default();
+        self.device = DeviceRecord { needs_base: true, ..DeviceRecord::default() };
+    }
+}
+
+impl Own {
+    pub fn request(&self) -> Option<&Request> {
+        self.open.iter().find_map(|operation| match &operation.intent {
+            Intent::Recover { request, .. } => Some(request),
+            _ => None,
+        })
+    }
+}
+
+/// Puts `heads` in place of the earlier heads of their logs.
+pub(super) fn advance(bound: &mut Vec<Head>, heads: &[Head]) {
+    bound.retain(|old| heads.iter().all(|new| new.log != old.log));
+    bound.extend_from_slice(heads);
+}

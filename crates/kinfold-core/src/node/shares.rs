@@ -1,0 +1,78 @@
+//! What guardians and devices must agree on to turn shares into data keys.
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+use crate::crypto::DataKey;
+use crate::crypto::threshold::{GroupSignature, Share};
+use crate::ids::{decode, encode};
+use crate::journal::Journal;
+use crate::roster::Deal;
+use crate::rows::missing;
+use crate::{JournalId, Result, SeatKey};
+
+/// A key that is derived from a signature of the group, which is therefore a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Label {
+    /// The data key of this epoch.
+    Data(u64),
+    /// The key that wraps the data keys from before the deal of this epoch.
+    Wrap(u64),
+}
+
+/// What a deal wraps: the data keys since the deal before it, and that deal's wrap key.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Wrapped {
+    pub first_number: u64,
+    pub keys: Vec<DataKey>,
+    pub earlier: Option<DataKey>,
+}
+
+impl Label {
+    pub fn namespace(self) -> &'static [u8] {
+        match self {
+            Self::Data(_) => b"kinfold 1 data key",
+            Self::Wrap(_) => b"kinfold 1 wrap key",
+        }
+    }
+}
+
+pub(super) fn derive_key(signature: &GroupSignature) -> DataKey {
+    DataKey::derive("kinfold 1 key from group signature", signature.as_bytes())
+}
+
+/// What a guardian's share of the group secret is sealed under.
+pub(super) fn share_context(journal: JournalId, group_key: &[u8]) -> Vec<u8> {
+    encode(&("kinfold 1 share", journal, group_key))
+}
+
+/// What a guardian's key shares for one epoch are sealed under.
+pub(super) fn key_shares_context(journal: JournalId, guardian: SeatKey, epoch: u64) -> Vec<u8> {
+    encode(&("kinfold 1 key shares", journal, guardian, epoch))
+}
+
+impl Node {
+    /// What the group signs for `label`: the epoch's state hash, or the deal's prior.
+    pub(super) fn key_message(&mut self, journal: &Journal, label: Label) -> Result<[u8; 32]> {
+        Ok(match label {
+            Label::Wrap(0) => journal.id.0,
+            Label::Wrap(dealt) => journal.epoch_at(&mut self.rows, dealt - 1)?.state.0,
+            Label::Data(epoch) => journal.epoch_at(&mut self.rows, epoch)?.state.0,
+        })
+    }
+
+    pub(super) fn deal_at(&mut self, journal: &Journal, dealt: u64) -> Result<Deal> {
+        journal.beginning(&mut self.rows, dealt)?.deal().cloned().ok_or_else(missing)
+    }
+
+    /// This guardian's share of `deal`, unchecked, if it opens.
+    pub(super) fn open_share(
+        &self,
+        journal: JournalId,
+        deal: &Deal,
+        (index, seat): (usize, SeatKey),
+    ) -> Option<Share> {
+        let context = share_context(journal, deal.group.public_key());
+        decode(&self.keeper.secret(seat).ok()?.open(&context, deal.shares.get(index)?)?)
+    }
+}

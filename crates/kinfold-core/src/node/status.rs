@@ -1,0 +1,206 @@
+//! What a phone reports about its journals.
+
+use super::Node;
+use super::record::Intent;
+use crate::chain::Beginning;
+use crate::journal::{Journal, Place};
+use crate::proposal::Motion;
+use crate::rows::missing;
+use crate::statement::{Kind, Slot};
+use crate::{
+    Busy, Chain, Error, FactId, JournalId, Member, Phase, RecoveryProgress, Result, Role, Status,
+    View,
+};
+
+impl Node {
+    /// The journals that this phone holds or has held.
+    pub fn journals(&self) -> Vec<JournalId> {
+        self.keeper.records().keys().copied().collect()
+    }
+
+    /// What is pending, and which guardian holds what.
+    pub fn status(&mut self, journal: JournalId) -> Result<Status> {
+        self.with_held(journal, |node, journal| {
+            let (phase, members) = (node.phase(journal)?, node.members(journal)?);
+            let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
+            let mut lost_facts = 0;
+            for head in
+                record.device.written.iter().filter(|_| !record.device.unsure && !record.behind)
+            {
+                let held = journal
+                    .branches()
+                    .filter(|(_, b)| b.tip.log == head.log)
+                    .map(|(tip, _)| tip.seq);
+                lost_facts += head.seq.saturating_sub(held.max().unwrap_or(0));
+            }
+            Ok(Status {
+                journal: journal.id,
+                identity: if journal.root.chain > 0 { Some(epoch.identity) } else { None },
+                owner: record.owner.clone(),
+                role: record.seat_in(epoch).map_or(record.role, |(role, _)| role),
+                phase,
+                epoch: epoch.number,
+                threshold: epoch.quorum(),
+                wait_s: epoch.circle.wait_s,
+                facts: journal.fact_count(),
+                pending_facts: journal
+                    .live_branches()
+                    .map(|(tip, b)| tip.seq - journal.root.settled.get(tip.branch).max(b.start))
+                    .sum(),
+                lost_facts,
+                bytes: journal.root.bytes,
+                members,
+            })
+        })
+    }
+
+    /// This replica's view. A later one never shows less, whatever happens to the data folder.
+    pub fn view(&mut self, journal: JournalId) -> Result<View> {
+        self.with_held(journal, |node, journal| {
+            let (phase, device) = (node.phase(journal)?, node.device(journal).is_some());
+            if !matches!(phase, Phase::Draft | Phase::Active | Phase::Halted)
+                || node.keeper.record(journal.id)?.behind
+            {
+                return Err(node.inactive(journal, phase)?);
+            }
+            if device {
+                node.check_readable(journal)?
+            } else {
+                node.bind_view(journal)?
+            }
+            let mut settled = std::collections::BTreeMap::new();
+            for Place { branch, seq } in journal.root.settled.places() {
+                let branch = &journal.root.branches[branch];
+                let crate::LogId { seat, stream, lane } = branch.tip.log;
+                *settled.entry(format!("{seat}/{stream}/{lane:?}")).or_default() +=
+                    seq - branch.start;
+            }
+            let (holds, state) = (journal.holds(), journal.state(&mut node.rows)?);
+            Ok(View { epoch: journal.epoch.number, holds, state, device, settled })
+        })
+    }
+
+    /// How far this phone's recovery has come.
+    pub fn recovery_progress(&mut self) -> Result<RecoveryProgress> {
+        self.with(self.own()?, |node, journal| node.progress(journal))
+    }
+
+    /// The hash of every fact held. It takes memory in proportion, and is meant for audits.
+    pub fn fact_ids(&mut self, journal: JournalId) -> Result<Vec<FactId>> {
+        self.with(journal, |node, journal| {
+            let mut ids = Vec::new();
+            for (tip, branch) in journal.branches() {
+                let mut seq = branch.start + 1;
+                while seq <= tip.seq {
+                    let index: crate::journal::SegmentIndex =
+                        journal.segment(&mut node.rows, Place { seq, ..tip })?;
+                    seq += index.ids.len() as u64;
+                    ids.extend(index.ids);
+                }
+            }
+            Ok(ids)
+        })
+    }
+
+    /// The genesis and every commit, for checking offline.
+    pub fn export_chain(&mut self, journal: JournalId) -> Result<Chain> {
+        self.with_held(journal, |node, journal| {
+            if journal.root.chain == 0 {
+                return Err(Error::NotFound("this phone holds no genesis of that identity".into()));
+            }
+            let Beginning::Genesis(genesis) = journal.beginning(&mut node.rows, 0)? else {
+                return Err(missing());
+            };
+            let commits = (1..journal.root.chain).map(|number| {
+                match journal.beginning(&mut node.rows, number)? {
+                    Beginning::Commit(commit) => Ok(commit),
+                    Beginning::Genesis(_) => Err(missing()),
+                }
+            });
+            Ok(Chain::new(genesis, commits.collect::<Result<_>>()?))
+        })
+    }
+
+    pub(super) fn phase(&self, journal: &Journal) -> Result<Phase> {
+        let record = self.keeper.record(journal.id)?;
+        let recovering =
+            self.keeper.own().request().is_some_and(|request| request.journal() == journal.id);
+        Ok(match record.seat_in(&journal.epoch) {
+            _ if record.retired => Phase::Removed,
+            _ if recovering => Phase::Recovering,
+            None if !record.lost.is_empty() && record.unseated.is_none() => Phase::SeatLost,
+            _ if record.behind => Phase::CatchingUp,
+            _ if journal.root.halted => Phase::Halted,
+            _ if record.founding.is_some() => Phase::Draft,
+            Some((Role::Device, _)) if !record.device.ready => Phase::CatchingUp,
+            Some(_) => Phase::Active,
+            None if record.unseated.is_some() => Phase::Invited,
+            None => Phase::Removed,
+        })
+    }
+
+    /// Why a phone in `phase` cannot do what it was asked.
+    pub(super) fn inactive(&mut self, journal: &Journal, phase: Phase) -> Result<Error> {
+        Ok(match phase {
+            Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(journal)?)),
+            Phase::SeatLost => Error::Busy(Busy::SeatLost),
+            Phase::Removed => Error::Refused("this phone has no seat in that identity".into()),
+            Phase::Halted => {
+                Error::Refused("this journal has stopped: a guardian signed two closings".into())
+            }
+            Phase::Draft => {
+                Error::Refused("this identity has no guardians yet: found it first".into())
+            }
+            Phase::Invited | Phase::CatchingUp | Phase::Active => Error::Busy(Busy::CatchingUp),
+        })
+    }
+
+    pub(super) fn members(&mut self, journal: &Journal) -> Result<Vec<Member>> {
+        let (stances, mut members) = (journal.stances(&mut self.rows)?, Vec::new());
+        for (role, seat) in journal.epoch.seats() {
+            let lost =
+                journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat.key, 0))?.is_some();
+            let guardian = journal.epoch.circle.guardian(seat.key);
+            members.push(Member {
+                phone: seat.phone(),
+                name: seat.card.name.clone(),
+                role,
+                receipted_facts: guardian.map(|index| journal.count(&journal.root.covers[index])),
+                needs_seat: lost
+                    || stances.iter().any(|(by, stance)| *by == seat.key && stance.bad_share),
+            });
+        }
+        Ok(members)
+    }
+
+    fn with_held<T>(
+        &mut self,
+        id: JournalId,
+        work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.keeper.record(id)?;
+        self.with(id, work)
+    }
+
+    fn progress(&mut self, journal: &Journal) -> Result<RecoveryProgress> {
+        let intent = self.keeper.own().open.first().map(|operation| &operation.intent);
+        let Some(Intent::Recover { request, threshold, expected_bytes }) = intent else {
+            return Err(Error::NotFound("this phone is not recovering".into()));
+        };
+        let (poll, threshold) = (journal.poll(&mut self.rows)?, usize::from(*threshold));
+        let own = poll
+            .proposals
+            .iter()
+            .find(|(_, p)| matches!(&p.motion, Motion::Recover(r) if r == request));
+        let (id, committed) =
+            (own.map(|(id, _)| *id), journal.epoch.device(request.seat.key).is_some());
+        Ok(RecoveryProgress {
+            approvals: if committed { threshold } else { id.map_or(0, |id| poll.approvals(id)) },
+            declines: poll.decliners.iter().filter(|(declined, _)| Some(*declined) == id).count(),
+            threshold,
+            committed,
+            restored_bytes: journal.root.bytes,
+            expected_bytes: journal.root.bytes.max(*expected_bytes),
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! Whom a phone dials: each journal's mailboxes, and its phones when those cannot be reached.
+
+use super::Net;
+use crate::journal::Journal;
+use crate::node::timers::{Timer, Timers};
+use crate::node::{DAY_S, Node};
+use crate::proposal::{Change, Motion};
+use crate::{Contact, Direct, JournalId, LinkId, Output, PeerKey, Result, mailboxes};
+
+/// The first wait after a failed dial. It doubles with each failure, and half of it is random.
+const REDIAL_MS: u64 = 200;
+const REDIAL_RELAY_MS_MAX: u64 = 6_400;
+/// A phone that wakes dials its own peers, so dialling it again matters only after a partition.
+const REDIAL_PHONE_MS_MAX: u64 = 60_000;
+/// A scrub waits until the wake's real work is done.
+const SCRUB_AFTER_MS: u64 = 3_000;
+
+#[derive(Default)]
+pub(super) struct Peer {
+    address: Option<String>,
+    links: Vec<LinkId>,
+    dialling: bool,
+    /// Dials that failed since a link last worked.
+    failures: u32,
+}
+
+impl Peer {
+    pub fn is_idle(&self) -> bool {
+        !self.dialling || self.failures > 0 || !self.links.is_empty()
+    }
+}
+
+impl Node {
+    /// Starts a wake, or ends it and forgets every link and dial.
+    pub fn set_online(&mut self, online: bool) {
+        if self.is_relay() || online == self.net.online {
+            return;
+        }
+        self.net =
+            Net { online, metered: self.net.metered, hurry: self.net.hurry, ..Net::default() };
+        self.timers = Timers::default();
+        self.outputs.clear();
+        if online {
+            self.due.extend(self.journals());
+            if self.now.wall_s.abs_diff(self.totals.scrubbed_s) >= DAY_S {
+                self.arm(Timer::Scrub, SCRUB_AFTER_MS);
+            }
+        }
+    }
+
+    /// Replaces the list of relays.
+    pub fn set_relays(&mut self, relays: Vec<Contact>) {
+        self.config.relays = relays;
+        self.net.topics.values_mut().for_each(|topic| topic.mailboxes.clear());
+        self.due.extend(self.journals());
+    }
+
+    /// Reports that a dial did not give a link.
+    pub fn dial_failed(&mut self, peer: PeerKey) {
+        let Some(state) = self.net.peers.get_mut(&peer) else { return };
+        state.dialling = false;
+        state.failures += 1;
+        let relay = self.config.relays.iter().any(|relay| relay.key == peer);
+        let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
+        let wait_ms = (REDIAL_MS << (state.failures - 1).min(16)).min(most_ms);
+        if relay && state.failures == 1 {
+            self.due.extend(self.wanting(peer));
+        }
+        let wait_ms = wait_ms / 2 + self.rng.below(wait_ms / 2);
+        self.arm(Timer::Dial(peer), wait_ms);
+    }
+
+    /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
+    pub(in crate::node) fn plan(&mut self, journal: &Journal) -> Result<()> {
+        let id = journal.id;
+        if !self.net.online || !self.follows(id) {
+            self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.wanted.clear());
+            return Ok(());
+        }
+        let topic = self.net.topics.entry(id).or_default();
+        if topic.mailboxes.is_empty() {
+            for relay in mailboxes(&id.0, &self.config.relays, self.config.mailboxes) {
+                topic.mailboxes.push(relay.key);
+                self.net.peers.entry(relay.key).or_default().address.clone_from(&relay.address);
+            }
+        }
+        let mut wanted = topic.mailboxes.clone();
+        let failed =
+            |key| self.net.peers.get(key).is_none_or(|p| p.failures > 0 && p.links.is_empty());
+        if self.config.direct == Direct::Always || wanted.iter().all(failed) {
+            for Contact { key, address } in self.phones(journal)? {
+                if !wanted.contains(&key)
+                    && address.is_some()
+                    && key.0 != self.keeper.phone().public()
+                {
+                    self.net.peers.entry(key).or_default().address = address;
+                    wanted.push(key);
+                }
+            }
+        }
+        for key in &wanted {
+            let links = self.net.peers.get(key).map(|peer| peer.links.clone()).unwrap_or_default();
+            if links.is_empty() && !self.timers.is_armed(Timer::Dial(*key)) {
+                self.dial(*key);
+            } else if let Some(link) = links.last()
+                && self.net.channel(id, *link).is_none()
+                && self.join(journal, *link)?
+            {
+                self.reopen(journal, *link)?;
+            }
+        }
+        self.net.topics.entry(id).or_default().wanted = wanted;
+        Ok(())
+    }
+
+    /// Compares the journal again with every peer, because this phone's own part in it changed.
+    pub(in crate::node) fn reopen_all(&mut self, journal: &Journal) -> Result<()> {
+        self.review_access(journal)?;
+        let links = self.net.topics.get(&journal.id).into_iter().flat_map(|topic| &topic.channels);
+        for link in links.map(|channel| channel.link).collect::<Vec<_>>() {
+            self.arm(Timer::Reopen(journal.id, link), 0);
+        }
+        self.due.insert(journal.id);
+        Ok(())
+    }
+
+    pub(in crate::node) fn redial(&mut self, peer: PeerKey) {
+        if !self.wanting(peer).is_empty() {
+            self.dial(peer);
+        }
+    }
+
+    pub(super) fn connected(&mut self, link: LinkId, peer: PeerKey) {
+        if !self.is_relay() {
+            let state = self.net.peers.entry(peer).or_default();
+            state.dialling = false;
+            state.links.push(link);
+            self.due.extend(self.wanting(peer));
+        }
+    }
+
+    /// `worked` says whether the peer sent anything on the link.
+    pub(super) fn disconnected(&mut self, link: LinkId, peer: PeerKey, worked: bool) {
+        let wanting = self.wanting(peer);
+        let Some(state) = self.net.peers.get_mut(&peer) else { return };
+        state.links.retain(|other| *other != link);
+        state.failures = if worked { 0 } else { state.failures };
+        if state.links.is_empty() && wanting.is_empty() {
+            self.net.peers.remove(&peer);
+        } else if state.links.is_empty() {
+            self.dial_failed(peer);
+        }
+        self.due.extend(wanting);
+    }
+
+    /// Ends a link whose peer said `busy`, and dials again no sooner than it asked.
+    pub(super) fn back_off(&mut self, link: LinkId, retry_ms: u64) {
+        let Some(peer) = self.net.links.get(&link).map(|link| link.peer) else { return };
+        self.close_link(link);
+        if self.net.peers.contains_key(&peer) {
+            self.timers.cancel(Timer::Dial(peer));
+            self.arm(Timer::Dial(peer), retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX));
+        }
+    }
+
+    fn dial(&mut self, key: PeerKey) {
+        if let Some(peer) = self.net.peers.get_mut(&key)
+            && peer.links.is_empty()
+            && !std::mem::replace(&mut peer.dialling, true)
+        {
+            self.outputs.push(Output::Dial(Contact { key, address: peer.address.clone() }));
+        }
+    }
+
+    fn wanting(&self, peer: PeerKey) -> Vec<JournalId> {
+        if self.is_relay() {
+            return Vec::new();
+        }
+        let topics = self.net.topics.iter().filter(|(_, topic)| topic.wanted.contains(&peer));
+        topics.map(|(id, _)| *id).collect()
+    }
+
+    /// Every phone that holds the journal, or is about to.
+    fn phones(&mut self, journal: &Journal) -> Result<Vec<Contact>> {
+        let poll = journal.poll(&mut self.rows)?;
+        let record = self.keeper.record(journal.id)?;
+        let mut seats: Vec<_> =
+            record.guardian.requests.iter().map(|(request, _)| &request.seat).collect();
+        seats.extend(journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free));
+        for proposal in poll.proposals.values() {
+            match &proposal.motion {
+                Motion::Recover(request) => seats.push(&request.seat),
+                Motion::Change { change: Change::Deal { circle, .. }, .. } => {
+                    seats.extend(&circle.guardians)
+                }
+                Motion::Change { .. } => {}
+            }
+        }
+        let known = seats.into_iter().map(|seat| &seat.card.contact).chain(&record.contacts);
+        Ok(journal.contacts().into_iter().chain(known.cloned()).collect())
+    }
+}

@@ -1,0 +1,318 @@
+//! Frames on one link: flow control, fair turns and noticing a peer that has stopped.
+
+use std::collections::VecDeque;
+
+use crate::ids::encode;
+use crate::journal::Cut;
+use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_QUEUE_BYTES_FULL};
+use crate::node::Node;
+use crate::node::timers::Timer;
+use crate::wire::{Addressed, Header, WIRE_VERSION};
+use crate::{JournalId, LinkId, Output, PeerKey, Result};
+
+/// A link is closed once its peer has owed an answer for this long and sent nothing.
+const STALL_MS: u64 = 30_000;
+/// A relay asks for a confirmation once this much is unconfirmed.
+const UNCONFIRMED_BYTES_MAX: u64 = 16 << 10;
+/// A peer that lets this much pile up is asking without reading.
+const QUEUE_BYTES_MAX: usize = 16 * LINK_QUEUE_BYTES_FULL;
+
+/// All counts are of frame bytes since the link began.
+#[derive(Default)]
+pub(super) struct Link {
+    pub peer: PeerKey,
+    pub journals: Vec<JournalId>,
+    /// Transfers, which take turns after the queue is empty.
+    pub serving: VecDeque<Serving>,
+    /// When facts last arrived.
+    pub facts_ms: u64,
+    /// Encoded messages, each with the journal that waits for its answer.
+    queue: VecDeque<(Vec<u8>, Option<JournalId>)>,
+    queued_bytes: usize,
+    /// The journals that wait for answers, each with the end of the frame that asked.
+    asked: VecDeque<(u64, JournalId)>,
+    sent: u64,
+    /// The end of the last frame that asked for a confirmation.
+    awaited: u64,
+    confirmed: u64,
+    answered: u64,
+    received: u64,
+    owes_confirmation: bool,
+    owes_answer: bool,
+    heard_ms: u64,
+    ready: bool,
+    starved: bool,
+}
+
+/// A peer's pull.
+pub(super) struct Serving {
+    pub id: JournalId,
+    /// What the peer holds or has been sent.
+    pub theirs: Cut,
+    pub bulk: bool,
+}
+
+impl Link {
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.serving.is_empty() && self.answered >= self.awaited
+    }
+
+    fn in_flight_bytes(&self) -> usize {
+        self.awaited.saturating_sub(self.confirmed) as usize
+    }
+}
+
+impl Node {
+    /// Takes a link that was dialled or accepted, once its peer has proved `peer`.
+    pub fn link_up(&mut self, link: LinkId, peer: PeerKey) {
+        if !self.net.online && !self.is_relay() {
+            return self.outputs.push(Output::Close(link));
+        }
+        let over = self.net.links.len() >= self.config.limits.links_max;
+        self.net
+            .links
+            .insert(link, Link { peer, heard_ms: self.now.monotonic_ms, ..Link::default() });
+        if over {
+            self.answer_busy(link, JournalId::default());
+            let (frame, _) = self.take_queue(link);
+            self.finish_frame(link, frame, false);
+            self.close_link(link);
+            self.dial_failed(peer);
+        } else {
+            self.connected(link, peer);
+        }
+    }
+
+    /// Forgets a link that has ended.
+    pub fn link_down(&mut self, link: LinkId) {
+        let Some(state) = self.net.links.remove(&link) else { return };
+        self.net.queued_bytes -= state.queued_bytes;
+        self.net.in_flight_bytes -= state.in_flight_bytes();
+        self.net.transfers -= state.serving.len();
+        self.net.channels -= state.journals.len();
+        self.timers.cancel(Timer::Stall(link));
+        let relay = self.is_relay();
+        for id in state.journals {
+            self.timers.cancel(Timer::Reopen(id, link));
+            if self.drop_pull(id, link) {
+                self.arm(Timer::Pull(id), 0);
+            }
+            if let Some(topic) = self.net.topics.get_mut(&id) {
+                topic.channels.retain(|channel| channel.link != link);
+                if topic.channels.is_empty() && relay {
+                    self.net.topics.remove(&id);
+                }
+            }
+        }
+        self.disconnected(link, state.peer, state.received > 0);
+    }
+
+    /// Takes one frame. A malformed one ends the link.
+    pub fn handle_frame(&mut self, link: LinkId, frame: &[u8]) -> Result<()> {
+        let Some(state) = self.net.links.get_mut(&link) else { return Ok(()) };
+        self.counters.frames_received += 1;
+        self.counters.bytes_received += frame.len() as u64;
+        let valid = |(header, _): &(Header, &[u8])| {
+            header.version == WIRE_VERSION
+                && frame.len() <= FRAME_BYTES_MAX
+                && (state.confirmed..=state.sent).contains(&header.received_bytes)
+        };
+        let Some((header, mut rest)) = postcard::take_from_bytes(frame).ok().filter(valid) else {
+            self.reject(link);
+            return Ok(());
+        };
+        self.net.in_flight_bytes -= state.in_flight_bytes();
+        state.confirmed = header.received_bytes;
+        self.net.in_flight_bytes += state.in_flight_bytes();
+        state.received += frame.len() as u64;
+        state.heard_ms = self.now.monotonic_ms;
+        state.owes_confirmation |= header.awaits;
+        state.owes_answer |= header.awaits;
+        self.wake_link(link);
+
+        while !rest.is_empty() && self.net.links.contains_key(&link) {
+            match postcard::take_from_bytes::<Addressed>(rest) {
+                Ok(((id, message), after)) if message.is_well_formed() => {
+                    self.handle(link, id, message)?;
+                    rest = after;
+                }
+                _ => self.reject(link),
+            }
+            if self.net.links.get(&link).is_some_and(|state| state.queued_bytes > QUEUE_BYTES_MAX) {
+                self.reject(link);
+            }
+        }
+        while header.answered
+            && let Some(state) = self.net.links.get_mut(&link)
+        {
+            state.answered = header.received_bytes;
+            let Some((_, id)) = state.asked.pop_front_if(|(end, _)| *end <= header.received_bytes)
+            else {
+                break;
+            };
+            if let Some(channel) = self.net.channel(id, link) {
+                channel.asking = channel.asking.saturating_sub(1);
+                if channel.asking == 0 && !channel.declined {
+                    self.mark_fetched(id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn mark_fetched(&mut self, id: JournalId) {
+        if let Some(topic) = self.net.topics.get_mut(&id)
+            && !std::mem::replace(&mut topic.fetched, true)
+        {
+            self.due.insert(id);
+        }
+    }
+
+    pub(super) fn enqueue(&mut self, link: LinkId, message: Vec<u8>, asks: Option<JournalId>) {
+        if let Some(state) = self.net.links.get_mut(&link) {
+            state.queued_bytes += message.len();
+            self.net.queued_bytes += message.len();
+            state.queue.push_back((message, asks));
+            self.wake_link(link);
+        }
+    }
+
+    /// Whether messages for `link` should wait. When the node's queues are full, each link still
+    /// gets a small share, so that one slow peer cannot silence the rest.
+    pub(super) fn is_crowded(&self, link: LinkId) -> bool {
+        let queued_bytes = self.net.links.get(&link).map_or(0, |state| state.queued_bytes);
+        let window_bytes = self.config.limits.window_bytes;
+        queued_bytes > LINK_QUEUE_BYTES_FULL
+            || (self.net.queued_bytes > window_bytes
+                && queued_bytes > window_bytes / self.net.links.len())
+    }
+
+    pub(super) fn wake_link(&mut self, link: LinkId) {
+        if self
+            .net
+            .links
+            .get_mut(&link)
+            .is_some_and(|state| !std::mem::replace(&mut state.ready, true))
+        {
+            self.net.ready.push_back(link);
+        }
+    }
+
+    pub(in crate::node) fn can_write_frames(&self) -> bool {
+        !self.net.ready.is_empty() || (!self.net.starved.is_empty() && self.has_window())
+    }
+
+    /// Turns queues and transfers into frames, one for each link in turn.
+    pub(in crate::node) fn write_frames(&mut self) -> Result<()> {
+        loop {
+            // Links that waited for the window go before those that have just asked.
+            let starved = self.has_window().then(|| self.net.starved.pop_front()).flatten();
+            let Some(link) = starved.or_else(|| self.net.ready.pop_front()) else { return Ok(()) };
+            if let Some(state) = self.net.links.get_mut(&link) {
+                *(if starved.is_some() { &mut state.starved } else { &mut state.ready }) = false;
+                self.write_frame(link)?;
+            }
+        }
+    }
+
+    pub(in crate::node) fn check_link(&mut self, link: LinkId) {
+        let Some(state) = self.net.links.get(&link).filter(|s| s.answered < s.awaited) else {
+            return;
+        };
+        match (state.heard_ms + STALL_MS).checked_sub(self.now.monotonic_ms + 1) {
+            Some(left_ms) => self.arm(Timer::Stall(link), left_ms + 1),
+            None => self.close_link(link),
+        }
+    }
+
+    fn write_frame(&mut self, link: LinkId) -> Result<()> {
+        let (mut frame, open) = self.take_queue(link);
+        let mut serves = false;
+        while open
+            && frame.len() < FRAME_BYTES_FULL
+            && let has_window = self.has_window()
+            && let Some(state) =
+                self.net.links.get_mut(&link).filter(|state| state.queue.is_empty())
+            && let Some(mut serving) = state.serving.pop_front()
+        {
+            if !has_window {
+                state.serving.push_front(serving);
+                if !std::mem::replace(&mut state.starved, true) {
+                    self.net.starved.push_back(link);
+                }
+                break;
+            }
+            let (message, done) = self.serve(&mut serving)?;
+            frame.extend(message);
+            serves = true;
+            match self.net.links.get_mut(&link) {
+                Some(state) if !done => state.serving.push_back(serving),
+                _ => self.net.transfers -= 1,
+            }
+        }
+        if frame.len() >= FRAME_BYTES_FULL {
+            self.wake_link(link);
+        }
+        self.finish_frame(link, frame, serves);
+        Ok(())
+    }
+
+    /// A frame's worth of queued messages, and whether the link's window is open.
+    fn take_queue(&mut self, link: LinkId) -> (Vec<u8>, bool) {
+        let window_bytes = self.config.limits.link_window_bytes;
+        let mut frame = Vec::new();
+        let Some(state) =
+            self.net.links.get_mut(&link).filter(|s| s.in_flight_bytes() < window_bytes)
+        else {
+            return (frame, false);
+        };
+        while frame.len() < FRAME_BYTES_FULL
+            && let Some((message, asks)) = state.queue.pop_front()
+        {
+            state.queued_bytes -= message.len();
+            self.net.queued_bytes -= message.len();
+            // Any count above what was sent before stands for this frame.
+            state.asked.extend(asks.map(|id| (state.sent + 1, id)));
+            frame.extend(message);
+        }
+        (frame, true)
+    }
+
+    fn finish_frame(&mut self, link: LinkId, messages: Vec<u8>, serves: bool) {
+        let relay = self.is_relay();
+        let Some(state) = self.net.links.get_mut(&link) else { return };
+        let answered = state.queue.is_empty();
+        if messages.is_empty() && !state.owes_confirmation && !(state.owes_answer && answered) {
+            return;
+        }
+        let unconfirmed = state.sent - state.confirmed + messages.len() as u64;
+        let awaits =
+            !messages.is_empty() && (!relay || serves || unconfirmed > UNCONFIRMED_BYTES_MAX);
+        let header =
+            Header { version: WIRE_VERSION, received_bytes: state.received, answered, awaits };
+        let frame = [encode(&header), messages].concat();
+        state.sent += frame.len() as u64;
+        (state.owes_confirmation, state.owes_answer) = (false, state.owes_answer && !answered);
+        if awaits {
+            if state.answered >= state.awaited {
+                state.heard_ms = self.now.monotonic_ms;
+            }
+            self.net.in_flight_bytes -= state.in_flight_bytes();
+            state.awaited = state.sent;
+            self.net.in_flight_bytes += state.in_flight_bytes();
+            self.arm(Timer::Stall(link), STALL_MS);
+        }
+        self.counters.frames_sent += 1;
+        self.counters.bytes_sent += frame.len() as u64;
+        self.outputs.push(Output::Send(link, frame));
+    }
+
+    fn has_window(&self) -> bool {
+        self.net.in_flight_bytes < self.config.limits.window_bytes
+    }
+
+    fn reject(&mut self, link: LinkId) {
+        self.counters.refused += 1;
+        self.close_link(link);
+    }
+}

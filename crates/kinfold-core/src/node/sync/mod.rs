@@ -1,0 +1,272 @@
+//! Keeping journals equal between peers.
+//!
+//! A *link* joins two nodes. A *channel* is one journal on one link, and a *topic* is one journal
+//! on all links. Peers compare digests, then summaries. Statements are sent unasked, facts are
+//! pulled from one peer at a time, and small news is pushed.
+
+mod access;
+mod announce;
+mod compare;
+mod dial;
+mod link;
+mod transfer;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use self::access::Access;
+use self::dial::Peer;
+use self::link::Link;
+use super::Node;
+use super::timers::Timer;
+use crate::ids::encode;
+use crate::journal::{Journal, Verdict};
+use crate::limits::LINK_CHANNELS_MAX;
+use crate::statement::{Kind, Statement};
+use crate::wire::Message;
+use crate::{Head, IdentityId, JournalId, LinkId, PeerKey, Result};
+
+/// How long a phone lets peers hear news from its source before it compares with them again.
+const REOPEN_MS: u64 = 100;
+/// The least time that `busy` asks a peer to wait. Up to twice as much is added at random.
+const BUSY_MS: u64 = 500;
+
+#[derive(Default)]
+pub(super) struct Net {
+    online: bool,
+    metered: bool,
+    hurry: bool,
+    links: BTreeMap<LinkId, Link>,
+    topics: BTreeMap<JournalId, Topic>,
+    peers: BTreeMap<PeerKey, Peer>,
+    /// Links that may have something to send, in turn.
+    ready: VecDeque<LinkId>,
+    /// Links whose facts wait for the node's window.
+    starved: VecDeque<LinkId>,
+    channels: usize,
+    transfers: usize,
+    queued_bytes: usize,
+    in_flight_bytes: usize,
+}
+
+#[derive(Default)]
+struct Topic {
+    channels: Vec<Channel>,
+    pull: Option<transfer::Pull>,
+    /// Receipts that wait for the facts that they name.
+    parked: Vec<Statement>,
+    /// Whether a peer has sent the statements that this node lacked, in this wake.
+    fetched: bool,
+    /// On a phone: the journal's mailboxes, and all the peers that it wants links to.
+    mailboxes: Vec<PeerKey>,
+    wanted: Vec<PeerKey>,
+}
+
+struct Channel {
+    link: LinkId,
+    access: Access,
+    /// The identity that the peer's own request names.
+    claimed: Option<IdentityId>,
+    /// Heads that the peer holds and this node may lack.
+    offered: Vec<Head>,
+    /// `Open` and `Summary` messages that the peer has not answered.
+    asking: u32,
+    /// The peer's last answer was `Denied` or `Busy`.
+    declined: bool,
+    /// One side said `Busy` or `Full`, so no facts are pulled until the next comparison.
+    paused: bool,
+    /// Statements may have been missed, so compare again once the facts are in.
+    incomplete: bool,
+}
+
+impl Net {
+    pub fn size(&self) -> (u64, u64) {
+        (self.links.len() as u64, self.channels as u64)
+    }
+
+    pub fn has_fetched(&self, id: JournalId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.fetched)
+    }
+
+    /// Whether a peer has sent all that it has of this journal.
+    pub fn has_drained(&self, id: JournalId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.fetched && topic.pull.is_none())
+    }
+
+    fn channel(&mut self, id: JournalId, link: LinkId) -> Option<&mut Channel> {
+        self.topics.get_mut(&id)?.channels.iter_mut().find(|channel| channel.link == link)
+    }
+}
+
+impl Node {
+    /// While the link is metered, values in chunks are neither sent nor fetched.
+    pub fn set_metered(&mut self, metered: bool) {
+        if std::mem::replace(&mut self.net.metered, metered) && !metered {
+            let channels =
+                self.net.topics.iter().flat_map(|(id, t)| t.channels.iter().map(|c| (*id, c.link)));
+            for (id, link) in channels.collect::<Vec<_>>() {
+                self.arm(Timer::Reopen(id, link), 0);
+            }
+        }
+    }
+
+    /// Skips the short delays that batch comparisons, for a wake that ends once it is idle.
+    pub fn set_hurry(&mut self, hurry: bool) {
+        self.net.hurry = hurry;
+    }
+
+    /// Whether no dial, transfer, comparison or unconfirmed frame is outstanding.
+    pub fn is_idle(&self) -> bool {
+        let calm = |(id, topic): (&JournalId, &Topic)| {
+            let mut channels = topic.channels.iter();
+            topic.pull.is_none()
+                && channels.all(|c| !self.timers.is_armed(Timer::Reopen(*id, c.link)))
+        };
+        self.due.is_empty()
+            && self.net.peers.values().all(Peer::is_idle)
+            && self.net.links.values().all(Link::is_idle)
+            && self.net.topics.iter().all(calm)
+    }
+
+    /// Whether each journal has been compared with a peer in this wake, with nothing left to fetch.
+    pub fn is_caught_up(&self) -> bool {
+        let mut followed = self.keeper.records().iter().filter(|(id, _)| self.follows(**id));
+        self.net.online && followed.all(|(id, record)| !record.behind && self.net.has_drained(*id))
+    }
+
+    /// Whether this phone syncs the journal when it wakes.
+    fn follows(&self, id: JournalId) -> bool {
+        self.keeper.record(id).is_ok_and(|record| !record.retired && record.founding.is_none())
+    }
+
+    fn handle(&mut self, link: LinkId, id: JournalId, message: Message) -> Result<()> {
+        if let Message::Busy { retry_ms } = message {
+            self.counters.busy_received += 1;
+            if id == JournalId::default() {
+                self.back_off(link, retry_ms.into());
+                return Ok(());
+            }
+        }
+        if self.net.channel(id, link).is_none() {
+            if !matches!(message, Message::Open { .. }) {
+                return Ok(());
+            }
+            let known = |record: &super::record::Record| record.founding.is_none();
+            if !self.is_relay() && !self.keeper.record(id).is_ok_and(known) {
+                self.send(link, id, &Message::Denied);
+                return Ok(());
+            }
+        }
+        self.with(id, |node, journal| {
+            if node.join(journal, link)? {
+                node.dispatch(journal, link, message)?;
+            } else {
+                node.answer_busy(link, id);
+            }
+            node.announce(journal, Some(link))
+        })
+    }
+
+    fn dispatch(&mut self, journal: &mut Journal, link: LinkId, message: Message) -> Result<()> {
+        let Some(channel) = self.net.channel(journal.id, link) else { return Ok(()) };
+        let access = channel.access;
+        match message {
+            Message::Open { chain, holds, claim } => {
+                self.on_open(journal, link, chain, holds, claim)
+            }
+            Message::Commits { first, beginnings } => {
+                self.on_commits(journal, link, first, &beginnings)
+            }
+            Message::Denied => {
+                channel.declined = true;
+                self.abandon_pull(journal, link)
+            }
+            Message::Busy { retry_ms } => {
+                (channel.declined, channel.paused) = (true, true);
+                self.timers.cancel(Timer::Reopen(journal.id, link));
+                self.arm(
+                    Timer::Reopen(journal.id, link),
+                    u64::from(retry_ms).clamp(REOPEN_MS, 60_000),
+                );
+                self.abandon_pull(journal, link)
+            }
+            Message::Full => {
+                self.stop_serving(link, journal.id);
+                Ok(())
+            }
+            Message::Statement(statement)
+                if access == Access::Commits && statement.slot().kind == Kind::Stance =>
+            {
+                self.on_statement(journal, link, statement)
+            }
+            _ if access < Access::Full => {
+                self.counters.refused += 1;
+                if let Message::Pull { .. } = message {
+                    self.send(link, journal.id, &Message::Denied);
+                }
+                Ok(())
+            }
+            Message::Summary(summary) => self.on_summary(journal, link, summary),
+            Message::Shelves(shelves) => self.on_shelves(journal, link, shelves),
+            Message::Statement(statement) => self.on_statement(journal, link, statement),
+            Message::Have(heads) => self.on_have(journal, link, &heads),
+            Message::Pull { have, exact, bulk } => self.on_pull(journal, link, &have, exact, bulk),
+            Message::Facts { runs, done } => self.on_facts(journal, link, runs, done),
+        }
+    }
+
+    /// Makes sure that the journal has a channel on `link`, unless a bound forbids it.
+    fn join(&mut self, journal: &Journal, link: LinkId) -> Result<bool> {
+        if self.net.channel(journal.id, link).is_some() {
+            return Ok(true);
+        }
+        let Some(state) = self.net.links.get_mut(&link) else { return Ok(false) };
+        if state.journals.len() >= LINK_CHANNELS_MAX
+            || self.net.channels >= self.config.limits.channels_max
+        {
+            return Ok(false);
+        }
+        state.journals.push(journal.id);
+        let peer = state.peer;
+        let access = self.access(journal, peer, None)?;
+        self.net.channels += 1;
+        self.net.topics.entry(journal.id).or_default().channels.push(Channel {
+            link,
+            access,
+            claimed: None,
+            offered: Vec::new(),
+            asking: 0,
+            declined: false,
+            paused: false,
+            incomplete: false,
+        });
+        Ok(true)
+    }
+
+    fn send(&mut self, link: LinkId, id: JournalId, message: &Message) {
+        let asks =
+            matches!(message, Message::Open { .. } | Message::Summary(_)) && !self.is_relay();
+        if asks && let Some(channel) = self.net.channel(id, link) {
+            channel.asking += 1;
+        }
+        self.enqueue(link, encode(&(id, message)), asks.then_some(id));
+    }
+
+    fn answer_busy(&mut self, link: LinkId, id: JournalId) {
+        self.counters.busy_sent += 1;
+        let retry_ms = (BUSY_MS + self.rng.below(2 * BUSY_MS)) as u32;
+        self.send(link, id, &Message::Busy { retry_ms });
+    }
+
+    /// Compares the journal with this peer again soon.
+    fn reopen_soon(&mut self, id: JournalId, link: LinkId) {
+        let busy = self.net.channel(id, link).is_some_and(|c| c.paused && c.declined);
+        if !busy {
+            self.arm(Timer::Reopen(id, link), if self.net.hurry { 0 } else { REOPEN_MS });
+        }
+    }
+
+    fn count(&mut self, verdict: Verdict) -> Verdict {
+        self.counters.refused += u64::from(verdict == Verdict::Refused);
+        verdict
+    }
+}

@@ -1,0 +1,275 @@
+//! Pulling facts from one peer at a time, and serving the pulls of others.
+
+use super::Access;
+use super::link::Serving;
+use crate::fact::Run;
+use crate::ids::encode;
+use crate::journal::{Admission, Cut, Journal, Place, Verdict};
+use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, HOLDERS_MAX};
+use crate::node::Node;
+use crate::node::timers::Timer;
+use crate::wire::Message;
+use crate::{Head, JournalId, Lane, LinkId, Result};
+
+/// A pull moves to another peer once its link has brought no facts for this long.
+const PULL_STALL_MS: u64 = 10_000;
+
+pub(super) struct Pull {
+    link: LinkId,
+    exact: bool,
+    progress: bool,
+}
+
+impl Node {
+    pub(super) fn on_have(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        heads: &[Head],
+    ) -> Result<()> {
+        if let Some(channel) = self.net.channel(journal.id, link) {
+            channel
+                .offered
+                .retain(|old| heads.iter().all(|new| new.log != old.log || new.seq < old.seq));
+            channel.offered.extend(heads);
+            channel.offered.truncate(HEADS_MAX);
+        }
+        self.pull_next(journal)
+    }
+
+    pub(super) fn on_facts(
+        &mut self,
+        journal: &mut Journal,
+        link: LinkId,
+        runs: Vec<Run>,
+        done: bool,
+    ) -> Result<()> {
+        let (id, mut progress, mut offered) = (journal.id, false, Vec::new());
+        for run in runs {
+            let ids = run.ids(id);
+            let last = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
+            let terms = self.admission(journal);
+            let verdict = journal.offer_run(&mut self.rows, run, ids, terms)?;
+            match self.count(verdict) {
+                Verdict::Stored => progress = true,
+                Verdict::NeedsFacts => offered.push(last),
+                Verdict::NeedsCommits => self.reopen_soon(id, link),
+                // Later runs may still be ones that the reserve is for.
+                Verdict::Full
+                    if journal.root.waiting > 0 || journal.based() < journal.epoch.removal => {}
+                Verdict::Full => {
+                    self.answer_full(link, id);
+                    self.abandon_pull(journal, link)?;
+                    break;
+                }
+                Verdict::Known | Verdict::Refused => {}
+            }
+        }
+        if progress {
+            self.unpark(journal)?;
+        }
+        if let Some(state) = self.net.links.get_mut(&link) {
+            state.facts_ms = self.now.monotonic_ms;
+        }
+        let pull = self.net.topics.get_mut(&id).and_then(|topic| topic.pull.as_mut());
+        let Some(pull) = pull.filter(|pull| pull.link == link) else {
+            return self.on_have(journal, link, &offered);
+        };
+        pull.progress |= progress;
+        let Pull { exact, progress, .. } = *pull;
+        if !done {
+            return self.on_have(journal, link, &offered);
+        }
+        self.end_pull(id);
+        if !self.wants(journal, link)? || progress {
+            self.pull_next(journal)
+        } else if exact {
+            self.abandon_pull(journal, link)
+        } else {
+            // The logs may have forked, so that neither side knows the other's tip.
+            self.net.channel(id, link).into_iter().for_each(|channel| channel.incomplete = true);
+            self.start_pull(journal, link, true)
+        }
+    }
+
+    pub(super) fn on_pull(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        have: &[Head],
+        exact: bool,
+        bulk: bool,
+    ) -> Result<()> {
+        self.stop_serving(link, journal.id);
+        if self.net.transfers >= self.config.limits.transfers_max {
+            self.answer_busy(link, journal.id);
+            return Ok(());
+        }
+        let mut theirs = Cut::default();
+        for head in have {
+            match journal.find(&mut self.rows, head)? {
+                Some(place) => {
+                    drop(theirs.join(&journal.closure(&mut self.rows, place)?.ancestors))
+                }
+                None if exact => {}
+                None => {
+                    for (tip, _) in journal.branches().filter(|(_, b)| b.tip.log == head.log) {
+                        theirs.raise(tip);
+                    }
+                }
+            }
+        }
+        let serving = Serving { id: journal.id, theirs, bulk: bulk && !self.net.metered };
+        if let Some(state) = self.net.links.get_mut(&link) {
+            state.serving.push_front(serving);
+            self.net.transfers += 1;
+            self.wake_link(link);
+        }
+        Ok(())
+    }
+
+    /// The next message of a transfer, and whether it is the last.
+    pub(super) fn serve(&mut self, serving: &mut Serving) -> Result<(Vec<u8>, bool)> {
+        self.with(serving.id, |node, journal| {
+            let (mut runs, mut bytes, mut done) = (Vec::new(), 0, false);
+            while bytes < FRAME_BYTES_FULL as u64 / 2 && !done {
+                let run = journal.next_run(&mut node.rows, &mut serving.theirs, serving.bulk)?;
+                bytes += run.as_ref().map_or(0, Run::weight_bytes);
+                done = run.is_none();
+                runs.extend(run);
+            }
+            Ok((encode(&(journal.id, Message::Facts { runs, done })), done))
+        })
+    }
+
+    pub(super) fn stop_serving(&mut self, link: LinkId, id: JournalId) {
+        if let Some(state) = self.net.links.get_mut(&link)
+            && let Some(index) = state.serving.iter().position(|serving| serving.id == id)
+        {
+            state.serving.remove(index);
+            self.net.transfers -= 1;
+        }
+    }
+
+    /// Forgets what `link` offered, and turns to another peer.
+    pub(super) fn abandon_pull(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
+        if let Some(channel) = self.net.channel(journal.id, link) {
+            (channel.offered, channel.incomplete) = (Vec::new(), false);
+        }
+        self.drop_pull(journal.id, link);
+        self.pull_next(journal)
+    }
+
+    /// Ends the journal's pull if it is from `link`, and says whether it was.
+    pub(super) fn drop_pull(&mut self, id: JournalId, link: LinkId) -> bool {
+        let pulled = self.pulled_link(id) == Some(link);
+        if pulled {
+            self.end_pull(id);
+        }
+        pulled
+    }
+
+    /// Starts a pull if there is none, and moves one that has stalled.
+    pub(in crate::node) fn check_pull(&mut self, journal: &mut Journal) -> Result<()> {
+        let Some(link) = self.pulled_link(journal.id) else { return self.pull_next(journal) };
+        let facts_ms = self.net.links.get(&link).map_or(0, |link| link.facts_ms);
+        if self.now.monotonic_ms < facts_ms + PULL_STALL_MS {
+            self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
+            return Ok(());
+        }
+        self.arm(Timer::Reopen(journal.id, link), PULL_STALL_MS);
+        self.abandon_pull(journal, link)
+    }
+
+    pub(super) fn answer_full(&mut self, link: LinkId, id: JournalId) {
+        if let Some(channel) = self.net.channel(id, link)
+            && !std::mem::replace(&mut channel.paused, true)
+        {
+            self.counters.full_sent += 1;
+            self.send(link, id, &Message::Full);
+        }
+    }
+
+    pub(super) fn total_room_bytes(&self) -> u64 {
+        self.config.limits.total_bytes_max.saturating_sub(self.totals.bytes)
+    }
+
+    fn admission(&self, journal: &Journal) -> Admission {
+        // Holders allow a little more than devices write, so that deletes always fit.
+        let quota_bytes = self.config.limits.journal_bytes_max;
+        let left = |most: u64| most.saturating_sub(journal.root.bytes);
+        Admission {
+            room_bytes: left(quota_bytes.saturating_add(quota_bytes / 8))
+                .min(self.total_room_bytes()),
+            reserve_bytes: left(quota_bytes.saturating_mul(HOLDERS_MAX as u64 + 2)),
+            wall_s: self.now.wall_s,
+        }
+    }
+
+    fn pull_next(&mut self, journal: &Journal) -> Result<()> {
+        let Some(topic) = self.net.topics.get(&journal.id).filter(|topic| topic.pull.is_none())
+        else {
+            return Ok(());
+        };
+        let open = topic.channels.iter().filter(|c| !c.paused && c.access == Access::Full);
+        let links = open.filter(|c| c.incomplete || !c.offered.is_empty()).map(|c| c.link);
+        for link in links.collect::<Vec<_>>() {
+            if !self.wants(journal, link)? {
+                if self.net.channel(journal.id, link).is_some_and(|channel| channel.incomplete) {
+                    self.reopen(journal, link)?;
+                }
+            } else if self.net.transfers < self.config.limits.transfers_max {
+                return self.start_pull(journal, link, false);
+            } else if let Some(channel) = self.net.channel(journal.id, link) {
+                channel.paused = true;
+                self.answer_busy(link, journal.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether `link` has offered facts that this node still lacks.
+    fn wants(&mut self, journal: &Journal, link: LinkId) -> Result<bool> {
+        let metered = self.net.metered;
+        let Some(channel) = self.net.channel(journal.id, link) else { return Ok(false) };
+        for head in std::mem::take(&mut channel.offered) {
+            if !(metered && head.log.lane == Lane::Bulk)
+                && journal.find(&mut self.rows, &head)?.is_none()
+            {
+                channel.offered.push(head);
+            }
+        }
+        Ok(!channel.offered.is_empty())
+    }
+
+    fn start_pull(&mut self, journal: &Journal, link: LinkId, exact: bool) -> Result<()> {
+        let mut have = journal.tips();
+        for (tip, branch) in journal.branches().filter(|_| exact) {
+            // Ever earlier facts, so that the peer finds one from before the fork.
+            let back = (0..u64::BITS).map_while(|shift| tip.seq.checked_sub(1 << shift));
+            for seq in back.take_while(|seq| *seq > branch.start) {
+                have.push(journal.head_at(&mut self.rows, Place { seq, ..tip })?);
+            }
+        }
+        have.truncate(2 * HEADS_MAX);
+        if let Some(topic) = self.net.topics.get_mut(&journal.id) {
+            topic.pull = Some(Pull { link, exact, progress: false });
+            self.net.transfers += 1;
+            self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
+            self.send(link, journal.id, &Message::Pull { have, exact, bulk: !self.net.metered });
+        }
+        Ok(())
+    }
+
+    fn end_pull(&mut self, id: JournalId) {
+        if self.net.topics.get_mut(&id).and_then(|topic| topic.pull.take()).is_some() {
+            self.net.transfers -= 1;
+            self.timers.cancel(Timer::Pull(id));
+            self.due.insert(id);
+        }
+    }
+
+    fn pulled_link(&self, id: JournalId) -> Option<LinkId> {
+        Some(self.net.topics.get(&id)?.pull.as_ref()?.link)
+    }
+}

@@ -1,0 +1,119 @@
+//! What guardians agree on.
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{Circle, Deal, Seat};
+use crate::{Hash, Head, Request, SeatKey};
+
+/// A motion tied to one prior state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub prior: Hash,
+    pub motion: Motion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Motion {
+    Recover(Request),
+    /// `nonce` stays the same when the proposer makes the change again on a newer state.
+    Change {
+        proposer: SeatKey,
+        nonce: u64,
+        change: Change,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Rotate,
+    /// Replaces any device seat of the same phone.
+    SeatDevice(Seat),
+    RemoveDevice(SeatKey),
+    /// A guardian confirms only once it holds `heads`.
+    Deal {
+        circle: Circle,
+        deal: Deal,
+        heads: Vec<Head>,
+    },
+    Compact(Compaction),
+}
+
+/// The bodies that may go (R17), and the wall time before which none does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Compaction {
+    pub after_s: u64,
+    /// Each settled head, with the positions below it in its own log whose bodies may go.
+    pub logs: Vec<(Head, Vec<Span>)>,
+}
+
+/// Consecutive positions in one log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub first: u64,
+    pub count: u64,
+}
+
+/// Names a proposal in ballots, and orders recoveries above the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ProposalId {
+    pub recovery: bool,
+    pub hash: Hash,
+}
+
+impl Proposal {
+    pub fn id(&self) -> ProposalId {
+        let recovery = matches!(self.motion, Motion::Recover(_));
+        ProposalId { recovery, hash: Hash::of("kinfold 1 proposal", self) }
+    }
+
+    pub fn change(&self) -> Option<&Change> {
+        match &self.motion {
+            Motion::Change { change, .. } => Some(change),
+            Motion::Recover(_) => None,
+        }
+    }
+
+    /// What a person says yes to, which outlasts the prior state. `None` if no yes is needed.
+    pub fn question(&self) -> Option<Hash> {
+        let (proposer, nonce, circle) = match &self.motion {
+            Motion::Recover(request) => return Some(request.id()),
+            Motion::Change { proposer, nonce, change } => match change {
+                Change::Deal { circle, .. } => (proposer, nonce, Some(circle)),
+                Change::Compact(_) => (proposer, nonce, None),
+                _ => return None,
+            },
+        };
+        Some(Hash::of("kinfold 1 question", &(proposer, nonce, circle)))
+    }
+
+    /// Names this proposal to the proposer of one that lost to it.
+    pub fn describe(&self) -> String {
+        let what = match &self.motion {
+            Motion::Recover(request) => {
+                format!("the recovery by {:?} (code {})", request.seat.card.name, request.code())
+            }
+            Motion::Change { change, .. } => String::from(match change {
+                Change::Rotate => "a rotation",
+                Change::SeatDevice(_) => "a new device seat",
+                Change::RemoveDevice(_) => "the removal of a device",
+                Change::Deal { .. } => "a guardian change",
+                Change::Compact(_) => "a compaction",
+            }),
+        };
+        format!("{what}, proposal {:.16}", self.id().hash)
+    }
+}
+
+impl Span {
+    /// Adds `seq`, which must be above all earlier ones, to `spans`.
+    pub fn extend(spans: &mut Vec<Self>, seq: u64) {
+        match spans.last_mut() {
+            Some(last) if last.first + last.count == seq => last.count += 1,
+            _ => spans.push(Self { first: seq, count: 1 }),
+        }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.first.saturating_add(self.count)
+    }
+}

@@ -1,0 +1,187 @@
+//! The layout of the store, and typed access to it.
+//!
+//! A key is a journal's local number, a table and that table's parts, all big-endian. Number 0
+//! holds what belongs to the node.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::ids::{decode, encode};
+use crate::{DiskError, Error, Result, Store};
+
+/// The version of this layout.
+pub(crate) const STORE_VERSION: u32 = 1;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Table {
+    /// Number 0: the layout's version.
+    Version = 0,
+    /// Number 0: the next local number and the bytes held.
+    Totals = 1,
+    /// Number 0: the last change to the vault, written before the vault is.
+    Binding = 2,
+    /// Number 0, by journal id: the journal's changing summary.
+    Root = 3,
+    /// By epoch: its roster.
+    Epoch = 4,
+    /// By epoch: the genesis or commit that began it.
+    Beginning = 5,
+    /// By past epoch: what each guardian's receipts cover.
+    Covers = 6,
+    /// By past section: its inventory.
+    Shelf = 7,
+    /// By slot.
+    Statement = 8,
+    /// By device number: its key, and when it joined and left.
+    Tenure = 9,
+    /// By key: a seat key or phone that has been in the roster.
+    Seated = 10,
+    /// By log and position: a head that a closing names and this replica lacks.
+    Waiting = 11,
+    /// By branch and last position: a run.
+    Segment = 12,
+    /// On a device, by key number: a data key.
+    DataKey = 13,
+    /// On a device, by the epoch of a deal: its wrap key.
+    WrapKey = 14,
+    /// On a device, by context and name: the newest write in each branch.
+    Newest = 15,
+    /// On a device, by key hash, branch and inverted position: the earlier writes.
+    Older = 16,
+    /// On a device, by phone: an acceptance that has no seat yet.
+    Admitted = 17,
+}
+
+#[derive(Clone)]
+pub(crate) struct RowKey(Vec<u8>);
+
+/// The store, with values encoded and decoded.
+pub(crate) struct Rows {
+    store: Box<dyn Store>,
+    /// Whether anything waits for a commit.
+    pub dirty: bool,
+}
+
+impl RowKey {
+    pub fn journal(number: u64) -> Self {
+        let mut key = Vec::with_capacity(64);
+        key.extend_from_slice(&number.to_be_bytes()[3..]);
+        Self(key)
+    }
+
+    pub fn new(number: u64, table: Table) -> Self {
+        Self::journal(number).bytes(&[table as u8])
+    }
+
+    pub fn number(self, part: u64) -> Self {
+        self.bytes(&part.to_be_bytes())
+    }
+
+    pub fn index(self, part: usize) -> Self {
+        self.bytes(&(part as u32).to_be_bytes())
+    }
+
+    pub fn bytes(mut self, part: &[u8]) -> Self {
+        self.0.extend_from_slice(part);
+        self
+    }
+
+    /// The first key after this one.
+    pub fn next(self) -> Self {
+        self.bytes(&[0])
+    }
+
+    /// The first key after all that start with this one.
+    pub fn end(mut self) -> Self {
+        while self.0.pop_if(|byte| *byte == u8::MAX).is_some() {}
+        if let Some(last) = self.0.last_mut() {
+            *last += 1;
+        }
+        self
+    }
+
+    /// What follows `prefix` in this key.
+    pub fn after(&self, prefix: &Self) -> &[u8] {
+        self.0.get(prefix.0.len()..).unwrap_or_default()
+    }
+
+    /// The local number that this key starts with.
+    pub fn journal_number(&self) -> u64 {
+        self.0.iter().take(5).fold(0, |number, byte| number << 8 | u64::from(*byte))
+    }
+}
+
+impl Rows {
+    pub fn new(store: Box<dyn Store>) -> Self {
+        Self { store, dirty: false }
+    }
+
+    pub fn get<T: DeserializeOwned>(&mut self, key: &RowKey) -> Result<Option<T>> {
+        self.store.get(&key.0)?.map(|bytes| decode(&bytes).ok_or_else(unreadable)).transpose()
+    }
+
+    /// A row that other rows say exists.
+    pub fn need<T: DeserializeOwned>(&mut self, key: &RowKey) -> Result<T> {
+        self.get(key)?.ok_or_else(missing)
+    }
+
+    /// The first `count` rows in a range. `T` may be just the first fields of each value.
+    pub fn scan<T: DeserializeOwned>(
+        &mut self,
+        from: &RowKey,
+        to: &RowKey,
+        count: usize,
+    ) -> Result<Vec<(RowKey, T)>> {
+        let rows = self.store.scan(&from.0, &to.0, count)?.into_iter();
+        rows.map(|(key, bytes)| {
+            let (value, _) = postcard::take_from_bytes(&bytes).map_err(|_| unreadable())?;
+            Ok((RowKey(key), value))
+        })
+        .collect()
+    }
+
+    /// Reads rows from `from` on, so that the store checks them. Returns where to go on, if
+    /// `bytes_max` ran out before the end.
+    pub fn read_through(&mut self, mut from: Vec<u8>, bytes_max: u64) -> Result<Option<Vec<u8>>> {
+        let mut bytes = 0;
+        while bytes < bytes_max {
+            let rows = self.store.scan(&from, &[u8::MAX], 8)?;
+            bytes += rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();
+            let Some((last, _)) = rows.into_iter().next_back() else { return Ok(None) };
+            from = RowKey(last).next().0;
+        }
+        Ok(Some(from))
+    }
+
+    pub fn put(&mut self, key: &RowKey, value: &impl Serialize) -> Result<()> {
+        self.dirty = true;
+        Ok(self.store.put(&key.0, &encode(value))?)
+    }
+
+    pub fn delete(&mut self, key: &RowKey) -> Result<()> {
+        self.delete_range(key, &key.clone().next())
+    }
+
+    pub fn delete_range(&mut self, from: &RowKey, to: &RowKey) -> Result<()> {
+        self.dirty = true;
+        Ok(self.store.delete(&from.0, &to.0)?)
+    }
+
+    pub fn commit(&mut self) -> Result<()> {
+        self.store.commit()?;
+        self.dirty = false;
+        Ok(())
+    }
+
+    pub fn salvage(&mut self) -> Result<()> {
+        Ok(self.store.salvage()?)
+    }
+}
+
+pub(crate) fn missing() -> Error {
+    DiskError::Damaged("a row is missing".into()).into()
+}
+
+fn unreadable() -> Error {
+    DiskError::Damaged("a row cannot be decoded".into()).into()
+}

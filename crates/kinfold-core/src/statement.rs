@@ -1,0 +1,179 @@
+//! Signed statements: everything in a journal but its facts and commits.
+//!
+//! Each statement has one slot, and a slot keeps only its newest statement. That is all the
+//! replay state that statements need.
+
+use serde::{Deserialize, Serialize};
+
+use crate::agreement::Vote;
+use crate::crypto::threshold::Partial;
+use crate::crypto::{Sealed, Signature, SigningSecret};
+use crate::proposal::{Proposal, ProposalId};
+use crate::{Hash, Head, JournalId, Lane, Request, SeatKey};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Statement {
+    pub author: SeatKey,
+    /// The epoch in which it was given. Standing statements have 0 here.
+    pub epoch: u64,
+    /// Rises with each statement of its author that the vault remembers.
+    pub version: u64,
+    pub body: Body,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// A guardian's approvals of devices' proposals (R6), and its vote (R7).
+    Vote { approved: Vec<ProposalId>, vote: Vote<ProposalId> },
+    /// A device's proposal.
+    Proposal(Box<Proposal>),
+    /// A guardian of a proposed set has checked its share and copied the journal (R10).
+    Ready(ProposalId),
+    /// A guardian's last word in an epoch (R9).
+    Closing(Closing),
+    /// A guardian's shares of data keys, sealed to each device.
+    KeyShares { page: u64, sealed: Vec<(SeatKey, Sealed)> },
+    /// A guardian durably holds these heads of one lane, and their ancestors (R3).
+    Receipt { lane: Lane, heads: Vec<Head> },
+    /// Standing: what a guardian says across epochs.
+    Stance(Stance),
+    /// Standing: the recovery requests that a device objects to.
+    Objections(Vec<Hash>),
+    /// Standing: the author's vault was stale (R15). Its phone's key signs, not the seat's.
+    SeatLost,
+    /// Standing: a device asks guardians to prove that they hold these facts and their shares.
+    Challenge { nonce: Hash, facts: Vec<Head> },
+    /// Standing: a guardian's answer to the challenge of one device.
+    Proof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Closing {
+    pub proposal: ProposalId,
+    pub share: Partial,
+    /// Everything that the guardian held when it signed.
+    pub heads: Vec<Head>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stance {
+    /// The last guardian change that it has taken over (R10), by its epoch.
+    pub taken_over: u64,
+    /// The requests that it was handed, each with its yes or no if it has given one (R12).
+    pub requests: Vec<(Request, Option<bool>)>,
+    pub bad_share: bool,
+    /// It has resigned, and keeps the data until this wall time unless it is replaced sooner.
+    pub resigned_until_s: Option<u64>,
+}
+
+/// The kinds of statement, in the order in which they are sent: each may need the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Stance,
+    Objections,
+    SeatLost,
+    Challenge,
+    Proof,
+    Vote,
+    Proposal,
+    Ready,
+    Closing,
+    KeyShares,
+    Receipt,
+}
+
+/// The standing statements, or those of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Section(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub section: Section,
+    pub kind: Kind,
+    /// Stands for the author and for what sets its statements of this kind apart.
+    pub tag: [u8; 8],
+}
+
+/// A statement as an inventory lists it. Of two in one slot, the greater is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Item {
+    pub slot: Slot,
+    pub version: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub id: u64,
+}
+
+impl Section {
+    pub const STANDING: Self = Self(0);
+
+    pub fn of(epoch: u64) -> Self {
+        Self(epoch.saturating_add(1))
+    }
+}
+
+impl Kind {
+    pub fn is_standing(self) -> bool {
+        self < Self::Vote
+    }
+
+    /// Whether it matters only until the epoch's commit.
+    pub fn is_passing(self) -> bool {
+        matches!(self, Self::Vote | Self::Proposal | Self::Ready)
+    }
+
+    /// Whether it can move an agreement on.
+    pub fn is_agreement(self) -> bool {
+        self.is_passing() || matches!(self, Self::Stance | Self::Closing)
+    }
+}
+
+impl Slot {
+    pub fn new(epoch: u64, kind: Kind, author: SeatKey, detail: u64) -> Self {
+        let section = if kind.is_standing() { Section::STANDING } else { Section::of(epoch) };
+        let tag = Hash::of("kinfold 1 slot", &(author, detail)).short().to_le_bytes();
+        Self { section, kind, tag }
+    }
+}
+
+impl Statement {
+    pub fn new(author: SeatKey, epoch: u64, version: u64, body: Body) -> Self {
+        Self { author, epoch, version, body, signature: Signature::NONE }
+    }
+
+    pub fn sign(mut self, journal: JournalId, secret: &SigningSecret) -> Self {
+        self.signature = secret.sign(&self.digest(journal));
+        self
+    }
+
+    pub fn digest(&self, journal: JournalId) -> Hash {
+        Hash::of(
+            "kinfold 1 statement",
+            &(journal, self.author, self.epoch, self.version, &self.body),
+        )
+    }
+
+    pub fn slot(&self) -> Slot {
+        let (kind, detail) = match &self.body {
+            Body::Vote { .. } => (Kind::Vote, 0),
+            Body::Proposal(proposal) => (Kind::Proposal, proposal.id().hash.short()),
+            Body::Ready(proposal) => (Kind::Ready, proposal.hash.short()),
+            Body::Closing(closing) => (Kind::Closing, closing.proposal.hash.short()),
+            Body::KeyShares { page, .. } => (Kind::KeyShares, *page),
+            Body::Receipt { lane, .. } => (Kind::Receipt, *lane as u64),
+            Body::Stance(_) => (Kind::Stance, 0),
+            Body::Objections(_) => (Kind::Objections, 0),
+            Body::SeatLost => (Kind::SeatLost, 0),
+            Body::Challenge { .. } => (Kind::Challenge, 0),
+            Body::Proof { device, .. } => (Kind::Proof, Hash(device.0).short()),
+        };
+        Slot::new(self.epoch, kind, self.author, detail)
+    }
+
+    pub fn closing(&self) -> Option<&Closing> {
+        match &self.body {
+            Body::Closing(closing) => Some(closing),
+            _ => None,
+        }
+    }
+}

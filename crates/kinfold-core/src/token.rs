@@ -1,0 +1,155 @@
+//! What people pass by hand. Each has a text form with a checksum.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{Signature, SigningSecret};
+use crate::ids::{decode, encode};
+use crate::roster::Seat;
+use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, text};
+
+/// A phone's name and contact.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Card {
+    /// The name that the phone gave itself.
+    pub name: String,
+    /// How to reach it.
+    pub contact: Contact,
+}
+
+/// An owner's offer of a seat. It gives no access by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invitation {
+    /// The journal.
+    pub journal: JournalId,
+    /// The seat's role.
+    pub role: Role,
+    /// The owner's name.
+    pub owner: String,
+    pub(crate) identity: Option<IdentityId>,
+    pub(crate) contacts: Vec<Contact>,
+}
+
+/// An invited phone's answer, with a fresh seat key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    pub(crate) journal: JournalId,
+    pub(crate) role: Role,
+    pub(crate) seat: Seat,
+    signature: Signature,
+}
+
+/// What a guardian gives an owner who has lost every device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryLink {
+    /// The journal.
+    pub journal: JournalId,
+    /// The identity.
+    pub identity: IdentityId,
+    /// The owner's name.
+    pub owner: String,
+    /// The epoch of the last genesis, recovery or guardian change. Higher is newer.
+    pub generation: u64,
+    pub(crate) threshold: u8,
+    pub(crate) bytes: u64,
+    pub(crate) contacts: Vec<Contact>,
+}
+
+/// A new phone's signed wish to become an identity's only device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    journal: JournalId,
+    pub(crate) identity: IdentityId,
+    pub(crate) generation: u64,
+    pub(crate) seat: Seat,
+    signature: Signature,
+}
+
+impl Acceptance {
+    /// The phone that accepted.
+    pub fn phone(&self) -> PeerKey {
+        self.seat.phone()
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &str {
+        &self.seat.card.name
+    }
+
+    /// The role that it accepted.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// The short code that both phones show, to compare by voice.
+    pub fn code(&self) -> String {
+        text::short_code(&self.id())
+    }
+
+    /// `phone` signs, so that nobody can claim a seat for another's phone.
+    pub(crate) fn new(journal: JournalId, role: Role, seat: Seat, phone: &SigningSecret) -> Self {
+        let mut acceptance = Self { journal, role, seat, signature: Signature::NONE };
+        acceptance.signature = phone.sign(&acceptance.id());
+        acceptance
+    }
+
+    pub(crate) fn is_genuine(&self) -> bool {
+        self.seat.card.check().is_ok() && self.signature.verify(&self.phone().0, &self.id())
+    }
+
+    fn id(&self) -> Hash {
+        Hash::of("kinfold 1 acceptance", &(self.journal, self.role, &self.seat))
+    }
+}
+
+impl Request {
+    /// Names the request in questions.
+    pub fn id(&self) -> Hash {
+        Hash::of("kinfold 1 request", &(self.journal, self.identity, self.generation, &self.seat))
+    }
+
+    /// The short code that the new phone and each guardian compare by voice.
+    pub fn code(&self) -> String {
+        text::short_code(&self.id())
+    }
+
+    /// The journal.
+    pub fn journal(&self) -> JournalId {
+        self.journal
+    }
+
+    pub(crate) fn new(link: &RecoveryLink, seat: Seat, secret: &SigningSecret) -> Self {
+        let RecoveryLink { journal, identity, generation, .. } = *link;
+        let mut request = Self { journal, identity, generation, seat, signature: Signature::NONE };
+        request.signature = secret.sign(&request.id());
+        request
+    }
+
+    pub(crate) fn is_genuine(&self) -> bool {
+        self.seat.card.check().is_ok() && self.signature.verify(&self.seat.key.0, &self.id())
+    }
+}
+
+macro_rules! text_form {
+    ($($token:ident: $kind:literal),*) => {$(
+        impl fmt::Display for $token {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&text::to_text($kind, &encode(self)))
+            }
+        }
+
+        impl FromStr for $token {
+            type Err = Error;
+
+            fn from_str(pasted: &str) -> Result<Self, Error> {
+                decode(&text::from_text($kind, pasted)?)
+                    .ok_or_else(|| Error::Invalid(format!("this {} is malformed", $kind)))
+            }
+        }
+    )*};
+}
+
+text_form!(Card: "card", Invitation: "invitation", Acceptance: "acceptance");
+text_form!(RecoveryLink: "link", Request: "request");
