@@ -23,6 +23,7 @@ mod roster;
 mod rows;
 mod statement;
 mod text;
+pub mod tap;
 mod token;
 mod wire;
 

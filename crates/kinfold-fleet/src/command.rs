@@ -20,6 +20,10 @@ pub enum Command {
         #[arg(long = "set", value_name = "FIELD=VALUE")]
         settings: Vec<String>,
     },
+    /// Play a script in virtual time, and write its history
+    Sim(crate::sim::Args),
+    /// Check the promises under random workloads and every kind of fault
+    Hostile(crate::hostile::Args),
     /// Check that a script is well formed, and count what is in it
     Lint {
         /// The script, in JSON Lines
@@ -41,6 +45,8 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
             scenario.seed = seed.unwrap_or(scenario.seed);
             Ok(generate(&scenario)?.write(std::io::stdout().lock())?)
         }
+        Command::Sim(args) => args.run(),
+        Command::Hostile(args) => args.run(),
         Command::Lint { script } => {
             println!("{}", Script::load(&script)?);
             Ok(())

@@ -2,7 +2,10 @@
 //!
 //! The formats and commands are described in `docs/fleet.md`.
 
+pub mod actor;
 pub mod command;
 pub mod generate;
 pub mod history;
+pub mod hostile;
 pub mod script;
+pub mod sim;

@@ -1,0 +1,94 @@
+//! Reading the frames that a node sends, for checkers and traces. Nothing here verifies them.
+
+use crate::agreement::{Ballot, Vote};
+use crate::chain::Beginning;
+use crate::proposal::ProposalId;
+use crate::statement::{Body, Statement};
+use crate::wire::{Addressed, Header, Message};
+use crate::{Hash, Head, JournalId, SeatKey};
+
+/// A statement that binds a guardian (R13).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Said {
+    /// The guardian's seat.
+    pub author: SeatKey,
+    /// The epoch in which it was given.
+    pub epoch: u64,
+    /// Rises with each statement of its author.
+    pub version: u64,
+    /// What it says.
+    pub word: Word,
+}
+
+/// What a guardian says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Word {
+    /// Its vote. A proposal is whether it is a recovery, then its hash.
+    Vote(Vote<(bool, Hash)>),
+    /// It durably holds these heads.
+    Receipt(Vec<Head>),
+    /// This proposal has won, and the guardian durably holds these heads.
+    Closing(Hash, Vec<Head>),
+}
+
+/// The votes, receipts and closings of `journal` in a frame, those inside commits included.
+pub fn said(frame: &[u8], journal: JournalId) -> Vec<Said> {
+    let closings = |beginning| match beginning {
+        Beginning::Commit(commit) => commit.closings,
+        Beginning::Genesis(_) => Vec::new(),
+    };
+    let statements = |(_, message)| match message {
+        Message::Statement(statement) => vec![statement],
+        Message::Commits { beginnings, .. } => beginnings.into_iter().flat_map(closings).collect(),
+        _ => Vec::new(),
+    };
+    messages(frame).filter(|(id, _)| *id == journal).flat_map(statements).filter_map(read).collect()
+}
+
+/// A frame's messages on one line, without their contents.
+pub fn describe(frame: &[u8]) -> String {
+    let describe = |(id, message): Addressed| match message {
+        Message::Open { chain, holds, .. } => {
+            format!("{id:.4} open {chain} {}", hex::encode(holds))
+        }
+        Message::Commits { first, beginnings } => format!("commits {first}+{}", beginnings.len()),
+        Message::Summary(summary) => format!("summary of {}", summary.recent.len()),
+        Message::Shelves(shelves) => format!("shelves of {}", shelves.items.len()),
+        Message::Statement(statement) => {
+            let Statement { author, epoch, version, .. } = statement;
+            format!("{:?} {author:.4} e{epoch} v{version}", statement.slot().kind)
+        }
+        Message::Have(heads) => format!("have {}", heads.len()),
+        Message::Pull { exact, .. } => format!("pull{}", if exact { " exactly" } else { "" }),
+        Message::Facts { runs, done } => {
+            format!("{} runs{}", runs.len(), if done { ", the last" } else { "" })
+        }
+        other => format!("{other:?}"),
+    };
+    messages(frame).map(describe).collect::<Vec<_>>().join("; ")
+}
+
+fn messages(frame: &[u8]) -> impl Iterator<Item = Addressed> {
+    let mut rest = postcard::take_from_bytes::<Header>(frame).map_or(&[][..], |(_, rest)| rest);
+    std::iter::from_fn(move || {
+        let message;
+        (message, rest) = postcard::take_from_bytes(rest).ok()?;
+        Some(message)
+    })
+}
+
+fn read(Statement { author, epoch, version, body, .. }: Statement) -> Option<Said> {
+    let plain = |Ballot { round, proposal }: Ballot<ProposalId>| Ballot {
+        round,
+        proposal: (proposal.recovery, proposal.hash),
+    };
+    let word = match body {
+        Body::Vote { vote, .. } => {
+            Word::Vote(Vote { promise: vote.promise.map(plain), accept: vote.accept.map(plain) })
+        }
+        Body::Receipt { heads, .. } => Word::Receipt(heads),
+        Body::Closing(closing) => Word::Closing(closing.proposal.hash, closing.heads),
+        _ => return None,
+    };
+    Some(Said { author, epoch, version, word })
+}

@@ -1,0 +1,222 @@
+//! The second part of a trial: the faults end, and everything has to finish.
+//!
+//! Last of all, every device and as many guardians as the roster can spare are lost, and a new
+//! phone has to recover all that was ever acknowledged or shown.
+
+use anyhow::{Context, Result, bail, ensure};
+use kinfold_core::{Phase, Role};
+
+use super::check::Recovery;
+use super::ledger::{Entry, Outcome};
+use super::plan::OWNER;
+use super::storm::{hosts, lose, new_device, phones};
+use super::trial::{Harm, Trial};
+use crate::script::{Call, RelayState};
+use crate::sim::{HostId, SECOND_US};
+
+/// How many times each phone wakes before what is unfinished counts as stuck.
+const ROUNDS_MAX: usize = 24;
+const WAKE_US: u64 = 20 * SECOND_US;
+/// The most frames that one host sends in a wake's time, once there is nothing left to do.
+const IDLE_FRAMES_MAX: u64 = 40;
+
+/// Ends the storm and checks that everything finishes.
+pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
+    // A sudden end gives nothing time to spread, so only what was durable in time can survive it.
+    let sudden = trial.dice.percent(40);
+    if sudden {
+        lose_devices(trial);
+    }
+    if sudden || trial.dice.percent(60) {
+        lose_guardians(trial);
+    }
+    let mut calm = heal(trial, sudden)?;
+    if trial.failed_holders().len() > trial.plan.spare() || trial.plan.reckless {
+        return (0..3).try_for_each(|_| calm.round(trial));
+    }
+    if !sudden {
+        calm.until(trial, finished)?;
+        probe(trial)?;
+        calm.until(trial, finished)?;
+        quiet(trial)?;
+        lose_devices(trial);
+        lose_guardians(trial);
+    }
+    recover(trial, &mut calm)
+}
+
+/// How phones wake in the calm.
+struct Calm {
+    /// No two phones are online together, so everything goes through a mailbox.
+    in_turn: bool,
+}
+
+/// Finds what is still unfinished, if anything is.
+type Search = fn(&mut Trial<'_>) -> Result<Option<String>>;
+
+impl Calm {
+    fn round(&mut self, trial: &mut Trial<'_>) -> Result<()> {
+        let phones = live(trial);
+        phones.iter().for_each(|phone| trial.world.set_online(*phone, false));
+        for phone in trial.dice.sample(&phones, phones.len()) {
+            trial.world.set_online(phone, true);
+            if self.in_turn {
+                trial.run_for(WAKE_US, 0)?;
+                trial.world.set_online(phone, false);
+            }
+        }
+        trial.run_for(WAKE_US, 0)
+    }
+
+    fn until(&mut self, trial: &mut Trial<'_>, unfinished: Search) -> Result<()> {
+        for round in 1.. {
+            self.round(trial)?;
+            match unfinished(trial)? {
+                None => break,
+                Some(what) if round == ROUNDS_MAX => {
+                    for phone in live(trial) {
+                        let status = trial.status(phone);
+                        trial.record("stuck", phone, format_args!("{status:?}"));
+                    }
+                    bail!("stuck: {what}");
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
+    trial.world.weather.clear_up();
+    let state = match trial.dice.within(0..=9) {
+        0 => RelayState::Down,
+        1..=3 => RelayState::Wipe,
+        _ if sudden => RelayState::Wipe,
+        _ => RelayState::Up,
+    };
+    let in_turn = trial.plan.relays > 0 && state != RelayState::Down && trial.dice.percent(40);
+    trial.record("heal", 0, format_args!("relays: {state:?}, phones in turn: {in_turn}"));
+    for host in hosts(trial) {
+        trial.world.disk(host).set_fault(None);
+        trial.world.disk(host).set_full(false);
+    }
+    trial.world.set_relays(state, None);
+    hosts(trial).into_iter().for_each(|host| trial.world.resume(host));
+    trial.check()?;
+    Ok(Calm { in_turn })
+}
+
+fn lose_devices(trial: &mut Trial<'_>) {
+    trial.devices.clone().into_iter().for_each(|device| lose(trial, device));
+}
+
+/// Loses seated guardians until no more can be spared.
+fn lose_guardians(trial: &mut Trial<'_>) {
+    let seated = trial.durable.rosters().next_back().map(|roster| roster.guardians.clone());
+    let mut guardians = trial.plan.holders.clone();
+    guardians.retain(|phone| seated.iter().flatten().any(|name| *name == trial.name(*phone)));
+    for guardian in trial.dice.sample(&guardians, guardians.len()) {
+        if trial.failed_holders().len() < trial.plan.spare() {
+            lose(trial, guardian);
+        }
+    }
+}
+
+/// Has each device that still can make a save, which then has to be acknowledged.
+fn probe(trial: &mut Trial<'_>) -> Result<()> {
+    for device in trial.devices.clone() {
+        if is_active_device(trial, device) {
+            let put = Call::Put { key: format!("calm-{device}"), bytes: 32 };
+            let line = trial.call(OWNER, device, put)?;
+            let declined = trial.ledger.0[&line].outcome == Some(Outcome::Declined);
+            ensure!(!declined || trial.failed.contains_key(&device), "line {line} was not taken");
+        }
+    }
+    Ok(())
+}
+
+/// Repair and sync have to end: hosts with nothing to do send next to nothing.
+fn quiet(trial: &mut Trial<'_>) -> Result<()> {
+    trial.run_for(WAKE_US, 0)?;
+    let before = trial.frames;
+    trial.run_for(WAKE_US, 0)?;
+    let (frames, most) = (trial.frames - before, IDLE_FRAMES_MAX * hosts(trial).len() as u64);
+    ensure!(frames <= most, "{frames} frames were sent with nothing left to do");
+    Ok(())
+}
+
+/// Recovers on new phones until one wins. One may lose to an operation from the storm.
+fn recover(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
+    loop {
+        let heir = new_device(trial).context("every recovery was refused")?;
+        let approvers = trial.plan.names_of(&trial.plan.holders);
+        let line = trial.call(OWNER, heir, Call::Recover { approvers })?;
+        calm.until(trial, |trial| Ok(open_line(trial)))?;
+        if trial.ledger.0[&line].outcome == Some(Outcome::Done) {
+            let sight = trial.look(heir)?.context("the recovered device shows no view")?;
+            return Recovery::last(&sight, &trial.forward);
+        }
+        lose(trial, heir);
+    }
+}
+
+fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
+    if let Some(open) = open_line(trial) {
+        return Ok(Some(open));
+    }
+    let mut sights = Vec::new();
+    for phone in live(trial) {
+        sights.push((phone, trial.look(phone)?));
+    }
+    let failed = trial.failed_holders();
+    let sound = |phone| !failed.contains(&phone) && trial.failed.get(&phone) != Some(&Harm::Gone);
+    let mut statuses: Vec<_> = live(trial).into_iter().filter_map(|p| trial.status(p)).collect();
+    statuses.sort_by_key(|status| status.epoch);
+    let members = statuses.pop().context("no phone holds the journal")?.members;
+    let mut states = Vec::new();
+    for (phone, sight) in sights {
+        let name = trial.name(phone);
+        if sound(phone) && members.iter().any(|member| member.name == name) {
+            let Some(sight) = sight else { return Ok(Some(format!("{name} shows no view"))) };
+            states.push((name, sight.view.epoch, sight.view.state));
+        }
+    }
+    let agree = states.iter().all(|(_, _, state)| *state == states[0].2);
+    Ok((!agree).then(|| format!("the views differ: {states:?}")))
+}
+
+/// The first call that has not ended, though nothing that it needs is gone.
+fn open_line(trial: &mut Trial<'_>) -> Option<String> {
+    let failed: Vec<_> =
+        trial.failed_holders().into_iter().map(|phone| trial.name(phone)).collect();
+    let mut blocked = Vec::new();
+    for (line, entry) in trial.ledger.0.iter().filter(|(_, entry)| entry.outcome.is_none()) {
+        let Entry { phone, call, harmed, .. } = entry;
+        let may_wait = match call {
+            // A device that was removed first keeps its pending saves as orphans.
+            Call::Put { .. } | Call::Delete { .. } => *harmed || !is_active_device(trial, *phone),
+            _ if blocked.contains(phone) => true,
+            // Every newcomer has to confirm its share.
+            Call::SetGuardians { guardians } => guardians.iter().any(|name| failed.contains(name)),
+            Call::Recover { approvers } => approvers.len() < trial.plan.holders.len(),
+            _ => false,
+        };
+        if !may_wait && trial.failed.get(phone) != Some(&Harm::Gone) {
+            return Some(format!("line {line} on {} never ends: {call:?}", trial.name(*phone)));
+        }
+        if entry.key().is_none() {
+            blocked.push(*phone);
+        }
+    }
+    None
+}
+
+fn is_active_device(trial: &Trial<'_>, phone: HostId) -> bool {
+    let status = trial.status(phone);
+    status.is_some_and(|status| (status.role, status.phase) == (Role::Device, Phase::Active))
+}
+
+fn live(trial: &Trial<'_>) -> Vec<HostId> {
+    phones(trial).into_iter().filter(|phone| !trial.world.is_lost(*phone)).collect()
+}

@@ -1,0 +1,31 @@
+//! Promise 5: every node stays within its limits. That nothing is dropped to keep them is what the
+//! other checkers and the calm show, on the seeds whose limits are cramped.
+
+use anyhow::{Result, ensure};
+use kinfold_core::Counters;
+use kinfold_core::limits::{FRAME_BYTES_MAX, Limits};
+
+/// The limits of phones and of relays.
+pub(in crate::hostile) struct Bounded {
+    pub(in crate::hostile) phone: Limits,
+    pub(in crate::hostile) relay: Limits,
+}
+
+impl Bounded {
+    pub(in crate::hostile) fn stepped(&self, is_relay: bool, counters: &Counters) -> Result<()> {
+        let limits = if is_relay { &self.relay } else { &self.phone };
+        for (what, used, most) in [
+            ("links", counters.links, limits.links_max as u64),
+            ("channels", counters.channels, limits.channels_max as u64),
+            ("bytes of facts", counters.held_bytes, limits.total_bytes_max),
+        ] {
+            ensure!(used <= most, "promise 5: it has {used} {what}, and its limit is {most}");
+        }
+        Ok(())
+    }
+
+    pub(in crate::hostile) fn sent(frame: &[u8]) -> Result<()> {
+        ensure!(frame.len() <= FRAME_BYTES_MAX, "promise 5: a frame of {} bytes", frame.len());
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! Promise 2: replicas that hold the same show the same, and no view goes backward.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use kinfold_core::{Hash, View};
+
+use super::Sight;
+use crate::hostile::ledger::{Ledger, Values};
+use crate::sim::HostId;
+
+/// Remembers every view that was shown.
+#[derive(Default)]
+pub(in crate::hostile) struct Forward {
+    by_holds: BTreeMap<Hash, View>,
+    by_state: BTreeMap<Hash, Values>,
+    last: BTreeMap<HostId, Sight>,
+}
+
+impl Forward {
+    pub(in crate::hostile) fn shown(
+        &mut self,
+        phone: HostId,
+        sight: &Sight,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        self.identical(sight).and_then(|()| self.onward(phone, sight, ledger)).context("promise 2")
+    }
+
+    /// The newest view of each phone.
+    pub(in crate::hostile) fn sights(&self) -> impl Iterator<Item = (HostId, &Sight)> {
+        self.last.iter().map(|(phone, sight)| (*phone, sight))
+    }
+
+    fn identical(&mut self, Sight { view, values }: &Sight) -> Result<()> {
+        let view = View { device: false, ..view.clone() };
+        let twin = self.by_holds.entry(view.holds).or_insert_with(|| view.clone());
+        ensure!(*twin == view, "the same holdings show {twin:?} and {view:?}");
+        if let Some(values) = values {
+            let twin = self.by_state.entry(view.state).or_insert_with(|| values.clone());
+            ensure!(twin == values, "the same state shows {twin:?} and {values:?}");
+        }
+        Ok(())
+    }
+
+    fn onward(&mut self, phone: HostId, sight: &Sight, ledger: &Ledger) -> Result<()> {
+        let before = self.last.insert(phone, sight.clone()).unwrap_or_else(|| sight.clone());
+        let (from, to) = (before.view.epoch, sight.view.epoch);
+        ensure!(from <= to, "the epoch fell from {from} to {to}");
+        if let Some(log) = sight.shorter_log(&before) {
+            bail!("log {log} went back from {:?} to {:?}", before.view.settled, sight.view.settled);
+        }
+        let Some(values) = &sight.values else { return Ok(()) };
+        for (key, digests) in before.values.iter().flatten().chain(values) {
+            for digest in digests {
+                let (line, _) = (ledger.put_of(key, digest))
+                    .with_context(|| format!("{key:?} shows a value that nobody saved"))?;
+                ensure!(ledger.is_included(line, values), "the value of line {line} is gone");
+            }
+        }
+        for (line, _) in ledger.acknowledged().filter(|(_, save)| save.phone == phone) {
+            ensure!(ledger.is_included(line, values), "its own acknowledged line {line} is gone");
+        }
+        Ok(())
+    }
+}

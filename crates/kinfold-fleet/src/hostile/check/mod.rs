@@ -1,0 +1,34 @@
+//! One checker for each promise, and one for the statements that the promises rest on.
+
+mod bounded;
+mod durable;
+mod forward;
+mod one_commit;
+mod recovery;
+mod words;
+
+use kinfold_core::View;
+
+pub(super) use self::bounded::Bounded;
+pub(super) use self::durable::Durable;
+pub(super) use self::forward::Forward;
+pub(super) use self::one_commit::OneCommit;
+pub(super) use self::recovery::Recovery;
+pub(super) use self::words::Words;
+use super::ledger::Values;
+
+/// What a replica showed. Only a device has values.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Sight {
+    pub(super) view: View,
+    pub(super) values: Option<Values>,
+}
+
+impl Sight {
+    /// A log of which this shows fewer settled facts than `earlier` did.
+    fn shorter_log<'a>(&self, earlier: &'a Self) -> Option<&'a str> {
+        let count = |log: &String| self.view.settled.get(log).copied().unwrap_or(0);
+        let shorter = earlier.view.settled.iter().find(|(log, before)| count(log) < **before);
+        shorter.map(|(log, _)| log.as_str())
+    }
+}

@@ -1,0 +1,89 @@
+//! Every call that a trial made about the owner, and what the phone answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kinfold_core::FactId;
+
+use crate::history;
+use crate::script::{Call, Line};
+use crate::sim::HostId;
+
+/// The digests of each key's settled values.
+pub(super) type Values = BTreeMap<String, Vec<String>>;
+
+/// The calls by line.
+#[derive(Default)]
+pub(super) struct Ledger(pub(super) BTreeMap<Line, Entry>);
+
+/// One call.
+pub(super) struct Entry {
+    pub(super) phone: HostId,
+    pub(super) call: Call,
+    /// For a put, its value's digest.
+    digest: Option<String>,
+    pub(super) fact: Option<FactId>,
+    /// The facts that its phone held when it saved it. Unknown if the save had to be made again.
+    pub(super) past: Option<BTreeSet<FactId>>,
+    pub(super) outcome: Option<Outcome>,
+    /// Its phone's disk was harmed after the call, so the phone may have forgotten it.
+    pub(super) harmed: bool,
+}
+
+/// How a call ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    /// A save was acknowledged, or an operation done.
+    Done,
+    /// It was refused, or answered `busy`.
+    Declined,
+}
+
+impl Ledger {
+    pub(super) fn add(&mut self, line: Line, phone: HostId, call: Call) {
+        let digest = match call {
+            Call::Put { bytes, .. } => Some(history::digest(&history::value(line, bytes as usize))),
+            _ => None,
+        };
+        let (fact, past, outcome) = Default::default();
+        self.0.insert(line, Entry { phone, call, digest, fact, past, outcome, harmed: false });
+    }
+
+    /// The saves that were acknowledged.
+    pub(super) fn acknowledged(&self) -> impl Iterator<Item = (Line, &Entry)> {
+        let acknowledged =
+            |entry: &Entry| entry.fact.is_some() && entry.outcome == Some(Outcome::Done);
+        self.0.iter().map(|(line, entry)| (*line, entry)).filter(move |found| acknowledged(found.1))
+    }
+
+    /// The put behind a value that a view shows, if anyone made it.
+    pub(super) fn put_of(&self, key: &str, digest: &str) -> Option<(Line, &Entry)> {
+        let made =
+            |entry: &Entry| entry.key() == Some(key) && entry.digest.as_deref() == Some(digest);
+        self.0.iter().map(|(line, entry)| (*line, entry)).find(|found| made(found.1))
+    }
+
+    /// Whether `values` show the put on `line`, or a save that may have replaced it.
+    pub(super) fn is_included(&self, line: Line, values: &Values) -> bool {
+        let put = &self.0[&line];
+        let (Some(key), Some(_)) = (put.key(), &put.digest) else { return true };
+        let shown = values.get(key).map(Vec::as_slice).unwrap_or_default();
+        self.0.iter().filter(|(_, other)| other.key() == Some(key)).any(|(other_line, other)| {
+            let may_stand = other.digest.as_ref().is_none_or(|digest| shown.contains(digest));
+            let saw_it = match (&other.past, put.fact, &put.past) {
+                (Some(past), Some(fact), Some(_)) => past.contains(&fact),
+                _ => true,
+            };
+            may_stand && (*other_line == line || saw_it)
+        })
+    }
+}
+
+impl Entry {
+    /// The key of a save.
+    pub(super) fn key(&self) -> Option<&str> {
+        match &self.call {
+            Call::Put { key, .. } | Call::Delete { key } => Some(key),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! `kinfold fleet hostile`: random workloads under every kind of fault, each from one seed.
+//!
+//! A trial is a storm, in which the promises are checked at each step, and then a calm, in which
+//! all but the guardians that a roster can spare are healed and everything has to finish.
+
+mod calm;
+mod check;
+mod command;
+mod dice;
+mod ledger;
+mod plan;
+mod storm;
+mod trial;
+mod truth;
+mod weather;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rayon::prelude::*;
+
+pub use self::command::Args;
+use self::trial::Trial;
+
+/// What a range of seeds did.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// Each seed that failed, and why.
+    pub failures: BTreeMap<u64, String>,
+    /// How often each kind of call, fault and answer occurred.
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+/// Runs each seed, on all cores. `finished` hears of each as it ends, with why it failed if it did.
+pub fn run(seeds: Range<u64>, finished: impl Fn(u64, Option<&str>) + Sync) -> Summary {
+    let run = |seed| {
+        let summary = run_seed(seed, &mut |_| {});
+        finished(seed, summary.failures.get(&seed).map(String::as_str));
+        summary
+    };
+    seeds.par_bridge().map(run).reduce(Summary::default, Summary::merge)
+}
+
+/// Runs one seed, and tells `trace` of each thing that is done or reported.
+pub fn run_seed(seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)) -> Summary {
+    let mut counts = BTreeMap::from([("seeds", 1)]);
+    let trial = AssertUnwindSafe(|| {
+        let mut trial = Trial::set_up(seed, &mut counts, trace)?;
+        storm::run(&mut trial)?;
+        calm::run(&mut trial)
+    });
+    let failure = match catch_unwind(trial) {
+        Ok(result) => result.err().map(|error| format!("{error:#}")),
+        Err(_) => Some("it panicked".into()),
+    };
+    Summary { failures: failure.map(|why| (seed, why)).into_iter().collect(), counts }
+}
+
+impl Summary {
+    fn merge(mut self, other: Self) -> Self {
+        self.failures.extend(other.failures);
+        for (kind, count) in other.counts {
+            *self.counts.entry(kind).or_default() += count;
+        }
+        self
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "violations={}", self.failures.len())?;
+        self.counts.iter().try_for_each(|(kind, count)| write!(f, " {kind}={count}"))
+    }
+}

@@ -1,0 +1,162 @@
+//! What one seed decides before its storm: the people, the settings and the mix of faults.
+//!
+//! Each seed leaves out most kinds of fault and makes a few common, because bugs that need one kind
+//! several times over are rarely reached by an even mix.
+
+use kinfold_core::limits::Limits;
+use kinfold_core::{Config, Direct};
+
+use super::dice::Dice;
+use super::storm::Move;
+use crate::script::{Identity, PhoneSpec};
+use crate::sim::{HostId, Settings};
+
+/// The identity that is checked.
+pub(super) const OWNER: &str = "owner";
+/// An identity that only shares the owner's guardians, and so their links, caches and quotas.
+pub(super) const NEIGHBOUR: &str = "neighbour";
+
+/// The most operations and recoveries in one storm.
+const OPERATIONS_MAX: usize = 5;
+
+/// One seed's people and settings.
+#[derive(Debug)]
+pub(super) struct Plan {
+    pub(super) names: Vec<String>,
+    /// The owner's first devices.
+    pub(super) devices: Vec<HostId>,
+    /// Phones that have yet to be added as devices or to ask for a recovery.
+    pub(super) unused: Vec<HostId>,
+    /// All who may ever hold the journal. The first of them are its first guardians.
+    pub(super) holders: Vec<HostId>,
+    pub(super) guardian_count: usize,
+    pub(super) friend_count: usize,
+    pub(super) threshold: usize,
+    pub(super) neighbour: bool,
+    pub(super) relays: usize,
+    pub(super) direct: Direct,
+    /// Whether every queue, cache and window is as small as it can be.
+    pub(super) cramped: bool,
+    /// Whether more guardians may fail than the roster can spare. Only safety is checked then.
+    pub(super) reckless: bool,
+    /// The moves to draw from. Common ones are repeated.
+    pub(super) moves: Vec<Move>,
+    pub(super) move_count: u64,
+    pub(super) operation_count: usize,
+    /// The chance that a phone is online.
+    pub(super) online_percent: u64,
+    /// The chance that the next move comes right after something is reported.
+    pub(super) pounce_percent: u64,
+    /// The chance that a phone is asked for its view after a step of its own.
+    pub(super) look_percent: u64,
+}
+
+impl Plan {
+    pub(super) fn draw(dice: &mut Dice) -> Self {
+        let (guardian_count, threshold) = match dice.within(0..=31) {
+            0 => (9, 5),
+            1..=3 => (7, 4),
+            _ => (5, 3),
+        };
+        let mut names = Vec::new();
+        let mut group = |prefix: &str, count: usize| -> Vec<HostId> {
+            names.extend((0..count).map(|index| format!("{prefix}-{index}")));
+            (names.len() - count..names.len()).collect()
+        };
+        let others = dice.pick(&[0, 1, 2, 3, guardian_count]);
+        let devices = group("device", dice.pick(&[1, 1, 2, 2, 3]));
+        // Each operation can make one more recovery lose, and the last recovery has to win.
+        let unused = group("new", 2 * OPERATIONS_MAX + 1);
+        let holders = group("holder", guardian_count + others);
+
+        let mut moves = vec![Move::Save; 6];
+        moves.extend([Move::Look, Move::Operate, Move::Operate, Move::Window, Move::Window]);
+        for fault in Move::OPTIONAL {
+            moves.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 0, 0, 1, 1, 2, 8])));
+        }
+        Self {
+            names,
+            devices,
+            unused,
+            holders,
+            guardian_count,
+            friend_count: usize::from(others > 0 && guardian_count < 9 && dice.percent(20)),
+            threshold,
+            neighbour: dice.percent(8),
+            relays: dice.pick(&[0, 1, 1, 1, 2]),
+            direct: if dice.percent(15) { Direct::Always } else { Direct::Fallback },
+            cramped: dice.percent(20),
+            reckless: dice.percent(15),
+            moves,
+            move_count: dice.within(10..=80),
+            operation_count: dice.pick(&[0, 1, 1, 2, 2, 2, 3, OPERATIONS_MAX]),
+            online_percent: dice.pick(&[30, 50, 70, 90]),
+            pounce_percent: dice.pick(&[0, 10, 50]),
+            look_percent: dice.pick(&[0, 0, 2, 20]),
+        }
+    }
+
+    /// How many holders may fail.
+    pub(super) fn spare(&self) -> usize {
+        self.guardian_count - self.threshold
+    }
+
+    pub(super) fn phones(&self, dice: &mut Dice) -> Vec<PhoneSpec> {
+        let phone = |name: &String| PhoneSpec {
+            name: name.clone(),
+            windows: Vec::new(),
+            clock_s: 0.0,
+            mbit: dice.pick(&[2.0, 20.0, 20.0, 200.0]),
+            rtt_ms: dice.pick(&[2.0, 20.0, 60.0, 60.0, 300.0]),
+        };
+        self.names.iter().map(phone).collect()
+    }
+
+    pub(super) fn identities(&self) -> Vec<Identity> {
+        let (guardians, others) = self.holders.split_at(self.guardian_count);
+        let owner = Identity {
+            name: OWNER.into(),
+            devices: self.names_of(&self.devices),
+            guardians: self.names_of(guardians),
+            friends: self.names_of(&others[..self.friend_count]),
+            threshold: self.threshold as u8,
+        };
+        let neighbour = Identity {
+            name: NEIGHBOUR.into(),
+            devices: self.names_of(&guardians[..1]),
+            guardians: self.names_of(&[&self.devices[..1], &guardians[1..5]].concat()),
+            friends: Vec::new(),
+            threshold: 3,
+        };
+        [Some(owner), self.neighbour.then_some(neighbour)].into_iter().flatten().collect()
+    }
+
+    pub(super) fn settings(&self, seed: u64) -> Settings {
+        let limits = self.limits(Limits::phone());
+        let phone = Config { direct: self.direct, limits, ..Config::default() };
+        Settings { seed, relays: self.relays, phone, relay_limits: self.limits(Limits::relay()) }
+    }
+
+    pub(super) fn limits(&self, roomy: Limits) -> Limits {
+        if !self.cramped {
+            return roomy;
+        }
+        Limits {
+            cached_journals_max: 1,
+            links_max: 16,
+            channels_max: 24,
+            link_window_bytes: 4 << 10,
+            window_bytes: 8 << 10,
+            transfers_max: 2,
+            ..roomy
+        }
+    }
+
+    pub(super) fn names_of(&self, phones: &[HostId]) -> Vec<String> {
+        phones.iter().map(|phone| self.names[*phone].clone()).collect()
+    }
+
+    pub(super) fn relay_hosts(&self) -> std::ops::Range<HostId> {
+        self.names.len()..self.names.len() + self.relays
+    }
+}

@@ -1,0 +1,277 @@
+//! The first part of a trial: random calls and faults, at random times.
+
+use anyhow::Result;
+use kinfold_core::memory::{self, Point};
+use kinfold_core::{DiskError, Operation};
+
+use super::plan::{NEIGHBOUR, OWNER};
+use super::trial::{Harm, Trial};
+use crate::script::{Call, Fault, RelayState};
+use crate::sim::{HostId, MILLISECOND_US};
+
+const YEAR_S: i64 = 365 * 24 * 3600;
+
+/// One thing that a storm does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Move {
+    Save,
+    Look,
+    Operate,
+    Window,
+    Cut,
+    Partition,
+    Loss,
+    Tamper,
+    Pause,
+    Crash,
+    FailWrite,
+    FillDisk,
+    Clock,
+    Relay,
+    Rot,
+    Wipe,
+    RollBack,
+    CopyBack,
+    Lose,
+}
+
+impl Move {
+    /// The moves that a seed may leave out.
+    pub(super) const OPTIONAL: [Self; 16] = [
+        Self::Window,
+        Self::Cut,
+        Self::Partition,
+        Self::Loss,
+        Self::Tamper,
+        Self::Pause,
+        Self::Crash,
+        Self::FailWrite,
+        Self::FillDisk,
+        Self::Clock,
+        Self::Relay,
+        Self::Rot,
+        Self::Wipe,
+        Self::RollBack,
+        Self::CopyBack,
+        Self::Lose,
+    ];
+}
+
+/// Makes the plan's moves.
+pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
+    trial.world.weather.batch_ms_max = trial.dice.pick(&[1, 5, 50]);
+    for host in hosts(trial) {
+        trial.world.befall(host, Fault::Backup { everything: true });
+        if !trial.plan.relay_hosts().contains(&host) {
+            window(trial, host);
+        }
+    }
+    let pace_ms = trial.dice.pick(&[100, 400, 2000]);
+    for _ in 0..trial.plan.move_count {
+        match trial.dice.pick(&trial.plan.moves) {
+            Move::Operate if trial.plan.operation_count > 0 => operate(trial)?,
+            Move::Save | Move::Operate => save(trial)?,
+            Move::Look => {
+                let phone = trial.dice.pick(&phones(trial));
+                trial.look(phone)?;
+            }
+            fault => strike(trial, fault),
+        }
+        let longest_ms =
+            trial.dice.pick(&[0, 10, pace_ms, pace_ms, pace_ms, pace_ms, 20 * pace_ms]);
+        let gap_us = trial.dice.within(0..=longest_ms * MILLISECOND_US);
+        trial.run_for(gap_us, trial.plan.pounce_percent)?;
+    }
+    Ok(())
+}
+
+/// The phones that are in the story so far, lost or not.
+pub(super) fn phones(trial: &Trial<'_>) -> Vec<HostId> {
+    [trial.devices.as_slice(), &trial.plan.holders].concat()
+}
+
+/// Those phones, and the relays.
+pub(super) fn hosts(trial: &Trial<'_>) -> Vec<HostId> {
+    phones(trial).into_iter().chain(trial.plan.relay_hosts()).collect()
+}
+
+/// Brings a new phone into the story as a would-be device.
+pub(super) fn new_device(trial: &mut Trial<'_>) -> Option<HostId> {
+    let phone = trial.plan.unused.pop()?;
+    trial.devices.push(phone);
+    Some(phone)
+}
+
+fn save(trial: &mut Trial<'_>) -> Result<()> {
+    let dice = &mut trial.dice;
+    let key = format!("key-{}", if dice.percent(50) { dice.within(0..=2) } else { dice.any() });
+    let call = match dice.within(0..=39) {
+        0 => Call::Put { key, bytes: dice.within(60_000..=200_000) },
+        1..=4 => Call::Delete { key },
+        _ => Call::Put { key, bytes: dice.within(16..=400) },
+    };
+    if trial.plan.neighbour && dice.percent(30) {
+        return trial.call(NEIGHBOUR, trial.plan.holders[0], call).map(drop);
+    }
+    let phone = dice.pick(&trial.devices);
+    trial.call(OWNER, phone, call).map(drop)
+}
+
+fn operate(trial: &mut Trial<'_>) -> Result<()> {
+    let (phone, holders) = (trial.dice.pick(&trial.devices), trial.plan.holders.clone());
+    trial.plan.operation_count -= 1;
+    let call = match trial.dice.within(0..=11) {
+        0 | 1 => Call::Rotate,
+        2 => {
+            let Some(device) = new_device(trial) else { return Ok(()) };
+            window(trial, device);
+            Call::AddDevice { device: trial.name(device) }
+        }
+        3 => {
+            // A thief removes another device and rotates, over and over.
+            let device = trial.dice.pick(&trial.devices);
+            trial.call(OWNER, phone, Call::RemoveDevice { device: trial.name(device) })?;
+            while trial.plan.operation_count > 1 && trial.dice.percent(60) {
+                trial.plan.operation_count -= 1;
+                trial.call(OWNER, phone, Call::Rotate)?;
+            }
+            return Ok(());
+        }
+        4 => {
+            let operation = trial.dice.pick(&[Operation::ReplaceKey, Operation::Compact]);
+            trial.record("other_operation", phone, format_args!("{operation:?}"));
+            trial.world.call(phone, |node| node.propose(operation));
+            return Ok(());
+        }
+        5..=7 => {
+            let guardians = trial.dice.sample(&holders, trial.plan.guardian_count);
+            Call::SetGuardians { guardians: trial.plan.names_of(&guardians) }
+        }
+        _ => return recover(trial),
+    };
+    trial.call(OWNER, phone, call).map(drop)
+}
+
+/// Starts a recovery, and often a rival at the same time.
+fn recover(trial: &mut Trial<'_>) -> Result<()> {
+    let Some(phone) = new_device(trial) else { return Ok(()) };
+    let (all, threshold) = (trial.plan.holders.len(), trial.plan.threshold);
+    let count = trial.dice.pick(&[threshold - 1, threshold, threshold + 1, all, all, all]);
+    let approvers = trial.plan.names_of(&trial.dice.sample(&trial.plan.holders, count));
+    window(trial, phone);
+    trial.call(OWNER, phone, Call::Recover { approvers })?;
+    if trial.plan.operation_count > 0 && trial.dice.percent(50) {
+        trial.plan.operation_count -= 1;
+        let gap_us = trial.dice.pick(&[0, 100, 500]) * MILLISECOND_US;
+        trial.run_for(gap_us, 0)?;
+        recover(trial)?;
+    }
+    Ok(())
+}
+
+fn window(trial: &mut Trial<'_>, phone: HostId) {
+    let online = trial.dice.percent(trial.plan.online_percent);
+    trial.record("window", phone, format_args!("online: {online}"));
+    trial.world.set_online(phone, online);
+}
+
+fn strike(trial: &mut Trial<'_>, fault: Move) {
+    let (phone, host) = (trial.dice.pick(&phones(trial)), trial.dice.pick(&hosts(trial)));
+    let on = trial.dice.percent(50);
+    match fault {
+        Move::Save | Move::Look | Move::Operate => {}
+        Move::Window => {
+            for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
+                window(trial, phone);
+            }
+        }
+        Move::Cut => {
+            trial.record("cut", host, format_args!("noticed at once: {on}"));
+            trial.world.cut(host, on, |_| trial.dice.percent(70));
+        }
+        Move::Partition => partition(trial, host),
+        Move::Loss => {
+            let percent = trial.dice.pick(&[0, 5, 30]);
+            trial.record("loss", host, format_args!("{percent}% everywhere"));
+            trial.world.weather.loss_percent = percent;
+        }
+        Move::Tamper => {
+            let percent = trial.dice.pick(&[0, 5, 30, 100]);
+            trial.record("tamper", host, format_args!("{percent}% at every relay"));
+            trial.world.weather.tamper_percent = percent;
+        }
+        Move::Pause if on => {
+            trial.record("pause", host, format_args!(""));
+            trial.world.pause(host);
+        }
+        Move::Pause => hosts(trial).into_iter().for_each(|host| trial.world.resume(host)),
+        Move::Crash => befall(trial, "crash", host, Fault::Crash),
+        Move::FailWrite => {
+            let (point, most) = if on { (Point::Sync, 5) } else { (Point::Write, 20) };
+            let error = trial.dice.pick(&[DiskError::Full, DiskError::Failed("a fault".into())]);
+            let (after, lands) = (trial.dice.within(0..=most) as u32, trial.dice.percent(40));
+            let fault = memory::Fault { point, after, error, lands };
+            trial.record("fail_write", host, format_args!("{fault:?}"));
+            trial.world.disk(host).set_fault(Some(fault));
+        }
+        Move::FillDisk if on => {
+            trial.record("fill_disk", host, format_args!(""));
+            trial.world.disk(host).set_full(true);
+        }
+        Move::FillDisk => {
+            hosts(trial).into_iter().for_each(|h| trial.world.disk(h).set_full(false))
+        }
+        Move::Clock => {
+            let clock_s = trial.dice.pick(&[-60 * YEAR_S, -YEAR_S, -5, 0, 5, 3600, YEAR_S]);
+            trial.record("clock", host, format_args!("{clock_s:+} s"));
+            trial.world.set_clock(host, clock_s);
+        }
+        Move::Relay => {
+            let state = trial.dice.pick(&[RelayState::Down, RelayState::Up, RelayState::Wipe]);
+            let index = on.then_some(0);
+            trial.record("relays", host, format_args!("{state:?} {index:?}"));
+            trial.world.set_relays(state, index);
+        }
+        Move::Rot if trial.permit(host, Harm::Rotten) => {
+            let key = trial.world.disk(host).rot(trial.dice.any());
+            trial.record("rot", host, format_args!("{}", hex::encode(key.unwrap_or_default())));
+        }
+        Move::Wipe if trial.permit(host, Harm::Behind) => befall(trial, "wipe", host, Fault::Wipe),
+        Move::RollBack | Move::CopyBack if on => {
+            befall(trial, "backup", host, Fault::Backup { everything: true });
+        }
+        // The copy may be one with a rotten row, which the phone has been counted as failed for.
+        Move::RollBack if trial.permit(host, Harm::Behind) => {
+            befall(trial, "restore", host, Fault::Restore { everything: false });
+        }
+        Move::CopyBack if trial.permit(phone, Harm::Gone) => {
+            befall(trial, "restore_everything", phone, Fault::Restore { everything: true });
+        }
+        Move::Lose => lose(trial, phone),
+        Move::Rot | Move::Wipe | Move::RollBack | Move::CopyBack => {}
+    }
+}
+
+/// Destroys `phone`, if the promises allow for that.
+pub(super) fn lose(trial: &mut Trial<'_>, phone: HostId) {
+    if trial.permit(phone, Harm::Gone) {
+        befall(trial, "lose", phone, Fault::Lose);
+    }
+}
+
+fn befall(trial: &mut Trial<'_>, kind: &'static str, host: HostId, fault: Fault) {
+    trial.record(kind, host, format_args!(""));
+    trial.world.befall(host, fault);
+}
+
+fn partition(trial: &mut Trial<'_>, host: HostId) {
+    let all = hosts(trial);
+    let count = trial.dice.pick(&[0, 1, 2, all.len() / 2]);
+    let island = trial.dice.sample(&all, count);
+    let names: Vec<_> = island.iter().map(|host| trial.name(*host)).collect();
+    trial.record("partition", host, format_args!("cuts off {names:?}"));
+    for host in &island {
+        trial.world.cut(*host, false, |peer| !island.contains(&peer));
+    }
+    trial.world.weather.island = island.into_iter().collect();
+}

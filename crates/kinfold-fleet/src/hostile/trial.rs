@@ -1,0 +1,310 @@
+//! One seed's world with its checkers attached: whatever is done through here is checked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use anyhow::{Context, Result, bail, ensure};
+use kinfold_core::limits::Limits;
+use kinfold_core::{JournalId, Node, Phase, Status, tap};
+
+use super::check::{Bounded, Durable, Forward, OneCommit, Recovery, Sight, Words};
+use super::dice::Dice;
+use super::ledger::{Ledger, Outcome, Values};
+use super::plan::{OWNER, Plan};
+use super::truth;
+use super::weather::Foul;
+use crate::actor;
+use crate::history::Event;
+use crate::script::{Action, Call, Line, Step};
+use crate::sim::{HostId, Report, SECOND_US, World};
+
+/// A trial that takes more steps than this is sending frames in a loop.
+const STEPS_MAX: u64 = 1_000_000;
+
+pub(super) type Stage = World<Foul>;
+
+/// One seed in progress.
+pub(super) struct Trial<'a> {
+    pub(super) world: Stage,
+    pub(super) plan: Plan,
+    pub(super) dice: Dice,
+    pub(super) journal: JournalId,
+    pub(super) ledger: Ledger,
+    /// Every phone that is, was or asked to be one of the owner's devices.
+    pub(super) devices: Vec<HostId>,
+    /// Phones whose disks were harmed, and that may not have got over it.
+    pub(super) failed: BTreeMap<HostId, Harm>,
+    pub(super) durable: Durable,
+    pub(super) forward: Forward,
+    one_commit: OneCommit,
+    recovery: Recovery,
+    bounded: Bounded,
+    words: Words,
+    /// The values that came with each recovery's `done`.
+    recovered: BTreeMap<Line, Values>,
+    lines: Line,
+    steps: u64,
+    pub(super) frames: u64,
+    counts: &'a mut BTreeMap<&'static str, u64>,
+    trace: &'a mut dyn FnMut(fmt::Arguments<'_>),
+}
+
+/// What a fault did to a disk, the mildest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Harm {
+    /// Its data went back. The phone sees that at once, and is over it when it is active again.
+    Behind,
+    /// A row rotted, which the phone may not notice for a long time.
+    Rotten,
+    /// The phone or its vault is gone.
+    Gone,
+}
+
+impl<'a> Trial<'a> {
+    pub(super) fn set_up(
+        seed: u64,
+        counts: &'a mut BTreeMap<&'static str, u64>,
+        trace: &'a mut dyn FnMut(fmt::Arguments<'_>),
+    ) -> Result<Self> {
+        let mut dice = Dice::new("trial", seed);
+        let plan = Plan::draw(&mut dice);
+        trace(format_args!("{plan:?}"));
+        let weather = Foul::new(seed, plan.relay_hosts().start);
+        let mut world = World::new(&plan.phones(&mut dice), plan.settings(seed), weather);
+        world.set_up(&plan.identities())?;
+        let founder = plan.devices[0];
+        let mut trial = Self {
+            journal: world.actor(founder).journal(OWNER).context("set-up made no journal")?,
+            devices: plan.devices.clone(),
+            bounded: Bounded {
+                phone: plan.limits(Limits::phone()),
+                relay: plan.limits(Limits::relay()),
+            },
+            world,
+            plan,
+            dice,
+            ledger: Ledger::default(),
+            failed: BTreeMap::new(),
+            durable: Durable::default(),
+            forward: Forward::default(),
+            one_commit: OneCommit::default(),
+            recovery: Recovery::default(),
+            words: Words::default(),
+            recovered: BTreeMap::new(),
+            lines: 0,
+            steps: 0,
+            frames: 0,
+            counts,
+            trace,
+        };
+        trial.note_roster(founder);
+        Ok(trial)
+    }
+
+    /// Lets time pass. With `pounce_percent`, it stops early right after a report.
+    pub(super) fn run_for(&mut self, duration_us: u64, pounce_percent: u64) -> Result<()> {
+        let until_us = self.world.now_us() + duration_us;
+        self.check()?;
+        while let Some(host) = self.world.step_before(until_us) {
+            self.steps += 1;
+            ensure!(self.steps < STEPS_MAX, "the hosts never stop sending");
+            let is_relay = self.plan.relay_hosts().contains(&host);
+            if let Some(counters) = self.world.node(host).map(Node::counters) {
+                let name = || self.world.name(host).to_owned();
+                self.bounded.stepped(is_relay, &counters).with_context(name)?;
+            }
+            let reported = self.check()?;
+            if !is_relay && self.dice.percent(self.plan.look_percent) {
+                self.look(host)?;
+            }
+            if reported && self.dice.percent(pounce_percent) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has `phone` make a call about `identity`, and returns its line.
+    pub(super) fn call(&mut self, identity: &str, phone: HostId, call: Call) -> Result<Line> {
+        self.lines += 1;
+        let line = self.lines;
+        self.record(kind(&call), phone, format_args!("line {line}, for {identity}: {call:?}"));
+        if identity == OWNER {
+            self.ledger.add(line, phone, call.clone());
+        }
+        let action = Action::Call { identity: identity.into(), phone: self.name(phone), call };
+        self.world.perform(&Step { line, at: 0.0, action });
+        self.check()?;
+        if let Some(save) = self.ledger.0.get_mut(&line).filter(|entry| entry.fact.is_some()) {
+            save.past = Some(self.durable.survey(&self.world, phone, self.journal).clone());
+        }
+        Ok(line)
+    }
+
+    /// Asks `phone` for its view, and checks it if there is one.
+    pub(super) fn look(&mut self, phone: HostId) -> Result<Option<Sight>> {
+        let journal = self.journal;
+        let sight = self.world.call(phone, |node| {
+            let view = node.view(journal)?;
+            Ok(Sight { values: view.device.then(|| actor::values(node)).transpose()?, view })
+        });
+        self.check()?;
+        let Some(Ok(sight)) = sight else { return Ok(None) };
+        self.record("view", phone, format_args!("{sight:?}"));
+        let name = self.name(phone);
+        if sight.values.is_some() {
+            Recovery::shown(phone, &self.ledger).context(name.clone())?;
+        }
+        self.forward.shown(phone, &sight, &self.ledger).context(name)?;
+        Ok(Some(sight))
+    }
+
+    /// Whether `host` may suffer `harm` without taking away what the promises assume. If so, it
+    /// counts as failed from now on, and the caller must do the harm.
+    pub(super) fn permit(&mut self, host: HostId, harm: Harm) -> bool {
+        if self.plan.relay_hosts().contains(&host) {
+            return true;
+        }
+        let others = self.failed_holders().into_iter().filter(|other| *other != host).count();
+        let spared = others < self.plan.spare() || !self.plan.holders.contains(&host);
+        if self.world.is_lost(host) || !(spared || self.plan.reckless) {
+            return false;
+        }
+        self.durable.survey(&self.world, host, self.journal);
+        let worst = self.failed.entry(host).or_insert(harm);
+        *worst = harm.max(*worst);
+        let calls = self.ledger.0.values_mut().filter(|entry| entry.phone == host);
+        calls.for_each(|entry| entry.harmed = true);
+        true
+    }
+
+    /// The holders that count as failed now.
+    pub(super) fn failed_holders(&mut self) -> BTreeSet<HostId> {
+        let (world, journal) = (&self.world, self.journal);
+        let is_active = |phone| {
+            let status = truth::status(world.disk(phone), journal);
+            status.is_none_or(|status| status.phase == Phase::Active)
+        };
+        self.failed.retain(|phone, harm| *harm != Harm::Behind || !is_active(*phone));
+        self.failed.keys().copied().filter(|phone| self.plan.holders.contains(phone)).collect()
+    }
+
+    pub(super) fn status(&self, phone: HostId) -> Option<Status> {
+        truth::status(self.world.disk(phone), self.journal)
+    }
+
+    pub(super) fn name(&self, host: HostId) -> String {
+        self.world.name(host).into()
+    }
+
+    /// Counts and traces something that happened to `host`.
+    pub(super) fn record(&mut self, kind: &'static str, host: HostId, detail: fmt::Arguments<'_>) {
+        *self.counts.entry(kind).or_default() += 1;
+        let (t, name) = (self.world.now_us() as f64 / SECOND_US as f64, self.world.name(host));
+        (self.trace)(format_args!("{t:11.6} {name:9} {kind} {detail}"));
+    }
+
+    /// Checks all that was sent and reported since the last check. Returns whether any phone
+    /// reported anything.
+    pub(super) fn check(&mut self) -> Result<bool> {
+        for (from, to, frame) in std::mem::take(&mut self.world.weather.sent) {
+            self.sent(from, to, &frame).with_context(|| self.name(from))?;
+        }
+        let reports = self.world.take_reports();
+        let reported = !reports.is_empty();
+        for (host, report) in reports {
+            match report {
+                Report::Broken(why) => bail!("{}: {why}", self.name(host)),
+                Report::History(event) => {
+                    self.reported(host, &event)
+                        .with_context(|| format!("{}: {event:?}", self.name(host)))?;
+                }
+            }
+        }
+        Ok(reported)
+    }
+
+    fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
+        self.frames += 1;
+        let (to, messages) = (self.name(to), fmt::from_fn(|f| f.write_str(&tap::describe(frame))));
+        self.record("frame", from, format_args!("to {to}: {messages}"));
+        for said in tap::said(frame, self.journal) {
+            if self.words.is_new(&said) {
+                let held = self.durable.survey(&self.world, from, self.journal);
+                self.words.said(said, held, self.plan.threshold)?;
+            }
+        }
+        Bounded::sent(frame)
+    }
+
+    fn reported(&mut self, phone: HostId, event: &Event) -> Result<()> {
+        let (kind, line) = match event {
+            Event::Saved { line, .. } => ("saved", line),
+            Event::Acked { line } => ("acked", line),
+            Event::Proposed { line, .. } => ("proposed", line),
+            Event::Done { line } => ("done", line),
+            Event::Refused { line, .. } => ("refused", line),
+            Event::Busy { line, .. } => ("busy", line),
+            Event::View { line, .. } => ("recovered", line),
+            Event::Commit { prior, commit, .. } => {
+                let is_new = self.one_commit.applied(*prior, *commit)?;
+                let kind = if is_new { "commit" } else { "commit_copy" };
+                self.record(kind, phone, format_args!("{prior:?} to {commit:?}"));
+                if is_new {
+                    self.note_roster(phone);
+                }
+                return Ok(());
+            }
+            Event::Held { .. } | Event::Stats { .. } => return Ok(()),
+        };
+        self.record(kind, phone, format_args!("{event:?}"));
+        let Some(entry) = self.ledger.0.get_mut(line) else { return Ok(()) };
+        ensure!(entry.outcome.is_none(), "its line had ended as {:?}", entry.outcome);
+        match event {
+            Event::Saved { fact, .. } => entry.fact = Some(*fact),
+            Event::Proposed { prior, .. } => self.one_commit.proposed(*line, *prior),
+            Event::View { values, .. } => {
+                self.recovered.insert(*line, values.clone().unwrap_or_default());
+            }
+            Event::Acked { .. } => {
+                entry.outcome = Some(Outcome::Done);
+                let fact = entry.fact.context("it was never saved")?;
+                self.note_roster(phone);
+                let holders = &self.plan.holders;
+                self.durable.acknowledged(&self.world, self.journal, phone, fact, holders)?;
+                self.recovery.all_restored(&self.ledger)?;
+            }
+            Event::Done { .. } => {
+                entry.outcome = Some(Outcome::Done);
+                let values = self.recovered.remove(line);
+                self.one_commit.done(*line, values.is_some())?;
+                self.note_roster(phone);
+                if let Some(values) = values {
+                    let facts = self.durable.survey(&self.world, phone, self.journal).clone();
+                    self.recovery.done(*line, facts, values, &self.ledger, &self.durable)?;
+                }
+            }
+            _ => entry.outcome = Some(Outcome::Declined),
+        }
+        Ok(())
+    }
+
+    fn note_roster(&mut self, phone: HostId) {
+        if let Some(status) = self.status(phone) {
+            self.durable.note_roster(&status);
+        }
+    }
+}
+
+fn kind(call: &Call) -> &'static str {
+    match call {
+        Call::Put { .. } => "put",
+        Call::Delete { .. } => "delete",
+        Call::Read => "read",
+        Call::Rotate => "rotate",
+        Call::AddDevice { .. } => "add_device",
+        Call::RemoveDevice { .. } => "remove_device",
+        Call::SetGuardians { .. } => "set_guardians",
+        Call::Recover { .. } => "recover",
+    }
+}

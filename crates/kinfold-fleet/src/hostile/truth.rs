@@ -1,0 +1,27 @@
+//! Ground truth: what a phone would find on its disk if the power failed now.
+//!
+//! It is read by opening a node on a copy, so it owes nothing to what the running node believes.
+
+use std::collections::BTreeSet;
+
+use kinfold_core::memory::MemoryDisk;
+use kinfold_core::{Config, FactId, JournalId, Node, Result, Status, Time};
+
+/// The facts of `journal` that are durable on `disk`.
+pub(super) fn facts(disk: &MemoryDisk, journal: JournalId) -> BTreeSet<FactId> {
+    read(disk, |node| node.fact_ids(journal)).into_iter().flatten().collect()
+}
+
+/// The durable status of `journal`, if `disk` has one.
+pub(super) fn status(disk: &MemoryDisk, journal: JournalId) -> Option<Status> {
+    read(disk, |node| node.status(journal))
+}
+
+fn read<T>(disk: &MemoryDisk, read: impl Fn(&mut Node) -> Result<T>) -> Option<T> {
+    let attempt = |repair| {
+        let (copy, config) = (disk.snapshot().to_disk(), Config::default());
+        let now = Time::default();
+        read(&mut Node::open_phone(copy.store(), copy.vault(), config, [0; 32], now, repair)?)
+    };
+    attempt(false).or_else(|_| attempt(true)).ok()
+}

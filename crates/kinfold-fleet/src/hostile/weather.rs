@@ -1,0 +1,96 @@
+//! Partitions, stalls, and relays that tamper with their streams.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::dice::Dice;
+use crate::sim::{HostId, MILLISECOND_US, Weather};
+
+/// How many old frames the relays keep to replay.
+const RECORDED_FRAMES_MAX: usize = 256;
+
+/// The network of a trial.
+pub(super) struct Foul {
+    dice: Dice,
+    first_relay: HostId,
+    /// One side of the partition. It is empty when there is none.
+    pub(super) island: BTreeSet<HostId>,
+    /// The chance that a dial is lost, and that a stream stalls.
+    pub(super) loss_percent: u64,
+    /// The chance that a relay tampers with a frame to or from it.
+    pub(super) tamper_percent: u64,
+    /// The longest that a host gathers frames before it flushes.
+    pub(super) batch_ms_max: u64,
+    /// Frames that relays hold back, by sender and receiver.
+    withheld: BTreeMap<(HostId, HostId), Vec<Vec<u8>>>,
+    recorded: Vec<Vec<u8>>,
+    /// The frames that hosts sent since the checkers last looked, by sender and receiver.
+    pub(super) sent: Vec<(HostId, HostId, Vec<u8>)>,
+}
+
+impl Foul {
+    pub(super) fn new(seed: u64, first_relay: HostId) -> Self {
+        Self {
+            dice: Dice::new("weather", seed),
+            first_relay,
+            island: BTreeSet::new(),
+            loss_percent: 0,
+            tamper_percent: 0,
+            batch_ms_max: 1,
+            withheld: BTreeMap::new(),
+            recorded: Vec::new(),
+            sent: Vec::new(),
+        }
+    }
+
+    pub(super) fn clear_up(&mut self) {
+        self.island.clear();
+        (self.loss_percent, self.tamper_percent) = (0, 0);
+    }
+}
+
+impl Weather for Foul {
+    fn connects(&mut self, from: HostId, to: HostId) -> bool {
+        self.island.contains(&from) == self.island.contains(&to)
+            && !self.dice.percent(self.loss_percent)
+    }
+
+    fn carry(&mut self, from: HostId, to: HostId, frame: Vec<u8>) -> Vec<Vec<u8>> {
+        self.sent.push((from, to, frame.clone()));
+        // A phone's stream is authenticated and ordered, so only a relay can tamper with one.
+        if from.max(to) < self.first_relay {
+            return vec![frame];
+        }
+        if self.recorded.len() < RECORDED_FRAMES_MAX && self.dice.percent(25) {
+            self.recorded.push(frame.clone());
+        }
+        if !self.dice.percent(self.tamper_percent) {
+            return vec![frame];
+        }
+        let withheld = self.withheld.entry((from, to)).or_default();
+        match self.dice.within(0..=6) {
+            0 => Vec::new(),
+            1 => vec![frame.clone(), frame],
+            2 => {
+                withheld.push(frame);
+                Vec::new()
+            }
+            3 => [frame].into_iter().chain(withheld.drain(..).rev()).collect(),
+            4 if !frame.is_empty() => {
+                let mut frame = frame;
+                let bit = self.dice.within(0..=8 * frame.len() as u64 - 1) as usize;
+                frame[bit / 8] ^= 1 << (bit % 8);
+                vec![frame]
+            }
+            _ => self.dice.sample(&self.recorded, 1).into_iter().chain([frame]).collect(),
+        }
+    }
+
+    fn stall_us(&mut self) -> u64 {
+        let stalls = self.dice.percent(self.loss_percent);
+        if stalls { self.dice.within(1..=3000) * MILLISECOND_US } else { 0 }
+    }
+
+    fn batch_us(&mut self) -> u64 {
+        self.dice.within(0..=self.batch_ms_max * MILLISECOND_US)
+    }
+}
