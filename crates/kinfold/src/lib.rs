@@ -1,7 +1,42 @@
 //! The library that apps embed: Kinfold's protocol on real disks and sockets.
+//!
+//! A [`Phone`] is a device of its owner's identity and a guardian or friend of others. A [`Relay`]
+//! keeps mailboxes, so that phones need not be online together. Both need a tokio runtime.
+//!
+//! ```
+//! use kinfold::{Phone, PhoneOptions, SaveState, Scope};
+//!
+//! # #[tokio::main] async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let home = tempfile::tempdir()?;
+//! let phone = Phone::open(PhoneOptions::new(home.path())).await?;
+//! phone.create_identity().await?;
+//! phone.put(&"notes/1".into(), b"milk").await?;
+//!
+//! let versions = phone.get(&"notes/1".into(), Scope::Latest).await?;
+//! assert_eq!(phone.read(&versions[0]).await?, b"milk");
+//! // It stays pending until a quorum of guardians holds it.
+//! assert_eq!(versions[0].state, SaveState::Pending);
+//! # Ok(phone.close().await?) }
+//! ```
 
+mod driver;
+mod error;
+mod files;
 mod folder;
+mod hook;
+mod net;
+mod phone;
+mod relay;
+mod relay_list;
 pub mod store;
 pub mod vault;
 
+pub use driver::SyncReport;
+pub use error::{Error, Result};
+pub use files::open_key_file;
+pub use hook::Hook;
 pub use kinfold_core::*;
+pub use net::{Listener, Routing, Traffic, process_traffic};
+pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
+pub use relay::{Relay, RelayOptions, UrgentMail};
+pub use relay_list::{RELAYS_MAX, RelayList};

@@ -1,0 +1,40 @@
+//! Phones and relays on loopback, with real crypto and fsyncs.
+//!
+//!     cargo bench -p kinfold --bench network [-- latency | wake | overload | connections]
+
+#![allow(clippy::unwrap_used)]
+
+#[allow(dead_code)]
+#[path = "../../tests/sockets/cluster.rs"]
+mod cluster;
+mod connections;
+mod latency;
+mod overload;
+mod process;
+mod wake;
+
+fn main() {
+    let arguments: Vec<_> = std::env::args().skip(1).filter(|word| word != "--bench").collect();
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+    runtime.unwrap().block_on(async {
+        if let [word, service] = &arguments[..]
+            && word == "child"
+        {
+            return process::serve(service).await;
+        }
+        let wanted = |name: &str| arguments.is_empty() || arguments.iter().any(|word| word == name);
+        if wanted("latency") {
+            latency::run().await;
+        }
+        if wanted("wake") {
+            wake::run().await;
+        }
+        if wanted("overload") {
+            overload::run().await;
+        }
+        if wanted("connections") {
+            connections::run().await;
+        }
+    });
+}

@@ -1,0 +1,110 @@
+//! A relay or a guardian as a process of its own, and what processes have used.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::Duration;
+
+use kinfold::limits::Limits;
+use kinfold::{Counters, Listener, Phone, PhoneOptions, Relay, RelayOptions};
+use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+/// What a child runs.
+#[derive(Serialize, Deserialize)]
+pub struct Service {
+    pub is_relay: bool,
+    pub home: PathBuf,
+    pub address: SocketAddr,
+    pub limits: Limits,
+    /// The cap on its heap and stacks (`RLIMIT_DATA`). It aborts there.
+    pub memory_bytes_max: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reading {
+    pub counters: Counters,
+    pub cpu: Duration,
+    pub resident_bytes: u64,
+    pub peak_bytes: u64,
+}
+
+/// A running [`Service`]. Dropping it is a `kill -9`.
+pub struct Process {
+    child: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Process {
+    pub fn start(service: &Service) -> Self {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["child", &serde_json::to_string(service).unwrap()]);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut process = Self { output: BufReader::new(child.stdout.take().unwrap()), child };
+        process.read();
+        process
+    }
+
+    pub fn read(&mut self) -> Reading {
+        writeln!(self.child.stdin.as_mut().unwrap()).unwrap();
+        let mut line = String::new();
+        self.output.read_line(&mut line).unwrap();
+        serde_json::from_str(&line).expect("the child died")
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().and(self.child.wait()).unwrap();
+    }
+}
+
+/// The child's side: it prints a reading for each line that it is sent.
+pub async fn serve(service: &str) {
+    let service: Service = serde_json::from_str(service).unwrap();
+    let cap = Some(service.memory_bytes_max);
+    setrlimit(Resource::Data, Rlimit { current: cap, maximum: cap }).unwrap();
+    if service.is_relay {
+        let options = RelayOptions::new(service.home);
+        let options = RelayOptions { listen: service.address, limits: service.limits, ..options };
+        let relay = Relay::start(options).await.unwrap();
+        report(async || relay.counters().await.unwrap()).await;
+    } else {
+        let mut options = PhoneOptions::new(service.home);
+        options.listener = Some(Listener::bind(service.address).unwrap());
+        options.config.limits = service.limits;
+        let phone = Phone::open(options).await.unwrap();
+        report(async || phone.counters().await.unwrap()).await;
+    }
+}
+
+/// The contact that a relay in `home` will have.
+pub fn relay_contact(home: &Path, address: SocketAddr) -> kinfold::Contact {
+    let key = kinfold::open_key_file(&RelayOptions::new(home).key_file).unwrap().public();
+    kinfold::Contact { key: kinfold::PeerKey(key), address: Some(address.to_string()) }
+}
+
+/// Holds a loopback port until it is dropped.
+pub fn reserve_port() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").unwrap()
+}
+
+pub fn cpu() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
+}
+
+async fn report(counters: impl AsyncFn() -> Counters) {
+    for _ in std::io::stdin().lines() {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let bytes = |name| {
+            let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+            line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+        };
+        let (resident_bytes, peak_bytes) = (bytes("VmRSS:"), bytes("VmHWM:"));
+        let reading =
+            Reading { counters: counters().await, cpu: cpu(), resident_bytes, peak_bytes };
+        println!("{}", serde_json::to_string(&reading).unwrap());
+    }
+}

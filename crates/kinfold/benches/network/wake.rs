@@ -1,0 +1,115 @@
+//! A wake with nothing new, on a guardian of 30 journals.
+//!
+//! Round trips are counted by the clock, behind a proxy that delays each of the phone's bytes.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use kinfold::{Contact, Phone, PhoneOptions, Routing, SyncReport};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::cluster::{Cluster, PATIENCE, connect, found, save};
+use crate::process;
+
+const JOURNALS: usize = 30;
+const WAKES: u32 = 200;
+const ROUND_TRIP: Duration = Duration::from_millis(400);
+
+pub async fn run() {
+    println!(
+        "an idle wake of {JOURNALS} journals; CPU is the phone's open, wake and close, and the relays'"
+    );
+    println!(
+        "relays    routing  connections  handshake B  other B  round trips after TLS  CPU ms  wall ms"
+    );
+    for relays in [2, 100] {
+        let cluster = Cluster::start(relays).await;
+        set_up(&cluster).await;
+        let mut delayed = Vec::new();
+        for relay in &cluster.relays {
+            let address = Some(proxy(relay.address()).await.to_string());
+            delayed.push(Contact { address, ..relay.contact() });
+        }
+        for routing in [Routing::Gateways, Routing::EachRelay].into_iter().take(relays - 1) {
+            let options = || PhoneOptions { routing, ..cluster.phone_options("guardian-0") };
+            // The first wake fetches the last receipts, and opens the trunks.
+            wake(options()).await;
+            let (cpu, start) = (process::cpu(), Instant::now());
+            for _ in 0..WAKES {
+                wake(options()).await;
+            }
+            let [cpu_ms, wall_ms] = [process::cpu() - cpu, start.elapsed()]
+                .map(|time| (time / WAKES).as_secs_f64() * 1e3);
+            let mut far = options();
+            far.config.relays = delayed.clone();
+            let SyncReport { traffic, elapsed_ms, .. } = wake(far).await;
+            println!(
+                "{relays:6} {:>10} {:12} {:12} {:8} {:22.2} {cpu_ms:7.2} {wall_ms:8.2}",
+                format!("{routing:?}"),
+                traffic.connections,
+                traffic.handshake_bytes,
+                traffic.sent_bytes + traffic.received_bytes - traffic.handshake_bytes,
+                elapsed_ms as f64 / ROUND_TRIP.as_millis() as f64 - 1.0,
+            );
+        }
+    }
+}
+
+async fn set_up(cluster: &Cluster) {
+    let guardians = cluster.guardians().await;
+    connect(&guardians).await;
+    for index in 0..JOURNALS {
+        let owner = cluster.phone(&format!("owner-{index}")).await;
+        found(&owner, &guardians).await;
+        owner.connect().await.unwrap();
+        save(&owner, "note", &[0; 256]).await;
+        owner.sync(PATIENCE).await.unwrap();
+        owner.close().await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    for guardian in guardians {
+        guardian.sync(PATIENCE).await.unwrap();
+        guardian.close().await.unwrap();
+    }
+}
+
+async fn wake(options: PhoneOptions) -> SyncReport {
+    let phone = Phone::open(options).await.unwrap();
+    let report = phone.sync(PATIENCE).await.unwrap();
+    assert!(report.idle && report.caught_up, "{report:?}");
+    phone.close().await.unwrap();
+    report
+}
+
+/// An address that leads to `target`, [`ROUND_TRIP`] away. TCP's own handshake is not delayed.
+async fn proxy(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(target).await.unwrap();
+            near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
+            let (near, far) = (near.into_split(), far.into_split());
+            tokio::spawn(delay(near.0, far.1));
+            tokio::spawn(delay(far.0, near.1));
+        }
+    });
+    address
+}
+
+async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
+    let (sender, mut on_the_way) = tokio::sync::mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
+    tokio::spawn(async move {
+        while let Some((due, bytes)) = on_the_way.recv().await {
+            sleep_until(due).await;
+            to.write_all(&bytes).await.ok();
+        }
+    });
+    let mut buffer = vec![0; 64 << 10];
+    while let Ok(bytes @ 1..) = from.read(&mut buffer).await {
+        sender.send((Instant::now() + ROUND_TRIP / 2, buffer[..bytes].to_vec())).ok();
+    }
+}

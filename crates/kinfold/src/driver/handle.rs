@@ -1,0 +1,178 @@
+//! The async side of a node's thread: starting it, calling it and ending it.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant};
+
+use kinfold_core::{Busy, PeerKey};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+
+use super::waiters::{Waiters, answer};
+use super::{Clock, Driver, Input, Owner, open};
+use crate::net::{Directory, Meter, Settings};
+use crate::{Error, Result};
+
+/// Bytes of calls that may wait for their flush. A larger call goes alone.
+const CALLS_BYTES_MAX: usize = 16 << 20;
+/// The least that a call counts for, so that at most 1,024 wait.
+const CALL_BYTES_MIN: usize = 16 << 10;
+
+/// Dropping it closes the node.
+pub struct Handle {
+    pub key: PeerKey,
+    pub directory: Arc<Directory>,
+    pub meter: Arc<Meter>,
+    inbox: Sender<Input>,
+    room: Arc<Semaphore>,
+    killed: CancellationToken,
+    switch: Mutex<CancellationToken>,
+    /// How the thread ended, once it has let go of its files and its listener.
+    ended: watch::Receiver<Option<Result<()>>>,
+}
+
+/// A call's place in the queue.
+pub struct Place(#[expect(dead_code, reason = "it is held for its drop")] OwnedSemaphorePermit);
+
+impl Handle {
+    /// Starts the thread, and returns once the node is open and its first flush is done.
+    pub async fn start(
+        mut owner: Box<dyn Owner>,
+        settings: Settings,
+        clock_offset_s: i64,
+        connected: bool,
+    ) -> Result<Self> {
+        let (inbox, inputs) = mpsc::channel();
+        let (end, ended) = watch::channel(None);
+        let killed = CancellationToken::new();
+        let switch = killed.child_token();
+        let mut handle = Self {
+            key: PeerKey::default(),
+            directory: settings.directory.clone(),
+            meter: settings.meter.clone(),
+            inbox: inbox.clone(),
+            room: Arc::new(Semaphore::new(CALLS_BYTES_MAX)),
+            killed: killed.clone(),
+            switch: Mutex::new(switch.clone()),
+            ended,
+        };
+        let (opened, key) = oneshot::channel();
+        let run = move || {
+            let clock = Clock { start: Instant::now(), offset_s: clock_offset_s };
+            let live = open(&mut *owner, &settings, &clock, false)?;
+            let driver = Driver {
+                answers: vec![answer(opened, Ok(live.credentials.key))],
+                owner,
+                settings,
+                inbox,
+                clock,
+                node: Ok(live),
+                openings: 1,
+                backoff: Duration::ZERO,
+                waiters: Waiters::default(),
+                connected,
+                switch,
+                metered: false,
+            };
+            driver.run(&inputs, &killed)
+        };
+        std::thread::Builder::new()
+            .name("kinfold-node".into())
+            .spawn(move || end.send_replace(Some(run())))
+            .map_err(Error::io("start a thread"))?;
+        match key.await {
+            Ok(Ok(key)) => handle.key = key,
+            Ok(Err(error)) => {
+                handle.kill().await;
+                return Err(error);
+            }
+            Err(_) => return Err(handle.ended().await.err().unwrap_or(Error::Closed)),
+        }
+        Ok(handle)
+    }
+
+    /// A place for a call that carries `bytes`, or `busy`.
+    pub fn place(&self, bytes: usize) -> Result<Place> {
+        let place = self.room.clone().try_acquire_many_owned(cost(bytes));
+        place.map(Place).map_err(|_| Error::Busy(Busy::Overloaded))
+    }
+
+    /// Waits in turn for a place: for the later steps of something that was already taken.
+    pub async fn await_place(&self, bytes: usize) -> Result<Place> {
+        let place = self.room.clone().acquire_many_owned(cost(bytes)).await;
+        place.map(Place).map_err(|_| Error::Closed)
+    }
+
+    /// Runs `call` on the node's thread, and returns its result after the flush. Without a
+    /// `place` it is never refused: that is for settings and for ending work.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        place: Option<Place>,
+        call: impl FnOnce(&mut Driver) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, result) = oneshot::channel();
+        self.send(Input::Call(Box::new(move |driver| {
+            let result = call(driver).inspect_err(|error| driver.check(error));
+            let answer = answer(reply, result);
+            Box::new(move |failure| {
+                drop(place);
+                answer(failure);
+            })
+        })));
+        result.await.unwrap_or(Err(Error::Closed))
+    }
+
+    /// Runs `register` on the node's thread, and waits for the reply that it files.
+    pub async fn wait<T: Send + 'static>(
+        &self,
+        register: impl FnOnce(&mut Driver, oneshot::Sender<Result<T>>) -> Result<()> + Send + 'static,
+    ) -> Result<T> {
+        let (reply, result) = oneshot::channel();
+        self.call(None, move |driver| register(driver, reply)).await?;
+        result.await.unwrap_or(Err(Error::Closed))
+    }
+
+    /// What the next [`Self::cut`] cancels.
+    pub fn switch(&self) -> CancellationToken {
+        self.switch.lock().clone()
+    }
+
+    /// Cuts all connections now, even if the node's thread is busy.
+    pub fn cut(&self) {
+        std::mem::replace(&mut *self.switch.lock(), self.killed.child_token()).cancel();
+    }
+
+    /// Ends the thread after the calls that already wait.
+    pub async fn close(&self) -> Result<()> {
+        self.send(Input::Stop);
+        self.ended().await
+    }
+
+    /// Ends the thread without another flush.
+    pub async fn kill(&self) {
+        self.killed.cancel();
+        self.close().await.ok();
+    }
+
+    pub async fn ended(&self) -> Result<()> {
+        let mut ended = self.ended.clone();
+        let result = ended.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
+        result.unwrap_or_else(|| Err(Error::Io("the node's thread panicked".into())))
+    }
+
+    /// If the thread has ended, the input is dropped, and its caller sees that as `Closed`.
+    fn send(&self, input: Input) {
+        self.inbox.send(input).ok();
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.send(Input::Stop);
+    }
+}
+
+fn cost(bytes: usize) -> u32 {
+    bytes.clamp(CALL_BYTES_MIN, CALLS_BYTES_MAX) as u32
+}

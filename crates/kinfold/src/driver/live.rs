@@ -1,0 +1,67 @@
+//! An open node with its network.
+
+use std::time::Instant;
+
+use kinfold_core::{Contact, Node, Output};
+
+use super::Owner;
+use super::waiters::Waiters;
+use crate::Result;
+use crate::net::{Credentials, Network};
+
+pub struct Live {
+    /// `None` while offline.
+    pub network: Option<Network>,
+    pub node: Node,
+    pub credentials: Credentials,
+    pub opened: Instant,
+    hurry: bool,
+}
+
+impl Live {
+    pub fn new(node: Node, credentials: Credentials) -> Self {
+        Self { network: None, node, credentials, opened: Instant::now(), hurry: false }
+    }
+
+    pub fn set_relays(&mut self, relays: Vec<Contact>) {
+        self.node.set_relays(relays);
+        self.network.iter_mut().for_each(Network::relays_changed);
+    }
+
+    pub fn set_hurry(&mut self, hurry: bool) {
+        if std::mem::replace(&mut self.hurry, hurry) != hurry {
+            self.node.set_hurry(hurry);
+        }
+    }
+
+    /// Acts on a flush's outputs. Returns whether that gave the node more to flush.
+    pub fn dispatch(
+        &mut self,
+        outputs: Vec<Output>,
+        owner: &mut dyn Owner,
+        waiters: &mut Waiters,
+    ) -> bool {
+        let mut more = false;
+        for output in outputs {
+            match (output, &mut self.network) {
+                (Output::Event(event), _) => {
+                    waiters.note(&event, &self.node);
+                    owner.event(event);
+                }
+                (Output::UrgentMail(phone), _) => owner.urgent_mail(phone),
+                (Output::Dial(peer), Some(network)) => more |= network.dial(&mut self.node, peer),
+                (Output::Send(link, frame), Some(network)) => {
+                    more |= !network.send(&mut self.node, link, &frame);
+                }
+                (Output::Close(link), Some(network)) => network.close(link),
+                (Output::Dial(_) | Output::Send(..) | Output::Close(_), None) => {}
+            }
+        }
+        more
+    }
+
+    pub fn close(self) -> Result<()> {
+        drop(self.network);
+        Ok(self.node.close()?)
+    }
+}

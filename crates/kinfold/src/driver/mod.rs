@@ -1,0 +1,302 @@
+//! The thread that owns a node, for phones and relays alike.
+//!
+//! A node blocks on its disk, so it gets a thread of its own and never holds up tokio's workers.
+//! The thread takes every call and frame that waits, flushes once, and only then answers: that is
+//! the group commit.
+
+mod handle;
+mod live;
+mod waiters;
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant, SystemTime};
+
+use kinfold_core::{Contact, DiskError, Event, Node, PeerKey, Time};
+use tokio_util::sync::CancellationToken;
+
+pub use self::handle::Handle;
+use self::live::Live;
+pub use self::waiters::SyncReport;
+use self::waiters::Waiters;
+use crate::net::{Arrival, Credentials, Delivery, Load, Network, Settings};
+use crate::{Error, RelayList, Result, files};
+
+/// A batch takes no more work once it has run this long, so that its first caller gets an answer.
+const BATCH_FULL: Duration = Duration::from_millis(20);
+/// The wait before reopening a node doubles from here with each failure in a row.
+const REOPEN_MIN: Duration = Duration::from_millis(20);
+/// It grows no further, and a node that lives this long starts again from the shortest.
+const REOPEN_MAX: Duration = Duration::from_secs(5);
+
+/// What differs between a phone and a relay.
+pub trait Owner: Send + 'static {
+    /// Opens the disks and the node on them.
+    fn open(&mut self, start: Start) -> kinfold_core::Result<(Node, Credentials)>;
+    /// An event is durable. The frames of its flush have not left.
+    fn event(&mut self, _event: Event) {}
+    /// The node was opened again after a disk error.
+    fn reopened(&mut self) {}
+    /// A phone that is not connected has urgent mail.
+    fn urgent_mail(&mut self, _phone: PeerKey) {}
+    /// A newer relay list was adopted.
+    fn keep_list(&mut self, _list: &RelayList) {}
+}
+
+/// The arguments of one opening.
+pub struct Start {
+    pub relays: Vec<Contact>,
+    pub seed: [u8; 32],
+    pub now: Time,
+    pub repair: bool,
+}
+
+enum Input {
+    Call(Job),
+    Network(Delivery),
+    /// Commit and end. With `killed` set, only end.
+    Stop,
+}
+
+/// Runs a call, and returns what sends its answer once it is known whether the flush worked.
+type Job = Box<dyn FnOnce(&mut Driver) -> Answer + Send>;
+type Answer = Box<dyn FnOnce(Option<&DiskError>)>;
+
+/// The thread's state. Calls get it for their turn.
+pub struct Driver {
+    owner: Box<dyn Owner>,
+    settings: Settings,
+    inbox: Sender<Input>,
+    clock: Clock,
+    node: std::result::Result<Live, Down>,
+    /// How many times a node was opened.
+    pub openings: u64,
+    backoff: Duration,
+    answers: Vec<Answer>,
+    pub waiters: Waiters,
+    /// The app wants to stay online.
+    pub connected: bool,
+    /// Cancelled the moment that the app disconnects.
+    switch: CancellationToken,
+    pub metered: bool,
+}
+
+/// A node that failed, until it is opened again.
+struct Down {
+    error: DiskError,
+    retry: Instant,
+}
+
+impl Driver {
+    /// The node, or why it is down.
+    pub fn node(&mut self) -> Result<&mut Node> {
+        match &mut self.node {
+            Ok(live) => Ok(&mut live.node),
+            Err(down) => Err(down.error.clone().into()),
+        }
+    }
+
+    /// Lets the node be online until `switch` is cancelled.
+    pub fn allow_online(&mut self, switch: CancellationToken) {
+        self.update_online();
+        self.switch = switch;
+    }
+
+    pub fn set_relays(&mut self, relays: Vec<Contact>) {
+        self.settings.directory.set_relays(relays);
+        self.relays_changed();
+    }
+
+    /// Takes `list` if it is newer and the operator signed it.
+    fn adopt(&mut self, list: &RelayList) {
+        if self.settings.directory.adopt(list) {
+            tracing::info!(version = list.version, relays = list.relays.len(), "new relay list");
+            self.owner.keep_list(list);
+            self.relays_changed();
+        }
+    }
+
+    pub fn load(&self) -> Load {
+        let network = self.node.as_ref().ok().and_then(|live| live.network.as_ref());
+        network.map(Network::load).unwrap_or_default()
+    }
+
+    fn relays_changed(&mut self) {
+        if let Ok(live) = &mut self.node {
+            live.set_relays(self.settings.directory.relays().to_vec());
+        }
+    }
+
+    fn run(mut self, inputs: &Receiver<Input>, killed: &CancellationToken) -> Result<()> {
+        let mut stopping = false;
+        loop {
+            self.flush();
+            if stopping {
+                return self.node.map_err(|down| down.error)?.close();
+            }
+            let mut next = match self.deadline() {
+                Some(at) => inputs.recv_timeout(at.saturating_duration_since(Instant::now())),
+                None => inputs.recv().map_err(RecvTimeoutError::from),
+            }
+            .ok();
+            self.reopen_if_due();
+            let start = Instant::now();
+            if let Ok(live) = &mut self.node {
+                live.node.set_time(self.clock.now());
+            }
+            while let Some(input) = next.take().filter(|_| !killed.is_cancelled()) {
+                match input {
+                    Input::Call(job) => {
+                        let answer = job(&mut self);
+                        self.answers.push(answer);
+                    }
+                    Input::Network(delivery) => self.receive(delivery),
+                    Input::Stop => stopping = true,
+                }
+                if !stopping && start.elapsed() < BATCH_FULL {
+                    next = inputs.try_recv().ok();
+                }
+            }
+            if killed.is_cancelled() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn receive(&mut self, delivery: Delivery) {
+        if let Arrival::List(list) = &delivery.arrival {
+            self.adopt(list);
+        } else if let Ok(Live { node, network: Some(network), .. }) = &mut self.node
+            && let Err(error) = network.receive(node, delivery)
+        {
+            self.check(&error.into());
+        }
+    }
+
+    /// Makes the batch durable, then lets out its answers, events and frames, in that order.
+    fn flush(&mut self) {
+        self.update_online();
+        while let Ok(live) = &mut self.node {
+            let outputs = match live.node.flush() {
+                Ok(outputs) => outputs,
+                Err(kinfold_core::Error::Disk(error)) => return self.fail(error),
+                Err(error) => return self.fail(DiskError::Failed(error.to_string())),
+            };
+            self.answers.drain(..).for_each(|answer| answer(None));
+            let mut more = live.dispatch(outputs, &mut *self.owner, &mut self.waiters);
+            match self.waiters.settle(&mut live.node, &mut self.answers) {
+                Ok(()) => more |= !self.answers.is_empty(),
+                Err(error) => return self.fail(error),
+            }
+            if !more {
+                live.network.iter_mut().for_each(Network::release);
+                break;
+            }
+        }
+        self.answers.drain(..).for_each(|answer| answer(None));
+        let ended = self.waiters.end_wakes(self.node.as_ref().ok(), &self.settings.meter);
+        // Offline first, so that whoever gets a report finds the phone as the wake left it.
+        self.update_online();
+        ended.into_iter().for_each(|answer| answer(None));
+    }
+
+    fn update_online(&mut self) {
+        if self.switch.is_cancelled() {
+            self.connected = false;
+            self.answers
+                .extend(self.waiters.cut_wakes(self.node.as_ref().ok(), &self.settings.meter));
+        }
+        let Ok(live) = &mut self.node else { return };
+        let syncing = self.waiters.is_syncing();
+        live.set_hurry(syncing);
+        let online = self.connected || syncing;
+        if live.network.take_if(|network| !online || network.is_cut()).is_some() {
+            live.node.set_online(false);
+        }
+        if online && live.network.is_none() {
+            let inbox = self.inbox.clone();
+            let deliver = move |delivery| drop(inbox.send(Input::Network(delivery)));
+            let credentials = live.credentials.clone();
+            live.network = Some(Network::start(&self.settings, credentials, &self.switch, deliver));
+            live.node.set_online(true);
+        }
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        let node = match &self.node {
+            Ok(live) => live.node.next_timer().and_then(|at_ms| self.clock.instant(at_ms)),
+            Err(down) => Some(down.retry),
+        };
+        node.into_iter().chain(self.waiters.deadline()).min()
+    }
+
+    /// Drops the node if `error` says that its disk failed.
+    fn check(&mut self, error: &Error) {
+        if let Error::Disk(error) = error
+            && self.node.is_ok()
+        {
+            self.fail(error.clone());
+        }
+    }
+
+    /// A failed sync is never retried (R13): the node goes, with its links and its batch.
+    fn fail(&mut self, error: DiskError) {
+        if self.node.as_ref().is_ok_and(|live| live.opened.elapsed() > REOPEN_MAX) {
+            self.backoff = Duration::ZERO;
+        }
+        tracing::error!(%error, retry_ms = self.backoff.as_millis(), "reopening the disk");
+        self.node = Err(Down { error: error.clone(), retry: Instant::now() + self.backoff });
+        self.backoff = (self.backoff * 2).clamp(REOPEN_MIN, REOPEN_MAX);
+        self.answers.drain(..).for_each(|answer| answer(Some(&error)));
+    }
+
+    fn reopen_if_due(&mut self) {
+        let Err(down) = &self.node else { return };
+        if Instant::now() < down.retry {
+            return;
+        }
+        let repair = matches!(down.error, DiskError::Damaged(_));
+        match open(&mut *self.owner, &self.settings, &self.clock, repair) {
+            Ok(mut live) => {
+                live.node.set_metered(self.metered);
+                self.node = Ok(live);
+                self.openings += 1;
+                self.waiters.recheck();
+                self.owner.reopened();
+            }
+            Err(Error::Disk(error)) => self.fail(error),
+            Err(error) => self.fail(DiskError::Failed(error.to_string())),
+        }
+    }
+}
+
+/// Opens a node, and repairs its store if that turns out to be damaged.
+fn open(owner: &mut dyn Owner, settings: &Settings, clock: &Clock, repair: bool) -> Result<Live> {
+    let relays = settings.directory.relays().to_vec();
+    match owner.open(Start { relays, seed: files::entropy()?, now: clock.now(), repair }) {
+        Ok((node, credentials)) => Ok(Live::new(node, credentials)),
+        Err(kinfold_core::Error::Disk(DiskError::Damaged(why))) if !repair => {
+            tracing::warn!(why, "repairing the store");
+            open(owner, settings, clock, true)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+struct Clock {
+    start: Instant,
+    offset_s: i64,
+}
+
+impl Clock {
+    fn now(&self) -> Time {
+        let wall_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+        Time {
+            monotonic_ms: self.start.elapsed().as_millis() as u64,
+            wall_s: wall_s.saturating_add_signed(self.offset_s),
+        }
+    }
+
+    fn instant(&self, monotonic_ms: u64) -> Option<Instant> {
+        self.start.checked_add(Duration::from_millis(monotonic_ms))
+    }
+}

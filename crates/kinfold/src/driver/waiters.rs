@@ -1,0 +1,201 @@
+//! Callers who wait for more than a flush: for an acknowledgement, an operation or a wake's end.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use kinfold_core::{DiskError, Event, Head, LogId, Node, OperationId, OperationState, SaveState};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::Answer;
+use super::live::Live;
+use crate::net::Meter;
+use crate::{Error, Result, Traffic};
+
+/// How often a wake looks whether its last frames have left, once the node is idle.
+const DRAIN_POLL: Duration = Duration::from_millis(1);
+
+/// What one wake did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncReport {
+    /// Whether it ended because nothing was left to do, and not for lack of time.
+    pub idle: bool,
+    /// Whether every journal was reconciled with a peer, with nothing left to fetch.
+    pub caught_up: bool,
+    /// Facts that this phone stored meanwhile.
+    pub facts_stored: u64,
+    /// Bytes and connections.
+    pub traffic: Traffic,
+    /// How long it took.
+    pub elapsed_ms: u64,
+}
+
+type Reply<T> = oneshot::Sender<Result<T>>;
+
+/// Each waiter belongs to a caller's future, so the callers bound their number. Those whose
+/// future was dropped are swept out as the lists grow.
+#[derive(Default)]
+pub struct Waiters {
+    /// By log and place, because a log's saves are acknowledged in order.
+    saves: BTreeMap<LogId, BTreeMap<Head, Vec<Reply<SaveState>>>>,
+    /// Saves added since the last sweep, and how many that left.
+    added: usize,
+    swept: usize,
+    operations: Vec<(OperationId, Reply<OperationState>)>,
+    /// Saves or operations may have moved on.
+    stale: bool,
+    catching_up: Vec<Reply<()>>,
+    wakes: Vec<Wake>,
+    draining: bool,
+}
+
+struct Wake {
+    start: Instant,
+    deadline: Option<Instant>,
+    facts_stored: u64,
+    traffic: Traffic,
+    reply: Reply<SyncReport>,
+}
+
+impl Waiters {
+    pub fn add_save(&mut self, save: Head, reply: Reply<SaveState>) {
+        self.saves.entry(save.log).or_default().entry(save).or_default().push(reply);
+        self.added += 1;
+        if self.added > self.swept {
+            for saves in self.saves.values_mut() {
+                saves.retain(|_, replies| {
+                    replies.retain(|reply| !reply.is_closed());
+                    !replies.is_empty()
+                });
+            }
+            (self.added, self.swept) = (0, self.saves.values().map(BTreeMap::len).sum());
+        }
+    }
+
+    pub fn add_operation(&mut self, id: OperationId, reply: Reply<OperationState>) {
+        self.operations.retain(|(_, reply)| !reply.is_closed());
+        self.operations.push((id, reply));
+        self.stale = true;
+    }
+
+    pub fn add_catching_up(&mut self, reply: Reply<()>) {
+        self.catching_up.retain(|reply| !reply.is_closed());
+        self.catching_up.push(reply);
+    }
+
+    /// Keeps the node online until it is idle, or until `at_most` after `start`.
+    pub fn add_wake(
+        &mut self,
+        (start, at_most): (Instant, Duration),
+        facts_stored: u64,
+        traffic: Traffic,
+        reply: Reply<SyncReport>,
+    ) {
+        let deadline = start.checked_add(at_most);
+        self.wakes.push(Wake { start, deadline, facts_stored, traffic, reply });
+    }
+
+    pub(super) fn is_syncing(&self) -> bool {
+        !self.wakes.is_empty()
+    }
+
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        let poll = (self.draining && self.is_syncing()).then(|| Instant::now() + DRAIN_POLL);
+        self.wakes.iter().filter_map(|wake| wake.deadline).chain(poll).min()
+    }
+
+    pub(super) fn recheck(&mut self) {
+        self.stale = true;
+    }
+
+    pub(super) fn note(&mut self, event: &Event, node: &Node) {
+        self.stale |= match event {
+            Event::Settled(journal) | Event::Committed { journal, .. } => {
+                node.own_journal() == Some(*journal)
+            }
+            Event::Changed(_) | Event::Operation(..) => true,
+            _ => false,
+        };
+    }
+
+    /// Adds to `answers` one for each save and operation that is decided.
+    pub(super) fn settle(
+        &mut self,
+        node: &mut Node,
+        answers: &mut Vec<Answer>,
+    ) -> Result<(), DiskError> {
+        if !std::mem::take(&mut self.stale) {
+            return Ok(());
+        }
+        for saves in self.saves.values_mut() {
+            while let Some(first) = saves.first_entry() {
+                let state = match node.save_state(first.key()) {
+                    Ok(SaveState::Pending) | Err(kinfold_core::Error::Busy(_)) => break,
+                    Err(kinfold_core::Error::Disk(error)) => return Err(error),
+                    state => state.map_err(Error::from),
+                };
+                answers
+                    .extend(first.remove().into_iter().map(|reply| answer(reply, state.clone())));
+            }
+        }
+        let known = if self.operations.is_empty() { Vec::new() } else { node.operations() };
+        for (id, reply) in std::mem::take(&mut self.operations) {
+            match known.iter().find(|(known, _)| *known == id) {
+                Some((_, state @ (OperationState::Done(_) | OperationState::Refused(_)))) => {
+                    answers.push(answer(reply, Ok(state.clone())));
+                }
+                Some(_) => self.operations.push((id, reply)),
+                None => {
+                    let why = format!("operation {} is not open or among the last finished", id.0);
+                    answers.push(answer(reply, Err(Error::NotFound(why))));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The answers of wakes that are done or out of time.
+    pub(super) fn end_wakes(&mut self, live: Option<&Live>, meter: &Meter) -> Vec<Answer> {
+        if !self.catching_up.is_empty() && live.is_some_and(|live| live.node.is_caught_up()) {
+            self.catching_up.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
+        }
+        if self.wakes.is_empty() {
+            return Vec::new();
+        }
+        let network =
+            live.filter(|live| live.node.is_idle()).and_then(|live| live.network.as_ref());
+        let idle = network.is_some_and(|network| network.is_idle());
+        self.draining = network.is_some() && !idle;
+        let now = Instant::now();
+        let over = |wake: &mut Wake| {
+            idle || wake.reply.is_closed() || wake.deadline.is_some_and(|deadline| deadline <= now)
+        };
+        self.wakes.extract_if(.., over).map(|wake| wake.end(idle, live, meter)).collect()
+    }
+
+    /// The answers of all wakes, when the app has disconnected.
+    pub(super) fn cut_wakes(&mut self, live: Option<&Live>, meter: &Meter) -> Vec<Answer> {
+        self.wakes.drain(..).map(|wake| wake.end(false, live, meter)).collect()
+    }
+}
+
+impl Wake {
+    fn end(self, idle: bool, live: Option<&Live>, meter: &Meter) -> Answer {
+        let facts_stored = live.map_or(0, |live| live.node.counters().facts_stored);
+        let report = SyncReport {
+            idle,
+            caught_up: live.is_some_and(|live| live.node.is_caught_up()),
+            facts_stored: facts_stored.saturating_sub(self.facts_stored),
+            traffic: meter.read().since(self.traffic),
+            elapsed_ms: self.start.elapsed().as_millis() as u64,
+        };
+        answer(self.reply, Ok(report))
+    }
+}
+
+/// Sends `result`, unless the flush behind it failed.
+pub(super) fn answer<T: 'static>(reply: Reply<T>, result: Result<T>) -> Answer {
+    Box::new(move |failure| {
+        drop(reply.send(failure.map_or(result, |error| Err(error.clone().into()))));
+    })
+}

@@ -1,0 +1,99 @@
+//! The small text files around a node: key files, relay lists and settings.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use kinfold_core::crypto::SigningSecret;
+use serde::de::DeserializeOwned;
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+use crate::{Error, Result};
+
+/// The longest file that is read. A list of 1,024 relays takes a quarter of it.
+const FILE_BYTES_MAX: u64 = 1 << 20;
+
+/// The secret key of a relay or an operator, as 64 hex digits in a file. A missing file is made,
+/// readable by its owner only.
+pub fn open_key_file(path: &Path) -> Result<SigningSecret> {
+    if !path.exists() {
+        let text = Zeroizing::new(hex::encode(*Zeroizing::new(entropy()?)) + "\n");
+        match write(path, &text, 0o600, |file| file.persist_noclobber(path)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            written => written.map_err(Error::io(format!("write {}", path.display())))?,
+        }
+    }
+    let text = Zeroizing::new(read_text(path)?);
+    hex::FromHex::from_hex(text.trim_start_matches('\u{feff}').trim())
+        .map(SigningSecret::from_bytes)
+        .map_err(|_| Error::Invalid(format!("{} must hold 64 hex digits", path.display())))
+}
+
+/// Fresh random bytes from the operating system.
+pub(crate) fn entropy() -> Result<[u8; 32]> {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes)
+        .map_err(|error| Error::Io(format!("cannot get random bytes: {error}")))?;
+    Ok(bytes)
+}
+
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?)
+        .map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))
+}
+
+/// Replaces a public file atomically and durably.
+pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
+    write(path, text, 0o644, |file| file.persist(path))
+        .map_err(Error::io(format!("write {}", path.display())))
+}
+
+fn read_text(path: &Path) -> Result<String> {
+    let mut text = String::new();
+    File::open(path)
+        .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_string(&mut text))
+        .map_err(Error::io(format!("read {}", path.display())))?;
+    if text.len() as u64 > FILE_BYTES_MAX {
+        return Err(Error::Invalid(format!("{} is over {FILE_BYTES_MAX} bytes", path.display())));
+    }
+    Ok(text)
+}
+
+fn write(
+    path: &Path,
+    text: &str,
+    mode: u32,
+    persist: impl FnOnce(NamedTempFile) -> Result<File, tempfile::PersistError>,
+) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    fs::create_dir_all(folder)?;
+    let mut file =
+        tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    persist(file)?;
+    File::open(folder)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_file_is_made_once_and_survives_an_editor() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("keys/relay.key");
+        let key = open_key_file(&path).unwrap().public();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, format!("\u{feff} {}\r\n", text.trim().to_uppercase())).unwrap();
+        assert_eq!(open_key_file(&path).unwrap().public(), key);
+
+        fs::write(&path, &text[2..]).unwrap();
+        assert!(matches!(open_key_file(&path), Err(Error::Invalid(_))));
+    }
+}

@@ -1,0 +1,79 @@
+//! Every bound of the network (R16).
+
+use std::time::Duration;
+
+/// A side that has received a record sends something back within this time.
+pub const PING: Duration = Duration::from_secs(3);
+/// A peer that does not answer for this long is dropped.
+pub const SILENCE: Duration = Duration::from_secs(10);
+/// A peer that answers, but takes no whole frame for this long, is dropped.
+pub const UNREAD: Duration = Duration::from_secs(60);
+/// A phone probes a connection that has been quiet for this long.
+pub const PROBE: Duration = Duration::from_secs(60);
+/// The same for a gateway and its trunk.
+pub const TRUNK_PROBE: Duration = Duration::from_secs(10);
+/// The longest that a dial may take, with its name lookup and handshake.
+pub const DIAL: Duration = Duration::from_secs(5);
+/// A connection with no link for this long is dropped at its next record, unless it is a trunk.
+pub const UNUSED: Duration = Duration::from_secs(10);
+/// The longest that a gateway holds a first answer back, so that it leaves with the others.
+pub const LINGER: Duration = Duration::from_millis(20);
+
+/// Connections of one listener that are not yet authenticated, up to 70 KiB each. At it, further
+/// ones wait in the kernel's backlog.
+pub const HANDSHAKES_MAX: usize = 256;
+/// How long a handshake may take while others wait for its place. Otherwise it has [`SILENCE`].
+pub const HANDSHAKE_CROWDED: Duration = Duration::from_secs(2);
+/// Connections that the kernel holds for a listener.
+pub const BACKLOG: u32 = 4096;
+
+/// Links on one connection, unless it is a trunk. A peer that opens more is dropped.
+pub const LINKS_MAX: usize = 512;
+/// Relays that a phone tries as one gateway before it reports the links as failed.
+pub const GATEWAY_TRIES_MAX: usize = 4;
+
+/// One TLS record. A connection may always hold this much in each direction, so votes and
+/// receipts flow when the shared budgets are spent.
+pub const SMALL_BYTES: usize = 16 << 10;
+/// A larger frame must arrive at this rate after a start of [`SILENCE`], or its sender is dropped.
+pub const FRAME_BYTES_PER_S_MIN: usize = 8 << 10;
+/// Bytes that wait on a trunk before the gateway stops reading from the phones that feed it.
+pub const TRUNK_BYTES_FULL: usize = 256 << 10;
+/// What a waiting frame or link costs beyond its bytes.
+pub const ITEM_BYTES: usize = 256;
+
+/// The bounds in which a phone and a relay differ.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// Accepted connections. A further one is dropped.
+    pub connections_max: usize,
+    /// Large frames that are still arriving on accepted connections. At it, further ones wait.
+    pub arriving_bytes_max: usize,
+    /// Whole frames that wait for the node. At it, connections are read in turn.
+    pub inbound_bytes_max: usize,
+    /// Bytes that wait to be written to all connections. Past it, or past a quarter of it on one
+    /// connection, the link that adds more is closed.
+    pub outbound_bytes_max: usize,
+}
+
+impl Bounds {
+    pub const PHONE: Self = Self {
+        connections_max: 512,
+        arriving_bytes_max: 2 << 20,
+        inbound_bytes_max: 2 << 20,
+        outbound_bytes_max: 32 << 20,
+    };
+
+    pub const RELAY: Self = Self {
+        connections_max: 16_384,
+        arriving_bytes_max: 64 << 20,
+        inbound_bytes_max: 8 << 20,
+        outbound_bytes_max: 192 << 20,
+    };
+
+    /// Leaves room for all that a node with this window may send.
+    pub fn with_window(self, window_bytes: usize) -> Self {
+        let outbound_bytes_max = self.outbound_bytes_max.max(window_bytes.saturating_mul(3));
+        Self { outbound_bytes_max, ..self }
+    }
+}

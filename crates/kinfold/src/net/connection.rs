@@ -1,0 +1,276 @@
+//! One connection's links, and the bytes that wait for its socket.
+//!
+//! It exists before its socket does, so links open and frames queue during the handshake.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use kinfold_core::LinkId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::bounds::{SMALL_BYTES, TRUNK_BYTES_FULL};
+use super::host::{Arrival, Host};
+use super::record::{Header, Kind};
+
+/// Which side opened a connection, and what for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Accepted,
+    /// By a phone. It ends with its last link.
+    Dialled,
+    /// By a gateway, to another relay. It stays.
+    Trunk,
+}
+
+/// Where a link's frames go when they are read.
+#[derive(Clone)]
+pub enum Route {
+    Node(LinkId),
+    /// On a gateway: out by another connection.
+    Onward(End),
+}
+
+/// One link of one connection.
+#[derive(Clone)]
+pub struct End {
+    pub connection: Arc<Connection>,
+    pub number: u64,
+}
+
+pub struct Connection {
+    pub host: Arc<Host>,
+    pub side: Side,
+    state: Mutex<State>,
+    /// Wakes the writer.
+    pub writable: Notify,
+    room: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    routes: BTreeMap<u64, Route>,
+    /// The number of the last link opened.
+    opened: u64,
+    /// Links sent onward that have had no frame back yet.
+    unanswered: BTreeSet<u64>,
+    /// Encoded records. Small ones share a chunk, and so a TLS record.
+    chunks: VecDeque<Vec<u8>>,
+    /// The bytes of those chunks and of the one being written.
+    queued_bytes: usize,
+    /// It takes no more links or records.
+    closed: bool,
+}
+
+/// What the writer does next.
+pub enum Step {
+    Write(Vec<u8>),
+    /// More answers are about to come.
+    Linger,
+    Wait,
+    Finish,
+}
+
+impl End {
+    /// Queues a frame without waking the writer. Returns false if the link is gone, or if the
+    /// peer has left too much unread, in which case the caller closes the link.
+    #[must_use]
+    pub fn send(&self, frame: &[u8]) -> bool {
+        let Connection { host, state, .. } = &*self.connection;
+        let mut state = state.lock();
+        let bytes = state.queued_bytes + frame.len();
+        let bytes_max = host.bounds.outbound_bytes_max;
+        let spent = bytes > bytes_max / 4 || host.outbound_bytes.load(Relaxed) > bytes_max;
+        if (spent && bytes > SMALL_BYTES) || !state.routes.contains_key(&self.number) {
+            return false;
+        }
+        state.unanswered.remove(&self.number);
+        state.push(host, Kind::Frame, self.number, frame);
+        true
+    }
+
+    /// Ends the link after its frames, and tells the peer with `kind`.
+    pub fn close(&self, kind: Kind) {
+        if self.connection.forget(self.number).is_some() {
+            self.connection.push(kind, self.number, &[]);
+        }
+    }
+}
+
+impl Connection {
+    pub fn new(host: &Arc<Host>, side: Side) -> Arc<Self> {
+        Arc::new(Self {
+            host: host.clone(),
+            side,
+            state: Mutex::default(),
+            writable: Notify::new(),
+            room: Notify::new(),
+        })
+    }
+
+    /// Opens a link from the side that dialled, without waking the writer. Fails once closed.
+    pub fn open(self: &Arc<Self>, kind: Kind, body: &[u8], route: Route) -> Option<End> {
+        let mut state = self.state.lock();
+        if state.closed {
+            return None;
+        }
+        state.opened += 1;
+        let number = state.opened;
+        state.routes.insert(number, route);
+        state.push(&self.host, kind, number, body);
+        Some(End { connection: self.clone(), number })
+    }
+
+    /// Takes a link that the peer opened, unless its number was used before.
+    pub fn accept(self: &Arc<Self>, number: u64, link: LinkId) -> Option<End> {
+        let mut state = self.state.lock();
+        if number <= state.opened {
+            return None;
+        }
+        state.opened = number;
+        state.routes.insert(number, Route::Node(link));
+        Some(End { connection: self.clone(), number })
+    }
+
+    /// Sends an accepted link's frames out by `onward` instead, unless the link has ended.
+    pub fn divert(&self, number: u64, onward: End) {
+        let mut state = self.state.lock();
+        if let Some(route) = state.routes.get_mut(&number) {
+            *route = Route::Onward(onward);
+            state.unanswered.insert(number);
+        }
+    }
+
+    pub fn route(&self, number: u64) -> Option<Route> {
+        self.state.lock().routes.get(&number).cloned()
+    }
+
+    pub fn links(&self) -> usize {
+        self.state.lock().routes.len()
+    }
+
+    /// Takes no more links, and returns those of the node without telling it.
+    pub fn abandon(&self) -> Vec<LinkId> {
+        let mut state = self.state.lock();
+        state.closed = true;
+        let links = std::mem::take(&mut state.routes).into_values();
+        links
+            .filter_map(|route| if let Route::Node(link) = route { Some(link) } else { None })
+            .collect()
+    }
+
+    /// Whether the peer has left so much unread that it may not ask for more answers.
+    pub fn is_clogged(&self) -> bool {
+        self.state.lock().queued_bytes > self.host.bounds.outbound_bytes_max / 2
+    }
+
+    /// Queues a record and wakes the writer.
+    pub fn push(&self, kind: Kind, number: u64, body: &[u8]) {
+        self.state.lock().push(&self.host, kind, number, body);
+        self.writable.notify_one();
+    }
+
+    /// The peer ended a link with `kind`.
+    pub fn closed_by_peer(&self, number: u64, kind: Kind) {
+        if let Some(route) = self.forget(number) {
+            self.pass_on(route, kind);
+            self.writable.notify_one();
+        }
+    }
+
+    /// Waits until a trunk can take more.
+    pub async fn room(&self) {
+        loop {
+            let freed = self.room.notified();
+            if self.state.lock().queued_bytes < TRUNK_BYTES_FULL {
+                return;
+            }
+            freed.await;
+        }
+    }
+
+    pub fn next_step(&self) -> Step {
+        let mut state = self.state.lock();
+        if !state.unanswered.is_empty() && (1..SMALL_BYTES).contains(&state.queued_bytes) {
+            Step::Linger
+        } else if let Some(chunk) = state.chunks.pop_front() {
+            Step::Write(chunk)
+        } else if self.side == Side::Dialled && state.opened > 0 && state.routes.is_empty() {
+            state.closed = true;
+            Step::Finish
+        } else {
+            Step::Wait
+        }
+    }
+
+    pub fn stop_lingering(&self) {
+        self.state.lock().unanswered.clear();
+    }
+
+    /// The socket took a chunk of this size.
+    pub fn wrote(&self, bytes: usize) {
+        let mut state = self.state.lock();
+        state.queued_bytes -= bytes;
+        self.host.outbound_bytes.fetch_sub(bytes, Relaxed);
+        if self.side == Side::Trunk && state.queued_bytes < TRUNK_BYTES_FULL {
+            self.room.notify_waiters();
+        }
+    }
+
+    /// Ends the connection and all its links when the guard is dropped, however its task ends.
+    pub fn guard(self: &Arc<Self>) -> Guard {
+        Guard(self.clone())
+    }
+
+    fn forget(&self, number: u64) -> Option<Route> {
+        let mut state = self.state.lock();
+        state.unanswered.remove(&number);
+        state.routes.remove(&number)
+    }
+
+    fn pass_on(&self, route: Route, kind: Kind) {
+        match route {
+            Route::Onward(end) => end.close(kind),
+            Route::Node(link) if kind == Kind::Unroutable => {
+                self.host.tell(Arrival::Unroutable(link))
+            }
+            Route::Node(link) => self.host.tell(Arrival::Down(link)),
+        }
+    }
+}
+
+/// See [`Connection::guard`].
+pub struct Guard(Arc<Connection>);
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        let connection = &self.0;
+        let closed = State { closed: true, ..State::default() };
+        let state = std::mem::replace(&mut *connection.state.lock(), closed);
+        connection.host.outbound_bytes.fetch_sub(state.queued_bytes, Relaxed);
+        connection.room.notify_waiters();
+        for route in state.routes.into_values() {
+            connection.pass_on(route, Kind::Close);
+        }
+    }
+}
+
+impl State {
+    fn push(&mut self, host: &Host, kind: Kind, number: u64, body: &[u8]) {
+        if self.closed {
+            return;
+        }
+        let bytes_max = Header::BYTES_MAX + body.len();
+        let mut chunk = self
+            .chunks
+            .pop_back_if(|last| last.len() + bytes_max <= SMALL_BYTES)
+            .unwrap_or_else(|| Vec::with_capacity(bytes_max));
+        let before = chunk.len();
+        Header { kind, number, bytes: body.len() }.write(&mut chunk);
+        chunk.extend_from_slice(body);
+        self.queued_bytes += chunk.len() - before;
+        host.outbound_bytes.fetch_add(chunk.len() - before, Relaxed);
+        self.chunks.push_back(chunk);
+    }
+}

@@ -1,0 +1,106 @@
+//! The relays that a phone or relay knows at present.
+
+use std::sync::Arc;
+
+use kinfold_core::{Contact, PeerKey};
+use parking_lot::RwLock;
+
+use super::record::{Prefix, prefix};
+use crate::RelayList;
+
+/// The relay list, shared between a node's thread and its connections.
+pub struct Directory {
+    operator: Option<PeerKey>,
+    current: RwLock<Current>,
+}
+
+struct Current {
+    relays: Arc<[Contact]>,
+    /// The newest signed list's version, or 0.
+    version: u64,
+    /// That list as it is sent.
+    encoded: Arc<[u8]>,
+}
+
+impl Directory {
+    pub fn new(relays: Vec<Contact>, operator: Option<PeerKey>) -> Self {
+        let current = Current { relays: relays.into(), version: 0, encoded: Arc::default() };
+        Self { operator, current: RwLock::new(current) }
+    }
+
+    pub fn relays(&self) -> Arc<[Contact]> {
+        self.current.read().relays.clone()
+    }
+
+    pub fn set_relays(&self, relays: Vec<Contact>) {
+        self.current.write().relays = relays.into();
+    }
+
+    pub fn lists(&self, key: PeerKey) -> bool {
+        self.current.read().relays.iter().any(|relay| relay.key == key)
+    }
+
+    pub fn get(&self, key: PeerKey) -> Option<Contact> {
+        self.current.read().relays.iter().find(|relay| relay.key == key).cloned()
+    }
+
+    /// The relay whose key starts so, unless there are none or several.
+    pub fn find(&self, start: Prefix) -> Option<Contact> {
+        let current = self.current.read();
+        let mut found = current.relays.iter().filter(|relay| prefix(relay.key) == start);
+        found.next().filter(|_| found.next().is_none()).cloned()
+    }
+
+    /// The version of the signed list, or `None` with no operator to trust.
+    pub fn version(&self) -> Option<u64> {
+        self.operator.map(|_| self.current.read().version)
+    }
+
+    /// The signed list's version and encoding, if it is newer than `version`.
+    pub fn newer_than(&self, version: u64) -> Option<(u64, Arc<[u8]>)> {
+        let current = self.current.read();
+        (current.version > version).then(|| (current.version, current.encoded.clone()))
+    }
+
+    /// Takes `list` if it is newer and the operator signed it.
+    pub fn adopt(&self, list: &RelayList) -> bool {
+        let mut current = self.current.write();
+        let trusted = |operator| list.version > current.version && list.is_signed_by(operator);
+        if !self.operator.is_some_and(trusted) {
+            return false;
+        }
+        let encoded = postcard::to_stdvec(list).expect("a vector takes any length").into();
+        *current = Current { relays: list.relays[..].into(), version: list.version, encoded };
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kinfold_core::crypto::SigningSecret;
+
+    use super::*;
+
+    #[test]
+    fn only_a_newer_list_of_the_operator_is_adopted() {
+        let [operator, stranger] = [1, 2].map(|byte| SigningSecret::from_bytes([byte; 32]));
+        let list = |version, signer| RelayList::sign(version, Vec::new(), signer).unwrap();
+        let directory = Directory::new(Vec::new(), Some(PeerKey(operator.public())));
+        assert!(directory.adopt(&list(2, &operator)));
+        assert!(!directory.adopt(&list(1, &operator)));
+        assert!(!directory.adopt(&list(3, &stranger)));
+        assert_eq!(directory.version(), Some(2));
+        assert!(!Directory::new(Vec::new(), None).adopt(&list(1, &operator)));
+    }
+
+    #[test]
+    fn a_prefix_that_two_relays_share_names_neither() {
+        let mut twin = [1; 32];
+        twin[31] = 0;
+        let relays =
+            [[1; 32], twin, [2; 32]].map(|key| Contact { key: PeerKey(key), address: None });
+        let directory = Directory::new(relays.to_vec(), None);
+        assert_eq!(directory.find([1; 4]), None);
+        assert_eq!(directory.find([2; 4]).as_ref(), Some(&relays[2]));
+    }
+}

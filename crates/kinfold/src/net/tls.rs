@@ -1,0 +1,193 @@
+//! TLS 1.3 between two Ed25519 keys, with raw public keys (RFC 7250) in place of certificates.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::{Contact, PeerKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, PeerIncompatible,
+    ServerConfig, SignatureScheme,
+};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use zeroize::Zeroizing;
+
+use super::traffic::Metered;
+
+/// The version of the wire format, as an ALPN protocol.
+const WIRE_VERSION: &[u8] = b"kinfold/1";
+/// What precedes an Ed25519 public key in DER (RFC 8410).
+const PUBLIC_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// What precedes an Ed25519 secret key in PKCS #8.
+const SECRET_DER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+// rustls deprecates this provider for having no post-quantum key exchange. One would add 2 KB to
+// each handshake, and would hide only who talks to whom: the data is encrypted end to end.
+#[allow(deprecated)]
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        ],
+        kx_groups: vec![ring::kx_group::X25519],
+        ..ring::default_provider()
+    })
+});
+
+/// An authenticated stream.
+pub type Socket = TlsStream<Metered>;
+
+/// The key that a phone or relay proves.
+#[derive(Clone)]
+pub struct Credentials {
+    pub key: PeerKey,
+    pub signer: Arc<CertifiedKey>,
+}
+
+impl Credentials {
+    pub fn new(secret: &SigningSecret) -> Self {
+        let der = Zeroizing::new([SECRET_DER, &secret.to_bytes()[..]].concat());
+        let signer = ring::sign::any_eddsa_type(&der[..].into()).expect("any seed is a key");
+        let public = signer.public_key().expect("an Ed25519 key has a public half").to_vec();
+        let key = parse_key(&public).expect("it is in the form of RFC 8410");
+        Self { key, signer: Arc::new(CertifiedKey::new(vec![public.into()], signer)) }
+    }
+}
+
+/// The name in SNI by which a listener finds the dialled key among those that it serves.
+pub fn server_name(key: PeerKey) -> String {
+    format!("k{key:.16}")
+}
+
+/// Dials `peer`. Our own key is shown only once the peer has proved its key.
+pub async fn connect(own: &Credentials, peer: &Contact) -> io::Result<Socket> {
+    let address = peer.address.as_deref().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let stream = Metered::new(TcpStream::connect(address).await?)?;
+    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(io::Error::other)?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Expect(peer.key)))
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+            own.signer.clone(),
+        )));
+    config.alpn_protocols = vec![WIRE_VERSION.into()];
+    config.resumption = Resumption::disabled();
+    let name = ServerName::try_from(server_name(peer.key)).map_err(io::Error::other)?;
+    // Boxed, so that a connection's task does not keep room for its handshake.
+    let socket = Box::pin(TlsConnector::from(Arc::new(config)).connect(name, stream)).await?.into();
+    proved_key(&socket)?;
+    Ok(socket)
+}
+
+/// Accepts peers with any key, as whichever of its own keys `resolver` picks.
+pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor> {
+    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(io::Error::other)?
+        .with_client_cert_verifier(Arc::new(AnyKey))
+        .with_cert_resolver(resolver);
+    config.alpn_protocols = vec![WIRE_VERSION.into()];
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
+
+/// The peer's key. Fails if it named no wire version, which rustls lets pass.
+pub fn proved_key(socket: &Socket) -> io::Result<PeerKey> {
+    let (_, session) = socket.get_ref();
+    if session.alpn_protocol() != Some(WIRE_VERSION) {
+        return Err(io::Error::other("the peer does not speak this version of the wire format"));
+    }
+    let key = session.peer_certificates().and_then(|keys| parse_key(keys.first()?));
+    key.ok_or_else(|| io::Error::other("the peer proved no key"))
+}
+
+fn parse_key(der: &[u8]) -> Option<PeerKey> {
+    der.strip_prefix(PUBLIC_DER)?.try_into().ok().map(PeerKey)
+}
+
+/// The part that both verifiers share: the handshake is signed by the raw key that was shown.
+macro_rules! verify_raw_key_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let algorithms = &PROVIDER.signature_verification_algorithms;
+            verify_tls13_signature_with_raw_key(message, &key[..].into(), signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+/// A dialler's verifier.
+#[derive(Debug)]
+struct Expect(PeerKey);
+
+impl ServerCertVerifier for Expect {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if parse_key(key) != Some(self.0) {
+            return Err(CertificateError::NotValidForName.into());
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    verify_raw_key_signatures!();
+}
+
+/// A listener's verifier. What a key may read is for the node to decide.
+#[derive(Debug)]
+struct AnyKey;
+
+impl ClientCertVerifier for AnyKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        parse_key(key).ok_or(CertificateError::BadEncoding)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    verify_raw_key_signatures!();
+}

@@ -1,0 +1,143 @@
+//! Counts the bytes that cross sockets.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+/// Bytes of TCP payload, so with TLS's own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Bytes written.
+    pub sent_bytes: u64,
+    /// Bytes read.
+    pub received_bytes: u64,
+    /// The part of both that handshakes took.
+    pub handshake_bytes: u64,
+    /// Handshakes completed.
+    pub connections: u64,
+}
+
+/// The traffic of all phones and relays in this process, with that of failed handshakes.
+pub fn process_traffic() -> Traffic {
+    PROCESS.read()
+}
+
+impl Traffic {
+    pub(crate) fn since(self, start: Self) -> Self {
+        Self {
+            sent_bytes: self.sent_bytes - start.sent_bytes,
+            received_bytes: self.received_bytes - start.received_bytes,
+            handshake_bytes: self.handshake_bytes - start.handshake_bytes,
+            connections: self.connections - start.connections,
+        }
+    }
+}
+
+static PROCESS: Meter = Meter::new();
+
+/// A running count of [`Traffic`].
+pub struct Meter {
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+    handshake_bytes: AtomicU64,
+    connections: AtomicU64,
+}
+
+impl Meter {
+    pub const fn new() -> Self {
+        Self {
+            sent_bytes: AtomicU64::new(0),
+            received_bytes: AtomicU64::new(0),
+            handshake_bytes: AtomicU64::new(0),
+            connections: AtomicU64::new(0),
+        }
+    }
+
+    pub fn read(&self) -> Traffic {
+        Traffic {
+            sent_bytes: self.sent_bytes.load(Relaxed),
+            received_bytes: self.received_bytes.load(Relaxed),
+            handshake_bytes: self.handshake_bytes.load(Relaxed),
+            connections: self.connections.load(Relaxed),
+        }
+    }
+}
+
+/// A TCP stream that counts its bytes.
+pub struct Metered {
+    stream: TcpStream,
+    meter: Arc<Meter>,
+}
+
+impl Metered {
+    /// Counts on a meter of its own, since only the handshake tells whose connection it is.
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self { stream, meter: Arc::new(Meter::new()) })
+    }
+
+    /// Books the bytes so far as a handshake on `meter`, and counts there from now on.
+    pub fn end_handshake(&mut self, meter: &Arc<Meter>) {
+        let handshake = std::mem::replace(&mut self.meter, meter.clone()).read();
+        meter.sent_bytes.fetch_add(handshake.sent_bytes, Relaxed);
+        meter.received_bytes.fetch_add(handshake.received_bytes, Relaxed);
+        self.count(|meter| &meter.connections, 1);
+        self.count(|meter| &meter.handshake_bytes, handshake.sent_bytes + handshake.received_bytes);
+    }
+
+    fn count(&self, field: impl Fn(&Meter) -> &AtomicU64, amount: u64) {
+        field(&self.meter).fetch_add(amount, Relaxed);
+        field(&PROCESS).fetch_add(amount, Relaxed);
+    }
+}
+
+impl AsyncRead for Metered {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.count(|meter| &meter.received_bytes, (buffer.filled().len() - before) as u64);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Metered {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        self.count(|meter| &meter.sent_bytes, written as u64);
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,80 @@
+//! A phone's folder, and what else outlives the reopening of its node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kinfold_core::{Config, DiskError, Event, Node, Vault, VaultContents};
+use parking_lot::Mutex;
+use tokio::sync::broadcast;
+
+use super::Notice;
+use crate::driver::{Owner, Start};
+use crate::net::Credentials;
+use crate::store::SqliteStore;
+use crate::vault::FileVault;
+use crate::{Hook, RelayList};
+
+/// The newest signed relay list, in the home folder.
+pub const LIST_FILE: &str = "relays.toml";
+
+pub struct Home {
+    pub folder: PathBuf,
+    pub config: Config,
+    pub cache_bytes: usize,
+    pub vault: Option<AppVault>,
+    pub on_event: Option<Hook<Event>>,
+    pub notices: broadcast::Sender<Notice>,
+}
+
+impl Owner for Home {
+    fn open(&mut self, start: Start) -> kinfold_core::Result<(Node, Credentials)> {
+        let store = SqliteStore::open(&self.folder.join("data"), self.cache_bytes)?;
+        let vault: Box<dyn Vault> = match &self.vault {
+            Some(vault) => Box::new(vault.clone()),
+            None => Box::new(FileVault::open(&self.folder.join("vault"))?),
+        };
+        let Start { relays, seed, now, repair } = start;
+        let config = Config { relays, ..self.config.clone() };
+        let node = Node::open_phone(Box::new(store), vault, config, seed, now, repair)?;
+        let credentials = Credentials::new(node.peer_secret()?);
+        Ok((node, credentials))
+    }
+
+    fn event(&mut self, event: Event) {
+        if let Some(hook) = &self.on_event {
+            hook.call(&event);
+        }
+        self.notices.send(Notice::Event(event)).ok();
+    }
+
+    fn reopened(&mut self) {
+        self.notices.send(Notice::Missed).ok();
+    }
+
+    fn keep_list(&mut self, list: &RelayList) {
+        // The list is in use either way, and a relay hands it over again at the next open.
+        if let Err(error) = list.save(&self.folder.join(LIST_FILE)) {
+            tracing::warn!(%error, "the relay list was not kept");
+        }
+    }
+}
+
+/// The app's vault, lent to each node in turn.
+#[derive(Clone)]
+pub struct AppVault(Arc<Mutex<Box<dyn Vault>>>);
+
+impl AppVault {
+    pub fn new(vault: Box<dyn Vault>) -> Self {
+        Self(Arc::new(Mutex::new(vault)))
+    }
+}
+
+impl Vault for AppVault {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.0.lock().load()
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        self.0.lock().store(blob)
+    }
+}

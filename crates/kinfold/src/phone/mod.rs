@@ -1,0 +1,201 @@
+//! A phone: a device of its owner's identity, and a guardian or friend of others.
+
+mod data;
+mod events;
+mod home;
+mod options;
+mod people;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kinfold_core::{Contact, Counters, Node, PeerKey};
+use tokio::sync::broadcast;
+
+pub use self::data::Put;
+pub use self::events::{Events, Notice};
+use self::home::{AppVault, Home, LIST_FILE};
+pub use self::options::PhoneOptions;
+use crate::driver::Handle;
+use crate::net::{Bounds, Directory, Meter, Role, Settings};
+use crate::relay_list::check_relays;
+use crate::{Listener, RelayList, Result, SyncReport, Traffic};
+
+/// An open phone. Clones share it, and dropping the last one closes it.
+///
+/// A call returns once what it did or showed is durable. Calls run in the order in which they are
+/// first polled, and those that wait together share one flush. Past 1,024 waiting calls, or 16 MiB
+/// of their values, a call is answered [`Busy::Overloaded`](crate::Busy::Overloaded). Dropping a
+/// call's future does not take the call back.
+#[derive(Clone)]
+pub struct Phone {
+    handle: Arc<Handle>,
+    notices: broadcast::WeakSender<Notice>,
+}
+
+impl Phone {
+    /// Opens the phone in `options.home`, or makes a new one if its vault is empty.
+    pub async fn open(options: PhoneOptions) -> Result<Self> {
+        let PhoneOptions { home, mut config, listener, operator, .. } = options;
+        check_relays(&config.relays)?;
+        let directory = Directory::new(std::mem::take(&mut config.relays), operator);
+        // A missing or damaged list is no error: relays hand it over again.
+        if let Some(Ok(list)) = operator.map(|key| RelayList::load(&home.join(LIST_FILE), key)) {
+            directory.adopt(&list);
+        }
+        let bound = listener.as_ref().map(Listener::address).filter(|at| !at.ip().is_unspecified());
+        config.address = config.address.or(bound.map(|address| address.to_string()));
+        let settings = Settings {
+            runtime: tokio::runtime::Handle::current(),
+            listener,
+            role: Role::Phone(options.routing),
+            bounds: Bounds::PHONE.with_window(config.limits.window_bytes),
+            directory: Arc::new(directory),
+            meter: Arc::new(Meter::new()),
+        };
+        let home = Home {
+            folder: home,
+            config,
+            cache_bytes: options.cache_bytes,
+            vault: options.vault.map(AppVault::new),
+            on_event: options.on_event,
+            notices: broadcast::Sender::new(events::NOTICES_MAX),
+        };
+        let notices = home.notices.downgrade();
+        let handle =
+            Handle::start(Box::new(home), settings, options.clock_offset_s, options.online).await?;
+        Ok(Self { handle: Arc::new(handle), notices })
+    }
+
+    /// The key by which relays and other phones know this one.
+    pub fn key(&self) -> PeerKey {
+        self.handle.key
+    }
+
+    /// Watches the phone from now on.
+    pub fn events(&self) -> Events {
+        Events(self.notices.upgrade().map(|notices| notices.subscribe()))
+    }
+
+    /// Bytes and connections since the phone was opened.
+    pub fn traffic(&self) -> Traffic {
+        self.handle.meter.read()
+    }
+
+    /// The node's counts since its disk was last opened.
+    pub async fn counters(&self) -> Result<Counters> {
+        self.handle.call(None, |driver| Ok(driver.node()?.counters())).await
+    }
+
+    /// Goes online and stays so. It does not wait for any peer.
+    pub async fn connect(&self) -> Result<()> {
+        let switch = self.handle.switch();
+        let connect = self.handle.call(None, |driver| {
+            driver.allow_online(switch);
+            driver.connected = true;
+            Ok(())
+        });
+        connect.await
+    }
+
+    /// Goes offline, and ends any [`Self::sync`]. Connections are cut with no goodbye when this is
+    /// first polled, even if the phone is busy.
+    pub async fn disconnect(&self) -> Result<()> {
+        self.handle.cut();
+        self.handle.call(None, |_| Ok(())).await
+    }
+
+    /// One wake: goes online, does all that it can, and returns when nothing is left to do or
+    /// after `at_most`. A phone that was offline is so again afterwards.
+    pub async fn sync(&self, at_most: Duration) -> Result<SyncReport> {
+        let (start, switch, traffic) = (Instant::now(), self.handle.switch(), self.traffic());
+        let wait = self.handle.wait(move |driver, reply| {
+            let facts_stored = driver.node()?.counters().facts_stored;
+            driver.allow_online(switch);
+            driver.waiters.add_wake((start, at_most), facts_stored, traffic, reply);
+            Ok(())
+        });
+        wait.await
+    }
+
+    /// Waits until the phone is online and has reconciled every journal with a peer.
+    pub async fn wait_caught_up(&self) -> Result<()> {
+        let wait = self.handle.wait(|driver, reply| {
+            driver.waiters.add_catching_up(reply);
+            Ok(())
+        });
+        wait.await
+    }
+
+    /// The relays in use.
+    pub async fn relays(&self) -> Result<Vec<Contact>> {
+        Ok(self.handle.directory.relays().to_vec())
+    }
+
+    /// Uses these relays until the phone is closed or a newer signed list arrives.
+    pub async fn set_relays(&self, relays: Vec<Contact>) -> Result<()> {
+        check_relays(&relays)?;
+        let set = self.handle.call(None, |driver| {
+            driver.set_relays(relays);
+            Ok(())
+        });
+        set.await
+    }
+
+    /// On a metered link, values in chunks wait. Small facts, votes and receipts still flow.
+    pub async fn set_metered(&self, metered: bool) -> Result<()> {
+        let set = self.handle.call(None, move |driver| {
+            driver.metered = metered;
+            driver.node().map(|node| node.set_metered(metered))
+        });
+        set.await
+    }
+
+    /// Makes several of the node's calls as one step, with one flush. `call` must leave the
+    /// node's time, links and flushing alone, and must pass on any `Disk` error.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Node) -> kinfold_core::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let place = self.handle.place(0)?;
+        self.handle.call(Some(place), |driver| Ok(call(driver.node()?)?)).await
+    }
+
+    /// Finishes the calls that wait, and returns once the home folder is free.
+    pub async fn close(&self) -> Result<()> {
+        self.handle.close().await
+    }
+
+    /// Ends as in a crash, without another flush, and returns once the home folder is free.
+    pub async fn kill(&self) {
+        self.handle.kill().await;
+    }
+}
+
+/// Defines methods that run the node's call of the same name. Borrowed arguments are copied
+/// for the node's thread.
+macro_rules! forward {
+    ($($(#[$doc:meta])* fn $name:ident($($argument:tt)*) -> $result:ty;)*) => {
+        $(forward!(@method [$(#[$doc])*] $name [] [] [] [$($argument)*] $result);)*
+    };
+    (@method $doc:tt $name:ident [$($declared:tt)*] [$($copy:tt)*] [$($passed:tt)*]
+        [$argument:ident: &$type:ty $(, $($rest:tt)*)?] $result:ty) => {
+        forward!(@method $doc $name [$($declared)* $argument: &$type,]
+            [$($copy)* let $argument = $argument.to_owned();] [$($passed)* &$argument,]
+            [$($($rest)*)?] $result);
+    };
+    (@method $doc:tt $name:ident [$($declared:tt)*] $copy:tt [$($passed:tt)*]
+        [$argument:ident: $type:ty $(, $($rest:tt)*)?] $result:ty) => {
+        forward!(@method $doc $name [$($declared)* $argument: $type,] $copy
+            [$($passed)* $argument,] [$($($rest)*)?] $result);
+    };
+    (@method [$($doc:tt)*] $name:ident [$($declared:tt)*] [$($copy:tt)*] [$($passed:tt)*] []
+        $result:ty) => {
+        $($doc)*
+        pub async fn $name(&self, $($declared)*) -> $crate::Result<$result> {
+            $($copy)*
+            self.call(move |node| node.$name($($passed)*)).await
+        }
+    };
+}
+use forward;

@@ -1,0 +1,50 @@
+//! How a phone is opened.
+
+use std::path::PathBuf;
+
+use kinfold_core::{Config, Event, PeerKey, Vault};
+
+use crate::{Hook, Listener, Routing};
+
+/// The settings of one [`Phone::open`](crate::Phone::open). The app passes them each time.
+pub struct PhoneOptions {
+    /// The folder for `data/`, `vault/` and `relays.toml`. It is made if it is missing.
+    pub home: PathBuf,
+    /// The name, relays and limits. With no `address`, a listener on one IP address gives its own.
+    pub config: Config,
+    /// The platform's vault. By default it is a file in `vault/`.
+    pub vault: Option<Box<dyn Vault>>,
+    /// Where other phones can dial this one. With relays it needs none, which is the default.
+    pub listener: Option<Listener>,
+    /// Whether to connect at once: yes.
+    pub online: bool,
+    /// How to reach the relays.
+    pub routing: Routing,
+    /// The key that signs relay lists. A signed list that a relay hands over replaces
+    /// `config.relays`, now and at later opens.
+    pub operator: Option<PeerKey>,
+    /// Added to the wall clock.
+    pub clock_offset_s: i64,
+    /// The store's cache: 1 MiB.
+    pub cache_bytes: usize,
+    /// Gets every event once it is durable, and before the frames of its flush leave.
+    pub on_event: Option<Hook<Event>>,
+}
+
+impl PhoneOptions {
+    /// The defaults, for a phone that lives in `home`.
+    pub fn new(home: impl Into<PathBuf>) -> Self {
+        Self {
+            home: home.into(),
+            config: Config::default(),
+            vault: None,
+            listener: None,
+            online: true,
+            routing: Routing::default(),
+            operator: None,
+            clock_offset_s: 0,
+            cache_bytes: 1 << 20,
+            on_event: None,
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Identities, rosters, operations and recovery.
+
+use kinfold_core::{
+    Acceptance, Card, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId,
+    Operation, OperationId, OperationState, PeerKey, Question, RecoveryLink, RecoveryProgress,
+    Request, Role, Status, View,
+};
+
+use super::{Phone, forward};
+use crate::Result;
+
+impl Phone {
+    forward! {
+        /// This phone's name and contact.
+        fn card() -> Card;
+        /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
+        fn create_identity() -> JournalId;
+        /// An invitation to take a seat in this phone's identity. Several people can use one.
+        fn invite(role: Role) -> Invitation;
+        /// Accepts an invitation. The acceptance goes back to the owner by hand.
+        fn accept(invitation: &Invitation) -> Acceptance;
+        /// Keeps an acceptance, so that a genesis or an operation can seat its phone.
+        fn admit(acceptance: &Acceptance) -> ();
+        /// The acceptances that wait for a seat.
+        fn admitted() -> Vec<Acceptance>;
+        /// Signs the genesis, with this phone and `devices` as the owner's devices.
+        fn found(devices: &[PeerKey], holders: &Holders) -> IdentityId;
+        /// Who holds this phone's identity now.
+        fn holders() -> Holders;
+        /// Asks the guardians to agree on a change. It queues behind this device's earlier ones.
+        fn propose(operation: Operation) -> OperationId;
+        /// Stops waiting for an operation. One that was already published may still win.
+        fn cancel(id: OperationId) -> ();
+        /// On a guardian: the link with which the owner's new phone starts a recovery.
+        fn recovery_link(journal: JournalId) -> RecoveryLink;
+        /// On the new phone: the request to hand to the guardians. One link gives one request.
+        fn recover(link: &RecoveryLink) -> (OperationId, Request);
+        /// How far this phone's recovery has come.
+        fn recovery_progress() -> RecoveryProgress;
+        /// On a guardian: takes a request that came by hand, and returns its question's id.
+        fn hand_request(request: &Request) -> Hash;
+        /// What waits for this guardian's answer, and who asks to recover this device's identity.
+        fn questions() -> Vec<Question>;
+        /// Answers a question. A no also withdraws a yes that is still held back.
+        fn answer(journal: JournalId, question: Hash, yes: bool) -> ();
+        /// On an owner's device: tells the guardians that it objects to a recovery.
+        fn object(question: Hash) -> ();
+        /// One journal's roster, and how much of it is held and pending.
+        fn status(journal: JournalId) -> Status;
+        /// What this replica shows of a journal. It never goes backward.
+        fn view(journal: JournalId) -> View;
+        /// Every fact that this replica holds of a journal.
+        fn fact_ids(journal: JournalId) -> Vec<FactId>;
+        /// Whether the owner could recover today, and what each guardian has last proved.
+        fn health() -> Health;
+        /// Challenges the guardians to prove that they hold the data and their shares.
+        fn check_health() -> ();
+        /// On a guardian or friend: tells the owner that it wants to be replaced.
+        fn resign(journal: JournalId) -> ();
+        /// On a recovered device: whom its owner held journals for, to ask for those seats again.
+        fn wards() -> Vec<Invitation>;
+        /// Checks about `bytes` more of the store, and says whether that reached its end.
+        fn scrub(bytes: u64) -> bool;
+        /// The genesis and the commits, which anyone can verify offline.
+        fn export_chain(journal: JournalId) -> Chain;
+    }
+
+    /// The journal of which this phone is a device.
+    pub async fn own_journal(&self) -> Result<Option<JournalId>> {
+        self.call(|node| Ok(node.own_journal())).await
+    }
+
+    /// This phone's recovery, if it has asked for one.
+    pub async fn recovery(&self) -> Result<Option<OperationId>> {
+        self.call(|node| Ok(node.recovery())).await
+    }
+
+    /// All journals that this phone has a part in.
+    pub async fn journals(&self) -> Result<Vec<JournalId>> {
+        self.call(|node| Ok(node.journals())).await
+    }
+
+    /// The open operations, and the last 16 that finished.
+    pub async fn operations(&self) -> Result<Vec<(OperationId, OperationState)>> {
+        self.call(|node| Ok(node.operations())).await
+    }
+
+    /// Waits until an operation or recovery is done or refused.
+    pub async fn wait_operation(&self, id: OperationId) -> Result<OperationState> {
+        let wait = self.handle.wait(move |driver, reply| {
+            driver.waiters.add_operation(id, reply);
+            Ok(())
+        });
+        wait.await
+    }
+}

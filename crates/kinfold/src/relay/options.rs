@@ -1,0 +1,153 @@
+//! A relay's settings, and their TOML file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use kinfold_core::limits::Limits;
+use kinfold_core::{Contact, PeerKey};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::net::Bounds;
+use crate::relay_list::check_relays;
+use crate::{Error, Hook, Result, UrgentMail, files};
+
+/// The settings of one [`Relay::start`](crate::Relay::start). Every field has a default.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RelayOptions {
+    /// The folder for the mailboxes: `data`. Phones refill it if it is lost.
+    pub data: PathBuf,
+    /// The relay's key, which is made if it is missing: `relay.key`. Keep it outside `data`.
+    pub key_file: PathBuf,
+    /// Where phones and other relays connect: `127.0.0.1:7440`.
+    pub listen: SocketAddr,
+    /// Where to serve `/metrics` and `/health` over HTTP, to anyone who can connect: nowhere.
+    pub metrics: Option<SocketAddr>,
+    /// All relays of the app. This one carries phones' links to them, and believes them when they
+    /// say which phone a link is from.
+    pub relays: Vec<Contact>,
+    /// A [`RelayList`](crate::RelayList) file that replaces `relays`. It is read again each second,
+    /// and handed to phones.
+    pub relay_list: Option<PathBuf>,
+    /// The key that signs `relay_list`.
+    pub operator: Option<PeerKey>,
+    /// The store's cache: 64 MiB.
+    pub cache_bytes: usize,
+    /// Connections from phones and other relays, each a file descriptor: 16,384. A further one
+    /// fails its handshake.
+    pub connections_max: usize,
+    /// The node's bounds: [`Limits::relay`].
+    #[serde(deserialize_with = "relay_limits")]
+    pub limits: Limits,
+    /// A command to run when a phone has urgent mail: none.
+    pub urgent_mail: Option<UrgentMail>,
+    /// Gets the key of each phone that has urgent mail, with no rate limit.
+    #[serde(skip)]
+    pub on_urgent_mail: Option<Hook<PeerKey>>,
+}
+
+impl RelayOptions {
+    /// The defaults, with the data and the key in `home`.
+    pub fn new(home: impl Into<PathBuf>) -> Self {
+        Self::default().within(&home.into())
+    }
+
+    /// Reads a TOML file. Relative paths in it start from the file's folder.
+    pub fn load(path: &Path) -> Result<Self> {
+        let options: Self = files::read_toml(path)?;
+        options.check().map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
+        Ok(options.within(path.parent().unwrap_or(path)))
+    }
+
+    pub(super) fn check(&self) -> Result<()> {
+        let invalid = |why: &str| Err(Error::Invalid(why.into()));
+        if self.relay_list.is_some() && self.operator.is_none() {
+            return invalid("`relay_list` needs `operator`, the key that signs it");
+        }
+        if self.key_file.starts_with(&self.data) {
+            return invalid("`key_file` must be outside `data`, so that it outlives the mailboxes");
+        }
+        if !(1..=1 << 24).contains(&self.connections_max) {
+            return invalid("`connections_max` must be from 1 to 16777216");
+        }
+        if self.urgent_mail.as_ref().is_some_and(|mail| mail.command.is_empty()) {
+            return invalid("`urgent_mail` needs a `command`");
+        }
+        check_relays(&self.relays)
+    }
+
+    fn within(self, folder: &Path) -> Self {
+        Self {
+            data: folder.join(self.data),
+            key_file: folder.join(self.key_file),
+            relay_list: self.relay_list.map(|path| folder.join(path)),
+            ..self
+        }
+    }
+}
+
+impl Default for RelayOptions {
+    fn default() -> Self {
+        Self {
+            data: "data".into(),
+            key_file: "relay.key".into(),
+            listen: (Ipv4Addr::LOCALHOST, 7440).into(),
+            metrics: None,
+            relays: Vec::new(),
+            relay_list: None,
+            operator: None,
+            cache_bytes: 64 << 20,
+            connections_max: Bounds::RELAY.connections_max,
+            limits: Limits::relay(),
+            urgent_mail: None,
+            on_urgent_mail: None,
+        }
+    }
+}
+
+/// Limits that a file leaves out are a relay's, where serde would fill in a phone's.
+fn relay_limits<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Limits, D::Error> {
+    use serde::de::Error;
+    let mut limits = toml::Table::try_from(Limits::relay()).map_err(D::Error::custom)?;
+    limits.extend(toml::Table::deserialize(deserializer)?);
+    limits.try_into().map_err(D::Error::custom)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(text: &str) -> (PathBuf, Result<RelayOptions>) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("relay.toml");
+        std::fs::write(&path, text).unwrap();
+        (folder.path().into(), RelayOptions::load(&path))
+    }
+
+    #[test]
+    fn what_a_file_leaves_out_is_a_relays_default() {
+        let (folder, options) = load("\u{feff}data = 'mail'\r\n[limits]\r\nlinks_max = 9\r\n");
+        let options = options.unwrap();
+        assert_eq!(options.limits, Limits { links_max: 9, ..Limits::relay() });
+        assert_eq!(
+            (options.data, options.key_file),
+            (folder.join("mail"), folder.join("relay.key"))
+        );
+        assert!(options.listen.ip().is_loopback() && options.metrics.is_none());
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (text, culprit) in [
+            ("lisen = '127.0.0.1:1'", "lisen"),
+            ("[limits]\nlink_max = 1", "link_max"),
+            ("relay_list = 'relays.toml'", "operator"),
+            ("key_file = 'data/key'", "key_file"),
+            ("connections_max = 0", "connections_max"),
+            ("[urgent_mail]", "command"),
+        ] {
+            let error = load(text).1.unwrap_err().to_string();
+            assert!(error.contains(culprit) && error.contains("relay.toml"), "{error}");
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Phones and relays through the public interface, on real sockets and disks.
+
+#![allow(clippy::unwrap_used)]
+
+mod cluster;
+mod phone;
+mod relays;
+mod saves;

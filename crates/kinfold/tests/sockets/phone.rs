@@ -1,0 +1,177 @@
+//! One phone: its queue, its disk and its end.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use kinfold::memory::MemoryDisk;
+use kinfold::{Busy, DiskError, Error, Event, Key, Notice, Phone, Scope, Vault, VaultContents};
+use tokio::task::JoinSet;
+
+use crate::cluster::*;
+
+/// Holds the phone's thread in a call until the sender is dropped.
+async fn stall(phone: &Phone) -> mpsc::Sender<()> {
+    let (release, released) = mpsc::channel();
+    let (enter, entered) = tokio::sync::oneshot::channel();
+    let phone = phone.clone();
+    let call = move |_: &mut _| Ok((enter.send(()), released.recv()));
+    tokio::spawn(async move { phone.call(call).await });
+    entered.await.unwrap();
+    release
+}
+
+#[tokio::test]
+async fn waiting_calls_share_a_flush_and_those_past_the_bound_are_busy() {
+    let cluster = Cluster::start(0).await;
+    let ann = cluster.phone("ann").await;
+    ann.create_identity().await.unwrap();
+    let before = ann.counters().await.unwrap().store_commits;
+    let release = stall(&ann).await;
+    let mut puts = JoinSet::new();
+    for index in 0..1100 {
+        let ann = ann.clone();
+        puts.spawn(async move { ann.put(&Key::new("", index.to_string()), b"x").await });
+    }
+    for _ in 0..1100 - 1023 {
+        assert_eq!(
+            soon(puts.join_next()).await.unwrap().unwrap(),
+            Err(Error::Busy(Busy::Overloaded))
+        );
+    }
+    drop(release);
+    assert!(puts.join_all().await.iter().all(Result::is_ok));
+    assert!(ann.counters().await.unwrap().store_commits - before < 200);
+
+    ann.kill().await;
+    let ann = cluster.phone("ann").await;
+    assert_eq!(ann.list("", "", None, 2000, Scope::Latest).await.unwrap().len(), 1023);
+}
+
+#[tokio::test]
+async fn a_home_is_open_once_at_a_time_and_a_closed_phone_says_so() {
+    let cluster = Cluster::start(0).await;
+    let ann = cluster.phone("ann").await;
+    let second = Phone::open(cluster.phone_options("ann")).await;
+    assert!(matches!(second, Err(Error::Disk(DiskError::InUse(_)))));
+
+    ann.create_identity().await.unwrap();
+    let mut events = ann.events();
+    let save = ann.put(&"note".into(), b"milk").await.unwrap();
+    let (waited, closed) = tokio::join!(ann.wait_acknowledged(&save), ann.close());
+    assert_eq!((waited, closed), (Err(Error::Closed), Ok(())));
+    assert_eq!(ann.card().await.err(), Some(Error::Closed));
+    let mut notices = Vec::new();
+    while let Some(notice) = events.next().await {
+        notices.push(notice);
+    }
+    assert!(notices.contains(&Notice::Event(Event::Changed(Some(vec!["note".into()])))));
+    assert_eq!(cluster.phone("ann").await.key(), ann.key());
+}
+
+/// An app's vault on a phone that can be locked.
+struct Keychain {
+    vault: Box<dyn Vault>,
+    locked: Arc<AtomicBool>,
+}
+
+impl Keychain {
+    fn unlocked(&mut self) -> Result<&mut dyn Vault, DiskError> {
+        if self.locked.load(SeqCst) {
+            return Err(DiskError::Failed("the phone is locked".into()));
+        }
+        Ok(&mut *self.vault)
+    }
+}
+
+impl Vault for Keychain {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.unlocked()?.load()
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        self.unlocked()?.store(blob)
+    }
+}
+
+#[tokio::test]
+async fn a_phone_reopens_itself_after_its_vault_failed() {
+    let cluster = Cluster::start(1).await;
+    let locked = Arc::new(AtomicBool::new(false));
+    let mut options = cluster.phone_options("ann");
+    let vault = MemoryDisk::default().vault();
+    options.vault = Some(Box::new(Keychain { vault, locked: locked.clone() }));
+    let (ann, guardians) = (Phone::open(options).await.unwrap(), cluster.guardians().await);
+    found(&ann, &guardians).await;
+    connect(guardians.iter().chain([&ann])).await;
+    save(&ann, "before", b"one").await;
+    let mut upload = ann.begin_put(&"photo".into()).await.unwrap();
+    upload.write(&vec![1; 2 << 20]).await.unwrap();
+
+    locked.store(true, SeqCst);
+    for _ in 0..2 {
+        assert!(matches!(ann.put(&"during".into(), b"two").await, Err(Error::Disk(_))));
+    }
+    locked.store(false, SeqCst);
+    eventually("the phone to reopen", async || ann.card().await.ok()).await;
+    assert!(matches!(upload.finish().await, Err(Error::Refused(_))));
+    save(&ann, "after", b"three").await;
+    assert_eq!(value(&ann, "before").await, b"one");
+    assert!(!cluster.home("ann").join("vault").exists());
+}
+
+#[tokio::test]
+async fn a_damaged_store_is_repaired_from_peers() {
+    let cluster = Cluster::start(1).await;
+    let (ann, _guardians, _) = cluster.family().await;
+    let photo = vec![7; 500_000];
+    save(&ann, "photo", &photo).await;
+    ann.close().await.unwrap();
+    for file in std::fs::read_dir(cluster.home("ann").join("data")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes.iter_mut().skip(50_000).step_by(70_001).for_each(|byte| *byte ^= 1);
+        std::fs::write(path, bytes).unwrap();
+    }
+
+    let ann = cluster.phone("ann").await;
+    ann.connect().await.unwrap();
+    let read = async || {
+        let versions = ann.get(&"photo".into(), Scope::Settled).await.ok()?;
+        ann.read(&versions[0]).await.ok()
+    };
+    assert!(eventually("the repair", read).await == photo);
+    assert!(ann.counters().await.unwrap().facts_stored > 0);
+}
+
+#[tokio::test]
+async fn disconnecting_cuts_the_links_of_a_phone_that_is_busy() {
+    let cluster = Cluster::start(1).await;
+    let ann = cluster.phone("ann").await;
+    found(&ann, &cluster.guardians().await).await;
+    ann.connect().await.unwrap();
+    let links = async |count| {
+        let counted =
+            async || (cluster.relays[0].counters().await.ok()?.links == count).then_some(());
+        eventually("the relay's links", counted).await;
+    };
+    links(1).await;
+    let release = stall(&ann).await;
+    let (disconnected, ()) = tokio::join!(ann.disconnect(), async {
+        links(0).await;
+        drop(release);
+    });
+    assert_eq!(disconnected, Ok(()));
+}
+
+#[tokio::test]
+async fn a_wake_ends_when_its_time_is_up() {
+    let cluster = Cluster::start(1).await;
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut options = cluster.phone_options("ann");
+    options.config.relays[0].address = Some(paused.local_addr().unwrap().to_string());
+    let ann = Phone::open(options).await.unwrap();
+    found(&ann, &cluster.guardians().await).await;
+    let report = ann.sync(Duration::from_millis(50)).await.unwrap();
+    assert!(!report.idle && !report.caught_up, "{report:?}");
+}

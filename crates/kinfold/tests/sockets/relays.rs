@@ -1,0 +1,179 @@
+//! Running relays: restarts, changing lists, metrics and urgent mail.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use kinfold::crypto::SigningSecret;
+use kinfold::{
+    Head, Hook, Key, Operation, PeerKey, Phone, Relay, RelayList, RelayOptions, mailboxes,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::oneshot;
+
+use crate::cluster::*;
+
+/// Saves without pause. The returned future stops it, and checks that all were acknowledged.
+fn load(owner: &Phone) -> impl Future<Output = Head> + use<> {
+    let (stop, mut stopped) = oneshot::channel();
+    let owner = owner.clone();
+    let task = tokio::spawn(async move {
+        let mut saves = Vec::new();
+        while saves.is_empty() || stopped.try_recv().is_err() {
+            let key = Key::new("load", saves.len().to_string());
+            saves.push(owner.put(&key, &[0; 300]).await.unwrap());
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        for &save in &saves {
+            acknowledged(&owner, save).await;
+        }
+        saves[saves.len() - 1]
+    });
+    async move {
+        stop.send(()).unwrap();
+        task.await.unwrap()
+    }
+}
+
+#[tokio::test]
+async fn each_relay_is_killed_wiped_and_restarted_under_load() {
+    let mut cluster = Cluster::start(4).await;
+    let (ann, guardians, journal) = cluster.family().await;
+    let stop = load(&ann);
+    for index in 0..4 {
+        cluster.relays[index].kill().await;
+        save(&ann, "while down", &[index as u8]).await;
+        let options = cluster.relay_options(index);
+        std::fs::remove_dir_all(&options.data).unwrap();
+        cluster.relays[index] = Relay::start(options).await.unwrap();
+        assert_eq!(cluster.relays[index].contact(), cluster.contacts[index]);
+    }
+    let last = stop.await;
+    for guardian in &guardians {
+        held(guardian, journal, &last).await;
+    }
+}
+
+#[tokio::test]
+async fn all_relays_are_replaced_under_load_by_signed_lists() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("relays.toml");
+    let secret = SigningSecret::from_bytes([9; 32]);
+    let operator = Some(PeerKey(secret.public()));
+    RelayList::sign(1, Vec::new(), &secret).unwrap().save(&path).unwrap();
+    let mut cluster = Cluster::start_with(5, |options| {
+        (options.relay_list, options.operator) = (Some(path.clone()), operator);
+    })
+    .await;
+    let all = cluster.contacts.clone();
+    RelayList::sign(2, all[..2].to_vec(), &secret).unwrap().save(&path).unwrap();
+    // The app ships with the first two.
+    cluster.contacts.truncate(2);
+    let open = async |name: &str| {
+        let options = kinfold::PhoneOptions { operator, ..cluster.phone_options(name) };
+        Phone::open(options).await.unwrap()
+    };
+    let mut phones = Vec::new();
+    for name in ["ann", "bob", "cy", "di", "ed", "flo"] {
+        phones.push(open(name).await);
+    }
+    found(&phones[0], &phones[1..]).await;
+    connect(&phones).await;
+    save(&phones[0], "first", b"one").await;
+
+    let stop = load(&phones[0]);
+    for (version, relays) in [(3, &all[..]), (4, &all[2..])] {
+        RelayList::sign(version, relays.to_vec(), &secret).unwrap().save(&path).unwrap();
+        for phone in &phones {
+            eventually("the list", async || (phone.relays().await.ok()? == relays).then_some(()))
+                .await;
+        }
+        save(&phones[0], "after a change", b"two").await;
+    }
+    for old in &cluster.relays[..2] {
+        old.close().await.unwrap();
+    }
+    stop.await;
+
+    phones[0].close().await.unwrap();
+    let ann = open("ann").await;
+    assert_eq!(ann.relays().await.unwrap(), all[2..]);
+    ann.connect().await.unwrap();
+    save(&ann, "last", b"three").await;
+}
+
+#[tokio::test]
+async fn relays_that_do_not_list_each_other_are_dialled_one_by_one() {
+    let cluster = Cluster::start(8).await;
+    cluster.relays.iter().for_each(|relay| relay.set_relays(Vec::new()));
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    found(&ann, &guardians).await;
+    let save = ann.put(&"note".into(), b"milk").await.unwrap();
+    for phone in [&ann, &guardians[0], &guardians[1], &guardians[2], &ann] {
+        assert!(phone.sync(PATIENCE).await.unwrap().caught_up);
+    }
+    acknowledged(&ann, save).await;
+}
+
+#[tokio::test]
+async fn only_a_journals_own_relays_keep_it() {
+    let cluster = Cluster::start(5).await;
+    let (ann, _guardians, journal) = cluster.family().await;
+    ann.sync(PATIENCE).await.unwrap();
+    let own = mailboxes(&journal.0, &cluster.contacts, 2);
+    for relay in &cluster.relays {
+        let stored = relay.counters().await.unwrap().facts_stored;
+        assert_eq!(stored > 0, own.contains(&&relay.contact()));
+    }
+}
+
+#[tokio::test]
+async fn a_relay_names_the_absent_guardians_that_an_agreement_waits_for() {
+    let named = Arc::new(Mutex::new(Vec::new()));
+    let log = named.clone();
+    let hook = Hook::new(move |phone: &PeerKey| log.lock().unwrap().push(*phone));
+    let cluster =
+        Cluster::start_with(1, |options| options.on_urgent_mail = Some(hook.clone())).await;
+    let (ann, guardians, _) = cluster.family().await;
+    for guardian in &guardians {
+        guardian.close().await.unwrap();
+    }
+    let alone = async || (cluster.relays[0].counters().await.ok()?.links == 1).then_some(());
+    eventually("the guardians to leave", alone).await;
+    named.lock().unwrap().clear();
+    ann.propose(Operation::Rotate).await.unwrap();
+    let all =
+        async || guardians.iter().all(|g| named.lock().unwrap().contains(&g.key())).then_some(());
+    eventually("urgent mail", all).await;
+    assert!(!named.lock().unwrap().contains(&ann.key()));
+}
+
+async fn get(address: SocketAddr, path: &str) -> String {
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    stream
+        .write_all(format!("GET {path} HTTP/1.1\r\nHost: relay\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    let mut response = String::new();
+    soon(stream.read_to_string(&mut response)).await.unwrap();
+    response
+}
+
+#[tokio::test]
+async fn metrics_and_health_are_served_until_the_relay_closes() {
+    let serve = |options: &mut RelayOptions| options.metrics = Some(([127, 0, 0, 1], 0).into());
+    let cluster = Cluster::start_with(1, serve).await;
+    let _family = cluster.family().await;
+    let address = cluster.relays[0].metrics_address().unwrap();
+    assert!(get(address, "/health").await.starts_with("HTTP/1.1 200"));
+    assert!(get(address, "/other").await.starts_with("HTTP/1.1 404"));
+    let metrics = get(address, "/metrics").await;
+    for line in ["# TYPE kinfold_links gauge", "kinfold_links 6", "kinfold_connections 6"] {
+        assert!(metrics.lines().any(|shown| shown == line), "{line} is not in {metrics}");
+    }
+    assert!(metrics.contains("# TYPE kinfold_facts_stored_total counter"));
+
+    cluster.relays[0].close().await.unwrap();
+    let again = RelayOptions { metrics: Some(address), ..cluster.relay_options(0) };
+    assert!(Relay::start(again).await.is_ok());
+}

@@ -1,0 +1,117 @@
+//! From a save to its acknowledgement, and back after a loss.
+
+use std::sync::{Arc, Mutex};
+
+use kinfold::{Event, Hook, OperationState, Phone, SaveState, Scope};
+
+use crate::cluster::*;
+
+#[tokio::test]
+async fn two_guardians_acknowledge_nothing_and_a_third_everything() {
+    let cluster = Cluster::start(2).await;
+    let (ann, guardians, journal) = cluster.family().await;
+    for guardian in &guardians[2..] {
+        guardian.disconnect().await.unwrap();
+    }
+    let save = ann.put(&"note".into(), b"milk").await.unwrap();
+    eventually("two receipts", async || {
+        let status = ann.status(journal).await.unwrap();
+        let whole = status.members.iter().filter(|m| m.receipted_facts == Some(status.facts));
+        (whole.count() == 2).then_some(())
+    })
+    .await;
+    assert_eq!(ann.save_state(&save).await, Ok(SaveState::Pending));
+    assert_eq!(ann.get(&"note".into(), Scope::Settled).await, Ok(Vec::new()));
+
+    guardians[4].connect().await.unwrap();
+    acknowledged(&ann, save).await;
+}
+
+#[tokio::test]
+async fn phones_that_are_never_open_together_acknowledge_through_routed_mailboxes() {
+    let cluster = Cluster::start(5).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    found(&ann, &guardians).await;
+    let save = ann.put(&"note".into(), b"milk").await.unwrap();
+    for phone in guardians.iter().chain([&ann]) {
+        phone.close().await.unwrap();
+    }
+    for name in ["ann", "guardian-0", "guardian-2", "guardian-4", "ann"] {
+        let phone = cluster.phone(name).await;
+        let report = phone.sync(PATIENCE).await.unwrap();
+        assert!(report.idle && report.caught_up, "{name}: {report:?}");
+        assert!(report.traffic.connections <= 2, "{name}: {report:?}");
+        phone.close().await.unwrap();
+    }
+    assert_eq!(cluster.phone("ann").await.save_state(&save).await, Ok(SaveState::Acknowledged));
+}
+
+#[tokio::test]
+async fn phones_with_no_relays_acknowledge_among_themselves() {
+    let cluster = Cluster::start(0).await;
+    let (ann, ..) = cluster.family().await;
+    save(&ann, "photo", &[7; 300_000]).await;
+}
+
+#[tokio::test]
+async fn a_streamed_value_is_recovered_byte_for_byte_from_three_guardians() {
+    let cluster = Cluster::start(3).await;
+    let (ann, guardians, journal) = cluster.family().await;
+    let photo: Vec<u8> = (0..800_001_u32).flat_map(u32::to_le_bytes).collect();
+    acknowledged(&ann, ann.put_from(&"photo".into(), &photo[..]).await.unwrap()).await;
+    for phone in [&ann, &guardians[0], &guardians[1]] {
+        phone.kill().await;
+    }
+
+    let new = cluster.phone("ann-2").await;
+    new.connect().await.unwrap();
+    let link = guardians[2].recovery_link(journal).await.unwrap();
+    let (recovery, request) = new.recover(&link).await.unwrap();
+    for guardian in &guardians[2..] {
+        let question = guardian.hand_request(&request).await.unwrap();
+        guardian.answer(journal, question, true).await.unwrap();
+    }
+    assert!(matches!(soon(new.wait_operation(recovery)).await, Ok(OperationState::Done(_))));
+    let versions = new.get(&"photo".into(), Scope::Settled).await.unwrap();
+    let mut restored = Vec::new();
+    assert_eq!(new.read_to(&versions[0], &mut restored).await, Ok(photo.len() as u64));
+    assert!(restored == photo);
+}
+
+#[tokio::test]
+async fn a_guardian_reports_a_fact_as_held_before_its_receipt_counts() {
+    let cluster = Cluster::start(1).await;
+    let (ann, guardians, _) = cluster.family().await;
+    for guardian in &guardians[2..] {
+        guardian.kill().await;
+    }
+    let reported = Arc::new(Mutex::new(Vec::new()));
+    let mut options = cluster.phone_options("guardian-2");
+    let log = reported.clone();
+    options.config.report_held = true;
+    options.online = true;
+    options.on_event = Some(Hook::new(move |event| {
+        if let Event::Held(_, facts) = event {
+            // A receipt that did not wait for this hook would win the race.
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            log.lock().unwrap().extend(facts.clone());
+        }
+    }));
+    let _third = Phone::open(options).await.unwrap();
+    let save = save(&ann, "note", b"milk").await;
+    assert!(reported.lock().unwrap().contains(&save.fact));
+}
+
+#[tokio::test]
+async fn a_phone_outside_the_roster_gets_nothing() {
+    let cluster = Cluster::start(3).await;
+    let (ann, guardians, journal) = cluster.family().await;
+    // It knows the journal's name and its members, but has no approval.
+    let stranger = cluster.phone("stranger").await;
+    stranger.recover(&guardians[0].recovery_link(journal).await.unwrap()).await.unwrap();
+    stranger.connect().await.unwrap();
+    save(&ann, "note", b"milk").await;
+    assert!(stranger.sync(PATIENCE).await.unwrap().traffic.received_bytes > 0);
+    assert_eq!(stranger.counters().await.unwrap().facts_stored, 0);
+    assert!(stranger.get(&"note".into(), Scope::Latest).await.is_err());
+}
