@@ -5,10 +5,21 @@ use std::process::ExitCode;
 
 use crate::generate::{Scenario, generate};
 use crate::script::{Script, ScriptError};
+use crate::{bench, run};
 
 /// A `kinfold fleet` command.
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Run a script on real processes, sockets and disks
+    Run {
+        /// The script, in JSON Lines
+        script: PathBuf,
+        #[command(flatten)]
+        #[allow(missing_docs)]
+        options: run::Options,
+    },
+    /// Measure the main job, from save to acknowledgement, in a real run of about a minute
+    Bench(bench::Options),
     /// Draw a script from a scenario, and print it
     Generate {
         /// The scenario, in TOML
@@ -29,6 +40,12 @@ pub enum Command {
         /// The script, in JSON Lines
         script: PathBuf,
     },
+    /// Be a host of `fleet run`
+    #[command(hide = true)]
+    Host,
+    /// Be a relay of `fleet run`
+    #[command(hide = true)]
+    Relay,
 }
 
 /// Runs a command. It exits 2 for a malformed script, and 1 for any other failure.
@@ -40,6 +57,15 @@ pub fn run(command: Command) -> ExitCode {
 
 fn dispatch(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Run { script, options } => {
+            let script = Script::load(&script)?;
+            let lag = run::run(&script, &options)?;
+            eprintln!("{script}; hosts lagged by at most {lag:.3} script seconds");
+            Ok(())
+        }
+        Command::Bench(options) => bench::run(&options),
+        Command::Host => run::host::serve(),
+        Command::Relay => run::relays::serve(),
         Command::Generate { scenario, seed, settings } => {
             let mut scenario = Scenario::load(&scenario, &settings)?;
             scenario.seed = seed.unwrap_or(scenario.seed);

@@ -3,9 +3,11 @@
 //! The formats and commands are described in `docs/fleet.md`.
 
 pub mod actor;
+pub mod bench;
 pub mod command;
 pub mod generate;
 pub mod history;
 pub mod hostile;
+pub mod run;
 pub mod script;
 pub mod sim;

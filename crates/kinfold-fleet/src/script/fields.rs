@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use kinfold_core::limits::NAME_BYTES_MAX;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
@@ -60,8 +61,8 @@ impl Names {
     }
 
     pub fn declare(&mut self, name: &str) -> Checked<()> {
-        if name.is_empty() {
-            return Err(format!("the {}'s name is empty", self.kind));
+        if !(1..=NAME_BYTES_MAX).contains(&name.len()) {
+            return Err(format!("the {}'s name must have 1 to {NAME_BYTES_MAX} bytes", self.kind));
         }
         match self.declared.insert(name.into()) {
             false => Err(format!("{} {name:?} is declared twice", self.kind)),

@@ -1,0 +1,132 @@
+//! The relays of a run: the process of each, and the runner's hold on them.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use kinfold::{Contact, PeerKey, Relay, RelayOptions};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpSocket;
+
+use super::child::{self, Child};
+use super::folder::{self, Folder};
+use super::usage::{Meter, Usage};
+use crate::history::Event;
+use crate::script::RelayState;
+
+/// All relays of a run.
+pub struct Relays {
+    slots: Vec<Slot>,
+    contacts: Vec<Contact>,
+}
+
+/// One relay, through all its deaths.
+struct Slot {
+    home: PathBuf,
+    /// Bound and never listening. While the relay is down, it refuses dials and keeps the port.
+    port: TcpSocket,
+    process: Option<(Child, Box<dyn Iterator<Item = Usage> + Send>)>,
+    used: Usage,
+}
+
+/// What the runner tells a relay's process, which answers each with its [`Usage`].
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Serve { home: PathBuf, listen: SocketAddr, relays: Vec<Contact> },
+    StartMeter,
+    ReadMeter,
+}
+
+/// The body of a relay's process.
+pub fn serve() -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let (mut meter, mut _relay) = (Meter::default(), None);
+    for order in child::orders() {
+        match order {
+            Order::Serve { home, listen, relays } => {
+                let options = RelayOptions { listen, relays, ..RelayOptions::new(home) };
+                _relay = Some(runtime.block_on(Relay::start(options))?);
+            }
+            Order::StartMeter => meter = Meter::start()?,
+            Order::ReadMeter => {}
+        }
+        child::report(&meter.read()?);
+    }
+    std::process::exit(0)
+}
+
+impl Relays {
+    /// Starts `count` relays on loopback.
+    pub fn start(folder: &Folder, count: usize) -> anyhow::Result<Self> {
+        let mut relays = Self { slots: Vec::new(), contacts: Vec::new() };
+        for index in 0..count {
+            let (home, port) = (folder.relay(index), TcpSocket::new_v4()?);
+            port.set_reuseaddr(true)?;
+            port.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+            std::fs::create_dir_all(&home)?;
+            let key = PeerKey(kinfold::open_key_file(&RelayOptions::new(&home).key_file)?.public());
+            relays.contacts.push(Contact { key, address: Some(port.local_addr()?.to_string()) });
+            relays.slots.push(Slot { home, port, process: None, used: Usage::default() });
+        }
+        relays.set(RelayState::Up, None)?;
+        Ok(relays)
+    }
+
+    pub fn contacts(&self) -> &[Contact] {
+        &self.contacts
+    }
+
+    /// Leaves all that they have used so far out of their `stats`.
+    pub fn start_meters(&mut self) -> anyhow::Result<()> {
+        self.slots.iter_mut().try_for_each(|slot| slot.ask(&Order::StartMeter).map(drop))
+    }
+
+    /// Does a `relays` line. An index past the last relay names none.
+    pub fn set(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()> {
+        let slots = self.slots.iter_mut().enumerate();
+        for (index, slot) in slots.filter(|(index, _)| only.is_none_or(|only| only == *index)) {
+            if state != RelayState::Up {
+                slot.kill()?;
+            }
+            if state == RelayState::Wipe {
+                folder::remove(&RelayOptions::new(&slot.home).data)?;
+            }
+            if state != RelayState::Down && slot.process.is_none() {
+                slot.spawn(index, self.contacts.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Kills them, and returns the `stats` of each, summed over its lives.
+    pub fn finish(mut self) -> anyhow::Result<Vec<Event>> {
+        self.set(RelayState::Down, None)?;
+        let stats = |(index, slot): (usize, &Slot)| slot.used.event(format!("relay-{index}"));
+        Ok(self.slots.iter().enumerate().map(stats).collect())
+    }
+}
+
+impl Slot {
+    fn spawn(&mut self, index: usize, relays: Vec<Contact>) -> anyhow::Result<()> {
+        let (child, answers) = Child::spawn("relay", index)?;
+        self.process = Some((child, Box::new(answers)));
+        let (home, listen) = (self.home.clone(), self.port.local_addr()?);
+        self.ask(&Order::Serve { home, listen, relays }).map(drop)
+    }
+
+    /// Sends SIGKILL, so that the relay neither commits nor says goodbye.
+    fn kill(&mut self) -> anyhow::Result<()> {
+        let life = self.ask(&Order::ReadMeter)?;
+        self.process = None;
+        self.used.peak_rss_bytes = self.used.peak_rss_bytes.max(life.peak_rss_bytes);
+        self.used.cpu_seconds += life.cpu_seconds;
+        self.used.sent_bytes += life.sent_bytes;
+        Ok(())
+    }
+
+    fn ask(&mut self, order: &Order) -> anyhow::Result<Usage> {
+        let Some((child, answers)) = &mut self.process else { return Ok(Usage::default()) };
+        child.send(order)?;
+        answers.next().with_context(|| format!("{} has stopped", child.name()))
+    }
+}
