@@ -1,0 +1,241 @@
+//! The list of commands, and the options that all of them take.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::cluster::{demo, up};
+use crate::commands::{
+    care, chain, data, folders, operations, people, recovery, relay, requests, running, status,
+};
+use crate::control::Client;
+use crate::failure::{Kind, Result};
+use crate::input;
+use crate::output::Output;
+
+const EXIT_CODES: &str = "Try `kinfold demo` first.
+
+Exit codes: 0 done, 1 failed, 2 invalid input, 3 not found, 4 refused, 5 not yet, 6 full";
+
+/// Your identity and data, held by your devices and your guardians
+#[derive(Parser)]
+#[command(name = "kinfold", version, after_help = EXIT_CODES)]
+pub struct Arguments {
+    #[command(flatten)]
+    pub globals: Globals,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(clap::Args)]
+pub struct Globals {
+    /// The phone's folder [default: ~/.kinfold]
+    #[arg(long, global = true, env = "KINFOLD_HOME", value_name = "DIR")]
+    #[arg(help_heading = "Global options")]
+    home: Option<PathBuf>,
+    /// Stop waiting after this long, such as 30s or 2h, and exit with 5
+    #[arg(long, global = true, value_parser = input::duration, value_name = "TIME")]
+    #[arg(help_heading = "Global options")]
+    pub timeout: Option<Duration>,
+    #[command(flatten)]
+    pub output: Output,
+}
+
+impl Globals {
+    /// The phone's folder.
+    pub fn home(&self) -> Result<PathBuf> {
+        let default = || std::env::home_dir().map(|home| home.join(".kinfold"));
+        let home = self.home.clone().or_else(default);
+        home.ok_or_else(|| Kind::Invalid.because("HOME is not set, so pass --home"))
+    }
+
+    /// The phone, through its `serve` if one runs.
+    pub fn phone(&self) -> Result<Client> {
+        Client::open(&self.home()?, self.timeout)
+    }
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show the whole story on a throwaway cluster: save, lose every device, recover
+    Demo(demo::Demo),
+    /// Start a local cluster: 2 relays, an owner and 5 guardians
+    Up(up::Up),
+    /// Stop the local cluster
+    Down(up::Down),
+
+    /// Make a phone in the home folder
+    Init(people::Init),
+    /// Print this phone's contact card, or read someone else's
+    Card(people::ShowCard),
+    /// Keep the phone online, and let other commands work through it
+    Serve(running::Serve),
+    /// Wake once: fetch, do every step that is due, and publish
+    Sync(running::Sync),
+    /// Print changes as they happen
+    Watch,
+    /// Show what is pending, and which guardian holds what
+    Status(status::ShowStatus),
+
+    /// Make an identity, with this phone as its first device
+    Create,
+    /// Print an invitation to be a guardian, a friend or a device
+    Invite(people::Invite),
+    /// Accept an invitation, and print the acceptance to send back
+    Accept(people::Accept),
+    /// Take in someone's acceptance
+    Admit(people::Admit),
+    /// Seat everyone admitted, and sign the identity's genesis
+    Found(people::Found),
+
+    /// Save a value
+    Put(data::Put),
+    /// Print a value
+    Get(data::Get),
+    /// Delete a key
+    Delete(data::Delete),
+    /// List keys
+    List(data::List),
+    /// List the contexts that have keys
+    Contexts,
+    /// Save every file in a folder
+    Import(folders::Import),
+    /// Write every value to a folder
+    Export(folders::Export),
+    /// Stay online until every save is acknowledged
+    Wait,
+
+    /// Change the data key
+    Rotate(operations::Waiting),
+    /// Give this device a new key
+    ReplaceKey(operations::Waiting),
+    /// List, add or remove the owner's devices
+    Devices(operations::Devices),
+    /// List or change the guardians, friends, threshold and waiting period
+    Guardians(operations::Guardians),
+    /// Let replicas drop overwritten and deleted values
+    Compact(operations::Waiting),
+    /// List this phone's operations, wait for one or cancel one
+    Operations(operations::Operations),
+
+    /// List what people ask of this guardian, or take in a request to recover
+    Requests(requests::Requests),
+    /// Say yes to a request
+    Approve(requests::Chosen),
+    /// Say no to a request, or withdraw a yes that is still held back
+    Decline(requests::Chosen),
+    /// Tell your guardians that a request to recover your identity is not yours
+    Object(requests::Chosen),
+    /// Print the recovery link of someone whom you guard
+    Link(recovery::Link),
+    /// Recover an identity on this phone, or show how far that has come
+    Recover(recovery::Recover),
+
+    /// Print an identity's commit chain
+    Chain(chain::Export),
+    /// Check a commit chain offline
+    Verify(chain::Verify),
+    /// Show whether you could recover today
+    Health(care::ShowHealth),
+    /// Check the stored bytes, and repair them from peers
+    Scrub,
+    /// Stop guarding someone
+    Resign(care::Resign),
+    /// List the people whom you guarded before your own recovery
+    Wards,
+
+    /// Run a relay
+    Relay(relay::Run),
+    /// Sign or check the list of relays that phones follow
+    #[command(subcommand)]
+    RelayList(relay::List),
+    /// Run, simulate and measure many phones from a script
+    #[command(subcommand)]
+    Fleet(kinfold_fleet::command::Command),
+    /// Print completions for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    pub fn run(self, globals: &Globals) -> Result<ExitCode> {
+        let report = match self {
+            Self::Fleet(command) => return Ok(kinfold_fleet::command::run(command)),
+            Self::Completions { shell } => return completions(shell).map(succeed),
+            Self::Serve(command) => return command.run(globals).map(succeed),
+            Self::Relay(command) => return command.run(globals).map(succeed),
+            Self::Watch => return running::watch(globals).map(succeed),
+            Self::Get(command) => return command.run(globals).map(succeed),
+            Self::List(command) => command.run(globals),
+            Self::Demo(command) => command.run(globals),
+            Self::Up(command) => command.run(globals),
+            Self::Down(command) => command.run(),
+            Self::Init(command) => command.run(globals),
+            Self::Card(command) => command.run(globals),
+            Self::Sync(command) => command.run(globals),
+            Self::Status(command) => command.run(globals),
+            Self::Create => people::create(globals),
+            Self::Invite(command) => command.run(globals),
+            Self::Accept(command) => command.run(globals),
+            Self::Admit(command) => command.run(globals),
+            Self::Found(command) => command.run(globals),
+            Self::Put(command) => command.run(globals),
+            Self::Delete(command) => command.run(globals),
+            Self::Contexts => data::contexts(globals),
+            Self::Import(command) => command.run(globals),
+            Self::Export(command) => command.run(globals),
+            Self::Wait => data::wait(globals),
+            Self::Rotate(waiting) => waiting.run(globals, kinfold::Operation::Rotate),
+            Self::ReplaceKey(waiting) => waiting.run(globals, kinfold::Operation::ReplaceKey),
+            Self::Compact(waiting) => waiting.run(globals, kinfold::Operation::Compact),
+            Self::Devices(command) => command.run(globals),
+            Self::Guardians(command) => command.run(globals),
+            Self::Operations(command) => command.run(globals),
+            Self::Requests(command) => command.run(globals),
+            Self::Approve(chosen) => chosen.answer(globals, true),
+            Self::Decline(chosen) => chosen.answer(globals, false),
+            Self::Object(chosen) => chosen.object(globals),
+            Self::Link(command) => command.run(globals),
+            Self::Recover(command) => command.run(globals),
+            Self::Chain(command) => command.run(globals),
+            Self::Verify(command) => command.run(),
+            Self::Health(command) => command.run(globals),
+            Self::Scrub => care::scrub(globals),
+            Self::Resign(command) => command.run(globals),
+            Self::Wards => care::wards(globals),
+            Self::RelayList(command) => command.run(),
+        };
+        globals.output.show(report?).map(succeed)
+    }
+}
+
+fn succeed((): ()) -> ExitCode {
+    ExitCode::SUCCESS
+}
+
+fn completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "kinfold", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_options_clash() {
+        Arguments::command().debug_assert();
+    }
+
+    #[test]
+    fn the_manual_has_every_command() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/cli.md");
+        let manual = std::fs::read_to_string(path).unwrap();
+        for command in Arguments::command().get_subcommands() {
+            assert!(manual.contains(&format!("`{}", command.get_name())), "{command} is missing");
+        }
+    }
+}

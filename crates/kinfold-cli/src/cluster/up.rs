@@ -1,0 +1,126 @@
+//! `up` and `down`.
+//!
+//! Each process holds a lock on its own pid file, as its standard input. The lock ends with the
+//! process, so `down` never signals a stranger that has been given the same id since.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use super::{Cluster, GUARDIANS, Lifetime, OWNER};
+use crate::arguments::Globals;
+use crate::failure::{About, Kind, Result};
+use crate::output::{Report, counted};
+
+/// The folder of pid files. It also marks its parent as a cluster's.
+const PIDS: &str = "kinfold-pids";
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// The cluster's folder. One that `up` made before is started again
+    #[arg(default_value = "kinfold-cluster")]
+    dir: PathBuf,
+    /// How many relays a new cluster has. With 0, phones dial each other
+    #[arg(long, default_value = "2", value_parser = clap::value_parser!(u8).range(..=16))]
+    relays: u8,
+}
+
+impl Up {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let spinner = globals.output.spinner("Starting");
+        spinner.enable_steady_tick(std::time::Duration::from_millis(100));
+        let mut cluster = Cluster::open(&std::env::current_exe()?, &self.dir, Lifetime::Detached)?;
+        if self.dir.join(PIDS).is_dir() {
+            let phones = GUARDIANS.into_iter().chain([OWNER]).map(String::from);
+            for name in cluster.relays().into_iter().chain(phones) {
+                if cluster.home(&name).exists() && running(&pid_path(&self.dir, &name))?.is_none() {
+                    cluster.start(&name)?;
+                }
+            }
+        } else if self.dir.read_dir().at(&self.dir)?.next().is_some() {
+            return Err(Kind::Invalid.because("the folder is not empty")).at(&self.dir);
+        } else {
+            fs::create_dir(self.dir.join(PIDS)).at(&self.dir)?;
+            cluster.found(self.relays.into(), &[])?;
+        }
+        let (relays, owner) = (cluster.relays(), self.dir.join(OWNER));
+        cluster.detach();
+        let homes: Vec<_> = GUARDIANS.map(|name| self.dir.join(name).display().to_string()).into();
+        let (relays, owner, dir) = (relays.len(), owner.display(), self.dir.display());
+        Ok(Report::new(json!({ "owner": owner.to_string(), "guardians": homes, "relays": relays }))
+            .line(format!(
+                "Running in {dir}: {}, the owner {OWNER}, and the guardians {}.",
+                counted(relays, "relay"),
+                GUARDIANS.join(", "),
+            ))
+            .hint(format!("Try:   kinfold --home {owner} put note hello --wait"))
+            .hint(format!("       kinfold --home {owner} status"))
+            .hint(format!("Stop:  kinfold down {dir}")))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Down {
+    /// The cluster's folder
+    #[arg(default_value = "kinfold-cluster")]
+    dir: PathBuf,
+    /// Also delete the folder, with all its phones and data
+    #[arg(long)]
+    delete: bool,
+}
+
+impl Down {
+    pub fn run(self) -> Result<Report> {
+        if !self.dir.join(PIDS).is_dir() {
+            return Err(Kind::NotFound.because("no cluster is here")).at(&self.dir);
+        }
+        let mut stopping = Vec::new();
+        for entry in self.dir.join(PIDS).read_dir()? {
+            let path = entry?.path();
+            if let Some(pid) = running(&path)? {
+                kill_process(pid, Signal::TERM).map_err(std::io::Error::from).at(&path)?;
+                stopping.push(path);
+            }
+        }
+        stopping.iter().try_for_each(|path| File::open(path).and_then(|f| f.lock()).at(path))?;
+        if self.delete {
+            fs::remove_dir_all(&self.dir).at(&self.dir)?;
+        }
+        Ok(Report::new(json!({ "stopped": stopping.len(), "deleted": self.delete })).line(format!(
+            "Stopped {}, and {} {}.",
+            counted(stopping.len(), "node"),
+            if self.delete { "deleted" } else { "kept" },
+            self.dir.display(),
+        )))
+    }
+}
+
+/// An empty, locked pid file for the process `name` to inherit.
+pub(super) fn lock_pid_file(dir: &Path, name: &str) -> Result<File> {
+    let path = pid_path(dir, name);
+    let file = File::options().create(true).append(true).open(&path).at(&path)?;
+    file.try_lock().map_err(std::io::Error::from).and_then(|()| file.set_len(0)).at(&path)?;
+    Ok(file)
+}
+
+fn pid_path(dir: &Path, name: &str) -> PathBuf {
+    dir.join(PIDS).join(name)
+}
+
+/// The process that holds this pid file, if one does.
+fn running(path: &Path) -> Result<Option<Pid>> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    match File::open(path).at(path)?.try_lock() {
+        Ok(()) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error).at(path),
+        Err(TryLockError::WouldBlock) => {
+            let number = fs::read_to_string(path).at(path)?.trim().parse::<i32>().ok();
+            let pid = number.filter(|&number| number > 1).and_then(Pid::from_raw);
+            pid.map(Some).ok_or(Kind::Busy.because("the process is still starting")).at(path)
+        }
+    }
+}

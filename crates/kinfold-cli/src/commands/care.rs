@@ -1,0 +1,106 @@
+//! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
+
+use kinfold::{GuardianHealth, Invitation};
+use serde_json::json;
+
+use super::{SYNC_HINT, journal_of, statuses};
+use crate::arguments::Globals;
+use crate::control::{PIECE_BYTES, Scrubbed};
+use crate::failure::Result;
+use crate::output::{Report, table, when, word};
+
+/// How much a scrub reads before it lets the phone do other work.
+const SCRUB_STEP_BYTES: u64 = 8 * PIECE_BYTES as u64;
+
+#[derive(clap::Args)]
+pub struct ShowHealth {
+    /// Challenge every guardian now. Each answers in its next wake
+    #[arg(long)]
+    check: bool,
+}
+
+impl ShowHealth {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        if self.check {
+            phone.check_health()?;
+        }
+        let health = phone.health()?;
+        let row = |guardian: &GuardianHealth| {
+            let note = match guardian.resigned_until_s {
+                _ if guardian.needs_seat => "needs a new seat".into(),
+                None => String::new(),
+                until_s => format!("resigned; its notice ends {}", when(until_s)),
+            };
+            [
+                guardian.name.clone(),
+                format!("{:.12}", guardian.phone),
+                when(guardian.proved_s),
+                note,
+            ]
+        };
+        let verdict = if health.recoverable {
+            "You could recover today: a quorum has"
+        } else {
+            "Not shown to be recoverable: no quorum has"
+        };
+        Ok(Report::new(json!(health))
+            .line(format!("{verdict} proved, in the last 30 days, that it holds your data."))
+            .lines(table(["GUARDIAN", "PHONE", "PROVED", ""], health.guardians.iter().map(row)))
+            .hint_if(self.check, "Challenged. Look again once the guardians have woken.")
+            .hint_if(self.check && phone.is_alone(), SYNC_HINT))
+    }
+}
+
+pub fn scrub(globals: &Globals) -> Result<Report> {
+    let mut phone = globals.phone()?;
+    let bytes: u64 = statuses(&mut phone)?.iter().map(|status| status.bytes).sum();
+    let bar = globals.output.bytes_bar("Scrubbing", bytes);
+    // The phone's own slow scrub may be part of the way through, so only the second pass is whole.
+    let mut ends = 0;
+    while ends < 2 {
+        match phone.scrub(SCRUB_STEP_BYTES)? {
+            Scrubbed::Part => bar.inc(SCRUB_STEP_BYTES * ends),
+            Scrubbed::End => ends += 1,
+            Scrubbed::Damage(what) => {
+                return Ok(Report::new(json!({ "damage": what }))
+                    .line(format!("Found damage, and dropped what it hit: {what}"))
+                    .hint_if(phone.is_alone(), "Run `kinfold sync` to fetch that again."));
+            }
+        }
+    }
+    Ok(Report::new(json!({ "damage": null })).line("No damage."))
+}
+
+#[derive(clap::Args)]
+pub struct Resign {
+    /// Their name or identity
+    owner: String,
+}
+
+impl Resign {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let status = journal_of(&mut phone, Some(&self.owner))?;
+        phone.resign(status.journal)?;
+        Ok(Report::new(json!({ "owner": status.owner, "journal": status.journal }))
+            .line(format!("Resigned as {}'s {}.", status.owner, word(status.role)))
+            .hint("A guardian keeps the data until it is replaced, or for 30 days.")
+            .hint_if(phone.is_alone(), SYNC_HINT))
+    }
+}
+
+pub fn wards(globals: &Globals) -> Result<Report> {
+    let wards = globals.phone()?.wards()?;
+    let json = |ward: &Invitation| json!({ "owner": ward.owner, "role": ward.role, "invitation": ward.to_string() });
+    let lines = |ward: &Invitation| {
+        [format!("You were {}'s {}:", ward.owner, word(ward.role)), format!("  {ward}")]
+    };
+    Ok(Report::new(json!({ "wards": wards.iter().map(json).collect::<Vec<_>>() }))
+        .lines(wards.iter().flat_map(lines))
+        .hint(if wards.is_empty() {
+            "There is nobody to guard again."
+        } else {
+            "Run `kinfold accept` on each invitation, and send its owner the acceptance."
+        }))
+}

@@ -1,0 +1,217 @@
+//! `put`, `get`, `delete`, `list`, `contexts` and `wait`.
+
+use std::io::{self, IsTerminal, Write};
+use std::path::PathBuf;
+
+use base64::engine::general_purpose::STANDARD;
+use base64::write::EncoderWriter;
+use kinfold::{Head, Key, SaveState, Scope, Version};
+use serde_json::{Value, json};
+
+use super::SYNC_HINT;
+use super::values::{self, Saves};
+use crate::arguments::Globals;
+use crate::control::Client;
+use crate::failure::{About, Kind, Result};
+use crate::input;
+use crate::output::{Report, Terminal, table, word};
+
+#[derive(clap::Args)]
+pub struct Context {
+    /// The namespace of the keys
+    #[arg(long, short, default_value = "", hide_default_value = true)]
+    pub context: String,
+}
+
+impl Context {
+    pub fn key(&self, name: impl Into<String>) -> Key {
+        Key::new(&self.context, name)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Writing {
+    #[command(flatten)]
+    pub context: Context,
+    /// Stay online until it is acknowledged
+    #[arg(long, short)]
+    pub wait: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Reading {
+    #[command(flatten)]
+    pub context: Context,
+    /// Leave out pending saves
+    #[arg(long)]
+    settled: bool,
+}
+
+impl Reading {
+    pub fn scope(&self) -> Scope {
+        if self.settled { Scope::Settled } else { Scope::Latest }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Put {
+    key: String,
+    /// The value [default: standard input]
+    value: Option<String>,
+    /// Take the value from this file
+    #[arg(long, short, conflicts_with = "value")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    writing: Writing,
+}
+
+impl Put {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut bytes = 0;
+        let source = match (self.value, &self.file) {
+            (Some(value), _) => Box::new(io::Cursor::new(value)),
+            (None, Some(path)) => {
+                bytes = path.metadata().map_or(0, |file| file.len());
+                values::check_length(bytes).at(path)?;
+                input::open(path)?
+            }
+            (None, None) if io::stdin().is_terminal() => {
+                return Err(Kind::Invalid.because("give a value, pass --file, or pipe one in"));
+            }
+            (None, None) => Box::new(io::stdin()),
+        };
+        let mut phone = globals.phone()?;
+        let key = self.writing.context.key(self.key);
+        let source = globals.output.bytes_bar("Saving", bytes).wrap_read(source);
+        let save = values::save(&mut phone, key.clone(), source)?;
+        saved(&mut phone, globals, key, save, self.writing.wait)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Delete {
+    key: String,
+    #[command(flatten)]
+    writing: Writing,
+}
+
+impl Delete {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let key = self.writing.context.key(self.key);
+        versions(&mut phone, &key, Scope::Latest)?;
+        let save = phone.delete(key.clone())?;
+        saved(&mut phone, globals, key, save, self.writing.wait)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Get {
+    key: String,
+    /// Which of several concurrent values, from 1
+    #[arg(long, value_name = "N", default_value = "1")]
+    nth: std::num::NonZeroUsize,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl Get {
+    pub fn run(self, globals: &Globals) -> Result<()> {
+        let mut phone = globals.phone()?;
+        let key = self.reading.context.key(&self.key);
+        let versions = versions(&mut phone, &key, self.reading.scope())?;
+        let count = versions.len();
+        let version = versions.get(self.nth.get() - 1).ok_or_else(|| {
+            Kind::NotFound.because(format!("\"{}\" has no value after number {count}", self.key))
+        })?;
+        let mut out = io::stdout().lock();
+        if globals.output.json {
+            // Written by hand, so that the value never has to be in memory whole.
+            let about = json!({ "values": count, "version": version_json(version) }).to_string();
+            write!(out, "{},\"base64\":\"", &about[..about.len() - 1])?;
+            let mut encoder = EncoderWriter::new(out, &STANDARD);
+            values::read(&mut phone, version, &mut encoder)?;
+            writeln!(encoder.finish()?, "\"}}")?;
+        } else if out.is_terminal() {
+            let mut terminal = Terminal::default();
+            values::read(&mut phone, version, &mut terminal)?;
+            globals.output.show(terminal.report())?;
+        } else {
+            values::read(&mut phone, version, out)?;
+        }
+        if count > 1 {
+            globals.output.hint(&format!("The key has {count} concurrent values: see --nth."));
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct List {
+    /// Only keys that start with this
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Only keys with a value that is not acknowledged
+    #[arg(long, conflicts_with = "settled")]
+    pending: bool,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+impl List {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let prefix = self.reading.context.key(&self.prefix);
+        let mut entries = values::entries(&mut globals.phone()?, &prefix, self.reading.scope())?;
+        if self.pending {
+            entries.retain(|e| e.versions.iter().any(|v| v.state != SaveState::Acknowledged));
+        }
+        let keys = entries.iter().map(|entry| {
+            let versions: Vec<_> = entry.versions.iter().map(version_json).collect();
+            json!({ "key": entry.key.name, "versions": versions })
+        });
+        let rows = entries.iter().flat_map(|entry| {
+            let row = |v: &Version| [word(v.state), v.bytes.to_string(), entry.key.name.clone()];
+            entry.versions.iter().map(row)
+        });
+        let report = Report::new(json!({ "keys": keys.collect::<Vec<_>>() }));
+        Ok(report.lines(table(["STATE", "BYTES", "KEY"], rows)))
+    }
+}
+
+pub fn contexts(globals: &Globals) -> Result<Report> {
+    let contexts = globals.phone()?.contexts()?;
+    let shown = |name: &String| if name.is_empty() { "(default)".into() } else { name.clone() };
+    Ok(Report::new(json!({ "contexts": contexts })).lines(contexts.iter().map(shown)))
+}
+
+pub fn wait(globals: &Globals) -> Result<Report> {
+    values::wait_for(&mut globals.phone()?, globals.output, |_, pending| Ok(pending == 0))?;
+    Ok(Report::new(json!({ "state": SaveState::Acknowledged })).line("Everything is acknowledged."))
+}
+
+fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
+    let versions = phone.get(key.clone(), scope)?;
+    if versions.is_empty() {
+        return Err(Kind::NotFound.because(format!("no key is \"{}\"", key.name)));
+    }
+    Ok(versions)
+}
+
+fn version_json(version: &Version) -> Value {
+    json!({ "fact": version.save.fact, "bytes": version.bytes, "state": version.state })
+}
+
+fn saved(
+    phone: &mut Client,
+    globals: &Globals,
+    key: Key,
+    save: Head,
+    wait: bool,
+) -> Result<Report> {
+    let mut saves = Saves::default();
+    saves.add(save);
+    let state = saves.state(phone, wait, globals.output)?;
+    Ok(Report::new(json!({ "key": key.name, "fact": save.fact, "state": state }))
+        .line(format!("{}: {}", key.name, word(state)))
+        .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT))
+}

@@ -1,0 +1,49 @@
+//! The commands that act on one phone or relay, grouped by subject.
+
+pub mod care;
+pub mod chain;
+pub mod data;
+pub mod folders;
+pub mod operations;
+pub mod people;
+pub mod recovery;
+pub mod relay;
+pub mod requests;
+pub mod running;
+pub mod status;
+mod values;
+
+use kinfold::{JournalId, Status};
+
+use crate::control::Client;
+use crate::failure::{Kind, Result};
+use crate::input;
+
+/// Advice after a command whose effect other phones must hear of.
+const SYNC_HINT: &str = "Run `kinfold sync` to pass it on.";
+
+/// The journal of the identity whose device this phone is.
+fn own_journal(phone: &mut Client) -> Result<JournalId> {
+    phone.own_journal()?.ok_or_else(|| {
+        Kind::NotFound.because("this phone has no identity; see `kinfold create` and `recover`")
+    })
+}
+
+/// Every journal that the phone holds.
+fn statuses(phone: &mut Client) -> Result<Vec<Status>> {
+    phone.journals()?.into_iter().map(|journal| phone.status(journal)).collect()
+}
+
+/// The journal of `owner`, given by name or by id, or else this phone's own.
+fn journal_of(phone: &mut Client, owner: Option<&str>) -> Result<Status> {
+    let Some(owner) = owner else {
+        let journal = own_journal(phone)?;
+        return phone.status(journal);
+    };
+    input::choose("owner", owner, statuses(phone)?, |status| (status.owner.clone(), id(status)))
+}
+
+/// The id that people see for a journal: its identity's, once it has one.
+fn id(status: &Status) -> String {
+    status.identity.map_or_else(|| status.journal.to_string(), |identity| identity.to_string())
+}

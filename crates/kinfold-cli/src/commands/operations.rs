@@ -1,0 +1,251 @@
+//! Changes that the guardians must agree on.
+
+use kinfold::{Member, Operation, OperationId, OperationState, Role};
+use serde_json::{Value, json};
+
+use super::people::{Admit, Rules, acceptance_json, choose_admitted};
+use super::{SYNC_HINT, journal_of, status};
+use crate::arguments::Globals;
+use crate::control::Client;
+use crate::failure::{Kind, Result};
+use crate::input;
+use crate::output::{Report, table, word};
+
+#[derive(clap::Args)]
+pub struct Waiting {
+    /// Stay online until it is done or refused
+    #[arg(long, short)]
+    wait: bool,
+}
+
+impl Waiting {
+    pub fn run(self, globals: &Globals, operation: Operation) -> Result<Report> {
+        self.propose(&mut globals.phone()?, globals, operation)
+    }
+
+    fn propose(self, phone: &mut Client, globals: &Globals, what: Operation) -> Result<Report> {
+        let needs_people = matches!(what, Operation::SetHolders(_) | Operation::Compact);
+        let id = phone.propose(what)?;
+        if needs_people {
+            globals.output.hint("Your guardians must say yes: ask them to run `kinfold requests`.");
+        }
+        follow(phone, globals, id, self.wait)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Devices {
+    #[command(subcommand)]
+    change: Option<DeviceChange>,
+}
+
+#[derive(clap::Subcommand)]
+enum DeviceChange {
+    /// Seat a phone that accepted an invitation to be a device
+    Add {
+        #[command(flatten)]
+        admit: Admit,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Remove a device, which also changes the data key
+    Remove {
+        /// Its name or phone id
+        device: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+}
+
+impl Devices {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let phone = &mut globals.phone()?;
+        match self.change {
+            None => list(phone, |role| role == Role::Device),
+            Some(DeviceChange::Add { admit, waiting }) => {
+                let device = admit.admit(phone, Some(Role::Device))?.phone();
+                waiting.propose(phone, globals, Operation::AddDevice(device))
+            }
+            Some(DeviceChange::Remove { device, waiting }) => {
+                let device = choose_member(phone, "device", &device, |r| r == Role::Device)?;
+                waiting.propose(phone, globals, Operation::RemoveDevice(device.phone))
+            }
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Guardians {
+    #[command(subcommand)]
+    change: Option<GuardianChange>,
+}
+
+#[derive(clap::Subcommand)]
+enum GuardianChange {
+    /// Change the holders or the rules, in one step
+    #[command(arg_required_else_help = true)]
+    Change {
+        /// Seat someone admitted, in the role that they accepted. Repeat it for each
+        #[arg(long, value_name = "WHO")]
+        add: Vec<String>,
+        /// Remove a guardian or friend. Repeat it for each
+        #[arg(long, value_name = "WHO")]
+        remove: Vec<String>,
+        #[command(flatten)]
+        rules: Rules,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Deal fresh shares to the same guardians
+    Deal(Waiting),
+}
+
+impl Guardians {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let phone = &mut globals.phone()?;
+        let holds = |role| role != Role::Device;
+        let Some(change) = self.change else { return list(phone, holds) };
+        let mut holders = phone.holders()?;
+        let waiting = match change {
+            GuardianChange::Deal(waiting) => waiting,
+            GuardianChange::Change { add, remove, rules, waiting } => {
+                let guardians_before = holders.guardians.len();
+                let mut admitted = phone.admitted()?;
+                admitted.retain(|acceptance| holds(acceptance.role()));
+                let added: Result<Vec<_>> =
+                    add.iter().map(|who| choose_admitted(who, &admitted)).collect();
+                let added = added?;
+                let mut unseated: Vec<_> = added.iter().map(|one| one.phone()).collect();
+                for who in &remove {
+                    unseated.push(choose_member(phone, "guardian or friend", who, holds)?.phone);
+                }
+                holders.guardians.retain(|guardian| !unseated.contains(guardian));
+                holders.friends.retain(|friend| !unseated.contains(friend));
+                for acceptance in added {
+                    match acceptance.role() {
+                        Role::Guardian => holders.guardians.push(acceptance.phone()),
+                        _ => holders.friends.push(acceptance.phone()),
+                    }
+                }
+                rules.apply(&mut holders, guardians_before);
+                waiting
+            }
+        };
+        waiting.propose(phone, globals, Operation::SetHolders(holders))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Operations {
+    #[command(subcommand)]
+    action: Option<Action>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Stay online until an operation is done or refused
+    Wait { id: u64 },
+    /// Give up an operation or recovery. One that guardians have seen may still win
+    Cancel { id: u64 },
+}
+
+impl Operations {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let phone = &mut globals.phone()?;
+        match self.action {
+            None => {
+                let all = phone.operations()?;
+                let json: Vec<_> = all.iter().map(|(id, state)| to_json(*id, state)).collect();
+                let rows = all.iter().map(|(id, state)| [id.0.to_string(), describe(state)]);
+                Ok(Report::new(json!({ "operations": json })).lines(table(["ID", "STATE"], rows)))
+            }
+            Some(Action::Wait { id }) => follow(phone, globals, OperationId(id), true),
+            Some(Action::Cancel { id }) => {
+                phone.cancel(OperationId(id))?;
+                Ok(Report::new(json!({ "operation": id, "state": "cancelled" })).line(format!(
+                    "Cancelled operation {id}. If it was published, it may still win."
+                )))
+            }
+        }
+    }
+}
+
+/// The state of operation `id`. A refusal is a failure.
+pub fn state(phone: &mut Client, id: OperationId) -> Result<OperationState> {
+    match phone.operations()?.into_iter().find(|(other, _)| *other == id) {
+        None => Err(Kind::NotFound.because(format!("no operation is {}", id.0))),
+        Some((_, OperationState::Refused(why))) => {
+            Err(Kind::Refused.because(format!("refused: {why}")))
+        }
+        Some((_, state)) => Ok(state),
+    }
+}
+
+pub fn to_json(id: OperationId, state: &OperationState) -> Value {
+    let (name, prior, why) = match state {
+        OperationState::Queued => ("queued", None, None),
+        OperationState::Proposed(prior) => ("proposed", Some(prior), None),
+        OperationState::Committed(prior) => ("committed", Some(prior), None),
+        OperationState::Done(prior) => ("done", Some(prior), None),
+        OperationState::Refused(why) => ("refused", None, Some(why)),
+    };
+    json!({ "operation": id, "state": name, "prior": prior, "why": why })
+}
+
+pub fn describe(state: &OperationState) -> String {
+    match state {
+        OperationState::Queued => "queued".into(),
+        OperationState::Proposed(_) => "proposed, and waiting for the guardians".into(),
+        OperationState::Committed(_) => "committed, and taking effect".into(),
+        OperationState::Done(_) => "done".into(),
+        OperationState::Refused(why) => format!("refused: {why}"),
+    }
+}
+
+fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) -> Result<Report> {
+    if wait {
+        let spinner = globals.output.spinner("Waiting for guardians");
+        phone.wait_until(|phone| {
+            spinner.tick();
+            Ok(match state(phone, id)? {
+                OperationState::Done(_) => Ok(()),
+                state => Err(format!("operation {} is {}", id.0, describe(&state))),
+            })
+        })?;
+    }
+    let state = state(phone, id)?;
+    Ok(Report::new(to_json(id, &state))
+        .line(format!("Operation {} is {}.", id.0, describe(&state)))
+        .hint_if(!wait && phone.is_alone(), SYNC_HINT))
+}
+
+/// The seats whose role is `wanted`, and the admitted phones that wait for one.
+fn list(phone: &mut Client, wanted: impl Fn(Role) -> bool) -> Result<Report> {
+    let mut status = journal_of(phone, None)?;
+    status.members.retain(|member| wanted(member.role));
+    let mut admitted = phone.admitted()?;
+    admitted.retain(|acceptance| wanted(acceptance.role()));
+    let unseated = admitted.iter().map(|one| {
+        format!(
+            "Admitted as a {}, not seated: {} ({:.12})",
+            word(one.role()),
+            one.name(),
+            one.phone()
+        )
+    });
+    let json = json!({
+        "members": status.members, "threshold": status.threshold, "wait_s": status.wait_s,
+        "admitted": admitted.iter().map(acceptance_json).collect::<Vec<_>>(),
+    });
+    Ok(Report::new(json).lines(status::members(&status)).lines(unseated))
+}
+
+fn choose_member(
+    phone: &mut Client,
+    noun: &str,
+    who: &str,
+    wanted: impl Fn(Role) -> bool,
+) -> Result<Member> {
+    let members = journal_of(phone, None)?.members.into_iter().filter(|m| wanted(m.role));
+    input::choose(noun, who, members, |member| (member.name.clone(), member.phone.to_string()))
+}

@@ -1,0 +1,236 @@
+//! Making a phone and an identity, and bringing people in by hand.
+
+use kinfold::{Acceptance, Card, Holders, Invitation, PeerKey, Role};
+use serde_json::{Value, json};
+
+use super::SYNC_HINT;
+use crate::arguments::Globals;
+use crate::control::Client;
+use crate::failure::{Kind, Result};
+use crate::input;
+use crate::output::{Report, counted, word};
+use crate::settings::Settings;
+
+#[derive(clap::Args)]
+pub struct Init {
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl Init {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let home = globals.home()?;
+        self.settings.create(&home)?;
+        let card = globals.phone()?.card()?;
+        Ok(Report::new(card_json(&card))
+            .line(format!("Made the phone {} in {}.", card.name, home.display()))
+            .hint_if(
+                self.settings.relays.is_empty() && self.settings.listen.is_none(),
+                "It has no relay and no port, so it can only dial phones that listen.",
+            ))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ShowCard {
+    /// Someone's card: the text, a file, or - for standard input
+    card: Vec<String>,
+}
+
+impl ShowCard {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        if self.card.is_empty() {
+            let card = globals.phone()?.card()?;
+            return Ok(Report::new(card_json(&card)).line(card));
+        }
+        let card: Card = input::token(&self.card)?;
+        Ok(Report::new(card_json(&card))
+            .line(format!("name     {}", card.name))
+            .line(format!("phone    {}", card.contact.key))
+            .line(format!("address  {}", card.contact.address.as_deref().unwrap_or("none"))))
+    }
+}
+
+pub fn create(globals: &Globals) -> Result<Report> {
+    let journal = globals.phone()?.create_identity()?;
+    Ok(Report::new(json!({ "journal": journal }))
+        .line("Made a draft identity. Saves work now, and stay pending until it is founded.")
+        .hint("Next: `kinfold invite guardian`."))
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum InvitedAs {
+    /// Holds the data, and votes on changes and recoveries
+    Guardian,
+    /// Holds the data and passes it on
+    Friend,
+    /// Reads and writes as you
+    Device,
+}
+
+#[derive(clap::Args)]
+pub struct Invite {
+    role: InvitedAs,
+}
+
+impl Invite {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let role = match self.role {
+            InvitedAs::Guardian => Role::Guardian,
+            InvitedAs::Friend => Role::Friend,
+            InvitedAs::Device => Role::Device,
+        };
+        let invitation = globals.phone()?.invite(role)?;
+        Ok(Report::new(json!({ "invitation": invitation.to_string(), "role": role }))
+            .line(invitation)
+            .hint(format!("Send this to each {}, to run `kinfold accept` on.", word(role))))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Accept {
+    /// The text, a file, or - for standard input
+    #[arg(required = true)]
+    invitation: Vec<String>,
+}
+
+impl Accept {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let invitation: Invitation = input::token(&self.invitation)?;
+        let (owner, role) = (invitation.owner.clone(), invitation.role);
+        let acceptance = globals.phone()?.accept(invitation)?;
+        let code = acceptance.code();
+        let json = json!({
+            "acceptance": acceptance.to_string(), "code": code, "owner": owner, "role": role,
+        });
+        Ok(Report::new(json).line(acceptance).hint(format!(
+            "Send this back to {owner}, to become their {}. Its code is {code}.",
+            word(role),
+        )))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Admit {
+    /// The text, a file, or - for standard input
+    #[arg(required = true)]
+    acceptance: Vec<String>,
+    /// The code that the other phone showed. A device must have it
+    #[arg(long)]
+    code: Option<String>,
+    /// Refuse it unless it comes from the phone with this contact card
+    #[arg(long)]
+    card: Option<String>,
+}
+
+impl Admit {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let acceptance = self.admit(&mut phone, None)?;
+        let (name, role) = (acceptance.name(), word(acceptance.role()));
+        let next = match (super::journal_of(&mut phone, None)?.identity, acceptance.role()) {
+            (None, _) => "When everyone is in, run `kinfold found`.",
+            (_, Role::Device) => "Seat it with `kinfold devices add`.",
+            _ => "Seat them with `kinfold guardians change --add NAME`.",
+        };
+        Ok(Report::new(acceptance_json(&acceptance))
+            .line(format!("Admitted {name} as a {role}, with the code {}.", acceptance.code()))
+            .hint(next))
+    }
+
+    /// Checks and admits the acceptance, which must be for `role` if one is given.
+    pub fn admit(self, phone: &mut Client, role: Option<Role>) -> Result<Acceptance> {
+        let acceptance: Acceptance = input::token(&self.acceptance)?;
+        let card: Option<Card> = self.card.map(|card| input::token(&[card])).transpose()?;
+        if role.is_some_and(|role| role != acceptance.role()) {
+            let message = format!("this acceptance is to be a {}", word(acceptance.role()));
+            return Err(Kind::Invalid.because(message));
+        }
+        if card.is_some_and(|card| card.contact.key != acceptance.phone()) {
+            return Err(Kind::Refused.because("the acceptance is not from that card's phone"));
+        }
+        match self.code {
+            Some(code) if !input::same_code(&code, &acceptance.code()) => {
+                return Err(Kind::Refused.because("that is not this acceptance's code"));
+            }
+            None if acceptance.role() == Role::Device => {
+                let message = "a device can read everything, so pass --code with the code it shows";
+                return Err(Kind::Invalid.because(message));
+            }
+            _ => phone.admit(acceptance.clone())?,
+        }
+        Ok(acceptance)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Rules {
+    /// How many guardians make a quorum [default: just over half]
+    #[arg(long, value_name = "N")]
+    threshold: Option<u8>,
+    /// How long each guardian holds back its yes to a recovery, such as 2days
+    #[arg(long, value_name = "TIME", value_parser = input::duration)]
+    recovery_wait: Option<std::time::Duration>,
+}
+
+impl Rules {
+    /// Sets what the user chose, and a threshold to suit the guardians if their number is new.
+    pub fn apply(&self, holders: &mut Holders, guardians_before: usize) {
+        if holders.guardians.len() != guardians_before {
+            holders.threshold = u8::try_from(holders.guardians.len() / 2 + 1).unwrap_or(u8::MAX);
+        }
+        holders.threshold = self.threshold.unwrap_or(holders.threshold);
+        holders.wait_s = self.recovery_wait.map_or(holders.wait_s, |wait| wait.as_secs());
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Found {
+    /// Leave out someone who was admitted, by name or phone id
+    #[arg(long, value_name = "WHO")]
+    without: Vec<String>,
+    #[command(flatten)]
+    rules: Rules,
+}
+
+impl Found {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let mut admitted = phone.admitted()?;
+        for who in &self.without {
+            let left_out = choose_admitted(who, &admitted)?.phone();
+            admitted.retain(|acceptance| acceptance.phone() != left_out);
+        }
+        let phones = |role| -> Vec<PeerKey> {
+            admitted.iter().filter(|one| one.role() == role).map(Acceptance::phone).collect()
+        };
+        let (guardians, friends) = (phones(Role::Guardian), phones(Role::Friend));
+        let mut holders = Holders { guardians, friends, threshold: 0, wait_s: 0 };
+        self.rules.apply(&mut holders, 0);
+        let identity = phone.found(phones(Role::Device), holders.clone())?;
+        let guardians = counted(holders.guardians.len(), "guardian");
+        Ok(Report::new(json!({ "identity": identity, "holders": holders }))
+            .line(format!("Founded {identity}."))
+            .line(format!("Any {} of its {guardians} can restore it.", holders.threshold))
+            .hint_if(phone.is_alone(), SYNC_HINT))
+    }
+}
+
+/// The admitted acceptance that `who` means.
+pub fn choose_admitted<'a>(who: &str, admitted: &'a [Acceptance]) -> Result<&'a Acceptance> {
+    input::choose("admitted phone", who, admitted, |a| (a.name().into(), a.phone().to_string()))
+}
+
+pub fn acceptance_json(acceptance: &Acceptance) -> Value {
+    json!({
+        "name": acceptance.name(), "phone": acceptance.phone(), "role": acceptance.role(),
+        "code": acceptance.code(),
+    })
+}
+
+fn card_json(card: &Card) -> Value {
+    json!({
+        "card": card.to_string(), "name": card.name, "phone": card.contact.key,
+        "address": card.contact.address,
+    })
+}

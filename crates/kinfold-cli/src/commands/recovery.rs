@@ -1,0 +1,109 @@
+//! `link`, on a guardian, and `recover`, on the new phone.
+
+use kinfold::{OperationId, OperationState, RecoveryLink};
+use serde_json::json;
+
+use super::{journal_of, operations};
+use crate::arguments::Globals;
+use crate::control::Client;
+use crate::failure::{Kind, Result};
+use crate::input;
+use crate::output::{Output, Report};
+
+#[derive(clap::Args)]
+pub struct Link {
+    /// Their name or identity
+    owner: String,
+}
+
+impl Link {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let journal = journal_of(&mut phone, Some(&self.owner))?.journal;
+        let link = phone.recovery_link(journal)?;
+        let RecoveryLink { identity, owner, generation, .. } = &link;
+        let json = json!({
+            "link": link.to_string(), "identity": identity, "owner": owner, "generation": generation,
+        });
+        Ok(Report::new(json).line(&link).hint(format!(
+            "Send this to {owner}, to run `kinfold recover` on. It is of generation {generation}."
+        )))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Recover {
+    /// A guardian's recovery link: the text, a file, or - for standard input. Leave it out to resume
+    link: Vec<String>,
+    /// Stay online until everything is restored. Stopping loses nothing
+    #[arg(long, short)]
+    wait: bool,
+}
+
+impl Recover {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let id = if self.link.is_empty() {
+            let none = Kind::NotFound.because("no recovery has begun; pass a guardian's link");
+            phone.recovery()?.ok_or(none)?
+        } else {
+            let (id, request) = phone.recover(input::token(&self.link)?)?;
+            operations::state(&mut phone, id)?;
+            let (text, code) = (request.to_string(), request.code());
+            let json =
+                json!({ "request": text, "id": request.id(), "code": code, "operation": id });
+            let report = Report::new(json).line(text).hint(format!(
+                "Send this request to each guardian, and read them its code by voice: {code}"
+            ));
+            if !self.wait {
+                return Ok(report.hint("Then run `kinfold recover --wait`."));
+            }
+            globals.output.show(report)?;
+            id
+        };
+        if self.wait {
+            wait(&mut phone, globals.output, id)?;
+        }
+        let state = operations::state(&mut phone, id)?;
+        let mut json = operations::to_json(id, &state);
+        if let OperationState::Done(_) = state {
+            let status = journal_of(&mut phone, None)?;
+            json["identity"] = json!(status.identity);
+            let line = format!("Recovered. This phone is now {}'s only device.", status.owner);
+            return Ok(Report::new(json)
+                .line(line)
+                .hint("Did you guard anyone? See `kinfold wards`."));
+        }
+        let progress = phone.recovery_progress()?;
+        json["progress"] = json!(progress);
+        Ok(Report::new(json)
+            .line(format!("Recovering: {progress}."))
+            .lines((progress.declines > 0).then(|| format!("{} declined.", progress.declines)))
+            .hint_if(phone.is_alone(), "Run `kinfold recover --wait` to go on."))
+    }
+}
+
+fn wait(phone: &mut Client, output: Output, id: OperationId) -> Result<()> {
+    let approvals = output.count_bar("Guardians who approve", 0);
+    let mut restored = None;
+    phone.wait_until(|phone| {
+        if let OperationState::Done(_) = operations::state(phone, id)? {
+            return Ok(Ok(()));
+        }
+        let progress = match phone.recovery_progress() {
+            // It ended between the two calls, and the next look will say how.
+            Err(failure) if failure.kind == Kind::NotFound => return Ok(Err(failure.message)),
+            progress => progress?,
+        };
+        if progress.committed {
+            approvals.finish_and_clear();
+            let bar = restored.get_or_insert_with(|| output.bytes_bar("Restoring", 0));
+            bar.set_length(progress.expected_bytes.max(progress.restored_bytes));
+            bar.set_position(progress.restored_bytes);
+        } else {
+            approvals.set_length(progress.threshold as u64);
+            approvals.set_position(progress.approvals as u64);
+        }
+        Ok(Err(progress.to_string()))
+    })
+}

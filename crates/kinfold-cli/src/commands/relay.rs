@@ -1,0 +1,114 @@
+//! `relay` and `relay-list`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use kinfold::{Contact, PeerKey, Relay, RelayList, RelayOptions, open_key_file};
+use serde_json::json;
+
+use super::running::Daemon;
+use crate::arguments::Globals;
+use crate::failure::{About, Result};
+use crate::output::Report;
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// The relay's settings, in TOML [default: none, and its files go in HOME/relay]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Where phones connect [default: 127.0.0.1:7440]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where to answer /metrics and /health [default: nowhere]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// Only print the relay's contact, making its key if it has none
+    #[arg(long)]
+    contact: bool,
+    #[command(flatten)]
+    daemon: Daemon,
+}
+
+impl Run {
+    pub fn run(self, globals: &Globals) -> Result<()> {
+        let mut options = match &self.config {
+            Some(path) => RelayOptions::load(path)?,
+            None => RelayOptions::new(globals.home()?.join("relay")),
+        };
+        options.listen = self.listen.unwrap_or(options.listen);
+        options.metrics = self.metrics.or(options.metrics);
+        if self.contact {
+            let key = PeerKey(open_key_file(&options.key_file)?.public());
+            let contact = Contact { key, address: Some(options.listen.to_string()) };
+            return globals.output.show(contact_report(&contact, options.metrics));
+        }
+        self.daemon.log(globals.output);
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let relay = Relay::start(options).await?;
+            let ready = contact_report(&relay.contact(), relay.metrics_address());
+            self.daemon.run(globals.output, ready).await?;
+            Ok(relay.close().await?)
+        })
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum List {
+    /// Print the operator's public key, making the key file if there is none
+    Key { key_file: PathBuf },
+    /// Write the next version of a list
+    Sign {
+        /// The list's file
+        list: PathBuf,
+        /// The operator's key file
+        #[arg(long, value_name = "FILE")]
+        key_file: PathBuf,
+        /// A relay, as `kinfold relay` prints it. Repeat it for each
+        #[arg(long = "relay", value_name = "KEY@HOST:PORT", required = true)]
+        relays: Vec<Contact>,
+        /// Phones follow the highest [default: one more than the file's]
+        #[arg(long, value_name = "N")]
+        version: Option<u64>,
+    },
+    /// Check a list's signature, and print it
+    Show {
+        list: PathBuf,
+        /// The operator's public key
+        #[arg(long, value_name = "KEY")]
+        operator: PeerKey,
+    },
+}
+
+impl List {
+    pub fn run(self) -> Result<Report> {
+        let (list, operator) = match self {
+            Self::Key { key_file } => {
+                let operator = PeerKey(open_key_file(&key_file)?.public());
+                return Ok(Report::new(json!({ "operator": operator })).line(operator));
+            }
+            Self::Sign { list: path, key_file, relays, version } => {
+                // A mistyped path must not make a new key, which no phone would follow.
+                key_file.metadata().at(&key_file)?;
+                let secret = open_key_file(&key_file)?;
+                let operator = PeerKey(secret.public());
+                let version = match version {
+                    Some(version) => version,
+                    None if !path.exists() => 1,
+                    None => RelayList::load(&path, operator)?.version.saturating_add(1),
+                };
+                let list = RelayList::sign(version, relays, &secret)?;
+                list.save(&path)?;
+                (list, operator)
+            }
+            Self::Show { list, operator } => (RelayList::load(&list, operator)?, operator),
+        };
+        let relays: Vec<_> = list.relays.iter().map(Contact::to_string).collect();
+        Ok(Report::new(json!({ "version": list.version, "operator": operator, "relays": relays }))
+            .line(format!("Version {}, signed by {operator}:", list.version))
+            .lines(relays))
+    }
+}
+
+fn contact_report(contact: &Contact, metrics: Option<SocketAddr>) -> Report {
+    Report::new(json!({ "contact": contact.to_string(), "metrics": metrics })).line(contact)
+}

@@ -1,0 +1,134 @@
+//! The questions that need a guardian's own yes, and the owner's objections.
+
+use kinfold::{Answer, Question, Subject};
+use serde_json::json;
+
+use super::SYNC_HINT;
+use crate::arguments::Globals;
+use crate::control::Client;
+use crate::failure::{Kind, Result};
+use crate::input;
+use crate::output::{Report, counted, span, when};
+
+#[derive(clap::Args)]
+pub struct Requests {
+    /// A request that someone sent you: the text, a file, or - for standard input
+    request: Vec<String>,
+}
+
+impl Requests {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let mut handed = None;
+        if !self.request.is_empty() {
+            handed = Some(phone.hand_request(input::token(&self.request)?)?);
+        }
+        let (all, own) = (phone.questions()?, phone.own_journal()?);
+        let shown: Vec<_> = all.iter().filter(|q| handed.is_none_or(|id| id == q.id)).collect();
+        let about_me = |question: &Question| Some(question.journal) == own;
+        let blocks: Vec<_> = shown.iter().map(|q| describe(q, &all, about_me(q))).collect();
+        Ok(Report::new(json!({ "requests": shown }))
+            .lines(blocks.join(&String::new()))
+            .hint_if(shown.is_empty(), "There are no requests.")
+            .hint_if(
+                shown.iter().any(|q| !about_me(q) && q.answer == Answer::Open),
+                "Speak to the owner, and have them read the code to you. \
+                 Then run `kinfold approve CODE` or `kinfold decline CODE`.",
+            )
+            .hint_if(shown.iter().any(|q| about_me(q)), "Not you? Run `kinfold object CODE`."))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Chosen {
+    /// The request's code, or its whole id
+    #[arg(required = true)]
+    code: Vec<String>,
+}
+
+impl Chosen {
+    pub fn answer(self, globals: &Globals, yes: bool) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let asked = self.find(&mut phone)?;
+        phone.answer(asked.journal, asked.id, yes)?;
+        // A last yes can settle the question at once, and then it is no longer listed.
+        let listed = phone.questions()?.into_iter().find(|question| question.id == asked.id);
+        let given = if yes { Answer::Approved } else { Answer::Declined };
+        let given = listed.map_or(given, |question| question.answer);
+        Ok(Report::new(json!({ "id": asked.id, "code": asked.code, "answer": given }))
+            .line(format!("{}: {}.", subject(&asked), answer(given)))
+            .hint_if(phone.is_alone(), SYNC_HINT))
+    }
+
+    pub fn object(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let asked = self.find(&mut phone)?;
+        phone.object(asked.id)?;
+        Ok(Report::new(json!({ "id": asked.id, "code": asked.code }))
+            .line("Objected. Your guardians will see it, but it is no veto: call them too.")
+            .hint_if(phone.is_alone(), SYNC_HINT))
+    }
+
+    fn find(&self, phone: &mut Client) -> Result<Question> {
+        let code = self.code.join(" ");
+        let mut found = phone.questions()?;
+        found.retain(|q| input::same_code(&code, &q.code) || code.parse() == Ok(q.id));
+        match found.len() {
+            1 => Ok(found.remove(0)),
+            0 => Err(Kind::NotFound.because(format!("no open request has the code {code}"))),
+            _ => Err(Kind::Refused.because(format!(
+                "several requests have the code {code}, so one may be forged; compare whole ids"
+            ))),
+        }
+    }
+}
+
+fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String> {
+    let mut lines = vec![
+        subject(question),
+        format!("  code          {}", question.code),
+        format!("  id            {}", question.id),
+        format!("  approvals     {} of {} needed", question.approvals, question.threshold),
+    ];
+    if let Subject::Holders { guardians, friends, threshold, wait_s } = &question.subject {
+        lines.push(format!("  guardians     any {threshold} of: {}", guardians.join(", ")));
+        if !friends.is_empty() {
+            lines.push(format!("  friends       {}", friends.join(", ")));
+        }
+        lines.push(format!("  recovery wait {}", span(*wait_s)));
+    }
+    if !about_me {
+        lines.push(format!("  owner active  {}", when(question.owner_active_s)));
+        lines.push(format!("  your answer   {}", answer(question.answer)));
+    }
+    lines.extend(question.rivals.iter().map(|rival| {
+        match all.iter().find(|other| other.id == *rival) {
+            Some(other) => format!("  RIVAL         \"{}\", code {}", other.asker, other.code),
+            None => format!("  RIVAL         {rival}"),
+        }
+    }));
+    let objection = |device| format!("  OBJECTION     from the owner's device \"{device}\"");
+    lines.extend(question.objections.iter().map(objection));
+    lines
+}
+
+fn subject(Question { asker, owner, subject, .. }: &Question) -> String {
+    match subject {
+        Subject::Recovery => format!("\"{asker}\" asks to recover {owner}'s identity"),
+        Subject::Holders { .. } => format!("\"{asker}\" asks to set {owner}'s guardians"),
+        Subject::Compaction(facts) => {
+            format!("\"{asker}\" asks to drop {} of {owner}", counted(*facts, "replaced fact"))
+        }
+    }
+}
+
+fn answer(answer: Answer) -> String {
+    match answer {
+        Answer::Open => "none yet".into(),
+        Answer::Waiting(until_s) => {
+            format!("yes {}, unless you decline before then", when(Some(until_s)))
+        }
+        Answer::Approved => "approved".into(),
+        Answer::Declined => "declined".into(),
+    }
+}

@@ -1,0 +1,161 @@
+//! Being online: `serve`, `sync` and `watch`.
+
+use std::io::{self, IsTerminal};
+use std::time::{Duration, Instant};
+
+use indicatif::HumanBytes;
+use kinfold::Event;
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use super::operations;
+use crate::arguments::Globals;
+use crate::control::{Client, Host};
+use crate::failure::{Kind, Result};
+use crate::input;
+use crate::output::{Output, Report, counted};
+
+/// How a process that runs until it is stopped logs and stops.
+#[derive(clap::Args)]
+pub struct Daemon {
+    /// Also stop when standard input ends, and so when a parent that holds it dies
+    #[arg(long)]
+    until_stdin_ends: bool,
+}
+
+impl Daemon {
+    /// Sends logs to standard error, filtered by `KINFOLD_LOG`.
+    pub fn log(&self, output: Output) {
+        let level = if output.quiet { "warn" } else { "info" };
+        let filter = EnvFilter::try_from_env("KINFOLD_LOG").unwrap_or_else(|_| level.into());
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        if output.json {
+            logs.json().init();
+        } else {
+            logs.with_ansi(io::stderr().is_terminal()).init();
+        }
+    }
+
+    /// Prints `ready`, and returns when the process is told to stop.
+    pub async fn run(&self, output: Output, ready: Report) -> Result<()> {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let (reading, ended) = tokio::sync::oneshot::channel::<()>();
+        if self.until_stdin_ends {
+            std::thread::spawn(move || {
+                (io::copy(&mut io::stdin(), &mut io::sink()), reading.send(()))
+            });
+        }
+        output.show(ready)?;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            _ = ended, if self.until_stdin_ends => {}
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Serve {
+    /// The link is metered, so let large values wait
+    #[arg(long)]
+    metered: bool,
+    #[command(flatten)]
+    daemon: Daemon,
+}
+
+impl Serve {
+    pub fn run(self, globals: &Globals) -> Result<()> {
+        self.daemon.log(globals.output);
+        let host = Host::serve(&globals.home()?, globals.timeout)?;
+        host.runtime.block_on(async {
+            host.phone.set_metered(self.metered).await?;
+            host.phone.connect().await?;
+            let card = host.phone.card().await?;
+            let json = json!({ "name": card.name, "phone": card.contact.key });
+            let ready = Report::new(json).line(format!("Serving {}.", card.name));
+            self.daemon.run(globals.output, ready).await?;
+            Ok(host.phone.close().await?)
+        })
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Sync {
+    /// End the wake after this long, even with work left
+    #[arg(long, value_name = "TIME", value_parser = input::duration, default_value = "5m")]
+    at_most: Duration,
+}
+
+impl Sync {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let spinner = globals.output.spinner("Syncing");
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        let wake = phone.sync(self.at_most.min(globals.timeout.unwrap_or(Duration::MAX)))?;
+        let done = format!(
+            "{} stored, {} received, {} sent",
+            counted(wake.facts_stored, "fact"),
+            HumanBytes(wake.traffic.received_bytes),
+            HumanBytes(wake.traffic.sent_bytes),
+        );
+        if !wake.idle {
+            return Err(Kind::Busy.because(format!("time ran out with work left: {done}")));
+        }
+        if !wake.caught_up && wake.traffic.connections == 0 && phone.is_alone() {
+            return Err(Kind::Busy.because("no relay or phone could be reached"));
+        }
+        Ok(Report::new(json!(wake))
+            .line(format!("Synced: {done}."))
+            .hint_if(!wake.caught_up, "Some journals had no peer to sync with."))
+    }
+}
+
+pub fn watch(globals: &Globals) -> Result<()> {
+    let mut phone = Client::open_shared(&globals.home()?, globals.timeout)?;
+    phone.connect()?;
+    let ready = Report::new(json!({ "event": "watching" })).hint("Watching. Press Ctrl-C to stop.");
+    globals.output.show(ready)?;
+    let start = Instant::now();
+    while globals.timeout.is_none_or(|timeout| start.elapsed() < timeout) {
+        for notice in phone.notices(Duration::from_millis(200))? {
+            globals.output.show(report(&mut phone, notice)?)?;
+        }
+    }
+    Ok(())
+}
+
+fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
+    let (event, journal, text) = match notice {
+        None | Some(Event::Changed(None)) => {
+            return Ok(Report::new(json!({ "event": "missed" })).line("too many changes to list"));
+        }
+        Some(Event::Changed(Some(keys))) => {
+            let lines = keys.iter().map(|key| match key.context.as_str() {
+                "" => format!("changed {}", key.name),
+                context => format!("changed {} in {context}", key.name),
+            });
+            return Ok(Report::new(json!({ "event": "changed", "keys": keys })).lines(lines));
+        }
+        Some(Event::Operation(id, state)) => {
+            let mut json = operations::to_json(id, &state);
+            json["event"] = "operation".into();
+            let line = format!("operation {} is {}", id.0, operations::describe(&state));
+            return Ok(Report::new(json).line(line));
+        }
+        Some(Event::Settled(journal)) => ("settled", journal, "more facts are settled"),
+        Some(Event::Held(journal, _)) => ("held", journal, "more facts are held"),
+        Some(Event::Committed { journal, .. }) => ("committed", journal, "a new epoch began"),
+        Some(Event::Asked(journal)) => ("asked", journal, "the requests changed"),
+        Some(Event::SeatLost(journal)) => ("seat_lost", journal, "this phone needs a new seat"),
+        Some(Event::Halted(journal)) => ("halted", journal, "a guardian signed two closings"),
+    };
+    let status = phone.status(journal)?;
+    let json = json!({
+        "event": event, "journal": journal, "owner": status.owner, "epoch": status.epoch,
+        "pending_facts": status.pending_facts,
+    });
+    Ok(Report::new(json).line(format!("{}: {text}", status.owner)))
+}

@@ -1,0 +1,115 @@
+//! `status`.
+
+use indicatif::HumanBytes;
+use kinfold::{Answer, Member, OperationState, Phase, Role, Status};
+use serde_json::json;
+
+use super::{id, journal_of, operations, statuses};
+use crate::arguments::Globals;
+use crate::failure::Result;
+use crate::output::{Report, counted, span, table, word};
+
+#[derive(clap::Args)]
+pub struct ShowStatus {
+    /// Show the journal of someone whom you guard, by name or id
+    owner: Option<String>,
+}
+
+impl ShowStatus {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        if self.owner.is_some() {
+            let status = journal_of(&mut phone, self.owner.as_deref())?;
+            return Ok(Report::new(json!(status)).lines(journal(&status)));
+        }
+        let (card, relays, own) = (phone.card()?, phone.relays()?, phone.own_journal()?);
+        let (own, held): (Vec<_>, Vec<_>) =
+            statuses(&mut phone)?.into_iter().partition(|status| Some(status.journal) == own);
+        let mut open = phone.operations()?;
+        open.retain(|(_, s)| !matches!(s, OperationState::Done(_) | OperationState::Refused(_)));
+        let requests = phone.questions()?.iter().filter(|q| q.answer == Answer::Open).count();
+        let serving = !phone.is_alone();
+
+        let report = Report::new(json!({
+            "name": card.name, "phone": card.contact.key, "serving": serving, "relays": relays,
+            "own": own.first(), "held": held, "open_requests": requests,
+            "operations": open.iter().map(|(id, s)| operations::to_json(*id, s)).collect::<Vec<_>>(),
+        }));
+        let rows = held.iter().map(|status| {
+            let (size, id) = (HumanBytes(status.bytes).to_string(), format!("{:.12}", id(status)));
+            [status.owner.clone(), word(status.role), word(status.phase), size, id]
+        });
+        let held = table(["HELD FOR", "AS", "PHASE", "SIZE", "IDENTITY"], rows);
+        let open = open
+            .iter()
+            .map(|(id, s)| format!("Operation {} is {}.", id.0, operations::describe(s)));
+        Ok(report
+            .line(format!(
+                "phone     {} ({:.12}), {}, {}",
+                card.name,
+                card.contact.key,
+                if serving { "serving" } else { "offline" },
+                counted(relays.len(), "relay"),
+            ))
+            .lines(own.iter().flat_map(journal))
+            .lines(held.first().map(|_| String::new()))
+            .lines(held)
+            .lines(open)
+            .hint_if(
+                requests > 0,
+                format!("{}: see `kinfold requests`.", counted(requests, "open request")),
+            ))
+    }
+}
+
+/// The roster as a table.
+pub fn members(status: &Status) -> Vec<String> {
+    let holds = |member: &Member| match member.receipted_facts {
+        _ if member.needs_seat => "needs a new seat".into(),
+        Some(facts) => format!("{facts} of {}", counted(status.facts, "fact")),
+        None => String::new(),
+    };
+    let row = |m: &Member| [m.name.clone(), word(m.role), format!("{:.12}", m.phone), holds(m)];
+    table(["NAME", "ROLE", "PHONE", "HOLDS"], status.members.iter().map(row))
+}
+
+fn journal(status: &Status) -> Vec<String> {
+    let guardians = status.members.iter().filter(|m| m.role == Role::Guardian).count();
+    let mut lines = vec![
+        format!("identity  {} ({})", id(status), status.owner),
+        format!("phase     {}, in epoch {}", phase(status.phase), status.epoch),
+        format!(
+            "facts     {} ({}), of which {} pending",
+            status.facts,
+            HumanBytes(status.bytes),
+            status.pending_facts,
+        ),
+    ];
+    if status.lost_facts > 0 {
+        lines.push(format!("lost      {} that were pending", counted(status.lost_facts, "fact")));
+    }
+    if guardians > 0 {
+        lines.push(format!("quorum    {} of {guardians} guardians", status.threshold));
+    }
+    if status.wait_s > 0 {
+        lines.push(format!("recovery  waits {} after each yes", span(status.wait_s)));
+    }
+    if !status.members.is_empty() {
+        lines.push(String::new());
+    }
+    lines.extend(members(status));
+    lines
+}
+
+fn phase(phase: Phase) -> &'static str {
+    match phase {
+        Phase::Draft => "draft (see `kinfold found`)",
+        Phase::Invited => "invited, and waiting for a seat",
+        Phase::Recovering => "recovering (see `kinfold recover`)",
+        Phase::CatchingUp => "catching up",
+        Phase::Active => "active",
+        Phase::SeatLost => "seat lost: the vault was put back from a copy",
+        Phase::Removed => "removed",
+        Phase::Halted => "halted: a guardian signed two closings",
+    }
+}

@@ -1,0 +1,131 @@
+//! Moving values between a phone and files, a piece at a time, and waiting until they are safe.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+
+use kinfold::limits::VALUE_BYTES_MAX;
+use kinfold::{Entry, Head, Key, LogId, SaveState, Scope, Version};
+use serde_bytes::ByteBuf;
+
+use super::own_journal;
+use crate::control::{Client, PIECE_BYTES, Part};
+use crate::failure::{Kind, Result};
+use crate::output::{Output, counted};
+
+/// Keys in one call of a listing.
+const PAGE_ENTRIES: usize = 2048;
+
+/// Refuses a value that is known to be too long, before any of it is stored.
+pub fn check_length(bytes: u64) -> Result<()> {
+    if bytes > VALUE_BYTES_MAX {
+        let message = format!("{bytes} bytes, and a value has {VALUE_BYTES_MAX} at most");
+        return Err(Kind::Invalid.because(message));
+    }
+    Ok(())
+}
+
+/// Saves all of `source` under `key`.
+pub fn save(phone: &mut Client, key: Key, mut source: impl Read) -> Result<Head> {
+    let mut next_piece = || -> Result<ByteBuf> {
+        let mut piece = Vec::with_capacity(PIECE_BYTES);
+        source.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
+        Ok(piece.into())
+    };
+    let mut piece = next_piece()?;
+    if piece.len() < PIECE_BYTES {
+        return phone.put(key, piece);
+    }
+    phone.begin_put(key)?;
+    while !piece.is_empty() {
+        phone.write(piece)?;
+        piece = next_piece()?;
+    }
+    phone.finish_put()
+}
+
+/// Writes the value `version` to `sink`.
+pub fn read(phone: &mut Client, version: &Version, mut sink: impl Write) -> Result<()> {
+    let mut first = Some(0);
+    while let Some(index) = first {
+        let Part { bytes, next } = phone.read_part(version.clone(), index)?;
+        sink.write_all(&bytes)?;
+        first = next;
+    }
+    Ok(sink.flush()?)
+}
+
+/// Every key of `prefix`'s context that starts with its name, in order.
+pub fn entries(phone: &mut Client, prefix: &Key, scope: Scope) -> Result<Vec<Entry>> {
+    let mut entries: Vec<Entry> = Vec::new();
+    loop {
+        let after = entries.last().map(|entry| entry.key.name.clone());
+        let page = phone.list(prefix.clone(), after, PAGE_ENTRIES, scope)?;
+        let ended = page.len() < PAGE_ENTRIES;
+        entries.extend(page);
+        if ended {
+            return Ok(entries);
+        }
+    }
+}
+
+/// Some saves. A log is acknowledged in order, so the last of each log stands for the rest.
+#[derive(Default)]
+pub struct Saves(BTreeMap<LogId, Head>);
+
+impl Saves {
+    pub fn add(&mut self, save: Head) {
+        let last = self.0.entry(save.log).or_insert(save);
+        *last = save.max(*last);
+    }
+
+    /// The state of the least safe save, after staying online for acknowledgements if `wait`.
+    pub fn state(&self, phone: &mut Client, wait: bool, output: Output) -> Result<SaveState> {
+        if wait {
+            wait_for(phone, output, |phone, _| Ok(self.least(phone)? != SaveState::Pending))?;
+        }
+        match self.least(phone)? {
+            SaveState::Lost => Err(Kind::Failed.because("the save went with a lost data folder")),
+            SaveState::Orphaned => Err(Kind::Refused
+                .because("the save will never be acknowledged: its device was removed")),
+            state => Ok(state),
+        }
+    }
+
+    fn least(&self, phone: &mut Client) -> Result<SaveState> {
+        for &save in self.0.values() {
+            let state = phone.save_state(save)?;
+            if state != SaveState::Acknowledged {
+                return Ok(state);
+            }
+        }
+        Ok(SaveState::Acknowledged)
+    }
+}
+
+/// Shows the pending facts dwindle until `done`, which is told their number.
+pub fn wait_for(
+    phone: &mut Client,
+    output: Output,
+    mut done: impl FnMut(&mut Client, u64) -> Result<bool>,
+) -> Result<()> {
+    let journal = own_journal(phone)?;
+    let bar = output.count_bar("Waiting for guardians", 0);
+    phone.wait_until(|phone| {
+        let status = phone.status(journal)?;
+        let total = status.pending_facts.max(bar.length().unwrap_or(0));
+        bar.set_length(total);
+        bar.set_position(total - status.pending_facts);
+        if done(phone, status.pending_facts)? {
+            return Ok(Ok(()));
+        }
+        let pending = counted(status.pending_facts, "fact");
+        Ok(Err(match status.identity {
+            None => format!("{pending} saved here, and pending until `kinfold found`"),
+            Some(_) => format!(
+                "{pending} saved here and pending; {} of the {} guardians needed hold all",
+                status.members.iter().filter(|m| m.receipted_facts == Some(status.facts)).count(),
+                status.threshold,
+            ),
+        }))
+    })
+}

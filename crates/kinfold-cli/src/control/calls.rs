@@ -1,0 +1,188 @@
+//! Every call that a command can make. One line gives a call's client method, its message and
+//! what the host does for it.
+
+use std::time::Duration;
+
+use kinfold::limits::CHUNK_BYTES;
+use kinfold::*;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::{Client, PIECE_BYTES, encode};
+use crate::failure::{Kind, Result};
+
+/// Some chunks of a value.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    pub bytes: ByteBuf,
+    /// The chunk to ask for next, unless the value has ended.
+    pub next: Option<u64>,
+}
+
+/// What one step of a scrub came to.
+#[derive(Serialize, Deserialize)]
+pub enum Scrubbed {
+    Part,
+    End,
+    Damage(String),
+}
+
+/// What a host keeps for one client.
+pub(super) struct Session {
+    phone: Phone,
+    events: Events,
+    put: Option<Put>,
+}
+
+macro_rules! calls {
+    ($session:ident, $phone:ident;
+     $($name:ident($($argument:ident: $type:ty),*) -> $reply:ty = $work:expr;)*) => {
+        #[derive(Serialize, Deserialize)]
+        #[allow(non_camel_case_types, clippy::large_enum_variant)]
+        pub(super) enum Call {
+            $($name { $($argument: $type),* },)*
+        }
+
+        impl Client {
+            $(pub fn $name(&mut self, $($argument: $type),*) -> Result<$reply> {
+                self.call(&Call::$name { $($argument),* })
+            })*
+        }
+
+        impl Session {
+            /// Does the call, and returns the frame of its reply.
+            pub(super) async fn answer(&mut self, call: Call) -> Result<Vec<u8>> {
+                let $phone = self.phone.clone();
+                let $session = self;
+                match call {
+                    $(Call::$name { $($argument),* } => {
+                        let reply: Result<$reply> = $work.await.map_err(Into::into);
+                        encode(&reply)
+                    })*
+                }
+            }
+        }
+    };
+}
+
+calls! { session, phone;
+    connect() -> () = phone.connect();
+    sync(at_most: Duration) -> SyncReport = phone.sync(at_most);
+    notices(at_most: Duration) -> Vec<Option<Event>> = session.notices(at_most);
+    relays() -> Vec<Contact> = phone.relays();
+
+    card() -> Card = phone.card();
+    create_identity() -> JournalId = phone.create_identity();
+    invite(role: Role) -> Invitation = phone.invite(role);
+    accept(invitation: Invitation) -> Acceptance = phone.accept(&invitation);
+    admit(acceptance: Acceptance) -> () = phone.admit(&acceptance);
+    admitted() -> Vec<Acceptance> = phone.admitted();
+    found(devices: Vec<PeerKey>, holders: Holders) -> IdentityId = phone.found(&devices, &holders);
+    holders() -> Holders = phone.holders();
+    propose(operation: Operation) -> OperationId = phone.propose(operation);
+    cancel(id: OperationId) -> () = phone.cancel(id);
+    operations() -> Vec<(OperationId, OperationState)> = phone.operations();
+
+    recovery_link(journal: JournalId) -> RecoveryLink = phone.recovery_link(journal);
+    recover(link: RecoveryLink) -> (OperationId, Request) = phone.recover(&link);
+    recovery() -> Option<OperationId> = phone.recovery();
+    recovery_progress() -> RecoveryProgress = phone.recovery_progress();
+    hand_request(request: Request) -> Hash = phone.hand_request(&request);
+    questions() -> Vec<Question> = phone.questions();
+    answer(journal: JournalId, id: Hash, yes: bool) -> () = phone.answer(journal, id, yes);
+    object(id: Hash) -> () = phone.object(id);
+
+    own_journal() -> Option<JournalId> = phone.own_journal();
+    journals() -> Vec<JournalId> = phone.journals();
+    status(journal: JournalId) -> Status = phone.status(journal);
+    export_chain(journal: JournalId) -> Chain = phone.export_chain(journal);
+    health() -> Health = phone.health();
+    check_health() -> () = phone.check_health();
+    scrub(bytes: u64) -> Scrubbed = session.scrub(bytes);
+    resign(journal: JournalId) -> () = phone.resign(journal);
+    wards() -> Vec<Invitation> = phone.wards();
+
+    put(key: Key, value: ByteBuf) -> Head = phone.put(&key, &value);
+    put_many(items: Vec<(Key, ByteBuf)>) -> Vec<Result<Head>> = session.put_many(items);
+    begin_put(key: Key) -> () = session.begin_put(key);
+    write(bytes: ByteBuf) -> () = session.write(bytes);
+    finish_put() -> Head = session.finish_put();
+    delete(key: Key) -> Head = phone.delete(&key);
+    get(key: Key, scope: Scope) -> Vec<Version> = phone.get(&key, scope);
+    read_part(version: Version, first: u64) -> Part = session.read_part(version, first);
+    list(from: Key, after: Option<String>, count: usize, scope: Scope) -> Vec<Entry> =
+        phone.list(&from.context, &from.name, after.as_deref(), count, scope);
+    contexts() -> Vec<String> = phone.contexts();
+    save_state(save: Head) -> SaveState = phone.save_state(&save);
+}
+
+impl Session {
+    pub(super) fn new(phone: Phone) -> Self {
+        Self { events: phone.events(), phone, put: None }
+    }
+
+    /// The events since the last call, waiting `at_most` for the first. `None` marks a gap.
+    async fn notices(&mut self, mut at_most: Duration) -> Result<Vec<Option<Event>>> {
+        let mut notices = Vec::new();
+        while notices.len() < 64 {
+            match tokio::time::timeout(at_most, self.events.next()).await {
+                Ok(Some(Notice::Event(event))) => notices.push(Some(event)),
+                Ok(Some(Notice::Missed)) => notices.push(None),
+                Ok(None) => return Err(Error::Closed.into()),
+                Err(_) => break,
+            }
+            at_most = Duration::ZERO;
+        }
+        Ok(notices)
+    }
+
+    async fn scrub(&mut self, bytes: u64) -> Result<Scrubbed> {
+        self.events = self.phone.events();
+        match self.phone.scrub(bytes).await {
+            Ok(false) => Ok(Scrubbed::Part),
+            Ok(true) => Ok(Scrubbed::End),
+            Err(Error::Disk(damage @ DiskError::Damaged(_))) => {
+                // The phone repairs its store as it reopens, and then says that events were missed.
+                while let Some(Notice::Event(_)) = self.events.next().await {}
+                Ok(Scrubbed::Damage(damage.to_string()))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn put_many(&self, items: Vec<(Key, ByteBuf)>) -> Result<Vec<Result<Head>>> {
+        let items = items.into_iter().map(|(key, value)| (key, value.into_vec())).collect();
+        let saves = self.phone.put_many(items).await?;
+        Ok(saves.into_iter().map(|save| Ok(save?)).collect())
+    }
+
+    async fn begin_put(&mut self, key: Key) -> Result<()> {
+        self.put = Some(self.phone.begin_put(&key).await?);
+        Ok(())
+    }
+
+    async fn write(&mut self, bytes: ByteBuf) -> Result<()> {
+        Ok(self.put.as_mut().ok_or_else(no_put)?.write(&bytes).await?)
+    }
+
+    async fn finish_put(&mut self) -> Result<Head> {
+        Ok(self.put.take().ok_or_else(no_put)?.finish().await?)
+    }
+
+    async fn read_part(&self, version: Version, first: u64) -> kinfold::Result<Part> {
+        let read = move |node: &mut Node| {
+            let mut part = Part { bytes: ByteBuf::new(), next: None };
+            let end = first.saturating_add((PIECE_BYTES / CHUNK_BYTES) as u64);
+            for index in first..end {
+                let Some(chunk) = node.read_chunk(&version, index)? else { return Ok(part) };
+                part.bytes.extend_from_slice(&chunk);
+            }
+            Ok(Part { next: Some(end), ..part })
+        };
+        self.phone.call(read).await
+    }
+}
+
+fn no_put() -> crate::Failure {
+    Kind::Invalid.because("no put has begun")
+}

@@ -1,0 +1,80 @@
+//! The `run` folder of a home: the lock that says who has the phone open, and its socket.
+
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::failure::{About, Kind, Result};
+
+const SOCKET: &str = "serve.sock";
+/// How long to wait for a command that works alone to finish, unless the user says.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// The way in to a home's phone.
+pub enum Entry {
+    /// Another process serves it.
+    Served(UnixStream),
+    /// This process may open it.
+    Own(Door),
+}
+
+/// The sole right to open a home's phone, held until dropped or until the process dies.
+pub struct Door {
+    folder: File,
+    socket: PathBuf,
+}
+
+/// Connects to the process that serves `home`, or takes its lock.
+pub fn enter(home: &Path, patience: Option<Duration>) -> Result<Entry> {
+    let path = home.join("run");
+    DirBuilder::new().recursive(true).mode(0o700).create(&path).at(&path)?;
+    let folder = File::open(&path).at(&path)?;
+    let mut socket = path.join(SOCKET);
+    if SocketAddr::from_pathname(&socket).is_err() {
+        // A socket's path has about 100 bytes at most, so name the folder by its descriptor.
+        socket = format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into();
+    }
+    let start = Instant::now();
+    loop {
+        match folder.try_lock() {
+            Ok(()) => return Ok(Entry::Own(Door { folder, socket })),
+            Err(TryLockError::WouldBlock) => {}
+            Err(TryLockError::Error(error)) => return Err(error).at(&path),
+        }
+        match UnixStream::connect(&socket) {
+            Ok(stream) => return Ok(Entry::Served(stream)),
+            Err(e) if matches!(e.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {}
+            Err(error) => return Err(error).at(&path),
+        }
+        if start.elapsed() >= patience.unwrap_or(PATIENCE) {
+            let message = "another kinfold command has this phone open; \
+                           let it finish, or run `kinfold serve` so that commands can share it";
+            return Err(Kind::Busy.because(message)).at(home);
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+impl Door {
+    /// Opens the socket to this user's other processes, in place of any that a crash left.
+    pub fn listen(&self) -> Result<UnixListener> {
+        self.folder.set_permissions(Permissions::from_mode(0o700)).at(&self.socket)?;
+        if let Err(error) = fs::remove_file(&self.socket)
+            && error.kind() != ErrorKind::NotFound
+        {
+            return Err(error).at(&self.socket);
+        }
+        UnixListener::bind(&self.socket).at(&self.socket)
+    }
+}
+
+impl Drop for Door {
+    fn drop(&mut self) {
+        // There may be none, and one that stays is harmless.
+        let _ = fs::remove_file(&self.socket);
+    }
+}

@@ -1,0 +1,95 @@
+//! The end that has the phone open.
+
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use kinfold::Phone;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixListener;
+use tokio::runtime::Runtime;
+
+use super::calls::Session;
+use super::door::{self, Door, Entry};
+use super::{Client, GREETING, decode, encode, frame_length};
+use crate::failure::{About, Kind, Result};
+use crate::settings::Settings;
+
+/// An open phone, and the runtime that carries its links and calls.
+pub struct Host {
+    pub phone: Phone,
+    pub runtime: Runtime,
+    /// Last, so that the lock outlasts the phone.
+    door: Door,
+}
+
+impl Host {
+    /// Opens the phone in `home` for all of this user's commands to share.
+    pub fn serve(home: &Path, patience: Option<Duration>) -> Result<Self> {
+        let settings = Settings::load(home)?;
+        match door::enter(home, patience)? {
+            Entry::Own(door) => Self::open(home, settings, door)?.shared(),
+            Entry::Served(_) => {
+                Err(Kind::Refused.because("another process already serves this phone")).at(home)
+            }
+        }
+    }
+
+    pub(super) fn open(home: &Path, settings: Settings, door: Door) -> Result<Self> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let opening = async { Phone::open(settings.options(home)?).await.at(home) };
+        Ok(Self { phone: runtime.block_on(opening)?, runtime, door })
+    }
+
+    /// Lets other processes in.
+    pub(super) fn shared(self) -> Result<Self> {
+        let listener = self.door.listen()?;
+        listener.set_nonblocking(true)?;
+        let listener = self.runtime.block_on(async { UnixListener::from_std(listener) })?;
+        let phone = self.phone.clone();
+        self.runtime.spawn(async move {
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) => drop(tokio::spawn(answer(stream, phone.clone()))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot take a command");
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                }
+            }
+        });
+        Ok(self)
+    }
+
+    /// A client in this process.
+    pub(super) fn into_client(self, timeout: Option<Duration>) -> Result<Client> {
+        let (near, far) = UnixStream::pair()?;
+        far.set_nonblocking(true)?;
+        let far = self.runtime.block_on(async { tokio::net::UnixStream::from_std(far) })?;
+        self.runtime.spawn(answer(far, self.phone.clone()));
+        Client::greet(near, Some(self), timeout)
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        // Every call that was answered is already durable.
+        if let Err(error) = self.runtime.block_on(self.phone.close()) {
+            tracing::warn!(%error, "the phone did not close cleanly");
+        }
+    }
+}
+
+/// Answers one client until it hangs up, which drops any value that it had half sent.
+async fn answer(stream: tokio::net::UnixStream, phone: Phone) -> Result<()> {
+    let mut stream = tokio::io::BufReader::new(stream);
+    let mut session = Session::new(phone);
+    let mut frame = Vec::new();
+    stream.write_all(&encode(&GREETING)?).await?;
+    loop {
+        frame.resize(frame_length(stream.read_u32_le().await?)?, 0);
+        stream.read_exact(&mut frame).await?;
+        stream.write_all(&session.answer(decode(&frame)?).await?).await?;
+    }
+}

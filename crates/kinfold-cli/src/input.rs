@@ -1,0 +1,115 @@
+//! What users type, paste and point at: tokens, codes, names and lengths of time.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+use std::str::FromStr;
+use std::time::Duration;
+
+use crate::failure::{About, Kind, Result};
+
+/// The largest token, settings file or commit chain that is read.
+const TEXT_BYTES_MAX: u64 = 64 << 20;
+/// The shortest start of a key or id that picks it out.
+const PREFIX_CHARS_MIN: usize = 6;
+
+/// Opens `path`, or standard input for `-`.
+pub fn open(path: &Path) -> Result<Box<dyn Read>> {
+    Ok(if path == Path::new("-") {
+        Box::new(io::stdin().lock())
+    } else {
+        Box::new(File::open(path).at(path)?)
+    })
+}
+
+/// Reads a text file: UTF-8, or what its byte order mark says.
+pub fn text(path: &Path) -> Result<String> {
+    let mut bytes = Vec::new();
+    open(path)?.take(TEXT_BYTES_MAX + 1).read_to_end(&mut bytes).at(path)?;
+    if bytes.len() as u64 > TEXT_BYTES_MAX {
+        return Err(Kind::Invalid.because(format!("over {TEXT_BYTES_MAX} bytes"))).at(path);
+    }
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) => Ok(text.into_owned()),
+        (_, _, true) => Err(Kind::Invalid.because("not text; save it as UTF-8")).at(path),
+    }
+}
+
+/// Parses a token that was pasted, perhaps unquoted and so in several `words`, or that is in the
+/// file that the one word names.
+pub fn token<T: FromStr<Err: Display>>(words: &[String]) -> Result<T> {
+    let parse = |text: &str| text.parse().map_err(|error| Kind::Invalid.because(error));
+    match words {
+        [word] if word == "-" || word.contains(['/', '.']) || Path::new(word).is_file() => {
+            parse(&text(Path::new(word))?).about(word)
+        }
+        _ => parse(&words.join(" ")),
+    }
+}
+
+/// Whether two short codes are the same, however they were spaced and capitalised.
+pub fn same_code(one: &str, other: &str) -> bool {
+    let plain = |code: &str| code.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
+    plain(one) == plain(other)
+}
+
+/// Picks the one of `candidates` that `wanted` means, by its name or the start of its id.
+/// `describe` gives each one's name and id. People choose their own names, so a whole id wins.
+pub fn choose<T>(
+    noun: &str,
+    wanted: &str,
+    candidates: impl IntoIterator<Item = T>,
+    describe: impl Fn(&T) -> (String, String),
+) -> Result<T> {
+    let plain = wanted.trim().to_lowercase();
+    let mut all: Vec<_> = candidates.into_iter().map(|one| (describe(&one), one)).collect();
+    if let Some(index) = all.iter().position(|((_, id), _)| *id == plain) {
+        return Ok(all.swap_remove(index).1);
+    }
+    let names = |list: &[((String, String), T)]| {
+        let names = list.iter().map(|((name, id), _)| format!("{name} ({id:.12})"));
+        names.collect::<Vec<_>>().join(", ")
+    };
+    let (mut found, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|((name, id), _)| {
+        name.to_lowercase() == plain || (plain.len() >= PREFIX_CHARS_MIN && id.starts_with(&plain))
+    });
+    match (found.len(), others.len()) {
+        (1, _) => Ok(found.remove(0).1),
+        (0, 0) => Err(Kind::NotFound.because(format!("no {noun} is \"{wanted}\": there are none"))),
+        (0, _) => Err(Kind::NotFound
+            .because(format!("no {noun} is \"{wanted}\"; there are: {}", names(&others)))),
+        _ => Err(Kind::Invalid
+            .because(format!("\"{wanted}\" could be {}; give the id instead", names(&found)))),
+    }
+}
+
+/// Parses `90s`, `2h 30m` or `3days`. A bare number is seconds.
+pub fn duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    text.trim().parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pick(wanted: &str) -> Result<usize, Kind> {
+        let people = [("Bob", "aaaaaa11"), ("bob", "bbbbbb22"), ("aaaaaa11", "cccccc33")];
+        let describe = |&index: &usize| (people[index].0.into(), people[index].1.into());
+        choose("guardian", wanted, 0..3, describe).map_err(|failure| failure.kind)
+    }
+
+    #[test]
+    fn a_choice_is_never_a_guess() {
+        assert_eq!(pick("BOB"), Err(Kind::Invalid));
+        assert_eq!(pick(" BBBBBB "), Ok(1));
+        assert_eq!(pick("bb"), Err(Kind::NotFound));
+        assert_eq!(pick("aaaaaa11"), Ok(0), "a name cannot pass for someone else's id");
+    }
+
+    #[test]
+    fn codes_ignore_spacing_and_case() {
+        assert!(same_code("AB12-CD34", " ab12 cd34\r\n"));
+        assert!(!same_code("AB12-CD34", "AB12-CD35"));
+    }
+}

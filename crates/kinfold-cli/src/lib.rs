@@ -1,0 +1,41 @@
+//! The `kinfold` program. Apps embed the `kinfold` crate instead.
+//!
+//! A command parses its arguments, makes calls on a phone through `control`, and returns a report
+//! that `output` prints. The phone is that of a running `serve`, or is opened for the one command.
+
+mod arguments;
+pub mod cluster;
+mod commands;
+mod control;
+mod destination;
+mod failure;
+mod input;
+mod output;
+mod settings;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::arguments::Arguments;
+pub use crate::failure::{Failure, Kind, Result};
+use crate::output::Output;
+
+/// Runs the program on this process's arguments.
+pub fn main() -> ExitCode {
+    let Arguments { globals, command } = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
+            return fail(Output { json: true, quiet: false }, &Kind::Invalid.because(error));
+        }
+        Err(error) => error.exit(),
+    };
+    command.run(&globals).unwrap_or_else(|failure| fail(globals.output, &failure))
+}
+
+fn fail(output: Output, failure: &Failure) -> ExitCode {
+    if failure.kind != Kind::OutputClosed {
+        output.fail(failure);
+    }
+    ExitCode::from(failure.kind as u8)
+}

@@ -1,0 +1,5 @@
+//! The `kinfold` program.
+
+fn main() -> std::process::ExitCode {
+    kinfold_cli::main()
+}

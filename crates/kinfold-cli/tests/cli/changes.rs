@@ -1,0 +1,104 @@
+//! Changes that guardians agree on, and the chain that records them.
+
+use std::fs;
+
+use kinfold_cli::Kind;
+use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
+use serde_json::Value;
+
+use crate::support::{World, member, str};
+
+/// Each of `guardians` waits for a question, and says yes.
+pub fn approve_open(world: &World, guardians: &[&str]) {
+    let open = |now: &Value| {
+        now["requests"].as_array().unwrap().iter().find(|one| one["answer"] == "open").cloned()
+    };
+    for guardian in guardians {
+        let asked = world.until(guardian, &["requests"], |now| open(now).is_some()).unwrap();
+        world.ok(guardian, &["approve", &text(&open(&asked).unwrap()["code"])]);
+    }
+}
+
+#[test]
+fn devices_come_and_go_and_the_chain_shows_it() {
+    let mut world = World::founded(2);
+    let identity = text(&world.ok(OWNER, &["status", OWNER])["identity"]);
+    world.ok(OWNER, &["put", "before", "one", "--wait"]);
+    world.ok(OWNER, &["rotate", "--wait"]);
+    world.ok(OWNER, &["replace-key", "--wait"]);
+
+    world.add_phone("laptop").unwrap();
+    let (acceptance, code) = world.accept(OWNER, "laptop", "device").unwrap();
+    world.fails(Kind::Invalid, OWNER, &["devices", "add", &acceptance]);
+    world.fails(Kind::Refused, OWNER, &["devices", "add", &acceptance, "--code", "1234"]);
+    world.start("laptop").unwrap();
+    world.ok(OWNER, &["devices", "add", &acceptance, "--code", &code, "--wait"]);
+    world.until("laptop", &["get", "before"], |_| true).unwrap();
+    assert_eq!(world.value("laptop", "before"), b"one");
+
+    world.ok("laptop", &["devices", "remove", OWNER, "--wait"]);
+    world.ok("laptop", &["put", "after", "two", "--wait"]);
+    world.until(OWNER, &["status", OWNER], |now| now["phase"] == "removed").unwrap();
+    world.fails(Kind::Refused, OWNER, &["put", "late", "three"]);
+    assert!(world.run(OWNER, &["get", "after"]).is_err());
+
+    let path = world.home("chain.json");
+    let chain = world.plain("laptop", &["chain"], b"").stdout;
+    fs::write(&path, &chain).unwrap();
+    let verify =
+        |identity: &str| world.run("nobody", &["verify", str(&path), "--identity", identity]);
+    let summary = verify(&identity).unwrap();
+    assert_eq!(summary["epoch"], 4);
+    assert_eq!(summary["devices"].as_array().unwrap().len(), 1);
+    assert_eq!(summary["devices"][0]["name"], "laptop");
+    assert_eq!(verify(&"0".repeat(64)).unwrap_err().kind, Kind::Refused);
+    fs::write(&path, String::from_utf8(chain).unwrap().replace("laptop", "lapdog")).unwrap();
+    assert_eq!(verify(&identity).unwrap_err().kind, Kind::Refused);
+}
+
+#[test]
+fn all_five_guardians_change_at_once_and_the_new_ones_restore() {
+    const NEW: [&str; 5] = ["gus", "hal", "ida", "jo", "kit"];
+    let mut world = World::founded(2);
+    let sample = world.save_sample();
+    let mut change = vec!["guardians", "change"];
+    for (new, old) in NEW.into_iter().zip(GUARDIANS) {
+        world.add_phone(new).unwrap();
+        world.ok(OWNER, &["admit", &world.accept(OWNER, new, "guardian").unwrap().0]);
+        world.start(new).unwrap();
+        change.extend(["--add", new, "--remove", old]);
+    }
+    let id = world.ok(OWNER, &change)["operation"].to_string();
+    world.fails(Kind::Busy, OWNER, &["operations", "wait", &id, "--timeout", "300ms"]);
+    approve_open(&world, &GUARDIANS[..3]);
+    world.ok(OWNER, &["operations", "wait", &id]);
+    let listed = world.ok(OWNER, &["guardians"]);
+    assert!(member(&listed, "bob").is_null() && member(&listed, "kit")["role"] == "guardian");
+    for new in NEW {
+        world.until(new, &["status", OWNER], |now| now["phase"] == "active").unwrap();
+    }
+
+    let lost = GUARDIANS.into_iter().chain([OWNER, "gus", "hal"]);
+    lost.for_each(|name| world.destroy(name).unwrap());
+    let request = world.ask_to_recover("new", "kit").unwrap();
+    NEW[2..].iter().for_each(|guardian| drop(world.approve(guardian, &request).unwrap()));
+    world.ok("new", &["recover", "--wait"]);
+    world.assert_exports("new", &sample);
+}
+
+#[test]
+fn a_waiting_period_holds_back_a_yes_that_can_be_withdrawn() {
+    let world = World::founded(2);
+    let change = world.ok(OWNER, &["guardians", "change", "--recovery-wait", "2days"]);
+    approve_open(&world, &GUARDIANS[..3]);
+    world.ok(OWNER, &["operations", "wait", &change["operation"].to_string()]);
+    world.until("bob", &["status", OWNER], |now| now["wait_s"] == 2 * 86_400).unwrap();
+
+    let request = world.ask_to_recover("new", "bob").unwrap();
+    let yes = world.approve("bob", &request).unwrap();
+    assert!(yes["answer"]["waiting"].is_u64(), "{yes}");
+    world.ok("bob", &["sync"]);
+    world.ok("new", &["sync"]);
+    assert_eq!(world.ok("new", &["recover"])["progress"]["approvals"], 0);
+    assert_eq!(world.ok("bob", &["decline", &text(&yes["code"])])["answer"], "declined");
+}

@@ -1,0 +1,73 @@
+//! Every script in `scripts/` keeps the promises, as `tools/check_history.py` judges them.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::{PROGRAM, succeed};
+
+/// Script seconds in a wall second, in a real run.
+const SPEED: &str = "50";
+/// Script seconds by which a real host may lag.
+const SLACK: &str = "25";
+
+fn check(name: &str, mode: &str, relays: &str) {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let scratch = tempfile::tempdir().unwrap();
+    let (script, history) =
+        (root.join(format!("scripts/{name}.jsonl")), scratch.path().join("out"));
+    let mut fleet = Command::new(PROGRAM);
+    fleet.args(["fleet", mode]).arg(&script).args(["--relays", relays, "--history"]).arg(&history);
+    let mut checker = Command::new("python3");
+    checker.arg(root.join("tools/check_history.py")).arg(&script).arg(&history);
+    checker.arg("--expect").arg(script.with_extension("expect.json"));
+    if mode == "run" {
+        fleet.args(["--speed", SPEED, "--dir"]).arg(scratch.path().join("fleet"));
+        checker.args(["--slack", SLACK]);
+    }
+    succeed(&mut fleet);
+    assert!(succeed(&mut checker).contains("violations=0"));
+}
+
+macro_rules! scripts {
+    ($($module:ident: $name:literal,)*) => {$(
+        mod $module {
+            #[test]
+            fn sim_with_relays() {
+                super::check($name, "sim", "2");
+            }
+
+            #[test]
+            fn sim_without_relays() {
+                super::check($name, "sim", "0");
+            }
+
+            #[test]
+            fn run_with_relays() {
+                super::check($name, "run", "2");
+            }
+
+            #[test]
+            fn run_without_relays() {
+                super::check($name, "run", "0");
+            }
+        }
+    )*};
+}
+
+scripts! {
+    two_recoveries: "two-recoveries",
+    change_then_recover: "change-then-recover",
+}
+
+/// No two phones of this script are ever online together, so it needs its relays.
+mod never_together {
+    #[test]
+    fn sim() {
+        super::check("never-together", "sim", "2");
+    }
+
+    #[test]
+    fn run() {
+        super::check("never-together", "run", "2");
+    }
+}

@@ -1,0 +1,11 @@
+//! The program as people use it: the real binary, with each phone and relay a process of its own.
+
+#![cfg(test)]
+
+mod changes;
+mod fleet;
+mod local;
+mod old_disks;
+mod recovering;
+mod saving;
+mod support;

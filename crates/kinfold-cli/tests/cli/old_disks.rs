@@ -1,0 +1,79 @@
+//! A guardian that is put back from an older copy never helps a rival.
+
+use std::fs;
+
+use kinfold_cli::Kind;
+use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
+
+use crate::support::{World, copy, member};
+
+/// bob, cy and di commit one recovery while ed and flo are away. Then `part` of di is put back,
+/// and every other trace of the commit is taken out of reach: the best case for a rival.
+fn put_back(part: &str) -> World {
+    let mut world = World::founded(2);
+    let sample = world.save_sample();
+    world.destroy(OWNER).unwrap();
+    world.kill_each(&GUARDIANS);
+    let first = world.ask_to_recover("first", "bob").unwrap();
+    let rival = world.ask_to_recover("rival", "flo").unwrap();
+    let (live, old) = (world.home(part), world.home("old"));
+    copy(&live, &old);
+
+    for guardian in ["bob", "cy", "di"] {
+        world.approve(guardian, &first).unwrap();
+        world.start(guardian).unwrap();
+    }
+    world.ok("first", &["recover", "--wait"]);
+    world.kill_all().unwrap();
+    fs::remove_dir_all(&live).unwrap();
+    copy(&old, &live);
+    for relay in world.relays() {
+        fs::remove_dir_all(world.home(&relay).join("data")).unwrap();
+        world.start(&relay).unwrap();
+    }
+
+    world.approve("ed", &rival).unwrap();
+    world.approve("flo", &rival).unwrap();
+    // di's person is willing. The phone may refuse the yes or hold it, but must not act on it.
+    if let Err(failure) = world.approve("di", &rival) {
+        assert!(matches!(failure.kind, Kind::Busy | Kind::Refused), "{failure}");
+    }
+    // Twice the wakes that a contested commit needs.
+    for name in ["di", "ed", "flo", "rival"].repeat(6) {
+        world.ok(name, &["sync"]);
+    }
+    assert_eq!(world.ok("rival", &["recover"])["progress"]["committed"], false);
+    world.fails(Kind::Busy, "rival", &["list"]);
+    for guardian in ["ed", "flo"] {
+        assert_eq!(world.ok(guardian, &["status", OWNER])["epoch"], 0);
+    }
+
+    world.start_each(&GUARDIANS);
+    world.start("first").unwrap();
+    world.fails(Kind::Refused, "rival", &["recover", "--wait"]);
+    for guardian in ["ed", "flo"] {
+        let status = world.until(guardian, &["status", OWNER], |now| now["epoch"] == 1).unwrap();
+        assert_eq!(member(&status, "first")["role"], "device");
+    }
+    world.assert_exports("first", &sample);
+    world
+}
+
+#[test]
+fn an_older_data_folder_catches_up() {
+    let world = put_back("di/data");
+    world.until("di", &["status", OWNER], |s| s["phase"] == "active" && s["epoch"] == 1).unwrap();
+}
+
+#[test]
+fn an_older_home_folder_loses_its_seat_until_it_is_seated_afresh() {
+    let world = put_back("di");
+    assert_eq!(world.ok("di", &["status", OWNER])["phase"], "seat_lost");
+    world.until("first", &["guardians"], |now| member(now, "di")["needs_seat"] == true).unwrap();
+
+    world.ok("first", &["admit", &world.accept("first", "di", "guardian").unwrap().0]);
+    let id = world.ok("first", &["guardians", "change", "--add", "di"])["operation"].to_string();
+    crate::changes::approve_open(&world, &["bob", "cy", "ed"]);
+    assert_eq!(text(&world.ok("first", &["operations", "wait", &id])["state"]), "done");
+    world.until("di", &["status", OWNER], |now| now["phase"] == "active").unwrap();
+}

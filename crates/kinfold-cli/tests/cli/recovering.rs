@@ -1,0 +1,125 @@
+//! Losing every device, and the people who bring an identity back.
+
+use std::fs;
+
+use kinfold_cli::Kind;
+use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
+use serde_json::json;
+
+use crate::support::{World, str};
+
+/// Only bob, cy and di ever see the data. Then the owner, the relays' disks and every guardian
+/// but `set` are lost. Two of the set get nothing, and all three get everything.
+fn restores(set: [&str; 3], first_pair: [&str; 2]) {
+    let mut world = World::founded(2);
+    world.kill_each(&["ed", "flo"]);
+    let sample = world.save_sample();
+    world.kill_all().unwrap();
+    world.destroy(OWNER).unwrap();
+    GUARDIANS.iter().filter(|g| !set.contains(g)).for_each(|g| world.destroy(g).unwrap());
+    for relay in world.relays() {
+        fs::remove_dir_all(world.home(&relay).join("data")).unwrap();
+        world.start(&relay).unwrap();
+    }
+
+    let request = world.ask_to_recover("new", set[2]).unwrap();
+    world.start_each(&set);
+    world.start("new").unwrap();
+    first_pair.iter().for_each(|guardian| drop(world.approve(guardian, &request).unwrap()));
+    world.until("new", &["recover"], |now| now["progress"]["approvals"] == 2).unwrap();
+    set.iter().chain(&["new"]).for_each(|name| drop(world.ok(name, &["sync"])));
+    let out = world.home("out");
+    for read in [&["list"][..], &["get", "notes/1.txt"], &["export", str(&out)]] {
+        let why = world.fails(Kind::Busy, "new", read);
+        assert!(why.contains("2 of 3 guardians"), "{why}");
+    }
+    assert!(!out.exists());
+    assert_eq!(world.ok("new", &["recover"])["progress"]["restored_bytes"], 0);
+
+    world.approve(set.iter().find(|g| !first_pair.contains(g)).unwrap(), &request).unwrap();
+    assert_eq!(world.ok("new", &["recover", "--wait"])["state"], "done");
+    world.assert_exports("new", &sample);
+}
+
+/// The ten sets of three, each with a different one of the ten pairs first.
+macro_rules! every_set {
+    ($($name:ident: $a:ident $b:ident then $c:ident;)*) => {
+        $(#[test]
+        fn $name() {
+            let (a, b, c) = (stringify!($a), stringify!($b), stringify!($c));
+            restores([a, b, c], [a, b]);
+        })*
+
+        #[test]
+        fn the_cases_cover_every_pair_and_every_set() {
+            use std::collections::BTreeSet as Set;
+            let pairs = Set::from([$(Set::from([stringify!($a), stringify!($b)])),*]);
+            let sets = Set::from([$(Set::from([stringify!($a), stringify!($b), stringify!($c)])),*]);
+            assert_eq!((pairs.len(), sets.len()), (10, 10));
+        }
+    };
+}
+
+every_set! {
+    bob_and_cy_need_di: bob cy then di;
+    cy_and_di_need_ed: cy di then ed;
+    di_and_ed_need_flo: di ed then flo;
+    ed_and_flo_need_bob: ed flo then bob;
+    flo_and_bob_need_cy: flo bob then cy;
+    bob_and_di_need_ed: bob di then ed;
+    cy_and_ed_need_flo: cy ed then flo;
+    di_and_flo_need_bob: di flo then bob;
+    ed_and_bob_need_cy: ed bob then cy;
+    flo_and_cy_need_di: flo cy then di;
+}
+
+#[test]
+fn a_recovery_without_relays_stops_and_resumes() {
+    let mut world = World::founded(0);
+    let sample = world.save_sample();
+    world.destroy(OWNER).unwrap();
+    let request = world.ask_to_recover("new", "bob").unwrap();
+    let link = text(&world.ok("bob", &["link", OWNER])["link"]);
+    assert_eq!(world.ok("new", &["recover", &link])["request"], request);
+
+    world.approve("bob", &request).unwrap();
+    world.fails(Kind::Busy, "new", &["recover", "--wait", "--timeout", "300ms"]);
+    world.start("new").unwrap();
+    world.approve("cy", &request).unwrap();
+    world.approve("di", &request).unwrap();
+    world.kill("new").unwrap();
+    world.ok("new", &["recover", "--wait"]);
+    world.assert_exports("new", &sample);
+}
+
+#[test]
+fn guardians_see_rivals_and_objections_and_may_decline() {
+    let world = World::founded(2);
+    let thief = world.ask_to_recover("thief", "bob").unwrap();
+    let other = world.ask_to_recover("other", "bob").unwrap();
+    world.approve("bob", &thief).unwrap();
+    let seen = world.until(OWNER, &["requests"], |now| now["requests"][0]["asker"] == "thief");
+    let code = text(&seen.unwrap()["requests"][0]["code"]);
+    world.ok(OWNER, &["object", &code]);
+
+    world.ok("cy", &["requests", &other]);
+    let warned = |now: &serde_json::Value| now["requests"][0]["objections"] == json!([OWNER]);
+    let asked = world.until("cy", &["requests", &thief], warned).unwrap();
+    assert_eq!(asked["requests"][0]["answer"], "open");
+    let shown = String::from_utf8(world.plain("cy", &["requests", &thief], b"").stdout).unwrap();
+    for part in [code.as_str(), "RIVAL", "\"other\"", "OBJECTION", "owner active"] {
+        assert!(shown.contains(part), "no {part} in {shown}");
+    }
+    world.fails(Kind::NotFound, "cy", &["approve", "0000 0000 0000 0000 0000"]);
+    assert_eq!(world.ok("cy", &["decline", &code.replace(' ', "-")])["answer"], "declined");
+    assert_eq!(world.ok(OWNER, &["rotate", "--wait"])["state"], "done");
+}
+
+#[test]
+fn the_demo_passes_and_leaves_nothing() {
+    let (world, scratch) = (World::empty(), tempfile::tempdir().unwrap());
+    let said =
+        crate::support::succeed(world.command("-").arg("demo").env("TMPDIR", scratch.path()));
+    assert!(said.contains("2 of 3 guardians") && said.contains("The demo passed"), "{said}");
+    assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
+}
