@@ -49,7 +49,7 @@ async fn phones_that_are_never_open_together_acknowledge_through_routed_mailboxe
 #[tokio::test]
 async fn phones_with_no_relays_acknowledge_among_themselves() {
     let cluster = Cluster::start(0).await;
-    let (ann, ..) = cluster.family().await;
+    let (ann, _guardians, _) = cluster.family().await;
     save(&ann, "photo", &[7; 300_000]).await;
 }
 
@@ -111,7 +111,7 @@ async fn a_phone_outside_the_roster_gets_nothing() {
     stranger.recover(&guardians[0].recovery_link(journal).await.unwrap()).await.unwrap();
     stranger.connect().await.unwrap();
     save(&ann, "note", b"milk").await;
-    assert!(stranger.sync(PATIENCE).await.unwrap().traffic.received_bytes > 0);
+    assert!(stranger.sync(PATIENCE).await.unwrap().idle && stranger.traffic().received_bytes > 0);
     assert_eq!(stranger.counters().await.unwrap().facts_stored, 0);
     assert!(stranger.get(&"note".into(), Scope::Latest).await.is_err());
 }
