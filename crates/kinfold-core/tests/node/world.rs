@@ -1,0 +1,333 @@
+//! Real nodes on memory disks, joined by links that deliver at once.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kinfold_core::limits::Limits;
+use kinfold_core::memory::MemoryDisk;
+use kinfold_core::*;
+
+pub const OWNER: usize = 0;
+pub const SECOND: usize = 1;
+pub const GUARDIANS: [usize; 5] = [2, 3, 4, 5, 6];
+/// Phones with no seat at first.
+pub const SPARE: [usize; 7] = [7, 8, 9, 10, 11, 12, 13];
+pub const PHONES: usize = 14;
+
+pub struct Peer {
+    pub disk: MemoryDisk,
+    pub config: Config,
+    pub node: Option<Node>,
+    pub key: PeerKey,
+    pub online: bool,
+    pub clock_s: i64,
+    pub events: Vec<Event>,
+    /// Disk errors that made it open again.
+    pub failures: Vec<DiskError>,
+}
+
+pub struct World {
+    pub peers: Vec<Peer>,
+    pub journal: JournalId,
+    pub now_ms: u64,
+    /// Every frame delivered, with its sender and receiver.
+    pub frames: Vec<(usize, usize, Vec<u8>)>,
+    /// After this many more frames, every link is cut once.
+    pub cut_after: Option<usize>,
+    links: BTreeMap<u64, (usize, usize)>,
+    wire: VecDeque<(u64, usize, Option<Vec<u8>>)>,
+    serial: u64,
+}
+
+impl World {
+    /// An identity of two devices and five guardians, set up, with everyone online.
+    pub fn new(relays: usize) -> Self {
+        Self::with_limits(relays, |_| {})
+    }
+
+    pub fn with_limits(relays: usize, change: impl Fn(&mut Limits)) -> Self {
+        let mut world = Self::unfounded(relays, change);
+        world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+        world.only(&(0..PHONES).collect::<Vec<_>>());
+        world
+    }
+
+    pub fn unfounded(relays: usize, change: impl Fn(&mut Limits)) -> Self {
+        let contact = |index: usize| Contact { key: PeerKey([index as u8; 32]), address: Some("relay:1".into()) };
+        let list: Vec<Contact> = (PHONES..PHONES + relays).map(contact).collect();
+        let peers = (0..PHONES + relays).map(|index| {
+            let mut limits = if index < PHONES { Limits::phone() } else { Limits::relay() };
+            change(&mut limits);
+            let (name, address) = (format!("phone-{index}"), Some("phone:1".into()));
+            let config = Config { name, address, relays: list.clone(), limits, ..Config::default() };
+            let (disk, key, online) = (MemoryDisk::default(), contact(index).key, index >= PHONES);
+            Peer { disk, config, node: None, key, online, clock_s: 0, events: Vec::new(), failures: Vec::new() }
+        });
+        let mut world = Self {
+            peers: peers.collect(),
+            journal: JournalId::default(),
+            now_ms: 0,
+            frames: Vec::new(),
+            cut_after: None,
+            links: BTreeMap::new(),
+            wire: VecDeque::new(),
+            serial: 0,
+        };
+        (0..PHONES + relays).for_each(|index| world.restart(index));
+        world
+    }
+
+    pub fn found(&mut self, owner: usize, devices: &[usize], guardians: &[usize], wait_s: u64) -> JournalId {
+        let journal = self.own(owner).unwrap_or_else(|| self.call(owner, Node::create_identity).unwrap());
+        let devices = self.enlist(owner, Role::Device, devices);
+        let guardians = self.enlist(owner, Role::Guardian, guardians);
+        let holders = Holders { threshold: guardians.len() as u8 / 2 + 1, guardians, friends: Vec::new(), wait_s };
+        self.call(owner, |node| node.found(&devices, &holders)).unwrap();
+        journal
+    }
+
+    pub fn enlist(&mut self, owner: usize, role: Role, phones: &[usize]) -> Vec<PeerKey> {
+        let invitation = self.call(owner, |node| node.invite(role)).unwrap();
+        let enlist = |&phone: &usize| {
+            let acceptance = self.call(phone, |node| node.accept(&invitation)).unwrap();
+            self.call(owner, |node| node.admit(&acceptance)).unwrap();
+            acceptance.phone()
+        };
+        phones.iter().map(enlist).collect()
+    }
+
+    pub fn own(&self, phone: usize) -> Option<JournalId> {
+        self.peers[phone].node.as_ref()?.own_journal()
+    }
+
+    /// Kills a node and opens it again, repairing it if it reports damage.
+    pub fn restart(&mut self, index: usize) {
+        self.cut(index);
+        let mut repair = matches!(self.peers[index].failures.last(), Some(DiskError::Damaged(_)));
+        self.peers[index].node = None;
+        for _ in 0..4 {
+            self.serial += 1;
+            let (seed, now) = (Hash::of("seed", &self.serial).0, self.time(index));
+            let peer = &mut self.peers[index];
+            let (store, config) = (peer.disk.store(), peer.config.clone());
+            let opened = match index < PHONES {
+                true => Node::open_phone(store, peer.disk.vault(), config, seed, now, repair),
+                false => Node::open_relay(store, config, seed, now, repair),
+            };
+            match opened {
+                Ok(mut node) => {
+                    peer.key = node.card().map_or(peer.key, |card| card.contact.key);
+                    node.set_online(peer.online);
+                    peer.node = Some(node);
+                    return;
+                }
+                Err(Error::Disk(error)) => repair |= matches!(error, DiskError::Damaged(_)),
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+
+    /// Makes one call and flushes, as a runtime does.
+    pub fn call<T>(&mut self, index: usize, call: impl FnOnce(&mut Node) -> Result<T>) -> Result<T> {
+        let now = self.time(index);
+        let Some(node) = self.peers[index].node.as_mut() else { return Err(DiskError::Full.into()) };
+        node.set_time(now);
+        let result = call(node);
+        let outputs = match &result {
+            Err(Error::Disk(error)) => Err(error.clone().into()),
+            _ => node.flush(),
+        };
+        match outputs {
+            Ok(outputs) => outputs.into_iter().for_each(|output| self.output(index, output)),
+            Err(Error::Disk(error)) => {
+                self.peers[index].failures.push(error.clone());
+                self.restart(index);
+                return Err(error.into());
+            }
+            Err(error) => panic!("flush of {index}: {error}"),
+        }
+        result
+    }
+
+    pub fn set_online(&mut self, index: usize, online: bool) {
+        self.peers[index].online = online;
+        if !online {
+            self.cut(index);
+        }
+        self.poke(index, |node| node.set_online(online));
+    }
+
+    /// Leaves exactly these phones online, and runs until nothing more happens.
+    pub fn only(&mut self, phones: &[usize]) {
+        for index in (0..PHONES).filter(|index| !phones.contains(index)) {
+            self.set_online(index, false);
+        }
+        phones.iter().for_each(|&index| self.set_online(index, true));
+        self.run();
+    }
+
+    /// Wakes each phone alone, in turn.
+    pub fn wake(&mut self, phones: &[usize]) {
+        phones.iter().for_each(|&phone| self.only(&[phone]));
+    }
+
+    pub fn run(&mut self) {
+        self.run_for(4_000);
+    }
+
+    pub fn run_for(&mut self, ms: u64) {
+        let end_ms = self.now_ms + ms;
+        for _ in 0..1_000_000 {
+            if let Some((link, to, frame)) = self.wire.pop_front() {
+                self.deliver(link, to, frame);
+                continue;
+            }
+            let timers = self.peers.iter().enumerate().filter_map(|(i, p)| Some((p.node.as_ref()?.next_timer()?, i)));
+            let Some((at_ms, index)) = timers.min().filter(|(at_ms, _)| *at_ms <= end_ms) else {
+                self.now_ms = end_ms;
+                return;
+            };
+            self.now_ms = self.now_ms.max(at_ms);
+            self.poke(index, |_| {});
+        }
+        panic!("the nodes never came to rest");
+    }
+
+    pub fn put(&mut self, phone: usize, key: &str, value: &[u8]) -> Head {
+        self.call(phone, |node| node.put(&key.into(), value)).unwrap()
+    }
+
+    pub fn acked(&mut self, phone: usize, save: Head) -> bool {
+        self.call(phone, |node| node.save_state(&save)).unwrap() == SaveState::Acknowledged
+    }
+
+    pub fn get(&mut self, phone: usize, key: &str, scope: Scope) -> Result<Vec<Vec<u8>>> {
+        self.call(phone, |node| node.get(&key.into(), scope)?.iter().map(|v| node.read(v)).collect())
+    }
+
+    pub fn settled(&mut self, phone: usize, key: &str) -> Vec<Vec<u8>> {
+        self.get(phone, key, Scope::Settled).unwrap()
+    }
+
+    pub fn view(&mut self, phone: usize) -> Result<View> {
+        let journal = self.journal;
+        self.call(phone, |node| node.view(journal))
+    }
+
+    pub fn status(&mut self, phone: usize) -> Status {
+        let journal = self.journal;
+        self.call(phone, |node| node.status(journal)).unwrap()
+    }
+
+    /// Asserts that these phones hold the same and show the same.
+    #[track_caller]
+    pub fn assert_equal(&mut self, phones: &[usize]) {
+        let views: Vec<_> = phones.iter().map(|&p| self.view(p).map(|v| (v.epoch, v.holds, v.state))).collect();
+        assert!(views.iter().all(|view| view.is_ok() && *view == views[0]), "{phones:?}: {views:#?}");
+    }
+
+    pub fn propose(&mut self, phone: usize, operation: Operation) -> OperationId {
+        self.call(phone, |node| node.propose(operation)).unwrap()
+    }
+
+    pub fn operation(&self, phone: usize, id: OperationId) -> OperationState {
+        let operations = self.peers[phone].node.as_ref().unwrap().operations();
+        operations.into_iter().find(|(known, _)| *known == id).unwrap().1
+    }
+
+    pub fn done(&self, phone: usize, id: OperationId) -> bool {
+        matches!(self.operation(phone, id), OperationState::Done(_))
+    }
+
+    /// `phone` asks to recover with the link of the first approver, and each approver says yes.
+    pub fn recover(&mut self, phone: usize, approvers: &[usize]) -> OperationId {
+        let journal = self.journal;
+        let link = self.call(approvers[0], |node| node.recovery_link(journal)).unwrap();
+        let (id, request) = self.call(phone, |node| node.recover(&link)).unwrap();
+        approvers.iter().for_each(|&guardian| self.approve(guardian, &request));
+        id
+    }
+
+    pub fn approve(&mut self, guardian: usize, request: &Request) {
+        let question = self.call(guardian, |node| node.hand_request(request)).unwrap();
+        self.call(guardian, |node| node.answer(request.journal(), question, true)).unwrap();
+    }
+
+    /// Each of these guardians says yes to all that it is asked.
+    pub fn approve_all(&mut self, guardians: &[usize]) {
+        for &guardian in guardians {
+            for question in self.call(guardian, Node::questions).unwrap() {
+                self.call(guardian, |node| node.answer(question.journal, question.id, true)).unwrap();
+            }
+        }
+    }
+
+    pub fn counters(&self, index: usize) -> Counters {
+        self.peers[index].node.as_ref().unwrap().counters()
+    }
+
+    fn poke(&mut self, index: usize, call: impl FnOnce(&mut Node)) {
+        let _ = self.call(index, |node| {
+            call(node);
+            Ok(())
+        });
+    }
+
+    fn time(&self, index: usize) -> Time {
+        let wall_s = (1_800_000_000 + self.now_ms / 1000).saturating_add_signed(self.peers[index].clock_s);
+        Time { monotonic_ms: self.now_ms, wall_s }
+    }
+
+    fn cut(&mut self, index: usize) {
+        for (link, (a, b)) in self.links.extract_if(.., |_, (a, b)| *a == index || *b == index) {
+            self.wire.retain(|(of, ..)| *of != link);
+            self.wire.extend([(link, a, None), (link, b, None)]);
+        }
+    }
+
+    fn deliver(&mut self, link: u64, to: usize, frame: Option<Vec<u8>>) {
+        let Some(frame) = frame else { return self.poke(to, |node| node.link_down(LinkId(link))) };
+        let Some(&(a, b)) = self.links.get(&link) else { return };
+        self.cut_after = match self.cut_after {
+            Some(0) => {
+                self.cut_after = None;
+                return (0..PHONES).for_each(|index| self.cut(index));
+            }
+            left => left.map(|left| left - 1),
+        };
+        let _ = self.call(to, |node| node.handle_frame(LinkId(link), &frame));
+        self.frames.push((a + b - to, to, frame));
+    }
+
+    fn output(&mut self, from: usize, output: Output) {
+        let other = |links: &BTreeMap<u64, (usize, usize)>, link| links.get(&link).map(|(a, b)| a + b - from);
+        match output {
+            Output::Event(event) => self.peers[from].events.push(event),
+            Output::Send(LinkId(link), frame) => self.wire.extend(other(&self.links, link).map(|to| (link, to, Some(frame)))),
+            Output::Close(LinkId(link)) => self.wire.extend(other(&self.links, link).map(|to| (link, to, None))),
+            Output::UrgentMail(_) => {}
+            Output::Dial(contact) => {
+                let found = self.peers.iter().position(|p| p.key == contact.key && p.online && p.node.is_some());
+                let Some(to) = found else {
+                    return self.peers[from].node.iter_mut().for_each(|node| node.dial_failed(contact.key));
+                };
+                self.serial += 1;
+                self.links.insert(self.serial, (from, to));
+                for (end, peer) in [(from, contact.key), (to, self.peers[from].key)] {
+                    let now = self.time(end);
+                    let node = self.peers[end].node.as_mut().unwrap();
+                    node.set_time(now);
+                    node.link_up(LinkId(self.serial), peer);
+                }
+            }
+        }
+    }
+}
+
+pub fn bytes(seed: u8, count: usize) -> Vec<u8> {
+    let mut bytes = vec![0; count];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+/// The two devices and five guardians.
+pub const ROSTER: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
