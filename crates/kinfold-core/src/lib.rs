@@ -22,8 +22,8 @@ mod rendezvous;
 mod roster;
 mod rows;
 mod statement;
-mod text;
 pub mod tap;
+mod text;
 mod token;
 mod wire;
 

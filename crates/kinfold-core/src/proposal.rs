@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::Signature;
 use crate::roster::{Circle, Deal, Seat};
 use crate::{Hash, Head, Request, SeatKey};
 
@@ -26,8 +27,9 @@ pub(crate) enum Motion {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
     Rotate,
-    /// Replaces any device seat of the same phone.
-    SeatDevice(Seat),
+    /// Replaces any device seat of the same phone. The seat's own key signs its consent, or a
+    /// thief could use up the key of a request to recover.
+    SeatDevice(Seat, Signature),
     RemoveDevice(SeatKey),
     /// A guardian confirms only once it holds `heads`.
     Deal {
@@ -94,7 +96,7 @@ impl Proposal {
             }
             Motion::Change { change, .. } => String::from(match change {
                 Change::Rotate => "a rotation",
-                Change::SeatDevice(_) => "a new device seat",
+                Change::SeatDevice(..) => "a new device seat",
                 Change::RemoveDevice(_) => "the removal of a device",
                 Change::Deal { .. } => "a guardian change",
                 Change::Compact(_) => "a compaction",

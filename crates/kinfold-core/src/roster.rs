@@ -74,6 +74,10 @@ pub(crate) struct Epoch {
 }
 
 impl Seat {
+    /// What the seat's key signs to agree to a seat in `journal`.
+    pub fn consent(&self, journal: JournalId) -> Hash {
+        Hash::of("kinfold 1 consent", &(journal, self))
+    }
     pub fn phone(&self) -> PeerKey {
         self.card.contact.key
     }
@@ -232,7 +236,7 @@ impl Epoch {
     fn apply(&mut self, change: &Change) -> Result<(), String> {
         match change {
             Change::Rotate | Change::Compact(_) => {}
-            Change::SeatDevice(seat) => {
+            Change::SeatDevice(seat, _) => {
                 self.devices.retain(|device| device.seat.phone() != seat.phone());
                 self.seat_device(seat);
             }

@@ -38,6 +38,7 @@ pub struct Acceptance {
     pub(crate) journal: JournalId,
     pub(crate) role: Role,
     pub(crate) seat: Seat,
+    pub(crate) consent: Signature,
     signature: Signature,
 }
 
@@ -89,8 +90,14 @@ impl Acceptance {
     }
 
     /// `phone` signs, so that nobody can claim a seat for another's phone.
-    pub(crate) fn new(journal: JournalId, role: Role, seat: Seat, phone: &SigningSecret) -> Self {
-        let mut acceptance = Self { journal, role, seat, signature: Signature::NONE };
+    pub(crate) fn new(
+        journal: JournalId,
+        role: Role,
+        seat: Seat,
+        consent: Signature,
+        phone: &SigningSecret,
+    ) -> Self {
+        let mut acceptance = Self { journal, role, seat, consent, signature: Signature::NONE };
         acceptance.signature = phone.sign(&acceptance.id());
         acceptance
     }
@@ -100,7 +107,7 @@ impl Acceptance {
     }
 
     fn id(&self) -> Hash {
-        Hash::of("kinfold 1 acceptance", &(self.journal, self.role, &self.seat))
+        Hash::of("kinfold 1 acceptance", &(self.journal, self.role, &self.seat, self.consent))
     }
 }
 

@@ -4,11 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cut, Journal, News, Verdict};
 use crate::chain::{Beginning, COMMIT_NAMESPACE, Commit};
-use crate::proposal::Proposal;
+use crate::ids::encode;
+use crate::proposal::{Change, Proposal};
 use crate::roster::{Epoch, Seat};
 use crate::rows::{Rows, Table, missing};
 use crate::statement::{Kind, Section};
 use crate::{JournalId, Result, SeatKey};
+
+/// About what the roster and statements of one epoch take.
+const EPOCH_BYTES: u64 = 8 << 10;
 
 /// The epochs in which a seat was a device.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -122,6 +126,11 @@ impl Journal {
 
     /// The epoch that `proposal` would begin, or why it may not be proposed.
     pub fn admit(&self, rows: &mut Rows, proposal: &Proposal) -> Result<Result<Epoch, String>> {
+        if let Some(Change::SeatDevice(seat, consent)) = proposal.change()
+            && !consent.verify(&seat.key.0, &seat.consent(self.id))
+        {
+            return Ok(Err(format!("{:?} did not agree to that seat", seat.card.name)));
+        }
         let next = self.epoch.follow(proposal);
         let Ok(epoch) = &next else { return Ok(next) };
         let reseated = epoch.devices.iter().filter(|device| device.joined == epoch.number);
@@ -180,6 +189,7 @@ impl Journal {
         let covers: Vec<Cut> = covers.collect();
         let covers = std::mem::replace(&mut self.root.covers, covers);
         self.root.chain = number + 1;
+        self.root.chain_bytes += encode(beginning).len() as u64 + EPOCH_BYTES;
         self.dirty = true;
         self.news.push(News::Epoch { number, prior: old.state, state: self.epoch.state });
         if self.epoch.dealt == number {

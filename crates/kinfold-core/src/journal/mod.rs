@@ -12,6 +12,8 @@ mod rebuild;
 mod runs;
 mod settle;
 mod statements;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +55,10 @@ pub(crate) struct Root {
     pub shelved: u64,
     /// Heads that closings name and this replica lacks.
     pub waiting: u64,
+    /// What the facts held cost against a quota.
     pub bytes: u64,
+    /// What the commits cost, each with an allowance for its epoch's statements.
+    pub chain_bytes: u64,
     /// Whether every current guardian has taken over from the last deal's leavers.
     pub leavers_free: bool,
     pub halted: bool,
@@ -129,6 +134,10 @@ impl Journal {
             rows.put(&Self::root_key(self.id), &self.root)?;
         }
         Ok(())
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.root.bytes + self.root.chain_bytes
     }
 
     pub fn key(&self, table: Table) -> RowKey {

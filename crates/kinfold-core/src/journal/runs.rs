@@ -19,7 +19,8 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub const UNLIMITED: Self = Self { room_bytes: u64::MAX, reserve_bytes: 0, wall_s: u64::MAX };
+    pub const UNLIMITED: Self =
+        Self { room_bytes: u64::MAX, reserve_bytes: u64::MAX, wall_s: u64::MAX };
 }
 
 impl Journal {

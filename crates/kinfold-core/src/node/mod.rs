@@ -159,13 +159,14 @@ impl Node {
             }
             None => Box::new(Journal::load(&mut self.rows, id)?),
         };
-        let bytes_before = journal.root.bytes;
+        let bytes_before = journal.total_bytes();
         let result = work(self, &mut journal);
         if let Err(Error::Disk(_)) = result {
             return result;
         }
         self.announce(&mut journal, None)?;
-        self.totals.bytes = (self.totals.bytes + journal.root.bytes).saturating_sub(bytes_before);
+        self.totals.bytes =
+            (self.totals.bytes + journal.total_bytes()).saturating_sub(bytes_before);
         if journal.dirty {
             self.unsaved.insert(id);
         }

@@ -127,7 +127,7 @@ impl Node {
         self.rows.delete_range(&roots, &roots.clone().end())?;
         for old in numbers {
             let rebuilt = Journal::rebuild(&mut self.rows, old, self.totals.allocate(), true)?;
-            self.totals.bytes += rebuilt.map_or(0, |journal| journal.root.bytes);
+            self.totals.bytes += rebuilt.map_or(0, |journal| journal.total_bytes());
         }
         Ok(())
     }

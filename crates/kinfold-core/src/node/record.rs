@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::Signature;
 use crate::roster::{Circle, Epoch, Seat};
 use crate::statement::Statement;
 use crate::{
@@ -104,7 +105,7 @@ pub(super) struct OpenOperation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Intent {
     Rotate,
-    SeatDevice(Seat),
+    SeatDevice(Seat, Signature),
     RemoveDevice(PeerKey),
     Deal(Circle),
     Compact,

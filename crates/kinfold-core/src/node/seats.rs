@@ -83,7 +83,8 @@ impl Node {
             None => self.new_seat(id)?,
         };
         self.await_seat(id, role, seat.key)?;
-        Ok(Acceptance::new(id, role, seat, self.keeper.phone()))
+        let consent = self.consent(id, &seat)?;
+        Ok(Acceptance::new(id, role, seat, consent, self.keeper.phone()))
     }
 
     /// Keeps an acceptance until a genesis or an operation seats its phone.
@@ -135,7 +136,7 @@ impl Node {
             };
             let mut seats = vec![node.seat(device.seat.key)?];
             for phone in devices {
-                seats.push(node.seat_for(journal, *phone, Role::Device, false)?);
+                seats.push(node.acceptance(journal, *phone, Role::Device)?.seat);
             }
             let circle = node.circle(journal, holders)?;
             circle.check(seats.iter()).map_err(Error::Invalid)?;
@@ -263,37 +264,48 @@ impl Node {
 
     pub(super) fn circle(&mut self, journal: &Journal, holders: &Holders) -> Result<Circle> {
         let mut seats = |phones: &[PeerKey], role| -> Result<Vec<Seat>> {
-            phones.iter().map(|phone| self.seat_for(journal, *phone, role, true)).collect()
+            phones.iter().map(|phone| self.seat_for(journal, *phone, role)).collect()
         };
         let (guardians, friends) =
             (seats(&holders.guardians, Role::Guardian)?, seats(&holders.friends, Role::Friend)?);
         Ok(Circle { guardians, friends, threshold: holders.threshold, wait_s: holders.wait_s })
     }
 
-    /// The seat that `phone` has newly accepted for `role`, or else, if it `may_stay`, its present one.
-    pub(super) fn seat_for(
+    /// The acceptance of `phone` for `role` whose seat is still unused.
+    pub(super) fn acceptance(
         &mut self,
         journal: &Journal,
         phone: PeerKey,
         role: Role,
-        may_stay: bool,
-    ) -> Result<Seat> {
-        if let Some(acceptance) = self.rows.get::<Acceptance>(&admitted_key(journal, phone))?
-            && acceptance.role == role
-            && !journal.was_seated(&mut self.rows, &acceptance.seat.key.0)?
-        {
-            return Ok(acceptance.seat);
+    ) -> Result<Acceptance> {
+        match self.rows.get::<Acceptance>(&admitted_key(journal, phone))? {
+            Some(found)
+                if found.role == role
+                    && !journal.was_seated(&mut self.rows, &found.seat.key.0)? =>
+            {
+                Ok(found)
+            }
+            _ => {
+                let role = format!("{role:?}").to_lowercase();
+                Err(Error::NotFound(format!(
+                    "phone {phone:.16} has not accepted an invitation to be a {role}"
+                )))
+            }
         }
-        let present = journal
-            .epoch
-            .seats()
-            .find(|(held, seat)| may_stay && (*held, seat.phone()) == (role, phone));
-        present.map(|(_, seat)| seat.clone()).ok_or_else(|| {
-            let role = format!("{role:?}").to_lowercase();
-            Error::NotFound(format!(
-                "phone {phone:.16} has not accepted an invitation to be a {role}"
-            ))
-        })
+    }
+
+    pub(super) fn consent(&self, id: JournalId, seat: &Seat) -> Result<Signature> {
+        Ok(self.keeper.secret(seat.key)?.sign(&seat.consent(id)))
+    }
+
+    /// The seat that `phone` has newly accepted for `role`, or else its present one.
+    fn seat_for(&mut self, journal: &Journal, phone: PeerKey, role: Role) -> Result<Seat> {
+        let present =
+            journal.epoch.seats().find(|(held, seat)| (*held, seat.phone()) == (role, phone));
+        match (self.acceptance(journal, phone, role), present) {
+            (Err(Error::NotFound(_)), Some((_, seat))) => Ok(seat.clone()),
+            (acceptance, _) => Ok(acceptance?.seat),
+        }
     }
 
     fn seat(&self, key: SeatKey) -> Result<Seat> {

@@ -11,7 +11,10 @@ pub fn change_guardians(world: &mut World, stay: &[usize], join: &[usize]) -> Op
     let mut guardians: Vec<_> = stay.iter().map(|&phone| world.peers[phone].key).collect();
     guardians.extend(world.enlist(OWNER, Role::Guardian, join));
     let threshold = guardians.len() as u8 / 2 + 1;
-    world.propose(OWNER, Operation::SetHolders(Holders { guardians, friends: Vec::new(), threshold, wait_s: 0 }))
+    world.propose(
+        OWNER,
+        Operation::SetHolders(Holders { guardians, friends: Vec::new(), threshold, wait_s: 0 }),
+    )
 }
 
 #[test]
@@ -31,7 +34,8 @@ fn a_commit_takes_seven_wakes_and_delays_no_save() {
 fn rival_operations_both_finish_one_after_the_other() {
     for relays in [0, 2] {
         let mut world = World::new(relays);
-        let (a, b) = (world.propose(OWNER, Operation::Rotate), world.propose(SECOND, Operation::ReplaceKey));
+        let (a, b) =
+            (world.propose(OWNER, Operation::Rotate), world.propose(SECOND, Operation::ReplaceKey));
         let save = world.put(SECOND, "note", b"hello");
         world.run();
         assert!(world.done(OWNER, a) && world.done(SECOND, b) && world.acked(SECOND, save));
@@ -75,9 +79,15 @@ fn an_added_device_reads_everything_and_a_removed_one_nothing_new() {
         world.put(OWNER, "secret", b"after");
         world.set_online(SECOND, true);
         world.run();
-        assert_eq!((world.status(SECOND).phase, world.status(SECOND).facts), (Phase::Removed, facts));
+        assert_eq!(
+            (world.status(SECOND).phase, world.status(SECOND).facts),
+            (Phase::Removed, facts)
+        );
         assert!(!world.acked(SECOND, late));
-        assert!(matches!(world.call(SECOND, |node| node.put(&"x".into(), b"")), Err(Error::Refused(_))));
+        assert!(matches!(
+            world.call(SECOND, |node| node.put(&"x".into(), b"")),
+            Err(Error::Refused(_))
+        ));
         assert_eq!(world.settled(OWNER, "key-0"), [[0]]);
     }
 }
@@ -98,7 +108,11 @@ fn every_three_guardians_restore_everything_and_no_two_restore_anything() {
         let recovery = world.recover(NEW, &approvers);
         world.only(&[&approvers[..], &[NEW]].concat());
         if approvers.len() == 3 {
-            assert!(world.done(NEW, recovery), "{approvers:?}: {:?}", world.operation(NEW, recovery));
+            assert!(
+                world.done(NEW, recovery),
+                "{approvers:?}: {:?}",
+                world.operation(NEW, recovery)
+            );
             assert_eq!(world.settled(NEW, "first"), [bytes(1, 200_000)]);
             assert_eq!(world.settled(NEW, "second"), [b"two"]);
         } else {
@@ -145,7 +159,10 @@ fn all_five_guardians_change_at_once_and_the_new_ones_restore_everything() {
         let recovery = world.recover(NEW, &SPARE[4..]);
         world.only(&[&SPARE[4..], &[NEW]].concat());
         assert!(world.done(NEW, recovery));
-        assert_eq!((world.settled(NEW, "before"), world.settled(NEW, "during")), (vec![b"1".to_vec()], vec![b"2".to_vec()]));
+        assert_eq!(
+            (world.settled(NEW, "before"), world.settled(NEW, "during")),
+            (vec![b"1".to_vec()], vec![b"2".to_vec()])
+        );
     }
 }
 
@@ -212,7 +229,10 @@ fn a_recovered_guardian_knows_whom_it_guarded() {
     world.recover(NEW, &SPARE[2..5]);
     world.run();
     let wards = world.call(NEW, Node::wards).unwrap();
-    assert_eq!(wards.iter().map(|w| (w.journal, w.role)).collect::<Vec<_>>(), [(ward, Role::Guardian)]);
+    assert_eq!(
+        wards.iter().map(|w| (w.journal, w.role)).collect::<Vec<_>>(),
+        [(ward, Role::Guardian)]
+    );
     assert!(world.call(NEW, Node::contexts).unwrap().is_empty());
     world.call(NEW, |node| node.accept(&wards[0])).unwrap();
     assert!(world.call(NEW, Node::wards).unwrap().is_empty());

@@ -3,5 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod agreement;
+mod bounds;
+mod disks;
+mod links;
 mod saves;
 mod world;

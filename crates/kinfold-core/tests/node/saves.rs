@@ -8,7 +8,8 @@ use crate::world::*;
 fn a_save_is_acknowledged_though_no_two_phones_meet() {
     let mut world = World::new(2);
     world.only(&[]);
-    let (note, photo) = (world.put(OWNER, "note", b"hello"), world.put(OWNER, "photo", &bytes(1, 3_000_000)));
+    let (note, photo) =
+        (world.put(OWNER, "note", b"hello"), world.put(OWNER, "photo", &bytes(1, 3_000_000)));
     world.wake(&[OWNER, 2, 3, OWNER]);
     assert!(!world.acked(OWNER, note) && !world.acked(OWNER, photo));
     assert!(world.settled(OWNER, "note").is_empty());
@@ -69,7 +70,9 @@ fn the_settled_value_shows_under_many_pending_ones() {
     world.put(OWNER, "hot", b"settled");
     world.run();
     world.only(&[]);
-    (0..50).for_each(|n| drop(world.put(OWNER, "hot", &[n])));
+    for n in 0..50 {
+        world.put(OWNER, "hot", &[n]);
+    }
     assert_eq!(world.settled(OWNER, "hot"), [b"settled"]);
     assert_eq!(world.get(OWNER, "hot", Scope::Latest).unwrap(), [[49]]);
 }
@@ -85,11 +88,16 @@ fn values_of_every_length_round_trip_and_contexts_are_apart() {
     }
     world.put(OWNER, "0000001", b"another context");
     world.run();
-    let list = |after: Option<&'static str>, count| move |node: &mut Node| node.list("sizes", "0", after, count, Scope::Settled);
+    let list = |after: Option<&'static str>, count| {
+        move |node: &mut Node| node.list("sizes", "0", after, count, Scope::Settled)
+    };
     let entries = world.call(SECOND, list(None, 100)).unwrap();
     assert_eq!(entries.len(), lengths.len());
     for (entry, length) in entries.iter().zip(lengths) {
-        assert_eq!(world.call(SECOND, |node| node.read(&entry.versions[0])).unwrap(), bytes(3, length));
+        assert_eq!(
+            world.call(SECOND, |node| node.read(&entry.versions[0])).unwrap(),
+            bytes(3, length)
+        );
     }
     assert_eq!(world.call(SECOND, list(Some("0000001"), 2)).unwrap(), entries[2..4]);
     assert_eq!(world.call(SECOND, Node::contexts).unwrap(), ["", "sizes"]);
@@ -110,9 +118,15 @@ fn saves_made_before_the_genesis_are_kept_and_acknowledged() {
 #[test]
 fn on_a_metered_link_a_photo_waits_and_a_later_note_does_not() {
     let mut world = World::new(2);
-    let meter = |metered| move |node: &mut Node| Ok(node.set_metered(metered));
+    let meter = |metered| {
+        move |node: &mut Node| {
+            node.set_metered(metered);
+            Ok(())
+        }
+    };
     world.call(OWNER, meter(true)).unwrap();
-    let (photo, note) = (world.put(OWNER, "photo", &bytes(4, 500_000)), world.put(OWNER, "note", b"hi"));
+    let (photo, note) =
+        (world.put(OWNER, "photo", &bytes(4, 500_000)), world.put(OWNER, "note", b"hi"));
     world.run();
     assert!(world.acked(OWNER, note) && !world.acked(OWNER, photo));
     world.call(OWNER, meter(false)).unwrap();
@@ -128,7 +142,9 @@ fn holders_see_no_key_name_or_value() {
     let has = |bytes: &[u8]| bytes.windows(7).any(|window| window == b"secret-");
     assert!(!world.frames.iter().any(|(_, _, frame)| has(frame)));
     for holder in GUARDIANS.into_iter().chain([PHONES, PHONES + 1]) {
-        assert!(!world.peers[holder].disk.snapshot().rows().any(|(key, value)| has(key) || has(value)));
+        assert!(
+            !world.peers[holder].disk.snapshot().rows().any(|(key, value)| has(key) || has(value))
+        );
     }
 }
 

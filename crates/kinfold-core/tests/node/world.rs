@@ -23,6 +23,8 @@ pub struct Peer {
     pub events: Vec<Event>,
     /// Disk errors that made it open again.
     pub failures: Vec<DiskError>,
+    /// Whether it stays closed after a disk error, until it is restarted.
+    pub backs_off: bool,
 }
 
 pub struct World {
@@ -52,15 +54,29 @@ impl World {
     }
 
     pub fn unfounded(relays: usize, change: impl Fn(&mut Limits)) -> Self {
-        let contact = |index: usize| Contact { key: PeerKey([index as u8; 32]), address: Some("relay:1".into()) };
+        let contact = |index: usize| Contact {
+            key: PeerKey([index as u8; 32]),
+            address: Some("relay:1".into()),
+        };
         let list: Vec<Contact> = (PHONES..PHONES + relays).map(contact).collect();
         let peers = (0..PHONES + relays).map(|index| {
             let mut limits = if index < PHONES { Limits::phone() } else { Limits::relay() };
             change(&mut limits);
             let (name, address) = (format!("phone-{index}"), Some("phone:1".into()));
-            let config = Config { name, address, relays: list.clone(), limits, ..Config::default() };
+            let config =
+                Config { name, address, relays: list.clone(), limits, ..Config::default() };
             let (disk, key, online) = (MemoryDisk::default(), contact(index).key, index >= PHONES);
-            Peer { disk, config, node: None, key, online, clock_s: 0, events: Vec::new(), failures: Vec::new() }
+            Peer {
+                disk,
+                config,
+                node: None,
+                key,
+                online,
+                clock_s: 0,
+                events: Vec::new(),
+                failures: Vec::new(),
+                backs_off: false,
+            }
         });
         let mut world = Self {
             peers: peers.collect(),
@@ -76,11 +92,23 @@ impl World {
         world
     }
 
-    pub fn found(&mut self, owner: usize, devices: &[usize], guardians: &[usize], wait_s: u64) -> JournalId {
-        let journal = self.own(owner).unwrap_or_else(|| self.call(owner, Node::create_identity).unwrap());
+    pub fn found(
+        &mut self,
+        owner: usize,
+        devices: &[usize],
+        guardians: &[usize],
+        wait_s: u64,
+    ) -> JournalId {
+        let journal =
+            self.own(owner).unwrap_or_else(|| self.call(owner, Node::create_identity).unwrap());
         let devices = self.enlist(owner, Role::Device, devices);
         let guardians = self.enlist(owner, Role::Guardian, guardians);
-        let holders = Holders { threshold: guardians.len() as u8 / 2 + 1, guardians, friends: Vec::new(), wait_s };
+        let holders = Holders {
+            threshold: guardians.len() as u8 / 2 + 1,
+            guardians,
+            friends: Vec::new(),
+            wait_s,
+        };
         self.call(owner, |node| node.found(&devices, &holders)).unwrap();
         journal
     }
@@ -127,9 +155,15 @@ impl World {
     }
 
     /// Makes one call and flushes, as a runtime does.
-    pub fn call<T>(&mut self, index: usize, call: impl FnOnce(&mut Node) -> Result<T>) -> Result<T> {
+    pub fn call<T>(
+        &mut self,
+        index: usize,
+        call: impl FnOnce(&mut Node) -> Result<T>,
+    ) -> Result<T> {
         let now = self.time(index);
-        let Some(node) = self.peers[index].node.as_mut() else { return Err(DiskError::Full.into()) };
+        let Some(node) = self.peers[index].node.as_mut() else {
+            return Err(DiskError::Full.into());
+        };
         node.set_time(now);
         let result = call(node);
         let outputs = match &result {
@@ -140,7 +174,11 @@ impl World {
             Ok(outputs) => outputs.into_iter().for_each(|output| self.output(index, output)),
             Err(Error::Disk(error)) => {
                 self.peers[index].failures.push(error.clone());
-                self.restart(index);
+                self.cut(index);
+                self.peers[index].node = None;
+                if !self.peers[index].backs_off {
+                    self.restart(index);
+                }
                 return Err(error.into());
             }
             Err(error) => panic!("flush of {index}: {error}"),
@@ -175,21 +213,34 @@ impl World {
     }
 
     pub fn run_for(&mut self, ms: u64) {
+        assert!(self.step(ms, 1_000_000), "the nodes never came to rest");
+    }
+
+    pub fn run_frames(&mut self, count: usize) {
+        self.step(4_000, count);
+    }
+
+    /// Takes up to `steps` frames and timers, and says whether all came to rest within `ms`.
+    fn step(&mut self, ms: u64, steps: usize) -> bool {
         let end_ms = self.now_ms + ms;
-        for _ in 0..1_000_000 {
+        for _ in 0..steps {
             if let Some((link, to, frame)) = self.wire.pop_front() {
                 self.deliver(link, to, frame);
                 continue;
             }
-            let timers = self.peers.iter().enumerate().filter_map(|(i, p)| Some((p.node.as_ref()?.next_timer()?, i)));
+            let timers = self
+                .peers
+                .iter()
+                .enumerate()
+                .filter_map(|(i, p)| Some((p.node.as_ref()?.next_timer()?, i)));
             let Some((at_ms, index)) = timers.min().filter(|(at_ms, _)| *at_ms <= end_ms) else {
                 self.now_ms = end_ms;
-                return;
+                return true;
             };
             self.now_ms = self.now_ms.max(at_ms);
             self.poke(index, |_| {});
         }
-        panic!("the nodes never came to rest");
+        false
     }
 
     pub fn put(&mut self, phone: usize, key: &str, value: &[u8]) -> Head {
@@ -201,7 +252,9 @@ impl World {
     }
 
     pub fn get(&mut self, phone: usize, key: &str, scope: Scope) -> Result<Vec<Vec<u8>>> {
-        self.call(phone, |node| node.get(&key.into(), scope)?.iter().map(|v| node.read(v)).collect())
+        self.call(phone, |node| {
+            node.get(&key.into(), scope)?.iter().map(|v| node.read(v)).collect()
+        })
     }
 
     pub fn settled(&mut self, phone: usize, key: &str) -> Vec<Vec<u8>> {
@@ -221,8 +274,12 @@ impl World {
     /// Asserts that these phones hold the same and show the same.
     #[track_caller]
     pub fn assert_equal(&mut self, phones: &[usize]) {
-        let views: Vec<_> = phones.iter().map(|&p| self.view(p).map(|v| (v.epoch, v.holds, v.state))).collect();
-        assert!(views.iter().all(|view| view.is_ok() && *view == views[0]), "{phones:?}: {views:#?}");
+        let views: Vec<_> =
+            phones.iter().map(|&p| self.view(p).map(|v| (v.epoch, v.holds, v.state))).collect();
+        assert!(
+            views.iter().all(|view| view.is_ok() && *view == views[0]),
+            "{phones:?}: {views:#?}"
+        );
     }
 
     pub fn propose(&mut self, phone: usize, operation: Operation) -> OperationId {
@@ -256,7 +313,8 @@ impl World {
     pub fn approve_all(&mut self, guardians: &[usize]) {
         for &guardian in guardians {
             for question in self.call(guardian, Node::questions).unwrap() {
-                self.call(guardian, |node| node.answer(question.journal, question.id, true)).unwrap();
+                self.call(guardian, |node| node.answer(question.journal, question.id, true))
+                    .unwrap();
             }
         }
     }
@@ -273,7 +331,8 @@ impl World {
     }
 
     fn time(&self, index: usize) -> Time {
-        let wall_s = (1_800_000_000 + self.now_ms / 1000).saturating_add_signed(self.peers[index].clock_s);
+        let wall_s =
+            (1_800_000_000 + self.now_ms / 1000).saturating_add_signed(self.peers[index].clock_s);
         Time { monotonic_ms: self.now_ms, wall_s }
     }
 
@@ -299,16 +358,28 @@ impl World {
     }
 
     fn output(&mut self, from: usize, output: Output) {
-        let other = |links: &BTreeMap<u64, (usize, usize)>, link| links.get(&link).map(|(a, b)| a + b - from);
+        let other = |links: &BTreeMap<u64, (usize, usize)>, link| {
+            links.get(&link).map(|(a, b)| a + b - from)
+        };
         match output {
             Output::Event(event) => self.peers[from].events.push(event),
-            Output::Send(LinkId(link), frame) => self.wire.extend(other(&self.links, link).map(|to| (link, to, Some(frame)))),
-            Output::Close(LinkId(link)) => self.wire.extend(other(&self.links, link).map(|to| (link, to, None))),
+            Output::Send(LinkId(link), frame) => {
+                self.wire.extend(other(&self.links, link).map(|to| (link, to, Some(frame))))
+            }
+            Output::Close(LinkId(link)) => {
+                self.wire.extend(other(&self.links, link).map(|to| (link, to, None)))
+            }
             Output::UrgentMail(_) => {}
             Output::Dial(contact) => {
-                let found = self.peers.iter().position(|p| p.key == contact.key && p.online && p.node.is_some());
+                let found = self
+                    .peers
+                    .iter()
+                    .position(|p| p.key == contact.key && p.online && p.node.is_some());
                 let Some(to) = found else {
-                    return self.peers[from].node.iter_mut().for_each(|node| node.dial_failed(contact.key));
+                    return self.peers[from]
+                        .node
+                        .iter_mut()
+                        .for_each(|node| node.dial_failed(contact.key));
                 };
                 self.serial += 1;
                 self.links.insert(self.serial, (from, to));

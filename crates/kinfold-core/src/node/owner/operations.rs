@@ -30,9 +30,13 @@ impl Node {
                 Operation::Rotate => Intent::Rotate,
                 Operation::Compact => Intent::Compact,
                 Operation::RemoveDevice(phone) => Intent::RemoveDevice(phone),
-                Operation::ReplaceKey => Intent::SeatDevice(node.new_seat(journal.id)?),
+                Operation::ReplaceKey => {
+                    let seat = node.new_seat(journal.id)?;
+                    Intent::SeatDevice(seat.clone(), node.consent(journal.id, &seat)?)
+                }
                 Operation::AddDevice(phone) => {
-                    Intent::SeatDevice(node.seat_for(journal, phone, Role::Device, false)?)
+                    let acceptance = node.acceptance(journal, phone, Role::Device)?;
+                    Intent::SeatDevice(acceptance.seat, acceptance.consent)
                 }
                 Operation::SetHolders(holders) => Intent::Deal(node.circle(journal, &holders)?),
             };
@@ -235,7 +239,7 @@ impl Node {
         check(journal, intent).map_err(Error::Invalid)?;
         Ok(match intent {
             Intent::Rotate => Some(Change::Rotate),
-            Intent::SeatDevice(seat) => Some(Change::SeatDevice(seat.clone())),
+            Intent::SeatDevice(seat, consent) => Some(Change::SeatDevice(seat.clone(), *consent)),
             Intent::RemoveDevice(phone) => {
                 let mut seats = journal.epoch.devices.iter().map(|device| &device.seat);
                 seats.find(|seat| seat.phone() == *phone).map(|seat| Change::RemoveDevice(seat.key))
@@ -287,7 +291,7 @@ fn check(journal: &Journal, intent: &Intent) -> Result<(), String> {
     let without = |phone| devices.clone().filter(move |seat| seat.phone() != phone);
     match intent {
         Intent::Deal(circle) => circle.check(devices),
-        Intent::SeatDevice(seat) => epoch.circle.check(without(seat.phone()).chain([seat])),
+        Intent::SeatDevice(seat, _) => epoch.circle.check(without(seat.phone()).chain([seat])),
         Intent::RemoveDevice(phone) if without(*phone).count() == devices.len() => {
             Err("that phone is not one of the devices".into())
         }

@@ -87,10 +87,7 @@ impl Node {
                 {
                     Verdict::Refused
                 }
-                _ if journal.root.number == 0
-                    && self.is_relay()
-                    && self.total_room_bytes() == 0 =>
-                {
+                _ if number == journal.root.chain && !self.has_room_for_commit(journal) => {
                     Verdict::Full
                 }
                 _ => journal.offer_beginning(&mut self.rows, number, beginning, || {
@@ -172,7 +169,9 @@ impl Node {
     ) -> Result<()> {
         let verdict = journal.offer_statement(&mut self.rows, &statement)?;
         match self.count(verdict) {
-            Verdict::Stored if statement.slot().kind.is_agreement() => {
+            Verdict::Stored
+                if statement.slot().kind.is_agreement() && self.has_room_for_commit(journal) =>
+            {
                 journal.try_commit(&mut self.rows)?
             }
             Verdict::NeedsCommits => self.reopen_soon(journal.id, link),

@@ -10,7 +10,7 @@ use crate::node::timers::Timer;
 use crate::wire::{Addressed, Header, WIRE_VERSION};
 use crate::{JournalId, LinkId, Output, PeerKey, Result};
 
-/// A link is closed once its peer has owed an answer for this long and sent nothing.
+/// A link is closed once its peer has owed an answer for this long and made no progress.
 const STALL_MS: u64 = 30_000;
 /// A relay asks for a confirmation once this much is unconfirmed.
 const UNCONFIRMED_BYTES_MAX: u64 = 16 << 10;
@@ -121,11 +121,14 @@ impl Node {
             self.reject(link);
             return Ok(());
         };
+        // Small frames that confirm nothing must not let a peer keep its share of the window.
+        if header.received_bytes > state.confirmed || frame.len() as u64 > UNCONFIRMED_BYTES_MAX {
+            state.heard_ms = self.now.monotonic_ms;
+        }
         self.net.in_flight_bytes -= state.in_flight_bytes();
         state.confirmed = header.received_bytes;
         self.net.in_flight_bytes += state.in_flight_bytes();
         state.received += frame.len() as u64;
-        state.heard_ms = self.now.monotonic_ms;
         state.owes_confirmation |= header.awaits;
         state.owes_answer |= header.awaits;
         self.wake_link(link);

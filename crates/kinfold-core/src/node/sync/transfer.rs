@@ -14,6 +14,9 @@ use crate::{Head, JournalId, Lane, LinkId, Result};
 /// A pull moves to another peer once its link has brought no facts for this long.
 const PULL_STALL_MS: u64 = 10_000;
 
+/// A relay keeps this much of commits for a journal, however small its quota for facts.
+const CHAIN_BYTES_MIN: u64 = 64 << 20;
+
 pub(super) struct Pull {
     link: LinkId,
     exact: bool,
@@ -109,7 +112,7 @@ impl Node {
         for head in have {
             match journal.find(&mut self.rows, head)? {
                 Some(place) => {
-                    drop(theirs.join(&journal.closure(&mut self.rows, place)?.ancestors))
+                    theirs.join(&journal.closure(&mut self.rows, place)?.ancestors);
                 }
                 None if exact => {}
                 None => {
@@ -190,7 +193,16 @@ impl Node {
         }
     }
 
-    pub(super) fn total_room_bytes(&self) -> u64 {
+    /// A phone takes every commit of its journals. Anyone can make commits for a relay.
+    pub(super) fn has_room_for_commit(&self, journal: &Journal) -> bool {
+        let new = journal.root.chain == 0;
+        !self.is_relay()
+            || (journal.root.chain_bytes
+                < self.config.limits.journal_bytes_max.max(CHAIN_BYTES_MIN)
+                && (!new || self.total_room_bytes() > 0))
+    }
+
+    fn total_room_bytes(&self) -> u64 {
         self.config.limits.total_bytes_max.saturating_sub(self.totals.bytes)
     }
 

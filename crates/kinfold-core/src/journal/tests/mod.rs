@@ -1,0 +1,167 @@
+//! Replicas fed by hand, with real signatures.
+
+mod merge;
+mod refusals;
+
+use super::{Admission, Journal, Verdict};
+use crate::chain::{Beginning, COMMIT_NAMESPACE};
+use crate::crypto::threshold::{self, Share};
+use crate::crypto::{Rng, Signature, SigningSecret};
+use crate::fact::{FactBody, Run};
+use crate::memory::MemoryDisk;
+use crate::proposal::{Change, Motion, Proposal};
+use crate::roster::{Circle, Deal, Epoch, Genesis, Seat};
+use crate::rows::Rows;
+use crate::statement::{Body, Closing, Statement};
+use crate::{Card, Contact, FactId, Hash, Head, JournalId, Lane, LogId, PeerKey, SeatKey};
+
+const DEVICES: usize = 3;
+
+/// The keys of an identity with three devices and five guardians.
+struct People {
+    id: JournalId,
+    genesis: Genesis,
+    secrets: Vec<SigningSecret>,
+    shares: Vec<Share>,
+}
+
+/// Something that a peer can send.
+#[derive(Clone, Debug)]
+enum Piece {
+    Run(Run),
+    Statement(Statement),
+}
+
+struct Replica {
+    rows: Rows,
+    journal: Journal,
+}
+
+impl People {
+    fn new(seed: u8) -> Self {
+        let mut rng = Rng::new([seed; 32]);
+        let secrets: Vec<_> = (0..DEVICES + 6).map(|_| SigningSecret::generate(&mut rng)).collect();
+        let seats: Vec<Seat> = secrets.iter().map(seat).collect();
+        let (group, _, shares) = threshold::deal(&mut rng, 5, 3);
+        let sealed = seats[0].seal.seal(&mut rng, b"", b"").unwrap();
+        let mut genesis = Genesis {
+            founding_key: seats[DEVICES + 5].key,
+            devices: seats[..DEVICES].to_vec(),
+            circle: Circle {
+                guardians: seats[DEVICES..][..5].to_vec(),
+                threshold: 3,
+                ..Circle::default()
+            },
+            deal: Deal { group, shares: vec![sealed; 5], wrapped: Vec::new() },
+            signature: Signature::NONE,
+        };
+        genesis.signature = secrets[DEVICES + 5].sign(&Hash(genesis.identity().0));
+        Self { id: JournalId::of(genesis.founding_key), genesis, secrets, shares }
+    }
+
+    fn replica(&self) -> Replica {
+        let (mut rows, mut journal) =
+            (Rows::new(MemoryDisk::default().store()), Journal::empty(self.id));
+        let genesis = Beginning::Genesis(self.genesis.clone());
+        assert_eq!(journal.offer_beginning(&mut rows, 0, &genesis, || 1), Ok(Verdict::Stored));
+        Replica { rows, journal }
+    }
+
+    /// A run of `device` after `previous`, with its last head.
+    fn run(
+        &self,
+        device: usize,
+        previous: Option<Head>,
+        parents: &[Head],
+        bodies: &[u8],
+    ) -> (Run, Head) {
+        let mut run = Run {
+            log: LogId { seat: device as u32, stream: 0, lane: Lane::Main },
+            first: previous.map_or(1, |head| head.seq + 1),
+            previous: previous.map_or(FactId::default(), |head| head.fact),
+            parents: parents.to_vec(),
+            base: None,
+            bodies: bodies.iter().map(|body| FactBody::Held(vec![*body])).collect(),
+            signature: Signature::NONE,
+        };
+        let head = self.sign_run(&mut run);
+        (run, head)
+    }
+
+    fn sign_run(&self, run: &mut Run) -> Head {
+        let head = Head { log: run.log, seq: run.last(), fact: *run.ids(self.id).last().unwrap() };
+        run.signature = self.secrets[run.log.seat as usize].sign(&head.digest(self.id));
+        head
+    }
+
+    fn say(&self, who: usize, epoch: u64, version: u64, body: Body) -> Statement {
+        let secret = &self.secrets[who];
+        Statement::new(SeatKey(secret.public()), epoch, version, body).sign(self.id, secret)
+    }
+
+    fn receipt(&self, guardian: usize, epoch: u64, version: u64, heads: &[Head]) -> Statement {
+        self.say(
+            DEVICES + guardian,
+            epoch,
+            version,
+            Body::Receipt { lane: Lane::Main, heads: heads.to_vec() },
+        )
+    }
+
+    fn propose(&self, epoch: &Epoch, change: Change) -> (Proposal, Statement) {
+        let motion = Motion::Change { proposer: self.genesis.devices[0].key, nonce: 0, change };
+        let proposal = Proposal { prior: epoch.state, motion };
+        (proposal.clone(), self.say(0, epoch.number, 1, Body::Proposal(Box::new(proposal))))
+    }
+
+    fn closing(
+        &self,
+        guardian: usize,
+        epoch: &Epoch,
+        proposal: &Proposal,
+        heads: &[Head],
+    ) -> Statement {
+        let share =
+            self.shares[guardian].sign(COMMIT_NAMESPACE, &epoch.commit_message(proposal.id()));
+        let closing = Closing { proposal: proposal.id(), share, heads: heads.to_vec() };
+        self.say(DEVICES + guardian, epoch.number, 1, Body::Closing(closing))
+    }
+}
+
+impl Replica {
+    fn offer(&mut self, piece: &Piece) -> Verdict {
+        match piece {
+            Piece::Run(run) => self.run(run),
+            Piece::Statement(statement) => self.statement(statement),
+        }
+    }
+
+    fn run(&mut self, run: &Run) -> Verdict {
+        let ids = run.ids(self.journal.id);
+        self.journal.offer_run(&mut self.rows, run.clone(), ids, Admission::UNLIMITED).unwrap()
+    }
+
+    fn statement(&mut self, statement: &Statement) -> Verdict {
+        let verdict = self.journal.offer_statement(&mut self.rows, statement).unwrap();
+        self.journal.try_commit(&mut self.rows).unwrap();
+        verdict
+    }
+
+    fn is_settled(&mut self, head: &Head) -> bool {
+        let place = self.journal.find(&mut self.rows, head).unwrap();
+        place.is_some_and(|place| self.journal.root.settled.has(place))
+    }
+
+    fn digests(&mut self) -> (Hash, Hash) {
+        (self.journal.holds(), self.journal.state(&mut self.rows).unwrap())
+    }
+}
+
+fn seat(secret: &SigningSecret) -> Seat {
+    let contact = Contact { key: PeerKey(Hash::of("phone", &secret.public()).0), address: None };
+    Seat {
+        key: SeatKey(secret.public()),
+        seal: secret.seal_key(),
+        card: Card { name: String::new(), contact },
+    }
+}

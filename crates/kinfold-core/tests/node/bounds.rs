@@ -1,0 +1,173 @@
+//! Quotas, overload and history that must not make anything grow (R16, R17).
+
+use kinfold_core::limits::GRACE_S;
+use kinfold_core::*;
+
+use crate::world::*;
+
+const NEW: usize = SPARE[0];
+
+fn pass_days(world: &mut World, seconds: u64, phones: &[usize]) {
+    world.only(&[]);
+    world.peers.iter_mut().for_each(|peer| peer.clock_s += seconds as i64);
+    world.only(phones);
+}
+
+#[test]
+fn a_thief_who_removes_the_others_rotates_and_fills_the_quota_cannot_stop_a_recovery() {
+    for relays in [0, 2] {
+        let mut world = World::with_limits(relays, |limits| limits.journal_bytes_max = 1 << 20);
+        world.put(OWNER, "diary", b"mine");
+        world.run();
+        world.peers[SECOND].config.limits.journal_bytes_max = u64::MAX;
+        world.restart(SECOND);
+        world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+        world.run();
+        let junk: Vec<_> = (0..40).map(|n| world.put(SECOND, "junk", &bytes(n, 60_000))).collect();
+        world.run();
+        assert!(!world.acked(SECOND, junk[39]) && world.status(2).bytes < 1_200_000);
+
+        let recovery = world.recover(NEW, &[2, 3]);
+        for approver in [None, None, Some(4), None] {
+            for _ in 0..8 {
+                let _ = world.call(SECOND, |node| node.propose(Operation::Rotate));
+            }
+            world.approve_all(approver.as_slice());
+            world.run();
+        }
+        assert!(world.done(NEW, recovery), "{:?}", world.operation(NEW, recovery));
+        assert_eq!(world.settled(NEW, "diary"), [b"mine"]);
+    }
+}
+
+#[test]
+fn a_full_journal_refuses_saves_until_a_compaction_frees_it() {
+    let mut world = World::with_limits(2, |limits| limits.journal_bytes_max = 1 << 20);
+    world.set_online(6, false);
+    world.put(SECOND, "kept", &bytes(9, 100_000));
+    world.put(SECOND, "deleted", b"soon");
+    world.run();
+    for n in 0..4 {
+        world.put(OWNER, "photo", &bytes(n, 200_000));
+    }
+    let refused = world.call(OWNER, |node| node.put(&"photo".into(), &bytes(5, 200_000)));
+    assert!(matches!(refused, Err(Error::Full { .. })));
+    world.call(OWNER, |node| node.delete(&"deleted".into())).unwrap();
+    world.run();
+    let compaction = world.propose(OWNER, Operation::Compact);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.done(OWNER, compaction) && world.status(2).bytes > 900_000);
+
+    pass_days(&mut world, GRACE_S + 10, &ROSTER[..6]);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.only(&ROSTER);
+    world.assert_equal(&ROSTER);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(world.settled(phone, "photo"), [bytes(3, 200_000)]);
+        assert_eq!(world.settled(phone, "kept"), [bytes(9, 100_000)]);
+        assert!(world.settled(phone, "deleted").is_empty());
+    }
+    assert!(ROSTER.iter().all(|phone| world.status(*phone).bytes < 310_000));
+    let save = world.put(OWNER, "photo", &bytes(5, 200_000));
+    world.run();
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_recovery_cancels_a_compaction_that_still_waits() {
+    let mut world = World::new(2);
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    world.put(OWNER, "photo", b"overwritten by a thief");
+    world.run();
+    world.propose(OWNER, Operation::Compact);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    world.recover(NEW, &[2, 3, 4]);
+    world.run();
+    pass_days(&mut world, 2 * GRACE_S, &[2, 3, 4, NEW]);
+    assert!(
+        world.status(2).epoch == 2
+            && world.status(2).bytes > 200_000
+            && world.status(NEW).bytes > 200_000
+    );
+}
+
+#[test]
+fn a_guardian_that_resigns_keeps_the_data_through_its_notice() {
+    let mut world = World::new(2);
+    let journal = world.journal;
+    world.call(2, |node| node.resign(journal)).unwrap();
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.run();
+    assert!(world.acked(OWNER, save));
+    assert!(world.call(OWNER, Node::health).unwrap().guardians[0].resigned_until_s.is_some());
+    pass_days(&mut world, GRACE_S + 10, &ROSTER);
+    assert_eq!((world.status(2).phase, world.status(2).facts), (Phase::Removed, 0));
+}
+
+#[test]
+fn full_queues_in_both_directions_answer_busy_and_do_not_deadlock() {
+    for relays in [0, 1] {
+        let mut world = World::with_limits(relays, |limits| {
+            (limits.link_window_bytes, limits.window_bytes, limits.transfers_max) = (1, 1, 1);
+            limits.cached_journals_max = 1;
+        });
+        for owner in SPARE {
+            world.found(owner, &[], &GUARDIANS, 0);
+        }
+        let owners = [&[OWNER, SECOND], &SPARE[..]].concat();
+        let saves: Vec<_> =
+            owners.iter().map(|&owner| world.put(owner, "photo", &bytes(1, 400_000))).collect();
+        world.run_for(300_000);
+        assert!(owners.iter().zip(saves).all(|(owner, save)| world.acked(*owner, save)));
+        assert!((0..PHONES + relays).any(|index| world.counters(index).busy_sent > 0));
+    }
+}
+
+#[test]
+fn a_long_history_makes_no_wake_larger_and_its_replay_changes_nothing() {
+    let mut world = World::new(1);
+    let mut wake_bytes = Vec::new();
+    for epochs in [3, 60] {
+        for n in 0..epochs {
+            world
+                .call(OWNER, |node| node.put(&Key::new(format!("context-{n}"), "key"), b"value"))
+                .unwrap();
+            world.propose(OWNER, Operation::Rotate);
+            world.only(&ROSTER);
+        }
+        world.only(&[OWNER]);
+        world.put(OWNER, "note", b"news");
+        world.run();
+        let first = world.frames.len();
+        world.wake(&[2]);
+        wake_bytes.push(world.frames[first..].iter().map(|(.., frame)| frame.len()).sum::<usize>());
+    }
+    assert!(wake_bytes[1] * 10 < wake_bytes[0] * 11, "{wake_bytes:?}");
+
+    world.only(&ROSTER);
+    let (before, stored) = (world.view(2), world.counters(2).statements_stored);
+    let heard: Vec<_> = world
+        .frames
+        .iter()
+        .filter(|(from, to, _)| *from == 2 || *to == 2)
+        .map(|(.., frame)| frame.clone())
+        .collect();
+    let (relay, link) = (world.peers[PHONES].key, LinkId(u64::MAX));
+    let replay = |node: &mut Node| {
+        node.link_up(link, relay);
+        for frame in &heard {
+            // The same messages under a header that confirms nothing.
+            let (_, messages) = postcard::take_from_bytes::<(u8, u64, bool, bool)>(frame).unwrap();
+            node.handle_frame(link, &[&[WIRE_VERSION, 0, 0, 0], messages].concat())?;
+        }
+        Ok(node.counters().refused)
+    };
+    assert_eq!(world.call(2, replay), Ok(0));
+    assert_eq!((world.view(2), world.counters(2).statements_stored), (before, stored));
+}

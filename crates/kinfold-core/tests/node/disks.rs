@@ -1,0 +1,234 @@
+//! Old, empty, damaged, full and failing disks (R13 to R15).
+
+use kinfold_core::memory::{Fault, Point};
+use kinfold_core::*;
+
+use crate::world::*;
+
+const NEW: usize = SPARE[0];
+const RIVAL: usize = SPARE[1];
+
+fn is_busy<T>(result: Result<T>) -> bool {
+    matches!(result, Err(Error::Busy(_)))
+}
+
+#[test]
+fn an_old_copy_of_a_device_writes_before_it_syncs_and_both_facts_survive() {
+    let mut world = World::new(2);
+    let backup = world.peers[OWNER].disk.snapshot();
+    let old = world.put(OWNER, "old", b"1");
+    world.run();
+    world.only(&[]);
+    let unsent = world.put(OWNER, "unsent", b"2");
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+
+    assert!(is_busy(world.get(OWNER, "old", Scope::Settled)), "its view must not go back");
+    assert!(world.acked(OWNER, old));
+    let new = world.put(OWNER, "new", b"3");
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, new));
+    assert_eq!([world.settled(OWNER, "old"), world.settled(SECOND, "new")], [[b"1"], [b"3"]]);
+    assert_eq!(world.call(OWNER, |node| node.save_state(&unsent)), Ok(SaveState::Lost));
+    assert_eq!(world.status(OWNER).lost_facts, 1);
+}
+
+#[test]
+fn a_cloned_device_forks_its_log_and_both_branches_survive() {
+    let mut world = World::new(2);
+    for n in 0..40 {
+        world.put(OWNER, "early", &[n]);
+    }
+    world.run();
+    // A block-level copy, which the vault cannot notice.
+    let clone = world.peers[OWNER].disk.snapshot();
+    world.only(&[OWNER]);
+    world.put(OWNER, "original", b"1");
+    world.run();
+    world.only(&[]);
+    world.peers[OWNER].disk = clone.to_disk();
+    world.restart(OWNER);
+    world.put(OWNER, "clone", b"2");
+    world.put(OWNER, "clone", b"3");
+    world.only(&ROSTER);
+
+    assert_eq!(
+        [world.settled(SECOND, "original"), world.settled(SECOND, "clone")],
+        [[b"1"], [b"3"]]
+    );
+    assert_eq!(world.status(OWNER).phase, Phase::SeatLost);
+    assert!(matches!(world.call(OWNER, |node| node.put(&"x".into(), b"")), Err(Error::Refused(_))));
+    world.assert_equal(&ROSTER[1..]);
+}
+
+#[test]
+fn a_fault_at_each_write_in_turn_loses_nothing_and_stops_nobody() {
+    let errors = [DiskError::Full, DiskError::Failed("sync".into())];
+    for (victim, point) in [(OWNER, Point::Write), (2, Point::Write)] {
+        for turn in 0.. {
+            let mut world = World::new(1);
+            world.only(&[OWNER, 2, 3, 4]);
+            let (after, lands) = (turn / 2, turn % 2 == 1);
+            let error = errors[after as usize % 2].clone();
+            world.peers[victim].disk.set_fault(Some(Fault { point, after, error, lands }));
+            let first = world.call(OWNER, |node| node.put(&"first".into(), b"1"));
+            let rotation = world.call(OWNER, |node| node.propose(Operation::Rotate));
+            world.run();
+            let hit = !world.peers[victim].failures.is_empty();
+            world.peers[victim].disk.set_fault(None);
+
+            let second = world.put(OWNER, "second", b"2");
+            world.run();
+            let context = format!("{point:?} {turn} of {victim}");
+            assert!(world.acked(OWNER, second), "{context}");
+            assert!(first.is_err() || world.settled(OWNER, "first") == [b"1"], "{context}");
+            assert!(rotation.is_err() || world.done(OWNER, rotation.unwrap()), "{context}");
+            world.assert_equal(&[OWNER, 2, 3, 4]);
+            if !hit {
+                assert!(turn > 0, "{context} never failed");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_gives_no_receipt_and_resumes_once_there_is_room() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, 2, 3]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.peers[4].disk.set_full(true);
+    world.peers[4].backs_off = true;
+    world.only(&[OWNER, 2, 3, 4]);
+    assert_eq!(world.peers[4].failures, [DiskError::Full]);
+    assert!(!world.acked(OWNER, save));
+    world.peers[4].disk.set_full(false);
+    world.restart(4);
+    world.run();
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_wiped_phone_or_relay_is_refilled_and_then_falls_silent() {
+    for (relays, victim) in [(0, OWNER), (0, 2), (2, OWNER), (2, 2), (2, PHONES)] {
+        let mut world = World::new(relays);
+        for n in 0..20 {
+            world.put(OWNER, &format!("key-{n}"), &bytes(n, 9_000 * usize::from(n)));
+            world.propose(SECOND, Operation::Rotate);
+            world.run();
+        }
+        world.assert_equal(&ROSTER);
+        world.peers[victim].disk.wipe();
+        world.restart(victim);
+        assert!(victim == PHONES || is_busy(world.view(victim)));
+        world.run();
+        world.assert_equal(&ROSTER);
+        assert_eq!(world.settled(OWNER, "key-9"), [bytes(9, 81_000)]);
+        assert_eq!(world.counters(victim).held_bytes, world.counters(3).held_bytes);
+        world.frames.clear();
+        world.run_for(600_000);
+        assert!(world.frames.is_empty());
+    }
+}
+
+#[test]
+fn a_rotten_row_is_noticed_never_served_and_repaired() {
+    for (victim, pick) in (0..60).map(|pick| ([OWNER, 2, PHONES][pick as usize % 3], pick * 7 + 1))
+    {
+        let mut world = World::new(2);
+        world.put(OWNER, "photo", &bytes(1, 300_000));
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+        world.peers[victim].disk.rot(pick).unwrap();
+        world.restart(victim);
+        let read = world.get(OWNER, "photo", Scope::Settled);
+        assert!(read.is_err() || read == Ok(vec![bytes(1, 300_000)]));
+        while world.call(victim, |node| node.scrub(u64::MAX)) != Ok(true) {}
+        world.run();
+        world.assert_equal(&ROSTER);
+        assert_eq!(world.settled(OWNER, "photo"), [bytes(1, 300_000)]);
+    }
+}
+
+#[test]
+fn a_guardian_put_back_from_a_copy_never_helps_a_rival() {
+    for everything in [false, true] {
+        let mut world = World::new(0);
+        let (journal, backup) = (world.journal, world.peers[4].disk.snapshot());
+        let first = world.recover(NEW, &[2, 3, 4]);
+        world.only(&[2, 3, 4, NEW]);
+        assert!(world.done(NEW, first));
+        world.only(&[]);
+        let disk = &world.peers[4].disk;
+        if everything {
+            disk.restore_everything(&backup)
+        } else {
+            disk.restore_data(&backup)
+        }
+        world.restart(4);
+
+        let link = world.call(5, |node| node.recovery_link(journal)).unwrap();
+        let (second, request) = world.call(RIVAL, |node| node.recover(&link)).unwrap();
+        [5, 6].into_iter().for_each(|guardian| world.approve(guardian, &request));
+        let _ = world.call(4, |node| {
+            node.hand_request(&request).and_then(|id| node.answer(journal, id, true))
+        });
+        world.only(&[4, 5, 6, RIVAL]);
+        assert!(matches!(world.operation(RIVAL, second), OperationState::Proposed(_)));
+        assert_eq!(world.status(5).epoch, 0);
+
+        world.only(&[2, 3, 4, 5, 6, NEW, RIVAL]);
+        assert!(matches!(world.operation(RIVAL, second), OperationState::Refused(_)));
+        let needs_seat: Vec<_> =
+            world.call(NEW, Node::health).unwrap().guardians.iter().map(|g| g.needs_seat).collect();
+        assert_eq!(needs_seat, [false, false, everything, false, false]);
+    }
+}
+
+#[test]
+fn a_guardian_with_a_stale_vault_is_seated_afresh() {
+    let mut world = World::new(2);
+    let backup = world.peers[2].disk.snapshot();
+    world.peers[2].disk.restore_everything(&backup);
+    world.restart(2);
+    world.run();
+    assert_eq!(world.status(2).phase, Phase::SeatLost);
+    let change = crate::agreement::change_guardians(&mut world, &[3, 4, 5, 6], &[2]);
+    world.run();
+    world.approve_all(&[3, 4, 5]);
+    world.run();
+    assert!(world.done(OWNER, change));
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.run();
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_guardian_that_hears_a_receipt_of_its_own_that_it_forgot_stops_signing() {
+    let mut world = World::new(2);
+    let image = world.peers[2].disk.snapshot();
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    world.peers[2].disk = image.to_disk();
+    world.restart(2);
+    world.run();
+    assert_eq!(world.status(2).phase, Phase::SeatLost);
+}
+
+#[test]
+fn guardians_prove_that_they_hold_the_data_and_one_that_is_away_does_not() {
+    let mut world = World::new(2);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run();
+    world.only(&[OWNER, 2, 3]);
+    world.call(OWNER, Node::check_health).unwrap();
+    world.run();
+    let health = world.call(OWNER, Node::health).unwrap();
+    assert!(!health.recoverable);
+    assert_eq!(health.guardians.iter().filter(|guardian| guardian.proved_s.is_some()).count(), 2);
+    world.wake(&[6, OWNER]);
+    assert!(world.call(OWNER, Node::health).unwrap().recoverable);
+    world.peers[OWNER].clock_s = 31 * 24 * 3600;
+    assert!(!world.call(OWNER, Node::health).unwrap().recoverable);
+}

@@ -1,0 +1,141 @@
+//! Cut links, absent phones, wrong clocks and strangers.
+
+use kinfold_core::*;
+
+use crate::agreement::change_guardians;
+use crate::world::*;
+
+const NEW: usize = SPARE[0];
+
+#[test]
+fn links_cut_after_each_frame_in_turn_still_converge() {
+    for (relays, cut_after) in (0..160).map(|turn| (turn % 2, turn / 2 * 2)) {
+        let mut world = World::new(relays);
+        world.only(&[]);
+        let saves =
+            [world.put(OWNER, "photo", &bytes(1, 200_000)), world.put(OWNER, "note", b"hi")];
+        let rotation = world.propose(SECOND, Operation::Rotate);
+        world.cut_after = Some(cut_after);
+        world.only(&[OWNER, SECOND, 2, 3, 4]);
+        assert!(world.cut_after.is_none() || cut_after > 60, "the cut never came");
+        assert!(saves.iter().all(|save| world.acked(OWNER, *save)) && world.done(SECOND, rotation));
+        world.assert_equal(&[OWNER, SECOND, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn a_recovery_over_short_windows_shows_progress_and_resumes() {
+    let mut world = World::new(1);
+    world.put(OWNER, "archive", &bytes(1, 12_000_000));
+    world.run();
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    world.only(&GUARDIANS);
+    world.frames.clear();
+    let mut restored = vec![0];
+    while !world.done(NEW, recovery) {
+        assert!(restored.len() < 20, "{restored:?}");
+        restored.push(world.call(NEW, Node::recovery_progress).unwrap().restored_bytes);
+        world.set_online(NEW, true);
+        world.run_frames(50);
+        world.set_online(NEW, false);
+        world.restart(NEW);
+        world.run();
+    }
+    assert!(restored.is_sorted() && restored.len() > 4, "{restored:?}");
+    let fetched: usize =
+        world.frames.iter().filter(|(_, to, _)| *to == NEW).map(|(.., frame)| frame.len()).sum();
+    assert!(fetched < 12_500_000, "{fetched}");
+    assert_eq!(world.settled(NEW, "archive"), [bytes(1, 12_000_000)]);
+}
+
+#[test]
+fn wrong_clocks_change_no_state() {
+    let mut world = World::new(2);
+    for (turn, years) in [-50, 30, 0, -1, 200].into_iter().enumerate() {
+        for (index, peer) in world.peers.iter_mut().enumerate() {
+            peer.clock_s = years * 31_536_000 * (index as i64 % 3 - 1) / 4 + index as i64;
+        }
+        world.put(turn % 2, "note", &[turn as u8]);
+        world.propose(turn % 2, Operation::Rotate);
+        world.run();
+        assert_eq!(
+            [world.settled(OWNER, "note"), world.settled(SECOND, "note")],
+            [[[turn as u8]]; 2]
+        );
+        world.assert_equal(&ROSTER);
+    }
+}
+
+#[test]
+fn a_guardian_that_missed_many_commits_catches_up_and_completes_the_quorum() {
+    let mut world = World::new(2);
+    world.set_online(6, false);
+    for n in 0..40 {
+        world.put(OWNER, "note", &[n]);
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+    }
+    world.only(&[]);
+    let recovery = world.recover(NEW, &[4, 5, 6]);
+    world.only(&[4, 5, 6, NEW]);
+    assert!(world.done(NEW, recovery));
+    assert_eq!(world.settled(NEW, "note"), [[39]]);
+    world.assert_equal(&[4, 5, 6, NEW]);
+}
+
+#[test]
+fn a_guardian_is_swapped_in_one_step_and_can_come_back() {
+    let mut world = World::new(2);
+    world.put(OWNER, "note", b"hello");
+    for (leaver, newcomer) in [(6, NEW), (NEW, 6)] {
+        let change = change_guardians(&mut world, &[2, 3, 4, 5], &[newcomer]);
+        world.run();
+        world.approve_all(&[2, 3, 4]);
+        world.run();
+        assert!(world.done(OWNER, change));
+        assert_eq!(world.status(leaver).phase, Phase::Removed);
+        world.assert_equal(&[OWNER, 2, newcomer]);
+    }
+}
+
+#[test]
+fn an_abandoned_recovery_blocks_neither_the_owner_nor_a_later_one() {
+    let mut world = World::new(2);
+    world.recover(NEW, &[2, 3]);
+    world.run();
+    let (save, rotation) =
+        (world.put(OWNER, "note", b"hello"), world.propose(OWNER, Operation::Rotate));
+    world.run();
+    assert!(world.acked(OWNER, save) && world.done(OWNER, rotation));
+    let later = world.recover(SPARE[1], &[2, 3, 4]);
+    world.run();
+    assert!(world.done(SPARE[1], later));
+}
+
+#[test]
+fn holders_that_take_turns_being_away_cause_no_repair_traffic() {
+    let mut world = World::new(2);
+    world.put(OWNER, "photo", &bytes(1, 500_000));
+    world.run();
+    world.only(&[]);
+    world.frames.clear();
+    world.wake(&[2, 3, 4, 5, 6, OWNER, 6, 5, 4, 3, 2, SECOND]);
+    assert!(world.frames.iter().all(|(.., frame)| frame.len() < 64));
+}
+
+#[test]
+fn a_phone_outside_the_roster_is_given_nothing() {
+    for relays in [0, 2] {
+        let mut world = World::new(relays);
+        world.put(OWNER, "note", b"hello");
+        world.run();
+        // An invitation names the journal and its phones, but nobody has seated this one.
+        let invitation = world.call(OWNER, |node| node.invite(Role::Guardian)).unwrap();
+        world.frames.clear();
+        world.call(NEW, |node| node.accept(&invitation)).unwrap();
+        world.run();
+        let answers: Vec<_> = world.frames.iter().filter(|(_, to, _)| *to == NEW).collect();
+        assert!(!answers.is_empty() && answers.iter().all(|(.., frame)| frame.len() < 48));
+        assert_eq!((world.status(NEW).identity, world.status(NEW).facts), (None, 0));
+    }
+}
