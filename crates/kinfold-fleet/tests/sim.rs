@@ -1,0 +1,67 @@
+//! The example scripts in virtual time, judged by the independent checker.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use kinfold_fleet::history::Writer;
+use kinfold_fleet::script::Script;
+use kinfold_fleet::sim::{self, Options};
+
+#[test]
+fn never_together() {
+    // With no relay and no overlap nothing can be acknowledged, so nothing is expected to be.
+    check("never-together", 2, true);
+    check("never-together", 0, false);
+}
+
+#[test]
+fn two_recoveries() {
+    check("two-recoveries", 2, true);
+    check("two-recoveries", 0, true);
+}
+
+#[test]
+fn change_then_recover() {
+    check("change-then-recover", 2, true);
+    check("change-then-recover", 0, true);
+}
+
+#[test]
+fn every_step() {
+    check("every-step", 2, true);
+    check("every-step", 0, true);
+}
+
+#[test]
+fn one_seed_gives_one_history() {
+    let history = |seed| history("two-recoveries", Options { seed, relays: 2 });
+    assert_eq!(history(1), history(1));
+    assert_ne!(history(1), history(2));
+}
+
+#[cfg(test)]
+fn check(name: &str, relays: u16, expect: bool) {
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("sim-{name}-{relays}.jsonl"));
+    std::fs::write(&path, history(name, Options { seed: 0, relays })).unwrap();
+    let mut checker = Command::new("python3");
+    checker.arg(root().join("tools/check_history.py"));
+    checker.arg(root().join(format!("scripts/{name}.jsonl"))).arg(path);
+    if expect {
+        checker.arg("--expect").arg(root().join(format!("scripts/{name}.expect.json")));
+    }
+    let output = checker.output().expect("python3 runs the checker");
+    let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{name} with {relays} relays:\n{said}");
+}
+
+#[cfg(test)]
+fn history(name: &str, options: Options) -> Vec<u8> {
+    let script = Script::load(&root().join(format!("scripts/{name}.jsonl"))).unwrap();
+    let mut history = Writer::new(Vec::new());
+    sim::run(&script, options, &mut history).unwrap();
+    history.finish().unwrap()
+}
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
