@@ -91,12 +91,13 @@ impl MemoryDisk {
     pub fn rot(&self, pick: u64) -> Option<Vec<u8>> {
         let durable = self.snapshot().rows;
         let index = pick.checked_rem(durable.len() as u64)?;
-        let key = durable.keys().nth(index as usize)?.clone();
+        let (key, cell) = durable.iter().nth(index as usize)?;
+        let (key, rotten) = (key.clone(), Cell { rotten: true, ..cell.clone() });
         drop(durable);
         let disk = &mut *self.lock();
         match disk.undo.iter_mut().find(|(written, _)| *written == key) {
-            Some((_, before)) => *before = Some(Cell::Rotten),
-            None => drop(Arc::make_mut(&mut disk.now.rows).insert(key.clone(), Cell::Rotten)),
+            Some((_, before)) => *before = Some(rotten),
+            None => drop(Arc::make_mut(&mut disk.now.rows).insert(key.clone(), rotten)),
         }
         disk.version += 1;
         Some(key.to_vec())
@@ -123,6 +124,14 @@ impl Snapshot {
         MemoryDisk(Arc::new(Mutex::new(Disk { now: self.clone(), ..Disk::default() })))
     }
 
+    /// The rows as they were written, with any rot undone.
+    pub fn without_rot(mut self) -> Self {
+        if self.rows.values().any(|cell| cell.rotten) {
+            Arc::make_mut(&mut self.rows).values_mut().for_each(|cell| cell.rotten = false);
+        }
+        self
+    }
+
     /// The rows that can be read, in order.
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.rows.iter().filter_map(|(key, cell)| Some((&**key, cell.read().ok()?)))
@@ -143,7 +152,8 @@ impl Store for MemoryDisk {
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
         let mut disk = self.lock();
         disk.require_room()?;
-        disk.write(Point::Write, |disk| disk.set(key.into(), Some(Cell::Sound(value.into()))))
+        let cell = Cell { value: value.into(), rotten: false };
+        disk.write(Point::Write, |disk| disk.set(key.into(), Some(cell)))
     }
 
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
@@ -163,7 +173,7 @@ impl Store for MemoryDisk {
     fn salvage(&mut self) -> Result<(), DiskError> {
         self.lock().write(Point::Sync, |disk| {
             roll_back(&mut disk.now.rows, &std::mem::take(&mut disk.undo));
-            Arc::make_mut(&mut disk.now.rows).retain(|_, cell| cell.read().is_ok());
+            Arc::make_mut(&mut disk.now.rows).retain(|_, cell| !cell.rotten);
             disk.version += 1;
         })
     }
@@ -235,17 +245,17 @@ impl Disk {
 }
 
 #[derive(Clone)]
-enum Cell {
-    Sound(Arc<[u8]>),
-    Rotten,
+struct Cell {
+    value: Arc<[u8]>,
+    rotten: bool,
 }
 
 impl Cell {
     fn read(&self) -> Result<&[u8], DiskError> {
-        match self {
-            Self::Sound(value) => Ok(value),
-            Self::Rotten => Err(DiskError::Damaged("a row fails its checksum".into())),
+        if self.rotten {
+            return Err(DiskError::Damaged("a row fails its checksum".into()));
         }
+        Ok(&self.value)
     }
 }
 

@@ -103,8 +103,22 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     }
     trial.world.set_relays(state, None);
     hosts(trial).into_iter().for_each(|host| trial.world.resume(host));
+    if trial.dice.percent(70) {
+        scrub(trial);
+    }
     trial.check()?;
     Ok(Calm { in_turn })
+}
+
+/// Has each phone with rot find it, after which it is only behind.
+fn scrub(trial: &mut Trial<'_>) {
+    for (phone, harm) in trial.failed.iter_mut().filter(|(_, harm)| **harm == Harm::Rotten) {
+        // The first call may only finish an earlier scrub, and the last opens the node to repair.
+        for _ in 0..3 {
+            trial.world.call(*phone, |node| node.scrub(u64::MAX));
+        }
+        *harm = Harm::Behind;
+    }
 }
 
 fn lose_devices(trial: &mut Trial<'_>) {

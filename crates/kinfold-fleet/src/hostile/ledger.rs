@@ -25,7 +25,7 @@ pub(super) struct Entry {
     /// The facts that its phone held when it saved it. Unknown if the save had to be made again.
     pub(super) past: Option<BTreeSet<FactId>>,
     pub(super) outcome: Option<Outcome>,
-    /// Its phone's disk was harmed after the call, so the phone may have forgotten it.
+    /// Its phone's disk had hidden rot, or was harmed later, so the phone may have lost it.
     pub(super) harmed: bool,
 }
 
@@ -39,13 +39,13 @@ pub(super) enum Outcome {
 }
 
 impl Ledger {
-    pub(super) fn add(&mut self, line: Line, phone: HostId, call: Call) {
+    pub(super) fn add(&mut self, line: Line, phone: HostId, call: Call, harmed: bool) {
         let digest = match call {
             Call::Put { bytes, .. } => Some(history::digest(&history::value(line, bytes as usize))),
             _ => None,
         };
         let (fact, past, outcome) = Default::default();
-        self.0.insert(line, Entry { phone, call, digest, fact, past, outcome, harmed: false });
+        self.0.insert(line, Entry { phone, call, digest, fact, past, outcome, harmed });
     }
 
     /// The saves that were acknowledged.

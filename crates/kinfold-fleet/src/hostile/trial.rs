@@ -130,7 +130,8 @@ impl<'a> Trial<'a> {
         let line = self.lines;
         self.record(kind(&call), phone, format_args!("line {line}, for {identity}: {call:?}"));
         if identity == OWNER {
-            self.ledger.add(line, phone, call.clone());
+            let rotten = self.failed.get(&phone) == Some(&Harm::Rotten);
+            self.ledger.add(line, phone, call.clone(), rotten);
         }
         let action = Action::Call { identity: identity.into(), phone: self.name(phone), call };
         self.world.perform(&Step { line, at: 0.0, action });

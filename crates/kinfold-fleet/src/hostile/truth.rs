@@ -1,6 +1,7 @@
 //! Ground truth: what a phone would find on its disk if the power failed now.
 //!
 //! It is read by opening a node on a copy, so it owes nothing to what the running node believes.
+//! Rot that the phone has not noticed is left out: it counts against the fault budget instead.
 
 use std::collections::BTreeSet;
 
@@ -18,10 +19,8 @@ pub(super) fn status(disk: &MemoryDisk, journal: JournalId) -> Option<Status> {
 }
 
 fn read<T>(disk: &MemoryDisk, read: impl Fn(&mut Node) -> Result<T>) -> Option<T> {
-    let attempt = |repair| {
-        let (copy, config) = (disk.snapshot().to_disk(), Config::default());
-        let now = Time::default();
-        read(&mut Node::open_phone(copy.store(), copy.vault(), config, [0; 32], now, repair)?)
-    };
-    attempt(false).or_else(|_| attempt(true)).ok()
+    let (copy, config, now) =
+        (disk.snapshot().without_rot().to_disk(), Config::default(), Time::default());
+    let node = Node::open_phone(copy.store(), copy.vault(), config, [0; 32], now, false);
+    node.and_then(|mut node| read(&mut node)).ok()
 }

@@ -1,0 +1,23 @@
+//! A quick, fixed set of the hostile simulator's seeds.
+
+use kinfold_fleet::hostile;
+
+#[test]
+fn the_promises_hold() {
+    let summary = hostile::run(0..200, |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for kind in ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything"] {
+        assert!(summary.counts.contains_key(kind), "no seed reached {kind}: {summary}");
+    }
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    let trace = |seed| {
+        let mut lines = Vec::new();
+        hostile::run_seed(seed, &mut |line| lines.push(line.to_string()));
+        lines
+    };
+    assert_eq!(trace(7), trace(7));
+    assert_ne!(trace(7), trace(8));
+}
