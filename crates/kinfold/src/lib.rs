@@ -40,3 +40,8 @@ pub use net::{Listener, Routing, Traffic, process_traffic};
 pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
 pub use relay::{Relay, RelayOptions, UrgentMail};
 pub use relay_list::{RELAYS_MAX, RelayList};
+
+/// Runs the manual's Rust example.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/embedding.md")]
+struct Manual;

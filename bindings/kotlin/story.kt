@@ -1,0 +1,134 @@
+// The whole story: create, invite, save, lose every device and two guardians, recover.
+// Run it with `bindings/run kotlin story`, which starts the relays.
+package story
+
+import java.io.ByteArrayOutputStream
+import java.io.InputStream
+import java.nio.file.Files
+import java.nio.file.Path
+import java.time.Duration
+import javax.crypto.KeyGenerator
+import kinfold.*
+import kotlin.random.Random
+import kotlinx.coroutines.flow.Flow
+import kotlinx.coroutines.flow.filterIsInstance
+import kotlinx.coroutines.flow.first
+import kotlinx.coroutines.flow.flow
+import kotlinx.coroutines.runBlocking
+import vault.SealedFileVault
+
+val wake: Duration = Duration.ofSeconds(20)
+val noteKey = Key("note")
+val photoKey = Key("beach.jpg", context = "photos")
+
+/** Opens a phone that is online only during `sync`. */
+suspend fun open(folder: Path, name: String): Phone {
+    val home = Files.createDirectories(folder.resolve(name))
+    val relays = System.getenv("KINFOLD_RELAYS").split(",")
+    // An app takes this key from the Keystore.
+    val key = KeyGenerator.getInstance("AES").apply { init(256) }.generateKey()
+    val vault = SealedFileVault(home.resolve("vault.sealed")) { key }
+    return openPhone(PhoneOptions(home.toString(), name, relays, online = false), vault)
+}
+
+/** Wakes one phone at a time until [done]. No two are ever online together. */
+suspend fun takeTurns(phones: List<Phone>, done: suspend () -> Boolean) {
+    repeat(20) {
+        phones.forEach { it.sync(wake) }
+        if (done()) return
+    }
+    error("20 turns were not enough")
+}
+
+fun Watcher.events(): Flow<Event> = flow { while (true) emit(next() ?: break) }
+
+/** The texts go from phone to phone by hand: as a message, or a QR code. */
+suspend fun seatGuardians(owner: Phone, guardians: List<Phone>): IdentityId {
+    val invitation = owner.invite(Role.GUARDIAN)
+    for (guardian in guardians) {
+        val acceptance = guardian.accept(invitation.text)
+        // The two people compare the code by voice.
+        check(owner.admit(acceptance.text).code == acceptance.code)
+    }
+    return owner.found(Holders(guardians.map { it.key() }))
+}
+
+suspend fun Phone.saveInPieces(key: Key, source: InputStream): SaveId =
+    beginPut(key).use { upload ->
+        generateSequence { source.readNBytes(1 shl 20) }
+            .takeWhile { it.isNotEmpty() }
+            .forEach { upload.write(it) }
+        upload.finish()
+    }
+
+suspend fun Phone.readInPieces(key: Key): ByteArray {
+    val version = get(key, Scope.SETTLED).single()
+    val value = ByteArrayOutputStream()
+    var index = 0UL
+    while (true) value.write(readChunk(version, index++) ?: return value.toByteArray())
+}
+
+suspend fun approve(guardian: Phone, recovery: Recovery) {
+    val asked = guardian.handRequest(recovery.request)
+    val question = guardian.questions().single { it.id == asked }
+    // The two people compare the code by voice.
+    check(question.subject is Subject.Recovery && question.code == recovery.code)
+    guardian.approve(question.journal, question.id)
+}
+
+suspend fun story(folder: Path) {
+    val owner = open(folder, "Ada")
+    val guardians = listOf("Ben", "Cy", "Di", "Eve", "Flo").map { open(folder, it) }
+    val journal = owner.createIdentity()
+    val watcher = owner.watch()
+    val words = "saved before any guardian accepted".toByteArray()
+    val note = owner.put(noteKey, words)
+    check(owner.waitAcknowledged(note, Duration.ZERO) == SaveState.PENDING)
+    check(watcher.events().filterIsInstance<Event.Changed>().first().keys == listOf(noteKey))
+    check(runCatching { owner.admit("a typo") }.exceptionOrNull() is KinfoldException.Invalid)
+
+    val identity = seatGuardians(owner, guardians)
+    val picture = Random.nextBytes(3_000_000)
+    val photo = owner.saveInPieces(photoKey, picture.inputStream())
+    takeTurns(listOf(owner) + guardians) {
+        listOf(note, photo).all { owner.saveState(it) == SaveState.ACKNOWLEDGED }
+    }
+    println("identity ${identity.take(8)}: a note and a photo are acknowledged")
+
+    for ((name, lost) in listOf("Ada" to owner, "Ben" to guardians[0], "Cy" to guardians[1])) {
+        lost.shutdown()
+        check(folder.resolve(name).toFile().deleteRecursively())
+    }
+    val left = guardians.drop(2)
+    println("the owner's phone and two guardians are gone")
+
+    val phone = open(folder, "Ada's new phone")
+    val recovery = phone.recover(left[0].recoveryLink(journal).text)
+    left.take(2).forEach { approve(it, recovery) }
+    takeTurns(left + phone) { phone.recoveryProgress().approvals == 2UL }
+    try {
+        phone.get(noteKey, Scope.LATEST)
+        error("two guardians were enough to read")
+    } catch (refusal: KinfoldException.Recovering) {
+        println("reads are refused at ${refusal.progress.approvals} of ${refusal.progress.threshold}")
+    }
+
+    approve(left[2], recovery)
+    takeTurns(left + phone) { phone.waitOperation(recovery.id, Duration.ZERO) is OperationState.Done }
+    check(phone.status(journal).identity == identity)
+    check(phone.readInPieces(noteKey).contentEquals(words))
+    check(phone.readInPieces(photoKey).contentEquals(picture))
+    println("three guardians restored the identity, the note and the photo")
+
+    phone.shutdown()
+    left.forEach { it.shutdown() }
+}
+
+fun main() {
+    val folder = Files.createTempDirectory("kinfold")
+    try {
+        runBlocking { story(folder) }
+    } finally {
+        folder.toFile().deleteRecursively()
+    }
+}

@@ -1,0 +1,132 @@
+"""The whole story: create, invite, save, lose every device and two guardians, recover.
+
+Run it with `bindings/run python story`, which starts the relays.
+"""
+
+import asyncio
+import os
+import shutil
+import tempfile
+from collections.abc import Awaitable, Callable
+from datetime import timedelta
+from pathlib import Path
+
+import kinfold
+from kinfold import Event, Key, KinfoldError, OperationState, Phone, Role, SaveState, Scope
+
+WAKE = timedelta(seconds=20)
+NOW = timedelta(0)
+NOTE, PHOTO = Key(name="note"), Key(name="beach.jpg", context="photos")
+
+
+async def open_phone(folder: Path, name: str, vault: kinfold.Vault | None = None) -> Phone:
+    """Opens a phone that is online only during `sync`."""
+    home, relays = str(folder / name), os.environ["KINFOLD_RELAYS"].split(",")
+    options = kinfold.PhoneOptions(home=home, name=name, relays=relays, online=False)
+    return await kinfold.open_phone(options, vault)
+
+
+async def take_turns(phones: list[Phone], done: Callable[[], Awaitable[bool]]) -> None:
+    """Wakes one phone at a time until `done`. No two are ever online together."""
+    for _ in range(20):
+        for phone in phones:
+            await phone.sync(WAKE)
+        if await done():
+            return
+    raise TimeoutError("20 turns were not enough")
+
+
+async def acknowledge(phones: list[Phone], owner: Phone, *saves: kinfold.SaveId) -> None:
+    async def done() -> bool:
+        return all([await owner.save_state(save) == SaveState.ACKNOWLEDGED for save in saves])
+
+    await take_turns(phones, done)
+
+
+async def seat_guardians(owner: Phone, guardians: list[Phone]) -> kinfold.IdentityId:
+    """The texts go from phone to phone by hand: as a message, or a QR code."""
+    invitation = await owner.invite(Role.GUARDIAN)
+    for guardian in guardians:
+        acceptance = await guardian.accept(invitation.text)
+        admitted = await owner.admit(acceptance.text)
+        assert admitted.code == acceptance.code  # The two people compare it by voice.
+    return await owner.found(kinfold.Holders(guardians=[phone.key() for phone in guardians]))
+
+
+async def save_in_pieces(phone: Phone, key: Key, value: bytes) -> kinfold.SaveId:
+    upload = await phone.begin_put(key)
+    for start in range(0, len(value), 1 << 20):
+        await upload.write(value[start : start + (1 << 20)])
+    return await upload.finish()
+
+
+async def read_in_pieces(phone: Phone, key: Key) -> bytes:
+    [version] = await phone.get(key, Scope.SETTLED)
+    pieces: list[bytes] = []
+    while (piece := await phone.read_chunk(version, len(pieces))) is not None:
+        pieces.append(piece)
+    return b"".join(pieces)
+
+
+async def approve(guardian: Phone, recovery: kinfold.Recovery) -> None:
+    asked = await guardian.hand_request(recovery.request)
+    [question] = [question for question in await guardian.questions() if question.id == asked]
+    assert question.code == recovery.code  # The two people compare it by voice.
+    await guardian.approve(question.journal, question.id)
+
+
+async def story(folder: Path) -> None:
+    owner = await open_phone(folder, "Ada")
+    guardians = [await open_phone(folder, name) for name in ("Ben", "Cy", "Di", "Eve", "Flo")]
+    journal = await owner.create_identity()
+    watcher = owner.watch()
+    note = await owner.put(NOTE, b"saved before any guardian accepted")
+    assert await owner.wait_acknowledged(note, NOW) == SaveState.PENDING
+    while not isinstance(event := await watcher.next(), Event.CHANGED):
+        assert event is not None
+    assert event.keys == [NOTE]
+
+    identity = await seat_guardians(owner, guardians)
+    picture = os.urandom(3_000_000)
+    photo = await save_in_pieces(owner, PHOTO, picture)
+    await acknowledge([owner, *guardians], owner, note, photo)
+    print(f"identity {identity[:8]}: a note and a photo are acknowledged")
+
+    for name, lost in (("Ada", owner), ("Ben", guardians.pop(0)), ("Cy", guardians.pop(0))):
+        await lost.shutdown()
+        shutil.rmtree(folder / name)
+    print("the owner's phone and two guardians are gone")
+
+    phone = await open_phone(folder, "Ada's new phone")
+    link = await guardians[0].recovery_link(journal)
+    recovery = await phone.recover(link.text)
+    for guardian in guardians[:2]:
+        await approve(guardian, recovery)
+
+    async def two_approved() -> bool:
+        return (await phone.recovery_progress()).approvals == 2
+
+    await take_turns([*guardians, phone], two_approved)
+    try:
+        await phone.get(NOTE, Scope.LATEST)
+    except KinfoldError.Recovering as error:
+        print(f"reads are refused at {error.progress.approvals} of {error.progress.threshold}")
+    else:
+        raise AssertionError("two guardians were enough to read")
+
+    async def recovered() -> bool:
+        return isinstance(await phone.wait_operation(recovery.id, NOW), OperationState.DONE)
+
+    await approve(guardians[2], recovery)
+    await take_turns([*guardians, phone], recovered)
+    assert (await phone.status(journal)).identity == identity
+    assert await read_in_pieces(phone, NOTE) == b"saved before any guardian accepted"
+    assert await read_in_pieces(phone, PHOTO) == picture
+    print("three guardians restored the identity, the note and the photo")
+    for survivor in (phone, *guardians):
+        await survivor.shutdown()
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary:
+        asyncio.run(story(Path(temporary)))

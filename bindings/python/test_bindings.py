@@ -1,0 +1,266 @@
+"""What the story does not reach: errors, the app's vault, metered links and operations."""
+
+import asyncio
+import os
+import tempfile
+import unittest
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+import kinfold
+from kinfold import (
+    Key,
+    KinfoldError,
+    Operation,
+    OperationState,
+    Phase,
+    Phone,
+    Role,
+    SaveState,
+    Scope,
+)
+from story import NOTE, NOW, PHOTO, acknowledge, approve, open_phone, seat_guardians, take_turns
+
+
+class MemoryVault(kinfold.Vault):
+    def __init__(self) -> None:
+        self.stored: kinfold.StoredVault | None = None
+        self.failure: Exception | None = None
+
+    def load(self) -> kinfold.StoredVault | None:
+        if self.failure:
+            raise self.failure
+        return self.stored
+
+    def store(self, blob: bytes) -> None:
+        if self.failure:
+            raise self.failure
+        self.stored = kinfold.StoredVault(blob=blob)
+
+
+class OnePhone(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.vault = MemoryVault()
+        self.owner = await self.open("Ada", self.vault)
+        self.journal = await self.owner.create_identity()
+
+    async def open(self, name: str, vault: kinfold.Vault | None = None) -> Phone:
+        phone = await open_phone(self.folder, name, vault)
+        self.addAsyncCleanup(phone.shutdown)
+        return phone
+
+
+class Data(OnePhone):
+    async def test_values_and_names_cross_unchanged(self) -> None:
+        for size in (0, 1, 65_535, 65_536, 65_537, 200_000):
+            key, value = Key(name=f"naïve\0🙂 {size}", context="größe"), os.urandom(size)
+            await self.owner.put(key, value)
+            [version] = await self.owner.get(key, Scope.LATEST)
+            self.assertEqual((version.bytes, await self.owner.read(version)), (size, value))
+        self.assertEqual(await self.owner.contexts(), ["größe"])
+
+    async def test_a_list_is_paged_and_omits_deleted_keys(self) -> None:
+        await self.owner.put_many([kinfold.Item(key=Key(name=n), value=b"v") for n in "abcd"])
+        await self.owner.delete(Key(name="c"))
+        first = await self.owner.list(Scope.LATEST, count=2)
+        rest = await self.owner.list(Scope.LATEST, after=first[-1].key.name)
+        self.assertEqual(
+            [[e.key.name for e in page] for page in (first, rest)], [["a", "b"], ["d"]]
+        )
+
+    async def test_an_upload_shows_only_when_finished_and_finishes_once(self) -> None:
+        upload = await self.owner.begin_put(PHOTO)
+        await upload.write(bytes(100_000))
+        self.assertEqual(await self.owner.get(PHOTO, Scope.LATEST), [])
+        await upload.finish()
+        self.assertEqual((await self.owner.get(PHOTO, Scope.LATEST))[0].bytes, 100_000)
+        with self.assertRaises(KinfoldError.Invalid):
+            await upload.write(b"more")
+
+    async def test_bad_input_is_a_typed_error(self) -> None:
+        calls: list[Callable[[], Awaitable[object]]] = [
+            lambda: self.owner.put(Key(name="n" * 1025), b""),
+            lambda: self.owner.admit("not an acceptance"),
+            lambda: self.owner.status("not a journal"),
+            lambda: self.owner.save_state("00"),
+            lambda: self.owner.set_relays(["no key"]),
+            lambda: self.owner.found(kinfold.Holders(guardians=["not a key"])),
+        ]
+        for call in calls:
+            with self.assertRaises(KinfoldError.Invalid):
+                await call()
+        with self.assertRaises(KinfoldError.NotFound):
+            await self.owner.status("0" * 64)
+        with self.assertRaises(KinfoldError.NotFound):
+            await self.owner.wait_operation(99, NOW)
+
+    async def test_a_pasted_invitation_survives_wrapping_and_case(self) -> None:
+        invitation = await self.owner.invite(Role.GUARDIAN)
+        pasted = f" {invitation.text[:40]}\r\n{invitation.text[40:]}\n".upper()
+        self.assertEqual(kinfold.parse_invitation(pasted), invitation)
+
+    async def test_a_home_opens_once(self) -> None:
+        with self.assertRaises(KinfoldError.InUse):
+            await self.open("Ada", self.vault)
+
+    async def test_shutdown_ends_calls_and_watchers(self) -> None:
+        watcher = self.owner.watch()
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(watcher.next(), 0.01)
+        await self.owner.shutdown()
+        self.assertIsNone(await watcher.next())
+        with self.assertRaises(KinfoldError.Closed):
+            await self.owner.put(NOTE, b"late")
+
+
+class AppVault(OnePhone):
+    async def test_a_locked_vault_does_not_open_as_a_new_phone(self) -> None:
+        await self.owner.put(NOTE, b"kept")
+        await self.owner.shutdown()
+        self.vault.failure = kinfold.VaultError.Locked()
+        with self.assertRaisesRegex(KinfoldError.Disk, "locked"):
+            await self.open("Ada", self.vault)
+        self.vault.failure = None
+        again = await self.open("Ada", self.vault)
+        self.assertEqual(again.key(), self.owner.key())
+        self.assertEqual(await again.read((await again.get(NOTE, Scope.LATEST))[0]), b"kept")
+        self.assertFalse((self.folder / "Ada" / "vault").exists())
+
+    async def test_a_phone_resumes_after_its_vault_fails(self) -> None:
+        for failure in (kinfold.VaultError.Locked(), RuntimeError("undeclared")):
+            self.vault.failure = failure
+            with self.assertRaises(KinfoldError.Disk):
+                await self.owner.put(NOTE, b"not confirmed")
+            self.vault.failure = None
+            async with asyncio.timeout(60):
+                while not await self.can_save():
+                    await asyncio.sleep(0.05)
+
+    async def can_save(self) -> bool:
+        try:
+            await self.owner.put(NOTE, b"confirmed")
+        except KinfoldError.Disk:
+            return False
+        return True
+
+
+class WithGuardians(OnePhone):
+    async def asyncSetUp(self) -> None:
+        await super().asyncSetUp()
+        self.guardians = [await self.open(f"guardian {index}") for index in range(5)]
+        self.phones = [self.owner, *self.guardians]
+        await seat_guardians(self.owner, self.guardians)
+        await acknowledge(self.phones, self.owner, await self.owner.put(NOTE, b"first"))
+
+    async def finish(self, operation: kinfold.OperationId, phone: Phone | None = None) -> None:
+        async def done() -> bool:
+            state = await (phone or self.owner).wait_operation(operation, NOW)
+            self.assertNotIsInstance(state, OperationState.REFUSED)
+            return state.is_done()
+
+        await take_turns(self.phones, done)
+
+    async def test_on_a_metered_link_only_the_photo_waits(self) -> None:
+        await self.owner.set_metered(True)
+        photo = await self.owner.put(PHOTO, os.urandom(1_000_000))
+        await acknowledge(self.phones, self.owner, await self.owner.put(NOTE, b"second"))
+        self.assertEqual(await self.owner.save_state(photo), SaveState.PENDING)
+        self.assertLess(self.owner.traffic().sent_bytes, 500_000)
+        await self.owner.set_metered(False)
+        await acknowledge(self.phones, self.owner, photo)
+
+    async def test_a_device_is_added_reads_and_is_removed(self) -> None:
+        tablet = await self.open("tablet")
+        self.phones.append(tablet)
+        acceptance = await tablet.accept((await self.owner.invite(Role.DEVICE)).text)
+        await self.owner.admit(acceptance.text)
+        await self.finish(await self.owner.propose(Operation.ADD_DEVICE(tablet.key())))
+        await self.finish(await self.owner.propose(Operation.ROTATE()))
+        [version] = await tablet.get(NOTE, Scope.SETTLED)
+        self.assertEqual(await tablet.read(version), b"first")
+
+        await self.finish(await self.owner.propose(Operation.REMOVE_DEVICE(tablet.key())))
+
+        async def removed() -> bool:
+            return (await tablet.status(self.journal)).phase == Phase.REMOVED
+
+        await take_turns(self.phones, removed)
+        with self.assertRaises(KinfoldError.Refused):
+            await tablet.put(NOTE, b"too late")
+
+    async def test_a_guardian_sees_the_owners_objection_and_declines(self) -> None:
+        thief, guardian = await self.open("thief"), self.guardians[0]
+        recovery = await thief.recover((await guardian.recovery_link(self.journal)).text)
+        asked = await guardian.hand_request(recovery.request)
+
+        async def owner_is_told() -> bool:
+            return [question.id for question in await self.owner.questions()] == [asked]
+
+        async def guardian_is_told() -> bool:
+            return (await guardian.questions())[0].objections == ["Ada"]
+
+        await take_turns(self.phones, owner_is_told)
+        await self.owner.object_to(asked)
+        await take_turns(self.phones, guardian_is_told)
+        await guardian.decline(self.journal, asked)
+        self.assertTrue((await guardian.questions())[0].answer.is_declined())
+
+    async def test_health_shows_proofs_and_a_resigned_guardian_is_replaced(self) -> None:
+        leaver, newcomer = self.guardians[0], await self.open("newcomer")
+        await self.owner.check_health()
+        await leaver.resign(self.journal)
+
+        async def owner_knows() -> bool:
+            health = await self.owner.health()
+            resigned = [seat.phone for seat in health.guardians if seat.resigned_until_s]
+            return health.recoverable and resigned == [leaver.key()]
+
+        await take_turns(self.phones, owner_knows)
+        self.phones.append(newcomer)
+        acceptance = await newcomer.accept((await self.owner.invite(Role.GUARDIAN)).text)
+        await self.owner.admit(acceptance.text)
+        keys = [phone.key() for phone in (*self.guardians[1:], newcomer)]
+        change = await self.owner.propose(Operation.SET_HOLDERS(kinfold.Holders(guardians=keys)))
+
+        async def asked() -> bool:
+            return all([await guardian.questions() for guardian in self.guardians])
+
+        await take_turns(self.phones, asked)
+        for guardian in self.guardians[:3]:
+            [question] = await guardian.questions()
+            assert isinstance(question.subject, kinfold.Subject.HOLDERS)
+            self.assertIn("newcomer", question.subject.guardians)
+            await guardian.approve(self.journal, question.id)
+        await self.finish(change)
+        self.assertCountEqual((await self.owner.holders()).guardians, keys)
+
+    async def test_a_recovered_phone_knows_whom_it_guarded(self) -> None:
+        friend = await self.open("friend")
+        ward = await friend.create_identity()
+        await seat_guardians(friend, self.phones[:5])
+        self.phones.append(friend)
+        await acknowledge(self.phones, friend, await friend.put(NOTE, b"the friend's"))
+        await acknowledge(self.phones, self.owner, await self.owner.put(NOTE, b"last"))
+        await self.owner.shutdown()
+
+        self.phones[0] = phone = await self.open("Ada's new phone")
+        recovery = await phone.recover((await self.guardians[0].recovery_link(self.journal)).text)
+        self.assertEqual(await phone.recovery(), recovery.id)
+        for guardian in self.guardians[:3]:
+            await approve(guardian, recovery)
+        await self.finish(recovery.id, phone)
+        self.assertEqual([(w.journal, w.owner) for w in await phone.wards()], [(ward, "friend")])
+
+    async def test_a_copied_vault_loses_its_seat(self) -> None:
+        await self.owner.shutdown()
+        assert self.vault.stored
+        self.vault.stored.copied = True
+        again = await self.open("Ada", self.vault)
+        self.assertEqual((await again.status(self.journal)).phase, Phase.SEAT_LOST)
+        with self.assertRaisesRegex(KinfoldError.Refused, "new seat"):
+            await again.put(NOTE, b"unsigned")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,124 @@
+//! Saving and reading the owner's data.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kinfold::{Entry, Key, Node, SaveState, Scope, Version};
+use tokio::sync::Mutex;
+
+use crate::error::{KinfoldError, Result};
+use crate::names::{Count, SaveId};
+use crate::phone::Phone;
+
+/// A value being saved piece by piece. Nobody sees it before `finish`.
+#[derive(uniffi::Object)]
+pub struct Upload(Mutex<Option<kinfold::Put>>);
+
+/// One put of a batch.
+#[derive(uniffi::Record)]
+pub struct Item {
+    pub key: Key,
+    pub value: Vec<u8>,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Phone {
+    /// Saves a value. It is durable here on return, and pending until guardians hold it.
+    pub async fn put(&self, key: Key, value: Vec<u8>) -> Result<SaveId> {
+        Ok(self.0.put(&key, &value).await?)
+    }
+
+    /// Saves many values, in order, for the price of one disk sync.
+    ///
+    /// It is not a transaction: if an item is refused its error is thrown, and the rest are saved.
+    pub async fn put_many(&self, items: Vec<Item>) -> Result<Vec<SaveId>> {
+        let items = items.into_iter().map(|item| (item.key, item.value)).collect();
+        Ok(self.0.put_many(items).await?.into_iter().collect::<Result<_, _>>()?)
+    }
+
+    /// Starts to save a value that is too large to hold in memory.
+    pub async fn begin_put(&self, key: Key) -> Result<Arc<Upload>> {
+        Ok(Arc::new(Upload(Mutex::new(Some(self.0.begin_put(&key).await?)))))
+    }
+
+    /// Deletes a key. A put that another device makes at the same time survives.
+    pub async fn delete(&self, key: Key) -> Result<SaveId> {
+        Ok(self.0.delete(&key).await?)
+    }
+
+    /// The preferred value of a key, if it has one. It is `get` and `read` in one step.
+    pub async fn value(&self, key: Key, scope: Scope) -> Result<Option<Vec<u8>>> {
+        let read = move |node: &mut Node| {
+            node.get(&key, scope)?.first().map(|version| node.read(version)).transpose()
+        };
+        Ok(self.0.call(read).await?)
+    }
+
+    /// The versions of a key, the preferred one first. There are none if it is absent.
+    pub async fn get(&self, key: Key, scope: Scope) -> Result<Vec<Version>> {
+        Ok(self.0.get(&key, scope).await?)
+    }
+
+    /// The whole value of a version.
+    pub async fn read(&self, version: Version) -> Result<Vec<u8>> {
+        Ok(self.0.read(&version).await?)
+    }
+
+    /// One piece of a value, of at most 64 KiB, counted from 0. There is none past the end.
+    pub async fn read_chunk(&self, version: Version, index: u64) -> Result<Option<Vec<u8>>> {
+        Ok(self.0.read_chunk(&version, index).await?)
+    }
+
+    /// Up to `count` keys in name order. Fewer means the end. To go on, pass the last name as `after`.
+    #[uniffi::method(default(context = "", prefix = "", after = None, count = 1000))]
+    pub async fn list(
+        &self,
+        scope: Scope,
+        context: String,
+        prefix: String,
+        after: Option<String>,
+        count: u32,
+    ) -> Result<Vec<Entry>> {
+        Ok(self.0.list(&context, &prefix, after.as_deref(), count as Count, scope).await?)
+    }
+
+    /// The contexts that hold keys.
+    pub async fn contexts(&self) -> Result<Vec<String>> {
+        Ok(self.0.contexts().await?)
+    }
+
+    /// How safe a save is now.
+    pub async fn save_state(&self, save: SaveId) -> Result<SaveState> {
+        Ok(self.0.save_state(&save).await?)
+    }
+
+    /// Waits until a save is no longer pending, or for `at_most`, and returns its state then.
+    pub async fn wait_acknowledged(&self, save: SaveId, at_most: Duration) -> Result<SaveState> {
+        match tokio::time::timeout(at_most, self.0.wait_acknowledged(&save)).await {
+            Ok(state) => Ok(state?),
+            Err(_) => self.save_state(save).await,
+        }
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Upload {
+    /// Appends bytes. If it fails or is cancelled the upload is over, so no value has a gap.
+    pub async fn write(&self, bytes: Vec<u8>) -> Result<()> {
+        let mut slot = self.0.lock().await;
+        let mut put = slot.take().ok_or_else(over)?;
+        put.write(&bytes).await?;
+        *slot = Some(put);
+        Ok(())
+    }
+
+    /// Saves what was written as one value.
+    pub async fn finish(&self) -> Result<SaveId> {
+        let put = self.0.lock().await.take().ok_or_else(over)?;
+        Ok(put.finish().await?)
+    }
+}
+
+fn over() -> KinfoldError {
+    KinfoldError::invalid("this upload has finished or failed: begin another")
+}

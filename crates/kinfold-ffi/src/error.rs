@@ -1,0 +1,89 @@
+//! The library's errors, with named fields.
+
+use kinfold::{Busy, DiskError, Error, RecoveryProgress};
+
+pub type Result<T, E = KinfoldError> = std::result::Result<T, E>;
+
+/// Why a call failed. Only after `Disk`, `DiskFull` and `Closed` may it have taken effect.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum KinfoldError {
+    /// An argument is malformed or past a limit.
+    #[error("{reason}")]
+    Invalid { reason: String },
+    /// An argument names something that this phone does not have.
+    #[error("{reason}")]
+    NotFound { reason: String },
+    /// This phone may not make the call, now or later.
+    #[error("{reason}")]
+    Refused { reason: String },
+    /// Not now. The same call can succeed later.
+    #[error("{reason}")]
+    Busy { waiting_for: WaitingFor, reason: String },
+    /// This phone's recovery is not done, so it shows nothing yet.
+    #[error("recovering: {progress}")]
+    Recovering { progress: RecoveryProgress },
+    /// The journal has used its quota.
+    #[error("the journal is full: it holds {used_bytes} of {quota_bytes} bytes")]
+    Full { used_bytes: u64, quota_bytes: u64 },
+    /// The phone's disk has no room. The phone resumes by itself once there is some.
+    #[error("the disk is full")]
+    DiskFull,
+    /// The data folder or the vault failed, or the vault is locked. An open phone keeps trying.
+    #[error("{reason}")]
+    Disk { reason: String },
+    /// Another phone, in this process or another, has the home folder open.
+    #[error("{reason}")]
+    InUse { reason: String },
+    /// A socket or a settings file failed.
+    #[error("{reason}")]
+    Io { reason: String },
+    /// The phone was shut down.
+    #[error("the phone is closed")]
+    Closed,
+}
+
+/// What a busy phone is waiting for.
+#[derive(Debug, uniffi::Enum)]
+pub enum WaitingFor {
+    /// Its earlier calls or operations to finish.
+    Room,
+    /// Peers to supply a journal that it lacks, or holds less of than it once did.
+    Journal,
+    /// Guardians to give it a data key.
+    Keys,
+    /// A new seat, because its vault was put back from a copy.
+    Seat,
+}
+
+impl KinfoldError {
+    pub fn invalid(reason: impl ToString) -> Self {
+        Self::Invalid { reason: reason.to_string() }
+    }
+}
+
+impl From<Error> for KinfoldError {
+    fn from(error: Error) -> Self {
+        let reason = error.to_string();
+        match error {
+            Error::Invalid(_) => Self::Invalid { reason },
+            Error::NotFound(_) => Self::NotFound { reason },
+            Error::Refused(_) => Self::Refused { reason },
+            Error::Busy(busy) => {
+                let waiting_for = match busy {
+                    Busy::Recovering(progress) => return Self::Recovering { progress },
+                    Busy::Overloaded => WaitingFor::Room,
+                    Busy::CatchingUp => WaitingFor::Journal,
+                    Busy::Keys => WaitingFor::Keys,
+                    Busy::SeatLost => WaitingFor::Seat,
+                };
+                Self::Busy { waiting_for, reason }
+            }
+            Error::Full { used_bytes, quota_bytes } => Self::Full { used_bytes, quota_bytes },
+            Error::Disk(DiskError::Full) => Self::DiskFull,
+            Error::Disk(DiskError::InUse(_)) => Self::InUse { reason },
+            Error::Disk(_) => Self::Disk { reason },
+            Error::Io(_) => Self::Io { reason },
+            Error::Closed => Self::Closed,
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Watching a phone.
+
+use std::sync::Arc;
+
+use kinfold::{JournalId, Key, Notice, OperationId};
+use tokio::sync::Mutex;
+
+use crate::operations::OperationState;
+use crate::phone::Phone;
+
+/// The events of one phone, from the moment of `watch`.
+#[derive(uniffi::Object)]
+pub struct Watcher(Mutex<kinfold::Events>);
+
+/// Something that an app may want to show or act on.
+#[derive(uniffi::Enum)]
+pub enum Event {
+    /// These keys were written, here or on another device.
+    Changed { keys: Vec<Key> },
+    /// More facts are settled. On the owner's devices, pending saves may now be acknowledged.
+    Settled { journal: JournalId },
+    /// A rotation, a roster change or a recovery took effect.
+    Committed { journal: JournalId },
+    /// An operation of this phone changed state.
+    Progressed { id: OperationId, state: OperationState },
+    /// The questions about this journal changed. Call `questions`.
+    Asked { journal: JournalId },
+    /// This phone may no longer sign for this journal, and needs a new seat.
+    SeatLost { journal: JournalId },
+    /// A guardian signed two closings for one epoch. The journal has stopped.
+    Halted { journal: JournalId },
+    /// More happened than can be listed, or the watcher fell behind. Read again all that you show.
+    Missed,
+}
+
+#[uniffi::export]
+impl Phone {
+    /// Starts watching. A slow watcher never holds up the phone: it gets `Missed`.
+    pub fn watch(&self) -> Arc<Watcher> {
+        Arc::new(Watcher(Mutex::new(self.0.events())))
+    }
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Watcher {
+    /// Waits for the next event. There is none once the phone is shut down.
+    pub async fn next(&self) -> Option<Event> {
+        let mut events = self.0.lock().await;
+        loop {
+            if let Some(event) = for_app(events.next().await?) {
+                return Some(event);
+            }
+        }
+    }
+}
+
+fn for_app(notice: Notice) -> Option<Event> {
+    let Notice::Event(event) = notice else { return Some(Event::Missed) };
+    Some(match event {
+        kinfold::Event::Changed(Some(keys)) => Event::Changed { keys },
+        kinfold::Event::Changed(None) => Event::Missed,
+        kinfold::Event::Settled(journal) => Event::Settled { journal },
+        kinfold::Event::Committed { journal, .. } => Event::Committed { journal },
+        kinfold::Event::Operation(id, state) => Event::Progressed { id, state: state.into() },
+        kinfold::Event::Asked(journal) => Event::Asked { journal },
+        kinfold::Event::SeatLost(journal) => Event::SeatLost { journal },
+        kinfold::Event::Halted(journal) => Event::Halted { journal },
+        kinfold::Event::Held(..) => return None,
+    })
+}

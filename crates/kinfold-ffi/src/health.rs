@@ -1,0 +1,61 @@
+//! Keeping an identity recoverable: proofs, resignations and lost seats.
+
+use kinfold::{GuardianHealth, Health, JournalId, PeerKey};
+
+use crate::error::Result;
+use crate::names::Count;
+use crate::phone::Phone;
+use crate::roster::Invitation;
+
+/// Whether the owner could recover today.
+#[uniffi::remote(Record)]
+pub struct Health {
+    /// Whether a quorum of guardians has met a challenge in the last 30 days and still has a seat.
+    pub recoverable: bool,
+    pub threshold: Count,
+    pub guardians: Vec<GuardianHealth>,
+}
+
+/// What one guardian has proved to this device. Times are seconds since 1970.
+#[uniffi::remote(Record)]
+pub struct GuardianHealth {
+    pub phone: PeerKey,
+    pub name: String,
+    /// When it last met a challenge, on random stored bytes and on its share.
+    pub proved_s: Option<u64>,
+    /// Whether it reported a stale vault or a bad share.
+    pub needs_seat: bool,
+    /// If it has resigned, until when it keeps the data.
+    pub resigned_until_s: Option<u64>,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Phone {
+    /// On the owner's device: what the guardians have proved so far.
+    pub async fn health(&self) -> Result<Health> {
+        Ok(self.0.health().await?)
+    }
+
+    /// On the owner's device: challenges the guardians now. Each answers when it next wakes.
+    pub async fn check_health(&self) -> Result<()> {
+        Ok(self.0.check_health().await?)
+    }
+
+    /// Tells a journal's owner that this phone is leaving. A guardian keeps its duties and the
+    /// data until it is replaced, or for 30 days.
+    pub async fn resign(&self, journal: JournalId) -> Result<()> {
+        Ok(self.0.resign(journal).await?)
+    }
+
+    /// After a recovery: the people whom this person's lost phones held journals for. Accept each
+    /// invitation, and send the acceptance to its owner, who seats this phone.
+    pub async fn wards(&self) -> Result<Vec<Invitation>> {
+        Ok(self.0.wards().await?.into_iter().map(Invitation::from).collect())
+    }
+
+    /// Checks about `bytes` of the store, from where the last scrub stopped, and says whether it
+    /// reached the end. Damage throws `Disk`, and the phone then repairs it from peers.
+    pub async fn scrub(&self, bytes: u64) -> Result<bool> {
+        Ok(self.0.scrub(bytes).await?)
+    }
+}

@@ -1,0 +1,19 @@
+//! The `kinfold` library for Kotlin, Swift and Python, through UniFFI.
+//!
+//! Nothing is decided here: each call converts its arguments and makes the library's call. The doc
+//! comments are copied into the generated code, so they are written for app developers.
+
+mod data;
+mod error;
+mod events;
+mod health;
+mod names;
+mod operations;
+mod phone;
+mod questions;
+mod records;
+mod recovery;
+mod roster;
+mod vault;
+
+uniffi::setup_scaffolding!("kinfold");

@@ -1,0 +1,118 @@
+//! Opening a phone, and its time on the network.
+
+use std::time::Duration;
+
+use kinfold::{Contact, Listener, PeerKey, SyncReport, Traffic};
+
+use crate::error::{KinfoldError, Result};
+use crate::vault::{AppVault, Vault};
+
+/// One phone: a device of at most one identity, and a guardian or friend of many.
+///
+/// It may be called from any thread. A call returns once its effects are on this phone's disk.
+#[derive(uniffi::Object)]
+pub struct Phone(pub kinfold::Phone);
+
+/// How to open a phone.
+#[derive(uniffi::Record)]
+pub struct PhoneOptions {
+    /// A folder for this phone alone. It is made if it is missing.
+    pub home: String,
+    /// The name that other people see.
+    pub name: String,
+    /// The app's relays, each `KEY@host:port`. All of its phones use one list.
+    pub relays: Vec<Contact>,
+    /// Whether to connect at once. Otherwise the phone waits for `connect` or `sync`.
+    #[uniffi(default = true)]
+    pub online: bool,
+    /// Whether the link is metered from the start. See `set_metered`.
+    #[uniffi(default = false)]
+    pub metered: bool,
+    /// The key that signs relay lists. With it, the phone learns new relays without an app update.
+    #[uniffi(default = None)]
+    pub operator_key: Option<PeerKey>,
+    /// An `ip:port` on which other phones may dial this one. With relays it needs none.
+    #[uniffi(default = None)]
+    pub listen: Option<String>,
+}
+
+/// Opens the phone in `options.home`, or makes a new one if the vault is empty.
+///
+/// Without `vault`, the keys are kept in a file under `home`, which suits Linux but not a phone.
+#[uniffi::export(async_runtime = "tokio", default(vault = None))]
+pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) -> Result<Phone> {
+    if options.home.is_empty() {
+        return Err(KinfoldError::invalid("the home folder has no name"));
+    }
+    let mut library = kinfold::PhoneOptions::new(options.home);
+    library.config.name = options.name;
+    library.config.relays = options.relays;
+    library.operator = options.operator_key;
+    library.vault = vault.map(|vault| Box::new(AppVault(vault)) as _);
+    library.listener = options.listen.as_deref().map(listen).transpose()?;
+    // It connects only once it knows whether the link is metered.
+    library.online = false;
+    let phone = kinfold::Phone::open(library).await?;
+    phone.set_metered(options.metered).await?;
+    if options.online {
+        phone.connect().await?;
+    }
+    Ok(Phone(phone))
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Phone {
+    /// The key by which rosters and relays know this phone.
+    pub fn key(&self) -> PeerKey {
+        self.0.key()
+    }
+
+    /// Goes online and stays so, as when the app comes to the foreground.
+    pub async fn connect(&self) -> Result<()> {
+        Ok(self.0.connect().await?)
+    }
+
+    /// Cuts every connection at once. Saves and reads go on working.
+    pub async fn disconnect(&self) -> Result<()> {
+        Ok(self.0.disconnect().await?)
+    }
+
+    /// Syncs until there is nothing left to do, or for `at_most`: one background wake.
+    ///
+    /// A phone that was offline is offline again afterwards. The next sync resumes this one.
+    pub async fn sync(&self, at_most: Duration) -> Result<SyncReport> {
+        Ok(self.0.sync(at_most).await?)
+    }
+
+    /// On a metered link large values wait, while small saves, receipts and votes go on.
+    pub async fn set_metered(&self, metered: bool) -> Result<()> {
+        Ok(self.0.set_metered(metered).await?)
+    }
+
+    /// Replaces the list of relays.
+    pub async fn set_relays(&self, relays: Vec<Contact>) -> Result<()> {
+        Ok(self.0.set_relays(relays).await?)
+    }
+
+    /// The relays in use.
+    pub async fn relays(&self) -> Result<Vec<Contact>> {
+        Ok(self.0.relays().await?)
+    }
+
+    /// Use of the network since the phone was opened.
+    pub fn traffic(&self) -> Traffic {
+        self.0.traffic()
+    }
+
+    /// Releases the home folder. Later calls throw `Closed`. Being killed instead loses nothing.
+    // Not `close`, which Kotlin's `AutoCloseable` takes.
+    pub async fn shutdown(&self) -> Result<()> {
+        Ok(self.0.close().await?)
+    }
+}
+
+fn listen(address: &str) -> Result<Listener> {
+    let malformed =
+        |_| KinfoldError::invalid(format!("{address:?} is not an ip:port to listen on"));
+    Ok(Listener::bind(address.trim().parse().map_err(malformed)?)?)
+}

@@ -1,0 +1,126 @@
+//! What needs a guardian's own yes.
+
+use kinfold::JournalId;
+
+use crate::error::Result;
+use crate::names::{Count, QuestionId, parse};
+use crate::phone::Phone;
+
+/// Something that needs a guardian's own yes. The owner's devices see recoveries too.
+#[derive(uniffi::Record)]
+pub struct Question {
+    pub id: QuestionId,
+    pub journal: JournalId,
+    /// The owner's name.
+    pub owner: String,
+    /// The name that the asking phone gave itself. It proves nothing.
+    pub asker: String,
+    pub subject: Subject,
+    /// The short code to compare by voice.
+    pub code: String,
+    /// This guardian's answer so far.
+    pub answer: Answer,
+    pub approvals: Count,
+    /// Approvals needed.
+    pub threshold: Count,
+    /// Other open requests to recover the same identity.
+    pub rivals: Vec<QuestionId>,
+    /// The names of the owner's devices that object.
+    pub objections: Vec<String>,
+    /// When this phone last had news from one of the owner's devices, in seconds since 1970.
+    pub owner_active_s: Option<u64>,
+}
+
+/// What a question asks for.
+#[derive(uniffi::Enum)]
+pub enum Subject {
+    /// To make the asking phone the only device.
+    Recovery,
+    /// To seat these holders, given by name.
+    Holders { guardians: Vec<String>, friends: Vec<String>, threshold: u8, wait_s: u64 },
+    /// To drop the bodies of this many facts.
+    Compaction { facts: u64 },
+}
+
+/// A guardian's answer to a question.
+#[derive(uniffi::Enum)]
+pub enum Answer {
+    /// None yet.
+    Open,
+    /// A yes that is held back, and can be withdrawn, until this many seconds since 1970.
+    Waiting { until_s: u64 },
+    /// Yes, for good.
+    Approved,
+    /// No.
+    Declined,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Phone {
+    /// On a guardian: turns a recovery request's text into a question. It approves nothing.
+    pub async fn hand_request(&self, request: String) -> Result<QuestionId> {
+        Ok(self.0.hand_request(&parse(&request)?).await?)
+    }
+
+    /// The open questions of all journals.
+    pub async fn questions(&self) -> Result<Vec<Question>> {
+        Ok(self.0.questions().await?.into_iter().map(Question::from).collect())
+    }
+
+    /// On a guardian: says yes. Call it only once the person has compared the code.
+    pub async fn approve(&self, journal: JournalId, question: QuestionId) -> Result<()> {
+        Ok(self.0.answer(journal, question, true).await?)
+    }
+
+    /// On a guardian: says no, or withdraws a yes that is still waiting.
+    pub async fn decline(&self, journal: JournalId, question: QuestionId) -> Result<()> {
+        Ok(self.0.answer(journal, question, false).await?)
+    }
+
+    /// On the owner's device: tells the guardians that a recovery is not the owner's.
+    pub async fn object_to(&self, question: QuestionId) -> Result<()> {
+        Ok(self.0.object(question).await?)
+    }
+}
+
+impl From<kinfold::Question> for Question {
+    fn from(question: kinfold::Question) -> Self {
+        Self {
+            id: question.id,
+            journal: question.journal,
+            owner: question.owner,
+            asker: question.asker,
+            subject: question.subject.into(),
+            code: question.code,
+            answer: question.answer.into(),
+            approvals: question.approvals,
+            threshold: question.threshold,
+            rivals: question.rivals,
+            objections: question.objections,
+            owner_active_s: question.owner_active_s,
+        }
+    }
+}
+
+impl From<kinfold::Subject> for Subject {
+    fn from(subject: kinfold::Subject) -> Self {
+        match subject {
+            kinfold::Subject::Recovery => Self::Recovery,
+            kinfold::Subject::Holders { guardians, friends, threshold, wait_s } => {
+                Self::Holders { guardians, friends, threshold, wait_s }
+            }
+            kinfold::Subject::Compaction(facts) => Self::Compaction { facts },
+        }
+    }
+}
+
+impl From<kinfold::Answer> for Answer {
+    fn from(answer: kinfold::Answer) -> Self {
+        match answer {
+            kinfold::Answer::Open => Self::Open,
+            kinfold::Answer::Waiting(until_s) => Self::Waiting { until_s },
+            kinfold::Answer::Approved => Self::Approved,
+            kinfold::Answer::Declined => Self::Declined,
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The library's types that cross unchanged. The compiler checks each against its original.
+
+use kinfold::{
+    Entry, Holders, IdentityId, JournalId, Key, Member, PeerKey, Phase, RecoveryProgress, Role,
+    SaveState, Scope, Status, SyncReport, Traffic, Version,
+};
+
+use crate::names::{Count, SaveId};
+
+/// A name in a context.
+#[uniffi::remote(Record)]
+pub struct Key {
+    /// At most 1,024 bytes of UTF-8.
+    pub name: String,
+    /// An independent namespace.
+    #[uniffi(default = "")]
+    pub context: String,
+}
+
+/// Which saves a read looks at.
+#[uniffi::remote(Enum)]
+pub enum Scope {
+    /// Settled saves with the pending ones laid over them.
+    Latest,
+    /// Settled saves only. This view never goes backward.
+    Settled,
+}
+
+/// How safe a save is.
+#[uniffi::remote(Enum)]
+pub enum SaveState {
+    /// Durable on its origin only, as far as this phone knows.
+    Pending,
+    /// Durable on a quorum of guardians.
+    Acknowledged,
+    /// Readable, but its author was removed before it was acknowledged.
+    Orphaned,
+    /// It was pending in a data folder that was lost, and no peer has supplied it.
+    Lost,
+}
+
+/// One value of a key. A key has several after concurrent puts.
+#[uniffi::remote(Record)]
+pub struct Version {
+    pub save: SaveId,
+    pub bytes: u64,
+    pub state: SaveState,
+}
+
+/// A key and its values, the preferred one first. The order is the same on every device.
+#[uniffi::remote(Record)]
+pub struct Entry {
+    pub key: Key,
+    pub versions: Vec<Version>,
+}
+
+/// What one time-boxed sync did.
+#[uniffi::remote(Record)]
+pub struct SyncReport {
+    /// It ran out of work before it ran out of time.
+    pub idle: bool,
+    /// Every journal was reconciled with a peer, and nothing is left to fetch.
+    pub caught_up: bool,
+    pub facts_stored: u64,
+    pub traffic: Traffic,
+    pub elapsed_ms: u64,
+}
+
+/// Use of the network, as TCP payload.
+#[uniffi::remote(Record)]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub handshake_bytes: u64,
+    pub connections: u64,
+}
+
+/// What a seat does.
+#[uniffi::remote(Enum)]
+pub enum Role {
+    /// Reads and writes.
+    Device,
+    /// Holds, gives receipts and votes.
+    Guardian,
+    /// Holds and forwards.
+    Friend,
+}
+
+/// Who holds a journal.
+#[uniffi::remote(Record)]
+pub struct Holders {
+    pub guardians: Vec<PeerKey>,
+    #[uniffi(default = [])]
+    pub friends: Vec<PeerKey>,
+    /// The size of a quorum: over half of the guardians, with at least two to spare.
+    #[uniffi(default = 3)]
+    pub threshold: u8,
+    /// How long each guardian holds back its yes to a recovery.
+    #[uniffi(default = 0)]
+    pub wait_s: u64,
+}
+
+/// How far a recovery has come.
+#[uniffi::remote(Record)]
+pub struct RecoveryProgress {
+    pub approvals: Count,
+    pub declines: Count,
+    /// Approvals needed.
+    pub threshold: Count,
+    /// Whether the guardians have committed it.
+    pub committed: bool,
+    pub restored_bytes: u64,
+    /// What the guardian who gave the link held. The total can be a little more.
+    pub expected_bytes: u64,
+}
+
+/// One journal as this phone knows it.
+#[uniffi::remote(Record)]
+pub struct Status {
+    pub journal: JournalId,
+    /// Known once this phone has seen the genesis.
+    pub identity: Option<IdentityId>,
+    /// The owner's name.
+    pub owner: String,
+    /// This phone's role, or the one that it was invited to or last had.
+    pub role: Role,
+    pub phase: Phase,
+    /// The number of commits.
+    pub epoch: u64,
+    pub threshold: Count,
+    /// The waiting period for recoveries.
+    pub wait_s: u64,
+    pub facts: u64,
+    /// Facts of current devices that are not settled.
+    pub pending_facts: u64,
+    /// This device's facts that went with a lost data folder.
+    pub lost_facts: u64,
+    pub bytes: u64,
+    pub members: Vec<Member>,
+}
+
+/// Where a phone stands in a journal.
+#[uniffi::remote(Enum)]
+pub enum Phase {
+    /// The owner has not founded the identity. Saves are kept, pending.
+    Draft,
+    /// It accepted an invitation and has no seat yet.
+    Invited,
+    /// Its recovery is not done.
+    Recovering,
+    /// It holds less than it once did.
+    CatchingUp,
+    /// It acts in its role.
+    Active,
+    /// Its vault was stale, so it needs a new seat.
+    SeatLost,
+    /// It left the roster, or its recovery lost.
+    Removed,
+    /// A guardian signed two closings for one epoch.
+    Halted,
+}
+
+/// One seat of a roster.
+#[uniffi::remote(Record)]
+pub struct Member {
+    pub phone: PeerKey,
+    pub name: String,
+    pub role: Role,
+    /// For a guardian, how many of the facts held here its receipts cover.
+    pub receipted_facts: Option<u64>,
+    /// Whether it reported a stale vault or a bad share.
+    pub needs_seat: bool,
+}

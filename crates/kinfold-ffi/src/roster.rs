@@ -1,0 +1,123 @@
+//! Making an identity, and the people who hold it.
+
+use kinfold::{Holders, IdentityId, JournalId, PeerKey, Role, Status};
+
+use crate::error::Result;
+use crate::names::parse;
+use crate::phone::Phone;
+
+/// An owner's offer of a seat. One invitation serves several people.
+#[derive(uniffi::Record)]
+pub struct Invitation {
+    /// What to send, as a message or a QR code.
+    pub text: String,
+    pub journal: JournalId,
+    pub role: Role,
+    /// The name that the owner gave.
+    pub owner: String,
+}
+
+/// An invited phone's yes.
+#[derive(uniffi::Record)]
+pub struct Acceptance {
+    /// What to send back to the owner.
+    pub text: String,
+    pub phone: PeerKey,
+    /// The name that the phone gave.
+    pub name: String,
+    pub role: Role,
+    /// The short code to compare by voice.
+    pub code: String,
+}
+
+/// Shows what a pasted invitation offers, without accepting it.
+#[uniffi::export]
+pub fn parse_invitation(text: String) -> Result<Invitation> {
+    parse::<kinfold::Invitation>(&text).map(Invitation::from)
+}
+
+/// Shows whose a pasted acceptance is, and its code, without admitting it.
+#[uniffi::export]
+pub fn parse_acceptance(text: String) -> Result<Acceptance> {
+    parse::<kinfold::Acceptance>(&text).map(Acceptance::from)
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Phone {
+    /// Makes this phone the first device of a new identity. Saves work at once, and stay pending
+    /// until `found`.
+    pub async fn create_identity(&self) -> Result<JournalId> {
+        Ok(self.0.create_identity().await?)
+    }
+
+    /// On the owner's device: offers a seat.
+    pub async fn invite(&self, role: Role) -> Result<Invitation> {
+        Ok(self.0.invite(role).await?.into())
+    }
+
+    /// On the invited phone: accepts an invitation's text. It works offline.
+    pub async fn accept(&self, invitation: String) -> Result<Acceptance> {
+        Ok(self.0.accept(&parse(&invitation)?).await?.into())
+    }
+
+    /// On the owner's device: keeps an acceptance's text, for `found` or an operation to seat.
+    pub async fn admit(&self, acceptance: String) -> Result<Acceptance> {
+        let acceptance: kinfold::Acceptance = parse(&acceptance)?;
+        self.0.admit(&acceptance).await?;
+        Ok(acceptance.into())
+    }
+
+    /// The acceptances that are admitted and not yet seated.
+    pub async fn admitted(&self) -> Result<Vec<Acceptance>> {
+        Ok(self.0.admitted().await?.into_iter().map(Acceptance::from).collect())
+    }
+
+    /// Seats the first holders, and any other `devices`. All must have been admitted.
+    #[uniffi::method(default(devices = []))]
+    pub async fn found(&self, holders: Holders, devices: Vec<PeerKey>) -> Result<IdentityId> {
+        Ok(self.0.found(&devices, &holders).await?)
+    }
+
+    /// The owner's current guardians and friends.
+    pub async fn holders(&self) -> Result<Holders> {
+        Ok(self.0.holders().await?)
+    }
+
+    /// The journal of which this phone is a device, if any.
+    pub async fn own_journal(&self) -> Result<Option<JournalId>> {
+        Ok(self.0.own_journal().await?)
+    }
+
+    /// Every journal that this phone holds or was invited to.
+    pub async fn journals(&self) -> Result<Vec<JournalId>> {
+        Ok(self.0.journals().await?)
+    }
+
+    /// A journal's roster, what is pending, and which guardian holds how much.
+    pub async fn status(&self, journal: JournalId) -> Result<Status> {
+        Ok(self.0.status(journal).await?)
+    }
+}
+
+impl From<kinfold::Invitation> for Invitation {
+    fn from(invitation: kinfold::Invitation) -> Self {
+        Self {
+            text: invitation.to_string(),
+            journal: invitation.journal,
+            role: invitation.role,
+            owner: invitation.owner,
+        }
+    }
+}
+
+impl From<kinfold::Acceptance> for Acceptance {
+    fn from(acceptance: kinfold::Acceptance) -> Self {
+        Self {
+            text: acceptance.to_string(),
+            phone: acceptance.phone(),
+            name: acceptance.name().to_owned(),
+            role: acceptance.role(),
+            code: acceptance.code(),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! A vault that the app keeps, usually under a Keychain or Keystore key.
+
+use kinfold::{DiskError, VaultContents};
+
+/// One secret blob: the phone's keys, and what it has signed. docs/embedding.md has the contract.
+///
+/// Both methods are called on the phone's own thread, one at a time, and may block. They must not
+/// call the phone.
+#[uniffi::export(callback_interface)]
+pub trait Vault: Send + Sync {
+    /// Returns the blob that was stored last, or nothing if none ever was.
+    ///
+    /// Throw if it cannot be read now. Returning nothing makes a new phone, without the old seats.
+    fn load(&self) -> Result<Option<StoredVault>, VaultError>;
+
+    /// Replaces the blob atomically, and returns only once that would survive a power loss.
+    fn store(&self, blob: Vec<u8>) -> Result<(), VaultError>;
+}
+
+/// What a vault holds.
+#[derive(uniffi::Record)]
+pub struct StoredVault {
+    pub blob: Vec<u8>,
+    /// Set this if the blob came back from a backup, so that it may not be the newest. The phone
+    /// then signs nothing under its old seats.
+    #[uniffi(default = false)]
+    pub copied: bool,
+}
+
+/// Why a vault cannot be read or written now. Any other exception counts as `Failed`.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum VaultError {
+    /// The platform withholds the key until the person unlocks the phone.
+    #[error("the vault is locked")]
+    Locked,
+    /// There is no room.
+    #[error("the disk is full")]
+    Full,
+    /// Anything else.
+    #[error("the app's vault failed: {reason}")]
+    Failed { reason: String },
+}
+
+/// The app's vault as the library wants it.
+pub struct AppVault(pub Box<dyn Vault>);
+
+impl kinfold::Vault for AppVault {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        Ok(match self.0.load()? {
+            None => VaultContents::Empty,
+            Some(StoredVault { blob, copied: false }) => VaultContents::Current(blob),
+            Some(StoredVault { blob, copied: true }) => VaultContents::Copied(blob),
+        })
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        Ok(self.0.store(blob.to_vec())?)
+    }
+}
+
+impl From<VaultError> for DiskError {
+    fn from(error: VaultError) -> Self {
+        match error {
+            VaultError::Full => Self::Full,
+            VaultError::Locked | VaultError::Failed { .. } => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+// Without this, an exception that the app did not declare would panic the phone's thread.
+impl From<uniffi::UnexpectedUniFFICallbackError> for VaultError {
+    fn from(error: uniffi::UnexpectedUniFFICallbackError) -> Self {
+        Self::Failed { reason: error.reason }
+    }
+}
