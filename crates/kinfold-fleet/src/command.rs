@@ -35,6 +35,10 @@ pub enum Command {
     Sim(crate::sim::Args),
     /// Check the promises under random workloads and every kind of fault
     Hostile(crate::hostile::Args),
+    /// Play one machine's part in a fleet on many machines
+    Machine(crate::scale::Options),
+    /// Add up the records of such a fleet, and draw them on one page
+    Report(crate::report::Options),
     /// Check that a script is well formed, and count what is in it
     Lint {
         /// The script, in JSON Lines
@@ -73,6 +77,8 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         }
         Command::Sim(args) => args.run(),
         Command::Hostile(args) => args.run(),
+        Command::Machine(options) => crate::scale::run(options),
+        Command::Report(options) => crate::report::run(options),
         Command::Lint { script } => {
             println!("{}", Script::load(&script)?);
             Ok(())

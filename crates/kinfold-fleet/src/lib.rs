@@ -9,5 +9,7 @@ pub mod generate;
 pub mod history;
 pub mod hostile;
 pub mod run;
+pub mod report;
+pub mod scale;
 pub mod script;
 pub mod sim;

@@ -1,0 +1,177 @@
+//! The sum of the machines' records.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+
+use crate::scale::records::{self, Column, Count, Figures, PhaseFigures, Row};
+use crate::scale::scenario::{Phase, Scenario};
+
+/// How far below a named folder output folders are looked for.
+const DEPTH_MAX: usize = 3;
+
+/// One run, as far as its machines' records are at hand.
+#[derive(Default)]
+pub struct Run {
+    /// The scenario.
+    pub scenario: Scenario,
+    /// The number of addresses.
+    pub machines: usize,
+    /// How many of them are relays.
+    pub relays: usize,
+    /// The output folder of each machine that has one, and how often it started.
+    pub found: BTreeMap<usize, (PathBuf, u64)>,
+    /// How many machines have each kind of processor.
+    pub hardware: BTreeMap<String, u64>,
+    /// The totals of each phase, and how many hosts finished it.
+    pub phases: BTreeMap<usize, (PhaseFigures, usize)>,
+    /// Broken promises.
+    pub violations: BTreeMap<String, u64>,
+    /// Failed calls.
+    pub troubles: BTreeMap<String, u64>,
+    /// By the time at which they ended.
+    pub ticks: BTreeMap<u64, Tick>,
+}
+
+/// The rows of all machines for one tick or more. Memory is that of the largest process.
+#[derive(Clone, Copy, Default)]
+pub struct Tick {
+    /// The sum over hosts.
+    pub hosts: Row,
+    /// The sum over relays.
+    pub relays: Row,
+}
+
+impl Run {
+    /// Reads the output folders in and below `folders`. Of two for one machine, the later counts.
+    pub fn load(folders: &[PathBuf]) -> anyhow::Result<Self> {
+        let mut machines = BTreeMap::new();
+        for folder in folders {
+            find(folder, DEPTH_MAX, &mut machines)
+                .with_context(|| format!("cannot read {folder:?}"))?;
+        }
+        let (_, first) =
+            machines.values().next_back().context("no folder holds a machine's figures")?;
+        let Figures { scenario, machines: count, relays, .. } = first.clone();
+        ensure!(relays < count && scenario.tick_s > 0, "the figures are damaged");
+        let mut run = Self { scenario, machines: count, relays, ..Self::default() };
+        for (folder, figures) in machines.into_values() {
+            let same = (figures.machines, figures.scenario.seed) == (count, run.scenario.seed);
+            ensure!(same, "{folder:?} belongs to another run");
+            run.add(folder, figures)?;
+        }
+        Ok(run)
+    }
+
+    /// The name of a phase.
+    pub fn name(&self, number: usize) -> String {
+        self.scenario.phase(number).map_or("set-up".into(), Phase::to_string)
+    }
+
+    /// When a phase began and ended, in seconds since 1970.
+    pub fn span(&self, number: usize) -> (u64, u64) {
+        let (figures, _) = &self.phases[&number];
+        let latest_s = self.ticks.keys().next_back().map_or(figures.start_s, |&time_s| time_s);
+        let end_s = match self.scenario.phase(number) {
+            Some(Phase::Load(load)) => latest_s.min(figures.start_s + load.seconds),
+            _ => {
+                figures.end_s.map_or(latest_s, |end_s| end_s.next_multiple_of(self.scenario.tick_s))
+            }
+        };
+        (figures.start_s, end_s.max(figures.start_s + 1))
+    }
+
+    /// The ticks of a phase.
+    pub fn ticks_of(&self, number: usize) -> impl Iterator<Item = (u64, &Tick)> {
+        let (start_s, end_s) = self.span(number);
+        self.ticks.range(start_s + 1..=end_s).map(|(&time_s, tick)| (time_s, tick))
+    }
+
+    /// The sum of the ticks of a phase.
+    pub fn usage(&self, number: usize) -> Tick {
+        let mut sum = Tick::default();
+        for (_, tick) in self.ticks_of(number) {
+            add_row(&mut sum.hosts, &tick.hosts);
+            add_row(&mut sum.relays, &tick.relays);
+        }
+        sum
+    }
+
+    /// A count of a phase.
+    pub fn count(&self, number: usize, count: Count) -> u64 {
+        self.phases.get(&number).and_then(|(it, _)| it.counts.get(&count)).map_or(0, |&it| it)
+    }
+
+    fn add(&mut self, folder: PathBuf, figures: Figures) -> anyhow::Result<()> {
+        for row in records::load_lines::<Row>(&folder.join(records::SERIES_FILE))? {
+            let tick = self.ticks.entry(row[Column::TimeS as usize]).or_default();
+            add_row(
+                if figures.index < self.relays { &mut tick.relays } else { &mut tick.hosts },
+                &row,
+            );
+        }
+        for (number, phase) in figures.phases {
+            let (sum, finished) = self.phases.entry(number).or_default();
+            sum.start_s = sum.start_s.max(phase.start_s);
+            sum.end_s = sum.end_s.max(phase.end_s);
+            *finished += usize::from(phase.end_s.is_some());
+            add_counts(&mut sum.counts, phase.counts);
+            phase
+                .waits
+                .iter()
+                .for_each(|(&wait, more)| sum.waits.entry(wait).or_default().merge(more));
+        }
+        add_counts(&mut self.violations, figures.violations);
+        add_counts(&mut self.troubles, figures.troubles);
+        add_counts(&mut self.hardware, [(figures.hardware, 1)]);
+        self.found.insert(figures.index, (folder, figures.starts));
+        Ok(())
+    }
+}
+
+impl Tick {
+    /// A column of the hosts.
+    pub fn of_hosts(&self, column: Column) -> f64 {
+        self.hosts[column as usize] as f64
+    }
+
+    /// A column of the relays.
+    pub fn of_relays(&self, column: Column) -> f64 {
+        self.relays[column as usize] as f64
+    }
+
+    /// A column of both.
+    pub fn of_all(&self, column: Column) -> f64 {
+        self.of_hosts(column) + self.of_relays(column)
+    }
+}
+
+fn find(
+    folder: &Path,
+    depth: usize,
+    into: &mut BTreeMap<usize, (PathBuf, Figures)>,
+) -> anyhow::Result<()> {
+    if let Some(figures) = records::load::<Figures>(&folder.join(records::FIGURES_FILE))? {
+        into.insert(figures.index, (folder.to_owned(), figures));
+    } else if depth > 0 {
+        for entry in folder.read_dir()? {
+            let path = entry?.path();
+            if path.is_dir() {
+                find(&path, depth - 1, into)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn add_row(sum: &mut Row, row: &Row) {
+    let resident = Column::ResidentKib as usize;
+    let largest = sum[resident].max(row[resident]);
+    sum.iter_mut().zip(row).for_each(|(sum, more)| *sum = sum.saturating_add(*more));
+    sum[resident] = largest;
+}
+
+fn add_counts<K: Ord>(sum: &mut BTreeMap<K, u64>, more: impl IntoIterator<Item = (K, u64)>) {
+    more.into_iter().for_each(|(key, count)| *sum.entry(key).or_default() += count);
+}

@@ -1,0 +1,189 @@
+//! The figures of a run as labelled lines, for the terminal and the page alike.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use super::Run;
+use crate::scale::layout::{DEVICES, Layout};
+use crate::scale::records::{Column, Count, Histogram, Wait};
+use crate::scale::scenario::Phase;
+
+/// A guardian should catch up within this time of connecting.
+pub const CATCH_UP_TARGET_MS: u64 = 30_000;
+const MESSAGES_SHOWN: usize = 20;
+
+/// A heading and its lines.
+pub struct Section {
+    /// The phase that it is about, if any.
+    pub phase: Option<usize>,
+    /// The heading.
+    pub title: String,
+    /// Labels and values.
+    pub lines: Vec<(String, String)>,
+}
+
+/// The whole summary.
+pub fn sections(run: &Run) -> Vec<Section> {
+    let mut sections = vec![overview(run)];
+    sections.extend(messages("Violations", &run.violations));
+    sections.extend(run.phases.keys().map(|&number| phase(run, number)));
+    sections.extend(messages("Calls that failed and were repeated or given up", &run.troubles));
+    sections
+}
+
+/// A number to about three significant digits, or whole with its thousands set off.
+pub fn number(value: f64) -> String {
+    if value.fract() != 0.0 && value < 100.0 {
+        let places = (2.0 - value.log10().floor()).clamp(0.0, 6.0) as usize;
+        return format!("{value:.places$}");
+    }
+    let digits = format!("{value:.0}").into_bytes();
+    let groups: Vec<_> = digits.rchunks(3).rev().map(String::from_utf8_lossy).collect();
+    groups.join(",")
+}
+
+impl Section {
+    fn line(&mut self, label: impl ToString, value: String) {
+        self.lines.push((label.to_string().replace('_', " "), value));
+    }
+}
+
+impl fmt::Display for Section {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.title)?;
+        self.lines.iter().try_for_each(|(label, value)| {
+            writeln!(f, "  {label:22} {}", value.replace(char::is_control, " "))
+        })
+    }
+}
+
+fn overview(run: &Run) -> Section {
+    let mut section = Section { phase: None, title: "Fleet".into(), lines: Vec::new() };
+    let (scenario, hosts) = (&run.scenario, run.machines - run.relays);
+    let identities = hosts as f64 * f64::from(scenario.identities);
+    let phones = number(identities * DEVICES.len() as f64);
+    let restarts: u64 = run.found.values().map(|(_, starts)| starts.saturating_sub(1)).sum();
+    let missing = run.machines.saturating_sub(run.found.len());
+    section.line(
+        "machines",
+        format!(
+            "{hosts} hosts and {} relays; {missing} left no records; {restarts} restarts",
+            run.relays
+        ),
+    );
+    for (hardware, &count) in &run.hardware {
+        section.line("hardware", format!("{count} with {hardware}"));
+    }
+    section.line(
+        "population",
+        format!(
+            "{} identities on {phones} phones, {} journals a guardian",
+            number(identities),
+            scenario.band
+        ),
+    );
+    if scenario.phases.contains(&Phase::Fill {}) {
+        let first =
+            |&host: &usize| Layout::new(host, hosts, scenario.band).is_ok_and(|it| it.me == 0);
+        let full = (0..hosts).filter(first).count() as f64 * f64::from(scenario.full);
+        let share = percent(full / identities);
+        section.line(
+            "with full data",
+            format!("{} identities ({share}) of {} MB", number(full), scenario.full_megabytes),
+        );
+    }
+    section
+}
+
+fn messages(title: &str, all: &BTreeMap<String, u64>) -> Option<Section> {
+    let mut all: Vec<_> = all.iter().collect();
+    all.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+    let shown = all.into_iter().take(MESSAGES_SHOWN);
+    let lines: Vec<_> =
+        shown.map(|(what, count)| (format!("{count} times"), what.clone())).collect();
+    (!lines.is_empty()).then(|| Section { phase: None, title: title.into(), lines })
+}
+
+fn phase(run: &Run, index: usize) -> Section {
+    let ((figures, finished), (start_s, end_s)) = (&run.phases[&index], run.span(index));
+    let (seconds, usage) = ((end_s - start_s) as f64, run.usage(index));
+    let title =
+        format!("Phase {index}: {}, {seconds} s, finished by {finished} hosts", run.name(index));
+    let mut section = Section { phase: Some(index), title, lines: Vec::new() };
+    let rate = |column| number(usage.of_hosts(column) / seconds);
+    let both = |column, unit: f64| {
+        let [hosts, relays] =
+            [usage.of_hosts(column), usage.of_relays(column)].map(|it| number(it / unit));
+        format!("{hosts} hosts, {relays} relays")
+    };
+    let cores = |column| number(usage.of_all(column) / 1000.0 / seconds);
+    let cpu_ms = usage.of_all(Column::CpuMs);
+    section.line(
+        "each second",
+        format!(
+            "{} facts, {} operations, {} wakes",
+            rate(Column::Saves),
+            rate(Column::Operations),
+            rate(Column::Wakes)
+        ),
+    );
+    section.line(
+        "cores",
+        format!("{} ({})", cores(Column::CpuMs), both(Column::CpuMs, 1000.0 * seconds)),
+    );
+    section.line("cores, whole machines", cores(Column::MachineCpuMs));
+    let per = match run.scenario.phase(index) {
+        None => Some((
+            "identity",
+            (run.machines - run.relays) as f64 * f64::from(run.scenario.identities),
+        )),
+        Some(Phase::Load(_) | Phase::Backlog(_)) => {
+            Some(("fact saved", usage.of_hosts(Column::Saves)))
+        }
+        Some(Phase::Storm(_)) => Some(("fact delivered", usage.of_hosts(Column::Stored))),
+        Some(_) => None,
+    };
+    if let Some((what, count)) = per.filter(|&(_, count)| count > 0.0) {
+        let bytes = number(usage.of_all(Column::SentBytes) / count);
+        section.line(
+            format!("each {what}"),
+            format!("{} ms of CPU, {bytes} bytes sent", number(cpu_ms / count)),
+        );
+    }
+    section.line("facts stored", both(Column::Stored, 1.0));
+    section.line("MB sent", both(Column::SentBytes, 1e6));
+    section.line("busy answers", both(Column::Busy, 1.0));
+    section.line("largest process, MiB", both(Column::ResidentKib, 1024.0));
+    for (&count, &value) in figures.counts.iter().filter(|(_, value)| **value > 0) {
+        let due = run.count(index, Count::Due) as f64;
+        let share = if count == Count::OnTime {
+            format!(" ({})", percent(value as f64 / due))
+        } else {
+            String::new()
+        };
+        section.line(count, number(value as f64) + &share);
+    }
+    for (&wait, histogram) in &figures.waits {
+        let [p50, p99, most] = [0.5, 0.99, 1.0].map(|share| duration(histogram.percentile(share)));
+        let count = number(histogram.count() as f64);
+        section.line(wait, format!("p50 {p50}, p99 {p99}, longest {most}, of {count}"));
+        if wait == Wait::CatchUp {
+            let label = format!("within {}", duration(CATCH_UP_TARGET_MS));
+            section.line(label, percent(histogram.share_within(CATCH_UP_TARGET_MS)));
+        }
+    }
+    section
+}
+
+fn duration(wait_ms: u64) -> String {
+    match wait_ms {
+        0..1000 => format!("{wait_ms} ms"),
+        Histogram::NEVER.. => "never".into(),
+        _ => format!("{} s", wait_ms as f64 / 1000.0),
+    }
+}
+
+/// Rounded down, so that a miss never shows as 100%.
+fn percent(share: f64) -> String {
+    format!("{}%", (share * 1e6).floor() / 1e4)
+}

@@ -1,0 +1,177 @@
+//! The parts of guardian changes and recoveries that people do by hand. Each host does what falls
+//! to its own phones when the notes show that it is due, and skips what they show to be done.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anyhow::Context;
+use futures_util::future::try_join_all;
+use kinfold::{Error, Phone, RecoveryLink};
+
+use super::host::Host;
+use super::layout::{
+    ALL_GUARDIANS, NEW_GUARDIANS, NEWCOMER, Person, Place, Position, RESCUERS, Seat,
+};
+use super::ledger::{Fate, Kind, Ledger, Mark, Note};
+use super::phones::Need;
+use super::setup;
+use crate::script::Line;
+
+/// Starts the errands of each guardian change and recovery that becomes known.
+pub async fn run(host: Arc<Host>) {
+    let (mut changes, mut recoveries) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        let known = (changes.len(), recoveries.len());
+        host.post.until(|ledger| (ledger.changes.len(), ledger.recoveries.len()) != known).await;
+        let ledger = host.post.ledger();
+        for (&person, &line) in ledger.changes.iter().filter(|&(&it, _)| changes.insert(it)) {
+            let host = host.clone();
+            tokio::spawn(async move { host.insist(|| change(&host, person, line)).await });
+        }
+        for (&person, hosts) in ledger.recoveries.iter().filter(|&(&it, _)| recoveries.insert(it)) {
+            let rescuers = RESCUERS.start..RESCUERS.start + hosts.len() as Seat;
+            let places = ALL_GUARDIANS.map(|seat| person.seat(seat));
+            for place in places.filter(|&place| host.layout.host(place) == host.layout.me) {
+                let (host, rescuers) = (host.clone(), rescuers.clone());
+                tokio::spawn(
+                    async move { host.insist(|| help(&host, place, rescuers.clone())).await },
+                );
+            }
+            for (seat, _) in rescuers.zip(hosts).filter(|&(_, &at)| at == host.layout.me) {
+                let host = host.clone();
+                tokio::spawn(async move { host.insist(|| rescue(&host, person.seat(seat))).await });
+            }
+        }
+    }
+}
+
+/// Two new phones on different hosts each ask to recover a person. Every guardian approves both.
+pub async fn start_rivals(host: &Host, person: Person) -> anyhow::Result<()> {
+    let living = |step| host.post.ledger().living_from(&host.layout, person.home + step);
+    host.post.publish(Note::Lost(person, vec![living(NEWCOMER), living(1)])).await
+}
+
+/// Starts one recovery for each sampled and full person, and for `more` people of each host.
+pub async fn lose_devices(host: &Host, more: u32) -> anyhow::Result<()> {
+    let identities = host.scenario().identities;
+    let spacing = identities.checked_div(more.min(identities));
+    for home in host.layout.positions() {
+        if host.post.ledger().living_from(&host.layout, home) != host.layout.me {
+            continue;
+        }
+        let rescuer: Position = host.post.ledger().living_from(&host.layout, home + NEWCOMER);
+        for person in (0..identities).map(|index| Person { home, index }) {
+            let from_end = identities - 1 - person.index;
+            let chosen =
+                spacing.is_some_and(|gap| from_end % gap == gap / 2 && from_end / gap < more);
+            let due = chosen || host.samples.has(person) || host.is_full(person);
+            if due && !host.post.ledger().recoveries.contains_key(&person) {
+                host.post.write(Note::Lost(person, vec![rescuer]))?;
+            }
+        }
+    }
+    host.post.sync().await
+}
+
+async fn change(host: &Arc<Host>, person: Person, line: Line) -> anyhow::Result<()> {
+    let (owner, newcomer) = (person.seat(0), person.seat(NEWCOMER));
+    let accepted = Mark::Answered(newcomer, owner.seat);
+    if host.layout.host(newcomer) == host.layout.me && !host.has_reached(accepted) {
+        host.post.write(setup::accept(host, &[newcomer]).await?)?;
+        host.reach(accepted).await?;
+    }
+    let operation = host.post.ledger().operations[&(owner, line)].clone();
+    if person.home != host.layout.me || operation.id.is_some() || operation.fate.is_some() {
+        return Ok(());
+    }
+    let gather = |ledger: &Ledger| {
+        let acceptance = ledger.acceptances.get(&newcomer)?.clone();
+        Some((acceptance, setup::holders(ledger, person, NEW_GUARDIANS)?))
+    };
+    let (acceptance, holders) = host.post.wait(gather).await;
+    let work = |phone: Phone| async move {
+        match phone.admit(&acceptance).await {
+            Err(Error::Refused(_)) => {
+                return host.post.write(Note::Ended(owner, line, Fate::Refused));
+            }
+            result => result?,
+        }
+        host.propose(owner, line, &phone, kinfold::Operation::SetHolders(holders)).await
+    };
+    host.with(owner, Need::Offline, work).await.context("changing guardians")
+}
+
+/// A guardian gives its link, and approves each request that it is handed. Neither needs a wake.
+async fn help(
+    host: &Arc<Host>,
+    place: Place,
+    rescuers: std::ops::Range<Seat>,
+) -> anyhow::Result<()> {
+    let journal = host.journal(place.person)?;
+    if !host.post.ledger().links.contains_key(&place) {
+        let work = |phone: Phone| async move { unless_refused(phone.recovery_link(journal).await) };
+        let link = host.with(place, Need::Offline, work).await.context("giving a recovery link")?;
+        host.post.publish(Note::Link(place, link)).await?;
+    }
+    let approve = |seat| async move {
+        let answered = Mark::Answered(place, seat);
+        if host.has_reached(answered) || host.post.ledger().links[&place].is_none() {
+            return Ok(None);
+        }
+        let rescuer = place.person.seat(seat);
+        let request = host.post.wait(|ledger| Some(ledger.requests.get(&rescuer)?.0.clone())).await;
+        let work = |phone: Phone| async move {
+            let approve = move |node: &mut kinfold::Node| {
+                let question = node.hand_request(&request)?;
+                node.answer(journal, question, true)
+            };
+            unless_refused(phone.call(approve).await)
+        };
+        let outcome = host.with(place, Need::Offline, work).await.context("approving a recovery");
+        Ok::<_, anyhow::Error>(Some(outcome.map(|_| answered)))
+    };
+    for outcome in try_join_all(rescuers.map(approve)).await?.into_iter().flatten() {
+        host.reach(outcome?).await?;
+    }
+    Ok(())
+}
+
+/// A new phone makes its request, and stays online until its recovery is done or refused.
+async fn rescue(host: &Arc<Host>, place: Place) -> anyhow::Result<()> {
+    let known = host.post.ledger().operations_of(place).next().map(|(line, it)| (line, it.fate));
+    let line = match known {
+        Some((_, Some(_))) => return Ok(()),
+        Some((line, None)) => line,
+        None => host.begin(place, Kind::Recovery)?,
+    };
+    let link = host.post.wait(|ledger| link_for(host, ledger, place)).await;
+    let request = |phone: Phone| async move {
+        let (id, request) = phone.recover(&link).await?;
+        host.post.write(Note::Proposed(place, line, id))?;
+        host.post.publish(Note::Requested(place, Box::new((request, link)))).await?;
+        let wait = |phone: Phone| async move { Ok(phone.wait_operation(id).await.map(drop)?) };
+        host.with(place, Need::Online, wait).await
+    };
+    host.with(place, Need::Offline, request).await.context("recovering")
+}
+
+/// The newest of the living guardians' links. A rival uses the same one as the first rescuer: with
+/// a link made after the first had won, it would be a later recovery and no rival.
+fn link_for(host: &Host, ledger: &Ledger, place: Place) -> Option<RecoveryLink> {
+    let used = ledger.requests.get(&place.person.seat(RESCUERS.start));
+    if used.is_some() || place.seat != RESCUERS.start {
+        return Some(used?.1.clone());
+    }
+    let guardians = ALL_GUARDIANS.map(|seat| place.person.seat(seat));
+    let living = guardians.filter(|&it| !ledger.gone.contains(&host.layout.host(it)));
+    let links: Vec<_> = living.map(|it| ledger.links.get(&it)).collect::<Option<_>>()?;
+    links.into_iter().flatten().max_by_key(|link| link.generation).cloned()
+}
+
+/// A phone that was never seated, has left, or knows that a rival won has nothing to give.
+fn unless_refused<T>(result: kinfold::Result<T>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(Error::Refused(_) | Error::NotFound(_)) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}

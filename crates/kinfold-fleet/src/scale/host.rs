@@ -1,0 +1,193 @@
+//! A machine that hosts phones: it takes them through set-up and then each phase.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use kinfold::{Hash, JournalId};
+
+use super::layout::{Layout, Person};
+use super::ledger::{Ledger, Mark, Note};
+use super::meter::Meter;
+use super::phones::Phones;
+use super::post::Post;
+use super::sample::Samples;
+use super::scenario::{Phase, Scenario};
+use super::{Machine, audit, bind, clock, drain, errands, gate, load, setup, storm};
+
+const RETRY: Duration = Duration::from_secs(1);
+
+/// Everything that a host's tasks share.
+pub struct Host {
+    /// Its arguments.
+    pub machine: Machine,
+    /// Its group.
+    pub layout: Layout,
+    /// Its notes and its partners'.
+    pub post: Arc<Post>,
+    /// The phones that are open.
+    pub phones: Phones,
+    /// The histories of the sampled identities.
+    pub samples: Samples,
+}
+
+/// A phase in progress.
+#[derive(Clone, Copy)]
+pub struct Stage {
+    /// Its number.
+    pub number: usize,
+    /// Its start, in ms since 1970.
+    pub start_ms: u64,
+}
+
+/// Runs the scenario. It fails if this host saw a promise broken.
+pub async fn run(machine: Machine) -> anyhow::Result<()> {
+    let (scenario, relays) = (&machine.scenario, machine.relays.len());
+    let hosts = &machine.addresses[relays..];
+    let layout = Layout::new(machine.index - relays, hosts.len(), scenario.band)?;
+    let (group, listener) = (&hosts[layout.hosts.clone()], bind(machine.listen).await?);
+    let patience = Duration::from_secs(scenario.patience_s);
+    let post = Post::start(&machine.data, layout.me, group, listener, patience)?;
+    let samples = Samples::open(&machine.out, layout.clone(), scenario.sampled)?;
+    let host = Arc::new(Host { machine, layout, post, phones: Phones::default(), samples });
+    host.restate_holdings().await?;
+    tokio::spawn(errands::run(host.clone()));
+    let ticks = tokio::spawn(tick(host.clone()));
+    tokio::select! {
+        result = phases(&host) => result?,
+        failure = ticks => failure??,
+    }
+    let violations = host.meter().violations();
+    ensure!(violations == 0, "{violations} violations; `kinfold fleet report` lists them");
+    Ok(())
+}
+
+async fn tick(host: Arc<Host>) -> anyhow::Result<()> {
+    loop {
+        let time_s = Meter::next_tick(host.scenario().tick_s).await;
+        host.post.sync().await?;
+        let meter = host.meter().clone();
+        tokio::task::spawn_blocking(move || meter.end_tick(time_s)).await??;
+    }
+}
+
+async fn phases(host: &Arc<Host>) -> anyhow::Result<()> {
+    let Machine { scenario, gates, index, meter, .. } = &host.machine;
+    for number in 0..=scenario.phases.len() {
+        if host.has_reached(Mark::Finished(number)) {
+            continue;
+        }
+        let start_s = gate::pass(gates, number as u64, *index).await;
+        meter.edit(number, |figures| figures.start_s = start_s);
+        let name = scenario.phase(number).map_or("set-up".into(), Phase::to_string);
+        eprintln!("phase {number} ({name}) starts at {start_s}");
+        let stage = Stage { number, start_ms: start_s * 1000 };
+        phase(host, stage).await.with_context(|| format!("phase {number} ({name})"))?;
+        audit::total(host);
+        meter.edit(number, |figures| figures.end_s = Some(clock::now_ms().div_ceil(1000)));
+        meter.store()?;
+        host.reach(Mark::Finished(number)).await?;
+    }
+    Meter::next_tick(scenario.tick_s).await;
+    gate::pass(gates, gate::last(scenario), *index).await;
+    audit::total(host);
+    meter.store()
+}
+
+async fn phase(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
+    let phase = host.scenario().phase(stage.number);
+    // A load phase uses the time until its start to open the phones that are online then.
+    if !matches!(phase, Some(Phase::Load(_))) {
+        clock::sleep_until(stage.start_ms).await;
+    }
+    match phase {
+        None => setup::run(host).await,
+        Some(Phase::Load(settings)) => load::run(host, stage, settings).await,
+        Some(Phase::Backlog(settings)) => storm::backlog(host, stage, settings).await,
+        Some(Phase::Storm(settings)) => storm::run(host, stage, settings).await,
+        Some(Phase::Fill {}) => storm::fill(host, stage).await,
+        Some(Phase::Drain { seconds }) => drain::run(host, stage, *seconds).await,
+        Some(Phase::Restore { identities, seconds }) => {
+            errands::lose_devices(host, *identities).await?;
+            drain::run(host, stage, *seconds).await
+        }
+        Some(Phase::Audit {}) => audit::run(host, stage).await,
+    }
+}
+
+impl Host {
+    /// The scenario.
+    pub fn scenario(&self) -> &Scenario {
+        &self.machine.scenario
+    }
+
+    /// The figures.
+    pub fn meter(&self) -> &Arc<Meter> {
+        &self.machine.meter
+    }
+
+    /// The seed of one phase in this group.
+    pub fn seed(&self, stage: Stage) -> Hash {
+        Hash::of("fleet phase", &(self.scenario().seed, self.layout.hosts.start, stage.number))
+    }
+
+    /// The phase that this host is in, or is waiting for.
+    pub fn phase_now(&self) -> usize {
+        let last = self.scenario().phases.len();
+        (0..last).find(|&number| !self.has_reached(Mark::Finished(number))).unwrap_or(last)
+    }
+
+    /// A person's journal.
+    pub fn journal(&self, person: Person) -> anyhow::Result<JournalId> {
+        let journal = self.post.ledger().invitations.get(&person).map(|it| it.device.journal);
+        journal.context("an identity was never set up")
+    }
+
+    /// Whether a `fill` phase gives this person the full data. These are the last of each host.
+    pub fn is_full(&self, person: Person) -> bool {
+        let mirrored = Person { index: self.scenario().identities - 1 - person.index, ..person };
+        self.layout.rank(mirrored) < self.scenario().full
+    }
+
+    /// Whether this host has come to a mark, now or before a restart.
+    pub fn has_reached(&self, mark: Mark) -> bool {
+        self.post.ledger().reached(self.layout.me, mark)
+    }
+
+    /// Tells the group that this host has come to a mark.
+    pub async fn reach(&self, mark: Mark) -> anyhow::Result<()> {
+        self.post.publish(Note::Reached(mark)).await
+    }
+
+    /// Comes to a mark of a phase, and waits for each partner that is still in that phase.
+    pub async fn meet(&self, stage: Stage, mark: Mark) -> anyhow::Result<()> {
+        self.reach(mark).await?;
+        let there = |ledger: &Ledger, host| {
+            let marks = [mark, Mark::Finished(stage.number)];
+            ledger.gone.contains(&host) || marks.iter().any(|&mark| ledger.reached(host, mark))
+        };
+        self.post.until(|ledger| self.layout.positions().all(|host| there(ledger, host))).await;
+        Ok(())
+    }
+
+    /// Tries until it works, and records each failure.
+    pub async fn insist<T, F>(&self, attempt: impl Fn() -> F) -> T
+    where
+        F: Future<Output = anyhow::Result<T>>,
+    {
+        loop {
+            match attempt().await {
+                Ok(result) => return result,
+                Err(error) => self.meter().trouble(&error),
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    /// Records a failure that is not worth another try.
+    pub fn tolerate(&self, result: anyhow::Result<()>) {
+        if let Err(error) = result {
+            self.meter().trouble(&error);
+        }
+    }
+}

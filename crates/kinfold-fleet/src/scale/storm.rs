@@ -1,0 +1,177 @@
+//! Data that piles up while guardians are away, and their return.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures_util::future::{join_all, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kinfold::{JournalId, Node, Phone};
+use rand::RngExt;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::host::{Host, Stage};
+use super::layout::{GUARDIANS, Person, Place};
+use super::ledger::{Ledger, Mark, Note};
+use super::owner::Saves;
+use super::phones::{Need, sync};
+use super::records::{Column, Count, Histogram, Wait};
+use super::scenario::{Backlog, PEAK_OPERATIONS_S, RECOVERY_SHARE, Storm, WINDOW_S};
+use super::{clock, errands, schedule};
+use crate::script::Window;
+
+/// How often a guardian that claims to have caught up, and has not, is looked at again.
+const RECOUNT: Duration = Duration::from_millis(250);
+const UPLOADS_AT_ONCE: usize = 32;
+const MEGABYTE: u32 = 1_000_000;
+
+/// The first devices on this host save their backlog offline, and then upload it.
+pub async fn backlog(host: &Arc<Host>, stage: Stage, backlog: &Backlog) -> anyhow::Result<()> {
+    let (count, bytes) = (backlog.batch_facts, host.scenario().value_bytes);
+    let places = host.layout.mine(0, 0..backlog.identities);
+    pile_up(host, stage, places.collect(), backlog.batches, count, bytes).await
+}
+
+/// The same for the identities that have their full data.
+pub async fn fill(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
+    let places = host.layout.mine(0, 0..host.scenario().identities);
+    let places = places.filter(|place| host.is_full(place.person)).collect();
+    pile_up(host, stage, places, host.scenario().full_megabytes, 1, MEGABYTE).await
+}
+
+/// The guardians of the last backlog return, while rival recoveries start at the peak's rate.
+pub async fn run(host: &Arc<Host>, stage: Stage, storm: &Storm) -> anyhow::Result<()> {
+    let (phase, backlog) = host.scenario().backlog_before(stage.number).context("no backlog")?;
+    let mut rng = schedule::stream(&host.seed(stage), &("storm", host.layout.me));
+    let span = Window { start: 0.0, end: storm.seconds as f64 };
+    let rate_s = PEAK_OPERATIONS_S * RECOVERY_SHARE * f64::from(host.scenario().identities);
+    let rivals = schedule::arrivals(&mut rng, rate_s, span).into_iter().map(|at| {
+        let person =
+            Person { home: host.layout.me, index: rng.random_range(0..backlog.identities) };
+        async move {
+            clock::sleep_until(clock::after(stage.start_ms, at)).await;
+            let untouched = host.post.ledger().keeps_roster(person);
+            if untouched { errands::start_rivals(host, person).await } else { Ok(()) }
+        }
+    });
+    let rivals = try_join_all(rivals.collect::<Vec<_>>());
+    let bands = 0..backlog.identities / host.layout.band;
+    let phones =
+        bands.flat_map(|band| GUARDIANS.map(move |seat| host.layout.my_guardian(seat, band)));
+    let returns = phones.map(|phone| {
+        let at_ms = clock::after(stage.start_ms, rng.random::<f64>() * span.end);
+        let (host, linger) = (host.clone(), Duration::from_secs(storm.linger_s));
+        tokio::spawn(async move {
+            if !host.has_reached(Mark::Returned(stage.number, phone)) {
+                clock::sleep_until(at_ms).await;
+                host.insist(|| come_back(&host, stage, phase, phone, at_ms, linger)).await;
+            }
+        })
+    });
+    let (rivals, returns) = tokio::join!(rivals, join_all(returns));
+    returns.into_iter().collect::<Result<(), _>>()?;
+    rivals.map(drop)
+}
+
+async fn pile_up(
+    host: &Arc<Host>,
+    stage: Stage,
+    places: Vec<Place>,
+    batches: u32,
+    count: u32,
+    bytes: u32,
+) -> anyhow::Result<()> {
+    let phase = stage.number;
+    let upload = |place: Place| async move {
+        let work = |phone: Phone| async move {
+            let here = |ledger: &Ledger| {
+                ledger.batches_of(place.person).filter(|it| it.phase == phase).count()
+            };
+            let saved = here(&host.post.ledger()) as u32;
+            for _ in saved..batches {
+                let saves = Saves { phase, count, bytes, at_ms: clock::now_ms(), floor: None };
+                if !host.save(place, &phone, saves).await? {
+                    return Ok(0);
+                }
+            }
+            // A device whose owner has been recovered may be turned away.
+            let synced = sync(&phone).await;
+            if host.post.ledger().recoveries.contains_key(&place.person) {
+                return Ok(0);
+            }
+            synced?;
+            Ok(phone.status(host.journal(place.person)?).await?.facts)
+        };
+        host.with(place, Need::Offline, work).await.context("uploading a backlog")
+    };
+    let each = |place: Place| async move {
+        if host.post.ledger().uploaded.contains_key(&(phase, place.person)) {
+            return Ok(());
+        }
+        let facts = host.insist(|| upload(place)).await;
+        host.post.write(Note::Uploaded(phase, vec![(place.person, facts)]))
+    };
+    stream::iter(places).map(each).buffer_unordered(UPLOADS_AT_ONCE).try_collect().await
+}
+
+/// Times one guardian from connecting until it holds as many facts as each owner uploaded.
+async fn come_back(
+    host: &Arc<Host>,
+    stage: Stage,
+    backlog_phase: usize,
+    place: Place,
+    at_ms: u64,
+    linger: Duration,
+) -> anyhow::Result<()> {
+    let (meter, wards) = (host.meter(), host.layout.wards(place));
+    let owners = wards[0].person.home;
+    let known = |ledger: &Ledger| {
+        ledger.reached(owners, Mark::Finished(backlog_phase)) || ledger.gone.contains(&owners)
+    };
+    host.post.until(known).await;
+    let mut expected = Vec::new();
+    for ward in &wards {
+        let journal = host.journal(ward.person)?;
+        let ledger = host.post.ledger();
+        let left = ward.seat == GUARDIANS.start && ledger.changes.contains_key(&ward.person);
+        let facts = ledger.uploaded.get(&(backlog_phase, ward.person));
+        expected.extend(facts.filter(|_| !left).map(|&facts| (journal, facts)));
+    }
+    meter.time(stage.number, Wait::HostLag, clock::now_ms().saturating_sub(at_ms));
+    meter.add(Column::Returned, 1);
+    let began = Instant::now();
+    let work = |phone: Phone| async move {
+        let window = Duration::from_secs_f64(WINDOW_S);
+        let outcome = timeout(window, catch_up(&phone, expected.into())).await.ok().transpose()?;
+        let took_ms = outcome.map_or(Histogram::NEVER, |_| began.elapsed().as_millis() as u64);
+        meter.time(stage.number, Wait::CatchUp, took_ms);
+        meter.count(stage.number, Count::Returned, 1);
+        if let Some(claimed_early) = outcome {
+            meter.add(Column::CaughtUp, 1);
+            meter.count(stage.number, Count::CaughtUp, 1);
+            meter.count(stage.number, Count::CaughtUpEarly, claimed_early.into());
+        }
+        host.post.write(Note::Reached(Mark::Returned(stage.number, place)))?;
+        sleep(linger).await;
+        Ok(())
+    };
+    host.with(place, Need::Online, work).await.context("returning in the storm")
+}
+
+/// Returns whether the phone said that it had caught up while it still lacked facts.
+async fn catch_up(phone: &Phone, expected: Arc<[(JournalId, u64)]>) -> anyhow::Result<bool> {
+    phone.wait_caught_up().await?;
+    let mut claimed_early = false;
+    loop {
+        let expected = expected.clone();
+        let complete = move |node: &mut Node| {
+            let holds = |all, &(journal, facts)| Ok(all && node.status(journal)?.facts >= facts);
+            expected.iter().try_fold(true, holds)
+        };
+        if phone.call(complete).await? {
+            return Ok(claimed_early);
+        }
+        claimed_early = true;
+        sleep(RECOUNT).await;
+    }
+}

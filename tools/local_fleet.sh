@@ -1,0 +1,27 @@
+#!/bin/sh
+# Runs a scenario of `kinfold fleet machine` on this machine, and checks it.
+# Usage: local_fleet.sh SCENARIO DIR [HOSTS [RELAYS [FIRST_PORT]]]
+set -eu
+scenario=$1 dir=$2 hosts=${3:-9} relays=${4:-3} port=${5:-7500}
+kinfold=${KINFOLD:-kinfold}
+last=$((hosts + relays - 1))
+
+mkdir -p "$dir"
+for index in $(seq 0 $last); do echo "127.0.0.1:$((port + 2 * index))"; done >"$dir/addresses"
+pids=
+trap 'kill $pids 2>/dev/null' INT TERM
+for index in $(seq 0 $last); do
+    "$kinfold" fleet machine "$scenario" --addresses "$dir/addresses" --index "$index" \
+        --relays "$relays" --data "$dir/data/$index" --out "$dir/out/$index" 2>"$dir/$index.log" &
+    pids="$pids $!"
+done
+echo "$pids" >"$dir/pids"
+status=0
+for pid in $pids; do wait "$pid" || status=1; done
+
+"$kinfold" fleet report "$dir/out" --html "$dir/report.html" --samples "$dir/samples"
+for script in "$dir"/samples/*.script.jsonl; do
+    python3 "$(dirname "$0")/check_history.py" "$script" "${script%.script.jsonl}.history.jsonl" \
+        --slack 0.1 || status=1
+done
+exit $status
