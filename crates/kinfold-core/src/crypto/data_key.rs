@@ -1,6 +1,6 @@
 //! Encryption of the owner's keys and values.
 
-use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -48,24 +48,26 @@ impl DataKey {
         let mut out = Vec::with_capacity(plain.len() + Self::OVERHEAD_BYTES);
         out.extend_from_slice(&nonce);
         out.extend_from_slice(plain);
-        let body = (&mut out[NONCE_BYTES..]).into();
-        let tag = self.aead().encrypt_inout_detached(&nonce.into(), aad, body);
-        out.extend_from_slice(&tag.expect("a message is shorter than 256 GiB"));
+        let (nonce, body) = (Nonce::assume_unique_for_key(nonce), &mut out[NONCE_BYTES..]);
+        let tag = self.aead().seal_in_place_separate_tag(nonce, Aad::from(aad), body);
+        out.extend_from_slice(tag.expect("a message is shorter than 256 GiB").as_ref());
         out
     }
 
     /// Returns the plaintext, unless the key, `aad` or any byte differs.
     pub fn decrypt(&self, aad: &[u8], cipher: &[u8]) -> Option<Vec<u8>> {
         let (nonce, rest) = cipher.split_first_chunk::<NONCE_BYTES>()?;
-        let (body, tag) = rest.split_last_chunk::<TAG_BYTES>()?;
-        let mut plain = body.to_vec();
-        let body = plain.as_mut_slice().into();
-        self.aead().decrypt_inout_detached(nonce.into(), aad, body, tag.into()).ok()?;
+        let (nonce, mut plain) = (Nonce::assume_unique_for_key(*nonce), rest.to_vec());
+        let length = self.aead().open_in_place(nonce, Aad::from(aad), &mut plain).ok()?.len();
+        plain.truncate(length);
         Some(plain)
     }
 
-    fn aead(&self) -> ChaCha20Poly1305 {
-        ChaCha20Poly1305::new((&self.cipher.0).into())
+    /// ring does not wipe its copy of a key, so that copy stays on the stack and is not kept.
+    fn aead(&self) -> LessSafeKey {
+        LessSafeKey::new(
+            UnboundKey::new(&CHACHA20_POLY1305, &self.cipher.0).expect("a key has 32 bytes"),
+        )
     }
 }
 
