@@ -52,7 +52,7 @@ pub(crate) enum Table {
     Admitted = 17,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RowKey(Vec<u8>);
 
 /// The store, with values encoded and decoded.

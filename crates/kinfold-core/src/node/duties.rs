@@ -17,7 +17,7 @@ impl Node {
         self.plan(journal)?;
         if self.own_journal() == Some(journal.id) {
             self.gather_keys(journal)?;
-            self.index(journal)?;
+            self.index_in_batches(journal)?;
         }
         self.catch_up(journal)?;
         if self.keeper.record(journal.id)?.behind {

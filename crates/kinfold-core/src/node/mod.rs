@@ -56,6 +56,8 @@ pub struct Node {
     due: BTreeSet<JournalId>,
     /// This device's facts since the last signature.
     unsigned: Option<owner::Unsigned>,
+    /// Whether stored facts may be missing from the index for no reason but batching.
+    index_waits: bool,
     data_keys: Vec<(u64, DataKey)>,
     opened: Vec<owner::Opened>,
     read_last: Option<(Head, Place)>,

@@ -82,6 +82,7 @@ impl Node {
             timers: Timers::default(),
             due: BTreeSet::new(),
             unsigned: None,
+            index_waits: true,
             data_keys: Vec::new(),
             opened: Vec::new(),
             read_last: None,

@@ -5,6 +5,7 @@
 mod agreement;
 mod bounds;
 mod disks;
+mod index;
 mod links;
 mod saves;
 mod world;

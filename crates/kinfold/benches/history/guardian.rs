@@ -9,8 +9,8 @@ use kinfold::{Key, Operation, OperationState, Phone, SaveState};
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, connect, found};
-use crate::median;
 use crate::process::{Process, Usage};
+use crate::{median, wake};
 
 const VALUE_BYTES: usize = 64;
 const BATCH_FACTS: u64 = 1000;
@@ -55,8 +55,10 @@ async fn build(friends: u64, history: History) -> Cluster {
     let guardians = cluster.guardians().await;
     let mut owners = Vec::new();
     for friend in 0..friends {
-        owners.push(cluster.phone(&format!("owner-{friend}")).await);
-        found(&owners[friend as usize], &guardians).await;
+        let owner = cluster.phone(&format!("owner-{friend}")).await;
+        found(&owner, &guardians).await;
+        wake(&owner).await;
+        owners.push(owner);
     }
     connect(&owners).await;
     connect(&guardians[1..3]).await;

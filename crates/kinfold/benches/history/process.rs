@@ -57,6 +57,7 @@ pub async fn run(home: &str, relay: &str) {
         .await
         .unwrap()
         .unwrap();
+    wake(&phone).await;
     let facts_stored = phone.counters().await.unwrap().facts_stored;
     phone.close().await.unwrap();
     let wake_bytes = traffic.sent_bytes + traffic.received_bytes;

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::body::{Envelope, Mutation, Value};
 use crate::ids::decode;
 use crate::journal::{Journal, Place};
-use crate::limits::{CHANGED_KEYS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX};
+use crate::limits::{
+    CHANGED_KEYS_MAX, INDEX_BATCH_BYTES, INDEX_BATCH_FACTS, KEY_BYTES_MAX, NAME_BYTES_MAX,
+};
 use crate::node::Node;
 use crate::proposal::Span;
 use crate::rows::{RowKey, Table};
@@ -26,9 +28,23 @@ pub(super) struct Write {
 }
 
 impl Node {
+    /// Adds the new facts to the index, unless more are on their way and the batch is not full.
+    pub(in crate::node) fn index_in_batches(&mut self, journal: &mut Journal) -> Result<()> {
+        let waiting = journal.fact_count() - journal.count(&journal.root.local.indexed);
+        self.index_waits =
+            waiting < INDEX_BATCH_FACTS as u64 && self.net.expects_small_facts(journal);
+        if self.index_waits { Ok(()) } else { self.index(journal) }
+    }
+
+    /// Indexes the facts that wait for their batch to fill. Reads and saves need them at once.
+    pub(super) fn index_waiting(&mut self, journal: &mut Journal) -> Result<()> {
+        if self.index_waits { self.index(journal) } else { Ok(()) }
+    }
+
     /// Adds the new facts to the index. A branch waits at a fact whose key is still to come.
-    pub(in crate::node) fn index(&mut self, journal: &mut Journal) -> Result<()> {
-        let mut changed = Vec::new();
+    pub(super) fn index(&mut self, journal: &mut Journal) -> Result<()> {
+        self.index_waits = false;
+        let (mut changed, mut batch, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
         'branches: for branch in 0..journal.root.branches.len() {
             let (tip, start) =
                 (journal.root.branches[branch].tip, journal.root.branches[branch].start);
@@ -56,7 +72,9 @@ impl Node {
                             && check_key(context, name).is_ok()
                         {
                             let write = Write::new(place, fact, envelope.key_number, value);
-                            self.index_write(journal, context, name, write)?;
+                            batch_bytes +=
+                                context.len() + name.len() + write.chunks.len() * size_of::<Span>();
+                            batch.push((newest_key(journal, context, name), write));
                             if changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED) {
                                 changed.push(Key::new(context, name));
                             }
@@ -64,8 +82,13 @@ impl Node {
                     }
                     journal.dirty |= journal.root.local.indexed.raise(place);
                 }
+                if batch.len() >= INDEX_BATCH_FACTS || batch_bytes >= INDEX_BATCH_BYTES {
+                    self.index_writes(journal, std::mem::take(&mut batch))?;
+                    batch_bytes = 0;
+                }
             }
         }
+        self.index_writes(journal, batch)?;
         if !changed.is_empty() && self.keeper.record(journal.id)?.device.ready {
             self.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
         }
@@ -146,24 +169,23 @@ impl Node {
         Ok(ranked.iter().map(|(_, write)| write.clone()).partition(|write| !replaced(write)))
     }
 
-    fn index_write(
-        &mut self,
-        journal: &Journal,
-        context: &str,
-        name: &str,
-        write: Write,
-    ) -> Result<()> {
-        let row = newest_key(journal, context, name);
-        let mut newest: Vec<Write> = self.rows.get(&row)?.unwrap_or_default();
-        if let Some(index) = newest.iter().position(|old| old.place.branch == write.place.branch) {
-            let old = newest.swap_remove(index);
-            self.rows.put(
-                &older_key(journal, context, name, old.place.branch).number(!old.place.seq),
-                &old,
-            )?;
+    /// Writes the rows in the order of their keys, so that the store visits each page once.
+    fn index_writes(&mut self, journal: &Journal, mut batch: Vec<(RowKey, Write)>) -> Result<()> {
+        batch.sort_unstable_by(|(a, first), (b, second)| {
+            (a, first.place.seq).cmp(&(b, second.place.seq))
+        });
+        for (row, write) in batch {
+            let mut newest: Vec<Write> = self.rows.get(&row)?.unwrap_or_default();
+            let branch = write.place.branch;
+            if let Some(index) = newest.iter().position(|old| old.place.branch == branch) {
+                let (old, key) = (newest.swap_remove(index), key_of(journal, &row));
+                let older = older_key(journal, &key.context, &key.name, branch);
+                self.rows.put(&older.number(!old.place.seq), &old)?;
+            }
+            newest.push(write);
+            self.rows.put(&row, &newest)?;
         }
-        newest.push(write);
-        self.rows.put(&row, &newest)
+        Ok(())
     }
 }
 

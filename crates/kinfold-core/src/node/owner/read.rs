@@ -97,6 +97,7 @@ impl Node {
         if !readable || !record.device.ready || record.behind {
             return Err(self.inactive(journal, phase)?);
         }
+        self.index_waiting(journal)?;
         if !journal.root.local.indexed.covers(&journal.root.settled) {
             self.gather_keys(journal)?;
             self.index(journal)?;

@@ -114,6 +114,7 @@ impl Node {
         if self.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
             self.seal(journal)?;
         }
+        self.index_waiting(journal)?;
         // Deletes may go a little over the quota, or a full journal could never be compacted.
         let slack_bytes =
             if let Value::Deleted = value { self.config.limits.journal_bytes_max / 16 } else { 0 };

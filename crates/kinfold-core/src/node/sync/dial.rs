@@ -45,6 +45,8 @@ impl Node {
             if self.now.wall_s.abs_diff(self.totals.scrubbed_s) >= DAY_S {
                 self.arm(Timer::Scrub, SCRUB_AFTER_MS);
             }
+        } else if self.index_waits {
+            self.due.extend(self.own_journal());
         }
     }
 

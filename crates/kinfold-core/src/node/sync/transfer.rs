@@ -1,7 +1,7 @@
 //! Pulling facts from one peer at a time, and serving the pulls of others.
 
-use super::Access;
 use super::link::Serving;
+use super::{Access, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
 use crate::journal::{Admission, Cut, Journal, Place, Verdict};
@@ -21,6 +21,20 @@ pub(super) struct Pull {
     link: LinkId,
     exact: bool,
     progress: bool,
+}
+
+impl Net {
+    /// Whether a pull is under way that has more facts of a main lane to bring.
+    pub fn expects_small_facts(&self, journal: &Journal) -> bool {
+        let Some(Topic { pull: Some(pull), channels, .. }) = self.topics.get(&journal.id) else {
+            return false;
+        };
+        let held = |head: &Head| {
+            journal.branches().any(|(tip, b)| b.tip.log == head.log && tip.seq >= head.seq)
+        };
+        let mut offered = channels.iter().filter(|c| c.link == pull.link).flat_map(|c| &c.offered);
+        offered.any(|head| head.log.lane == Lane::Main && !held(head))
+    }
 }
 
 impl Node {
