@@ -99,7 +99,7 @@ impl fmt::Display for RecoveryProgress {
     }
 }
 
-/// Something that needs a guardian's own yes. The owner's devices see recoveries too.
+/// Something that needs a guardian's own yes. The owner's devices see it too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
     /// Names the question when answering or objecting.

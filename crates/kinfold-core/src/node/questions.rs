@@ -78,7 +78,7 @@ impl Node {
         })
     }
 
-    /// Tells the guardians that this device objects to a request to recover its identity.
+    /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
         self.with(self.own()?, |node, journal| {
             let asked: Vec<_> =
@@ -120,7 +120,8 @@ impl Node {
         }
     }
 
-    /// The open proposals that need a yes, each with its approvals. A device sees recoveries only.
+    /// The open proposals that need a yes, each with its approvals. A device sees them all, so
+    /// that its person can read out the code of their own change, or object to a thief's.
     fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {
         let (poll, record) = (journal.poll(&mut self.rows)?, self.keeper.record(journal.id)?);
         let handed = record.guardian.requests.iter().map(|(request, _)| request);
@@ -129,14 +130,15 @@ impl Node {
             prior: journal.epoch.state,
             motion: Motion::Recover(request.clone()),
         });
-        let votes = record.guardian_in(&journal.epoch.circle).is_some();
+        let sees_changes =
+            record.role == Role::Device || record.guardian_in(&journal.epoch.circle).is_some();
         let own = self.keeper.own().request().map(Request::id);
         let mut asked: Vec<(Proposal, usize)> = Vec::new();
         for proposal in poll.proposals.values().cloned().chain(handed) {
             let (id, question) = (proposal.id(), proposal.question());
             if question.is_some()
                 && question != own
-                && (votes || id.recovery)
+                && (sees_changes || id.recovery)
                 && asked.iter().all(|(p, _)| p.question() != question)
             {
                 asked.push((proposal, poll.approvals(id)));

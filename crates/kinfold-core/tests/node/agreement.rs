@@ -237,3 +237,14 @@ fn a_recovered_guardian_knows_whom_it_guarded() {
     world.call(NEW, |node| node.accept(&wards[0])).unwrap();
     assert!(world.call(NEW, Node::wards).unwrap().is_empty());
 }
+
+#[test]
+fn an_owner_can_read_out_the_code_of_their_own_change() {
+    let mut world = World::new(2);
+    change_guardians(&mut world, &[2, 3, 4, 5], &[NEW]);
+    world.wake(&[OWNER, 2]);
+    let [own, asked] = [OWNER, 2].map(|phone| world.call(phone, Node::questions).unwrap());
+    assert_eq!((own.len(), &own[0].code), (1, &asked[0].code));
+    let (journal, id) = (own[0].journal, own[0].id);
+    assert!(world.call(OWNER, |node| node.answer(journal, id, true)).is_err());
+}

@@ -39,7 +39,7 @@ impl Phone {
         fn recovery_progress() -> RecoveryProgress;
         /// On a guardian: takes a request that came by hand, and returns its question's id.
         fn hand_request(request: &Request) -> Hash;
-        /// What waits for this guardian's answer, and who asks to recover this device's identity.
+        /// What waits for this guardian's answer, and what is asked about this device's identity.
         fn questions() -> Vec<Question>;
         /// Answers a question. A no also withdraws a yes that is still held back.
         fn answer(journal: JournalId, question: Hash, yes: bool) -> ();
