@@ -8,8 +8,10 @@ use super::{Phone, forward};
 use crate::driver::Driver;
 use crate::{Error, Result};
 
-/// How much of a streamed value goes to or comes from the node's thread at a time.
-const BLOCK_BYTES: usize = 1 << 20;
+/// How much of a streamed value goes to the node's thread at a time. Each block costs a flush.
+const BLOCK_BYTES: usize = 8 << 20;
+/// How many chunks of a streamed value come from the node's thread at a time.
+const READ_CHUNKS: usize = (1 << 20) / CHUNK_BYTES;
 
 impl Phone {
     forward! {
@@ -90,7 +92,7 @@ impl Phone {
                 writer.write_all(chunk).await.map_err(Error::io("write the value"))?;
                 bytes += chunk.len() as u64;
             }
-            if chunks.len() < BLOCK_BYTES / CHUNK_BYTES {
+            if chunks.len() < READ_CHUNKS {
                 writer.flush().await.map_err(Error::io("write the value"))?;
                 return Ok(bytes);
             }
@@ -187,7 +189,7 @@ impl Put {
 }
 
 fn read_block(node: &mut Node, version: &Version, first: u64) -> Result<Vec<Vec<u8>>> {
-    let indexes = (first..).take(BLOCK_BYTES / CHUNK_BYTES);
+    let indexes = (first..).take(READ_CHUNKS);
     let chunks = indexes.map_while(|index| node.read_chunk(version, index).transpose());
     Ok(chunks.collect::<kinfold_core::Result<_>>()?)
 }
