@@ -127,7 +127,7 @@ pub enum Command {
     Approve(requests::Chosen),
     /// Say no to a request, or withdraw a yes that is still held back
     Decline(requests::Chosen),
-    /// Tell your guardians that a request to recover your identity is not yours
+    /// Tell your guardians that a request about your identity is not yours
     Object(requests::Chosen),
     /// Print the recovery link of someone whom you guard
     Link(recovery::Link),

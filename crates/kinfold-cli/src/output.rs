@@ -179,12 +179,17 @@ pub fn span(seconds: u64) -> String {
     humantime::format_duration(Duration::from_secs(seconds)).to_string()
 }
 
-/// How far `wall_s` is from now: "5 minutes ago", "in 2 days" or "never".
-pub fn when(wall_s: Option<u64>) -> String {
-    let Some(wall_s) = wall_s else { return "never".into() };
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let gap = indicatif::HumanDuration(Duration::from_secs(now_s.abs_diff(wall_s).min(1 << 40)));
-    if wall_s > now_s { format!("in {gap}") } else { format!("{gap} ago") }
+/// Seconds since 1970.
+pub fn wall_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+/// How far `at_s` is from now: "5 minutes ago", "in 2 days" or "never".
+pub fn when(at_s: Option<u64>) -> String {
+    let Some(at_s) = at_s else { return "never".into() };
+    let now_s = wall_s();
+    let gap = indicatif::HumanDuration(Duration::from_secs(now_s.abs_diff(at_s).min(1 << 40)));
+    if at_s > now_s { format!("in {gap}") } else { format!("{gap} ago") }
 }
 
 fn complain(line: &str) {

@@ -1,13 +1,13 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
 
-use kinfold::{GuardianHealth, Invitation};
+use kinfold::{GuardianHealth, Health, Invitation};
 use serde_json::json;
 
 use super::{SYNC_HINT, journal_of, statuses};
 use crate::arguments::Globals;
 use crate::control::{PIECE_BYTES, Scrubbed};
 use crate::failure::Result;
-use crate::output::{Report, table, when, word};
+use crate::output::{Report, table, wall_s, when, word};
 
 /// How much a scrub reads before it lets the phone do other work.
 const SCRUB_STEP_BYTES: u64 = 8 * PIECE_BYTES as u64;
@@ -17,15 +17,32 @@ pub struct ShowHealth {
     /// Challenge every guardian now. Each answers in its next wake
     #[arg(long)]
     check: bool,
+    /// Stay online until a quorum has met that challenge
+    #[arg(long, short, requires = "check")]
+    wait: bool,
 }
 
 impl ShowHealth {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
+        let asked_s = wall_s();
         if self.check {
             phone.check_health()?;
         }
-        let health = phone.health()?;
+        if self.wait {
+            let bar = globals.output.count_bar("Guardians who have proved it", 0);
+            phone.wait_until(|phone| {
+                let Health { guardians, threshold, .. } = phone.health()?;
+                let met = guardians.iter().filter(|one| one.proved_s >= Some(asked_s)).count();
+                bar.set_length(threshold as u64);
+                bar.set_position(met as u64);
+                let missing = format!("{met} of {threshold} guardians have met the challenge");
+                Ok(if met >= threshold { Ok(()) } else { Err(missing) })
+            })?;
+        }
+        let mut health = phone.health()?;
+        health.guardians.sort_by(|one, other| one.name.cmp(&other.name));
+        let open = self.check && !self.wait;
         let row = |guardian: &GuardianHealth| {
             let note = match guardian.resigned_until_s {
                 _ if guardian.needs_seat => "needs a new seat".into(),
@@ -47,8 +64,12 @@ impl ShowHealth {
         Ok(Report::new(json!(health))
             .line(format!("{verdict} proved, in the last 30 days, that it holds your data."))
             .lines(table(["GUARDIAN", "PHONE", "PROVED", ""], health.guardians.iter().map(row)))
-            .hint_if(self.check, "Challenged. Look again once the guardians have woken.")
-            .hint_if(self.check && phone.is_alone(), SYNC_HINT))
+            .hint_if(
+                !self.check && !health.recoverable,
+                "Challenge them now with `kinfold health --check`.",
+            )
+            .hint_if(open, "Challenged. Look again once the guardians have woken.")
+            .hint_if(open && phone.is_alone(), SYNC_HINT))
     }
 }
 

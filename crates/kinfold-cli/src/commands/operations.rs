@@ -4,7 +4,7 @@ use kinfold::{Member, Operation, OperationId, OperationState, Role};
 use serde_json::{Value, json};
 
 use super::people::{Admit, Rules, acceptance_json, choose_admitted};
-use super::{SYNC_HINT, journal_of, status};
+use super::{SYNC_HINT, journal_of, requests, status};
 use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -27,7 +27,7 @@ impl Waiting {
         let needs_people = matches!(what, Operation::SetHolders(_) | Operation::Compact);
         let id = phone.propose(what)?;
         if needs_people {
-            globals.output.hint("Your guardians must say yes: ask them to run `kinfold requests`.");
+            globals.output.hint("Your guardians must say yes. Read each of them its code, which `kinfold requests` shows once it is proposed.");
         }
         follow(phone, globals, id, self.wait)
     }
@@ -105,6 +105,11 @@ impl Guardians {
         let phone = &mut globals.phone()?;
         let holds = |role| role != Role::Device;
         let Some(change) = self.change else { return list(phone, holds) };
+        // A change names all the holders, so one that is queued could undo the one before it.
+        if let Some((OperationId(id), _)) = open(phone)?.first() {
+            let message = format!("operation {id} is still open; wait for it, or cancel it");
+            return Err(Kind::Busy.because(message));
+        }
         let mut holders = phone.holders()?;
         let waiting = match change {
             GuardianChange::Deal(waiting) => waiting,
@@ -145,7 +150,7 @@ pub struct Operations {
 enum Action {
     /// Stay online until an operation is done or refused
     Wait { id: u64 },
-    /// Give up an operation or recovery. One that guardians have seen may still win
+    /// Give up an operation. One that guardians have seen may still win
     Cancel { id: u64 },
 }
 
@@ -168,6 +173,13 @@ impl Operations {
             }
         }
     }
+}
+
+/// The operations that are neither done nor refused.
+pub fn open(phone: &mut Client) -> Result<Vec<(OperationId, OperationState)>> {
+    let mut open = phone.operations()?;
+    open.retain(|(_, s)| !matches!(s, OperationState::Done(_) | OperationState::Refused(_)));
+    Ok(open)
 }
 
 /// The state of operation `id`. A refusal is a failure.
@@ -205,8 +217,18 @@ pub fn describe(state: &OperationState) -> String {
 fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) -> Result<Report> {
     if wait {
         let spinner = globals.output.spinner("Waiting for guardians");
+        let mut shown = Vec::new();
         phone.wait_until(|phone| {
             spinner.tick();
+            // This command may have the phone to itself, so it shows the codes to read out.
+            let own = phone.own_journal()?;
+            for question in phone.questions()? {
+                if Some(question.journal) == own && !shown.contains(&question.id) {
+                    let line = format!("{}. Code: {}", requests::subject(&question), question.code);
+                    spinner.suspend(|| globals.output.hint(&line));
+                    shown.push(question.id);
+                }
+            }
             Ok(match state(phone, id)? {
                 OperationState::Done(_) => Ok(()),
                 state => Err(format!("operation {} is {}", id.0, describe(&state))),

@@ -112,7 +112,8 @@ fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String
     lines
 }
 
-fn subject(Question { asker, owner, subject, .. }: &Question) -> String {
+/// Who asks for what.
+pub fn subject(Question { asker, owner, subject, .. }: &Question) -> String {
     match subject {
         Subject::Recovery => format!("\"{asker}\" asks to recover {owner}'s identity"),
         Subject::Holders { .. } => format!("\"{asker}\" asks to set {owner}'s guardians"),

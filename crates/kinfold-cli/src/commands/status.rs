@@ -1,7 +1,7 @@
 //! `status`.
 
 use indicatif::HumanBytes;
-use kinfold::{Answer, Member, OperationState, Phase, Role, Status};
+use kinfold::{Answer, Member, Phase, Role, Status};
 use serde_json::json;
 
 use super::{id, journal_of, operations, statuses};
@@ -25,8 +25,7 @@ impl ShowStatus {
         let (card, relays, own) = (phone.card()?, phone.relays()?, phone.own_journal()?);
         let (own, held): (Vec<_>, Vec<_>) =
             statuses(&mut phone)?.into_iter().partition(|status| Some(status.journal) == own);
-        let mut open = phone.operations()?;
-        open.retain(|(_, s)| !matches!(s, OperationState::Done(_) | OperationState::Refused(_)));
+        let open = operations::open(&mut phone)?;
         let requests = phone.questions()?.iter().filter(|q| q.answer == Answer::Open).count();
         let serving = !phone.is_alone();
 
@@ -70,7 +69,9 @@ pub fn members(status: &Status) -> Vec<String> {
         None => String::new(),
     };
     let row = |m: &Member| [m.name.clone(), word(m.role), format!("{:.12}", m.phone), holds(m)];
-    table(["NAME", "ROLE", "PHONE", "HOLDS"], status.members.iter().map(row))
+    let mut members: Vec<_> = status.members.iter().collect();
+    members.sort_by_key(|member| (member.role, &member.name));
+    table(["NAME", "ROLE", "PHONE", "HOLDS"], members.into_iter().map(row))
 }
 
 fn journal(status: &Status) -> Vec<String> {

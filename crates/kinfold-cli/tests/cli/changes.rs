@@ -8,10 +8,14 @@ use serde_json::Value;
 
 use crate::support::{World, member, str};
 
-/// Each of `guardians` waits for a question, and says yes.
+/// Each of `guardians` waits for a proposed change, and says yes.
 pub fn approve_open(world: &World, guardians: &[&str]) {
     let open = |now: &Value| {
-        now["requests"].as_array().unwrap().iter().find(|one| one["answer"] == "open").cloned()
+        let asked = now["requests"].as_array().unwrap().iter();
+        asked
+            .filter(|one| one["subject"] != "recovery")
+            .find(|one| one["answer"] == "open")
+            .cloned()
     };
     for guardian in guardians {
         let asked = world.until(guardian, &["requests"], |now| open(now).is_some()).unwrap();
@@ -70,7 +74,13 @@ fn all_five_guardians_change_at_once_and_the_new_ones_restore() {
     }
     let id = world.ok(OWNER, &change)["operation"].to_string();
     world.fails(Kind::Busy, OWNER, &["operations", "wait", &id, "--timeout", "300ms"]);
-    approve_open(&world, &GUARDIANS[..3]);
+    world.fails(Kind::Busy, OWNER, &["guardians", "deal"]);
+    let asked = |name| world.until(name, &["requests"], |now| now["requests"][0].is_object());
+    let code = text(&asked(OWNER).unwrap()["requests"][0]["code"]);
+    for guardian in &GUARDIANS[..3] {
+        asked(guardian).unwrap();
+        world.ok(guardian, &["approve", &code]);
+    }
     world.ok(OWNER, &["operations", "wait", &id]);
     let listed = world.ok(OWNER, &["guardians"]);
     assert!(member(&listed, "bob").is_null() && member(&listed, "kit")["role"] == "guardian");

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod care;
 mod changes;
 mod fleet;
 mod local;
