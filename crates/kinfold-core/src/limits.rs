@@ -66,6 +66,7 @@ pub struct Limits {
     /// Facts held for one journal: 256 MiB. Past it, saves and peers are answered `full`.
     pub journal_bytes_max: u64,
     /// Facts held for all journals: 16 GiB on a phone, 1 TiB on a relay. Past it, `full`.
+    /// Past half of it, a relay drops the bodies of facts that every member holds.
     pub total_bytes_max: u64,
     /// Journals that a phone holds: 256. A further invitation is refused. Unused by relays.
     pub journals_max: usize,

@@ -50,6 +50,8 @@ pub(crate) enum Table {
     Older = 16,
     /// On a device, by phone: an acceptance that has no seat yet.
     Admitted = 17,
+    /// On a relay, by branch and last position: a pruned run that was taken back.
+    Refill = 18,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

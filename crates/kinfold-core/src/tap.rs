@@ -63,6 +63,7 @@ pub fn describe(frame: &[u8]) -> String {
         Message::Facts { runs, done } => {
             format!("{} runs{}", runs.len(), if done { ", the last" } else { "" })
         }
+        Message::Refilled(runs) => format!("{} runs to refill", runs.len()),
         other => format!("{other:?}"),
     };
     messages(frame).map(describe).collect::<Vec<_>>().join("; ")

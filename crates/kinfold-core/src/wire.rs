@@ -63,6 +63,13 @@ pub(crate) enum Message {
     },
     /// The sender's quota for this journal is used up.
     Full,
+    /// A relay asks for facts that it pruned: from position `first`, on the way to `top`.
+    Refill {
+        top: Head,
+        first: u64,
+    },
+    /// Some of those facts, or none.
+    Refilled(Vec<Run>),
 }
 
 /// What a replica holds, in a size that does not depend on its history.
@@ -92,7 +99,7 @@ impl Message {
             Self::Summary(summary) => summary.tips.len() <= HEADS_MAX && summary.recent.is_sorted(),
             Self::Shelves(shelves) => shelves.items.is_sorted(),
             Self::Have(heads) | Self::Pull { have: heads, .. } => heads.len() <= 2 * HEADS_MAX,
-            Self::Facts { runs, .. } => runs.iter().all(Run::is_well_formed),
+            Self::Facts { runs, .. } | Self::Refilled(runs) => runs.iter().all(Run::is_well_formed),
             _ => true,
         }
     }

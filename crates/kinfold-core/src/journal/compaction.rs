@@ -106,7 +106,7 @@ impl Journal {
                     // Past a fork, the rest of this segment is not below `top`.
                     if self.below(top, at) == Some(Place { seq: at, ..place }) {
                         seq = seq.max(at + 1);
-                        if includes(spans, at) {
+                        if includes(spans, at) && !self.root.mailbox.pruned.has(place) {
                             self.root.bytes -= body.bytes().len() as u64;
                             *body = FactBody::Dropped(body.hash());
                         }

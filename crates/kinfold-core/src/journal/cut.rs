@@ -10,7 +10,7 @@ pub(crate) struct Place {
 }
 
 /// The highest position in each branch, or 0.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cut(Vec<u64>);
 
 impl Cut {
@@ -39,6 +39,13 @@ impl Cut {
     /// Adds all of `other`, and says whether anything was new.
     pub fn join(&mut self, other: &Self) -> bool {
         other.places().fold(false, |new, place| self.raise(place) | new)
+    }
+
+    /// Keeps only what `other` has too.
+    pub fn meet(&mut self, other: &Self) {
+        for (branch, seq) in self.0.iter_mut().enumerate() {
+            *seq = other.get(branch).min(*seq);
+        }
     }
 
     pub fn places(&self) -> impl Iterator<Item = Place> {

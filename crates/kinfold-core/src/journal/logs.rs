@@ -93,6 +93,22 @@ impl Journal {
         Ok(Some(all))
     }
 
+    /// What a peer that says it holds `heads` has of this replica's facts. Unless `exact`, a head
+    /// that is unknown here is taken to be ahead of its whole log.
+    pub fn cut_of(&self, rows: &mut Rows, heads: &[Head], exact: bool) -> Result<Cut> {
+        let mut cut = Cut::default();
+        for head in heads {
+            if let Some(place) = self.find(rows, head)? {
+                cut.join(&self.closure(rows, place)?.ancestors);
+            } else if !exact {
+                for (tip, _) in self.branches().filter(|(_, branch)| branch.tip.log == head.log) {
+                    cut.raise(tip);
+                }
+            }
+        }
+        Ok(cut)
+    }
+
     pub fn head_at(&self, rows: &mut Rows, place: Place) -> Result<Head> {
         let tip = self.root.branches[place.branch].tip;
         if place.seq == tip.seq {

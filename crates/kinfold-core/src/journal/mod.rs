@@ -7,6 +7,7 @@ mod commits;
 mod compaction;
 mod cut;
 mod logs;
+mod mailbox;
 mod poll;
 mod rebuild;
 mod runs;
@@ -69,6 +70,7 @@ pub(crate) struct Root {
     /// When something new last arrived from one of the owner's devices.
     pub owner_active_s: Option<u64>,
     pub local: Local,
+    pub mailbox: mailbox::Mailbox,
 }
 
 /// How far a phone has come with work that it can do again after losing its data folder.

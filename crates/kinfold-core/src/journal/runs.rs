@@ -146,14 +146,28 @@ impl Journal {
     }
 
     /// The next run that a peer holding `theirs` can store, main lane first. Adds it to `theirs`.
-    pub fn next_run(&self, rows: &mut Rows, theirs: &mut Cut, bulk: bool) -> Result<Option<Run>> {
-        let mut lacking: Vec<_> = self.branches().filter(|(tip, _)| !theirs.has(*tip)).collect();
-        lacking.retain(|(_, branch)| bulk || branch.tip.log.lane == Lane::Main);
-        lacking.sort_by_key(|(_, branch)| branch.tip.log.lane);
-        for (tip, branch) in lacking {
-            let seq = theirs.get(tip.branch).max(branch.start) + 1;
+    pub fn next_run(
+        &mut self,
+        rows: &mut Rows,
+        theirs: &mut Cut,
+        bulk: bool,
+    ) -> Result<Option<Run>> {
+        let lacking = self.branches().filter(|(tip, _)| !theirs.has(*tip));
+        let mut lacking: Vec<_> = lacking.map(|(tip, b)| (b.tip.log.lane, b.start, tip)).collect();
+        lacking.retain(|(lane, ..)| bulk || *lane == Lane::Main);
+        lacking.sort_by_key(|(lane, ..)| *lane);
+        for (_, start, tip) in lacking {
+            let seq = theirs.get(tip.branch).max(start) + 1;
             let Segment { index, mut run } = self.run_from(rows, Place { seq, ..tip })?;
-            if !theirs.covers(&index.lineage.ancestors) {
+            let (place, fits) = (Place { seq, ..tip }, theirs.covers(&index.lineage.ancestors));
+            if self.root.mailbox.pruned.has(place) {
+                let Some((run, last)) = self.refill(rows, place)?.filter(|_| fits) else {
+                    continue;
+                };
+                theirs.raise(last);
+                return Ok(Some(run));
+            }
+            if !fits {
                 continue;
             }
             // Neighbours travel under the signature of the last one.

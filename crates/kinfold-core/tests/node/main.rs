@@ -7,5 +7,6 @@ mod bounds;
 mod disks;
 mod index;
 mod links;
+mod mailboxes;
 mod saves;
 mod world;

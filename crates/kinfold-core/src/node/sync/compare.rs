@@ -58,6 +58,7 @@ impl Node {
         } else if chain == journal.root.chain && holds == journal.holds().short().to_le_bytes() {
             self.timers.cancel(Timer::Reopen(id, link));
             self.mark_fetched(id);
+            self.note_holdings(journal, link, None)?;
         } else if self.is_crowded(link) {
             self.answer_busy(link, id);
         } else if chain < journal.root.chain {
@@ -128,6 +129,7 @@ impl Node {
             self.send_summary(journal, link, false);
         }
         self.on_have(journal, link, &theirs.tips)?;
+        self.note_holdings(journal, link, Some(&theirs.tips))?;
         if theirs.shelved != journal.root.shelved {
             // Old receipts can be stored only after the facts that they name.
             match self.net.channel(journal.id, link) {

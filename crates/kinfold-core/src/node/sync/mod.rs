@@ -9,6 +9,7 @@ mod announce;
 mod compare;
 mod dial;
 mod link;
+mod refill;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -52,6 +53,8 @@ pub(super) struct Net {
 struct Topic {
     channels: Vec<Channel>,
     pull: Option<transfer::Pull>,
+    /// On a relay: whom it has asked for pruned facts, and when.
+    refill: Option<(LinkId, u64)>,
     /// Receipts that wait for the facts that they name.
     parked: Vec<Statement>,
     /// Whether a peer has sent the statements that this node lacked, in this wake.
@@ -208,6 +211,8 @@ impl Node {
             Message::Summary(summary) => self.on_summary(journal, link, summary),
             Message::Shelves(shelves) => self.on_shelves(journal, link, shelves),
             Message::Statement(statement) => self.on_statement(journal, link, statement),
+            Message::Refill { top, first } => self.on_refill(journal, link, top, first),
+            Message::Refilled(runs) => self.on_refilled(journal, link, &runs),
             Message::Have(heads) => self.on_have(journal, link, &heads),
             Message::Pull { have, exact, bulk } => self.on_pull(journal, link, &have, exact, bulk),
             Message::Facts { runs, done } => self.on_facts(journal, link, runs, done),

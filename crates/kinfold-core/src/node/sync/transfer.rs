@@ -4,7 +4,7 @@ use super::link::Serving;
 use super::{Access, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
-use crate::journal::{Admission, Cut, Journal, Place, Verdict};
+use crate::journal::{Admission, Journal, Place, Verdict};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, HOLDERS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
@@ -122,20 +122,7 @@ impl Node {
             self.answer_busy(link, journal.id);
             return Ok(());
         }
-        let mut theirs = Cut::default();
-        for head in have {
-            match journal.find(&mut self.rows, head)? {
-                Some(place) => {
-                    theirs.join(&journal.closure(&mut self.rows, place)?.ancestors);
-                }
-                None if exact => {}
-                None => {
-                    for (tip, _) in journal.branches().filter(|(_, b)| b.tip.log == head.log) {
-                        theirs.raise(tip);
-                    }
-                }
-            }
-        }
+        let theirs = journal.cut_of(&mut self.rows, have, exact)?;
         let serving = Serving { id: journal.id, theirs, bulk: bulk && !self.net.metered };
         if let Some(state) = self.net.links.get_mut(&link) {
             state.serving.push_front(serving);
@@ -155,6 +142,7 @@ impl Node {
                 done = run.is_none();
                 runs.extend(run);
             }
+            node.ask_refill(journal)?;
             Ok((encode(&(journal.id, Message::Facts { runs, done })), done))
         })
     }
@@ -220,7 +208,7 @@ impl Node {
         self.config.limits.total_bytes_max.saturating_sub(self.totals.bytes)
     }
 
-    fn admission(&self, journal: &Journal) -> Admission {
+    pub(super) fn admission(&self, journal: &Journal) -> Admission {
         // Holders allow a little more than devices write, so that deletes always fit.
         let quota_bytes = self.config.limits.journal_bytes_max;
         let left = |most: u64| most.saturating_sub(journal.root.bytes);

@@ -1,0 +1,123 @@
+//! A relay that is short of disk prunes its mailboxes, and asks members for what others lack.
+
+use super::Access;
+use crate::fact::Run;
+use crate::journal::{Cut, Journal, Place, Verdict};
+use crate::limits::STATEMENT_BYTES_MAX;
+use crate::node::Node;
+use crate::wire::Message;
+use crate::{Head, Lane, LinkId, Result};
+
+/// Another member is asked once a request has gone unanswered for this long.
+const REFILL_STALL_MS: u64 = 10_000;
+/// An answer takes no further runs once it is this large.
+const REFILL_BYTES_FULL: u64 = 512 << 10;
+
+impl Node {
+    /// On a relay: notes that the peer on `link` holds `tips`, or all that this relay does.
+    pub(super) fn note_holdings(
+        &mut self,
+        journal: &mut Journal,
+        link: LinkId,
+        tips: Option<&[Head]>,
+    ) -> Result<()> {
+        let short = self.totals.bytes > self.config.limits.total_bytes_max / 2;
+        let pruned = journal.root.mailbox.pruned.places().next().is_some();
+        let Some(peer) = self.net.links.get(&link).map(|link| link.peer) else { return Ok(()) };
+        if !self.is_relay() || !(short || pruned) {
+            return Ok(());
+        }
+        let holds = journal.cut_of(&mut self.rows, tips.unwrap_or(&journal.tips()), false)?;
+        journal.note_member(peer, holds, self.now.wall_s);
+        // An open agreement may be about to seat a phone that holds nothing.
+        if short && journal.poll(&mut self.rows)?.proposals.is_empty() {
+            journal.prune(&mut self.rows, self.now.wall_s)?;
+        }
+        self.ask_refill(journal)
+    }
+
+    /// Asks one connected member for the first gap that it can fill.
+    pub(super) fn ask_refill(&mut self, journal: &Journal) -> Result<()> {
+        let (mailbox, now_ms) = (&journal.root.mailbox, self.now.monotonic_ms);
+        let Some(topic) = self.net.topics.get_mut(&journal.id) else { return Ok(()) };
+        let waits =
+            |(link, at_ms)| self.net.links.contains_key(&link) && now_ms < at_ms + REFILL_STALL_MS;
+        if mailbox.gaps.is_empty() || topic.refill.is_some_and(waits) {
+            return Ok(());
+        }
+        let members = topic.channels.iter().filter(|channel| channel.access == Access::Full);
+        let mut members = members.filter_map(|c| Some((c.link, self.net.links.get(&c.link)?.peer)));
+        let can_fill = |(link, peer)| {
+            Some((link, *mailbox.gaps.iter().find(|gap| mailbox.is_held_by(peer, **gap))?))
+        };
+        let Some((link, gap)) = members.find_map(can_fill) else { return Ok(()) };
+        topic.refill = Some((link, now_ms));
+        let (top, first) = (Place { seq: mailbox.pruned.get(gap.branch), ..gap }, gap.seq);
+        let top = journal.head_at(&mut self.rows, top)?;
+        self.send(link, journal.id, &Message::Refill { top, first });
+        Ok(())
+    }
+
+    pub(super) fn on_refill(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        top: Head,
+        mut first: u64,
+    ) -> Result<()> {
+        let serves = !self.is_relay()
+            && !self.is_crowded(link)
+            && !(self.net.metered && top.log.lane == Lane::Bulk);
+        let top = journal.find(&mut self.rows, &top)?.filter(|_| serves);
+        let (mut runs, mut bytes) = (Vec::new(), 0);
+        while bytes < REFILL_BYTES_FULL
+            && let Some(place) = top.and_then(|top| journal.below(top, first))
+        {
+            let run = journal.run_from(&mut self.rows, place)?.run;
+            bytes += run.weight_bytes();
+            if bytes > STATEMENT_BYTES_MAX as u64 {
+                break;
+            }
+            // Past a fork, the rest of a stored run is not below `top`.
+            let on_the_way = |seq: &u64| {
+                top.and_then(|top| journal.below(top, *seq)) == Some(Place { seq: *seq, ..place })
+            };
+            first = (first..=run.last()).rfind(on_the_way).unwrap_or(first) + 1;
+            runs.push(run);
+        }
+        self.send(link, journal.id, &Message::Refilled(runs));
+        Ok(())
+    }
+
+    pub(super) fn on_refilled(
+        &mut self,
+        journal: &mut Journal,
+        link: LinkId,
+        runs: &[Run],
+    ) -> Result<()> {
+        let Some(topic) = self.net.topics.get_mut(&journal.id) else { return Ok(()) };
+        if topic.refill.take_if(|(asked, _)| *asked == link).is_none() {
+            return Ok(());
+        }
+        let others = topic.channels.iter().filter(|c| c.link != link && c.access == Access::Full);
+        let (others, mut progress): (Vec<_>, _) =
+            (others.map(|channel| channel.link).collect(), false);
+        for run in runs {
+            if run.weight_bytes() <= self.admission(journal).reserve_bytes {
+                let verdict = journal.offer_refill(&mut self.rows, run, self.now.wall_s)?;
+                progress |= self.count(verdict) == Verdict::Stored;
+            }
+        }
+        if progress {
+            for other in
+                others.into_iter().filter(|other| !self.is_crowded(*other)).collect::<Vec<_>>()
+            {
+                self.send(other, journal.id, &Message::Have(journal.tips()));
+            }
+        } else if let Some(state) = self.net.links.get(&link) {
+            // It is not asked again before its next comparison.
+            journal.note_member(state.peer, Cut::default(), self.now.wall_s);
+        }
+        self.ask_refill(journal)
+    }
+}

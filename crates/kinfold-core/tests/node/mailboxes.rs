@@ -1,0 +1,73 @@
+//! A relay that is short of disk keeps only what some member lacks.
+
+use crate::world::*;
+
+const RELAY: usize = PHONES;
+const NEW: usize = SPARE[0];
+
+/// Saves twelve photos through a relay that has room for about five.
+fn pruned_world() -> World {
+    let mut world = World::new(1);
+    world.peers[RELAY].config.limits.total_bytes_max = 2_000_000;
+    world.restart(RELAY);
+    for n in 0..12 {
+        world.only(&[]);
+        let saves = [
+            world.put(n % 2, &format!("photo-{n}"), &bytes(n as u8, 400_000)),
+            world.put(n % 2, "note", &[n as u8]),
+        ];
+        world.wake(&[n % 2, 2, 3, 4, 5, 6, OWNER, SECOND]);
+        assert!(saves.iter().all(|save| world.acked(n % 2, *save)), "photo {n}");
+    }
+    world.wake(&ROSTER);
+    assert!(world.counters(RELAY).held_bytes < 1_100_000);
+    world.peers[RELAY].config.limits.total_bytes_max = 8_000_000;
+    world.restart(RELAY);
+    world
+}
+
+fn assert_whole(world: &mut World, phone: usize) {
+    for n in 0..12 {
+        assert_eq!(world.settled(phone, &format!("photo-{n}")), [bytes(n, 400_000)]);
+    }
+    assert_eq!(world.settled(phone, "note"), [[11]]);
+}
+
+#[test]
+fn a_wiped_device_is_refilled_through_a_pruned_mailbox() {
+    let mut world = pruned_world();
+    world.only(&[]);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.wake(&[SECOND, 2, SECOND]);
+    assert_whole(&mut world, SECOND);
+    world.only(&[]);
+    world.wake(&[SECOND]);
+    assert!(world.counters(RELAY).held_bytes < 100_000, "it prunes again");
+}
+
+#[test]
+fn a_recovery_gets_everything_through_a_pruned_mailbox() {
+    for together in [true, false] {
+        let mut world = pruned_world();
+        let recovery = world.recover(NEW, &[2, 3, 4]);
+        if together {
+            world.only(&[2, 3, 4, NEW]);
+        } else {
+            (0..5).for_each(|_| world.wake(&[2, 3, 4, NEW]));
+        }
+        assert!(world.done(NEW, recovery));
+        assert_whole(&mut world, NEW);
+    }
+}
+
+#[test]
+fn a_pruned_relay_that_is_repaired_serves_no_empty_bodies() {
+    let mut world = pruned_world();
+    world.peers[RELAY].disk.rot(3).unwrap();
+    while world.call(RELAY, |node| node.scrub(u64::MAX)) != Ok(true) {}
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.wake(&[SECOND, 2, SECOND]);
+    assert_whole(&mut world, SECOND);
+}
