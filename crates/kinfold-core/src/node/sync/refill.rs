@@ -65,10 +65,8 @@ impl Node {
         top: Head,
         mut first: u64,
     ) -> Result<()> {
-        let serves = !self.is_relay()
-            && !self.is_crowded(link)
-            && !(self.net.metered && top.log.lane == Lane::Bulk);
-        let top = journal.find(&mut self.rows, &top)?.filter(|_| serves);
+        let waits = self.is_crowded(link) || (self.net.metered && top.log.lane == Lane::Bulk);
+        let top = journal.find(&mut self.rows, &top)?.filter(|_| !waits && !self.is_relay());
         let (mut runs, mut bytes) = (Vec::new(), 0);
         while bytes < REFILL_BYTES_FULL
             && let Some(place) = top.and_then(|top| journal.below(top, first))
