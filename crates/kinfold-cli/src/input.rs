@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::failure::{About, Kind, Result};
 
-/// The largest token, settings file or commit chain that is read.
+/// The largest token or commit chain that is read.
 const TEXT_BYTES_MAX: u64 = 64 << 20;
 /// The shortest start of a key or id that picks it out.
 const PREFIX_CHARS_MIN: usize = 6;

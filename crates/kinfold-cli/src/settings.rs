@@ -11,7 +11,6 @@ use kinfold::{Config, Contact, Listener, PeerKey, PhoneOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{About, Kind, Result};
-use crate::input;
 
 const FILE: &str = "phone.toml";
 
@@ -45,14 +44,7 @@ impl Settings {
             let message = "no phone is here; make one with `kinfold init NAME`, or pass --home";
             return Err(Kind::NotFound.because(message)).at(home);
         }
-        let text = input::text(&path)?;
-        let settings: Self = toml::from_str(&text)
-            .map_err(|error| {
-                let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
-                let line = before.matches('\n').count() + 1;
-                Kind::Invalid.because(format!("line {line}: {}", error.message()))
-            })
-            .at(&path)?;
+        let settings: Self = kinfold::read_toml(&path)?;
         settings.check().at(&path)?;
         Ok(settings)
     }
@@ -71,6 +63,11 @@ impl Settings {
         file.write_all(text.as_bytes()).and_then(|()| file.as_file().sync_all()).at(&path)?;
         file.persist_noclobber(&path).map_err(|failed| failed.error).at(&path)?;
         Ok(())
+    }
+
+    /// Takes back [`Self::create`], so that `init` can be tried again.
+    pub fn remove(home: &Path) -> Result<()> {
+        std::fs::remove_file(home.join(FILE)).at(home)
     }
 
     /// The options that open this phone, offline. Call it inside the runtime.

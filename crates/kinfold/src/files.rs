@@ -39,9 +39,19 @@ pub(crate) fn entropy() -> Result<[u8; 32]> {
     Ok(bytes)
 }
 
-pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?)
-        .map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))
+/// Reads a file of settings. An error is one line, which quotes the line at fault.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| {
+        let span = error.span().filter(|span| span.end > 0);
+        let place = span.and_then(|span| text.get(..span.start)).map(|before| {
+            let index = before.matches('\n').count();
+            let line = text.lines().nth(index).unwrap_or_default().trim();
+            format!(", line {} `{line:.60}`", index + 1)
+        });
+        let why = error.message().trim().replace('\n', " ");
+        Error::Invalid(format!("{}{}: {why}", path.display(), place.unwrap_or_default()))
+    })
 }
 
 /// Replaces a public file atomically and durably.

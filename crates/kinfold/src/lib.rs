@@ -33,7 +33,7 @@ pub mod vault;
 
 pub use driver::SyncReport;
 pub use error::{Error, Result};
-pub use files::open_key_file;
+pub use files::{open_key_file, read_toml};
 pub use hook::Hook;
 pub use kinfold_core::*;
 pub use net::{Listener, Routing, Traffic, process_traffic};

@@ -21,7 +21,7 @@ impl Init {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let home = globals.home()?;
         self.settings.create(&home)?;
-        let card = globals.phone()?.card()?;
+        let card = globals.phone().or_else(|why| Settings::remove(&home).and(Err(why)))?.card()?;
         Ok(Report::new(card_json(&card))
             .line(format!("Made the phone {} in {}.", card.name, home.display()))
             .hint_if(

@@ -100,6 +100,21 @@ fn failures_have_their_exit_codes() {
 }
 
 #[test]
+fn a_mistake_in_settings_is_named_and_can_be_put_right() {
+    let world = World::empty();
+    let relay = format!("--relay={}@127.0.0.1:1", "ab".repeat(32));
+    assert!(world.fails(Kind::Invalid, OWNER, &["init", OWNER, &relay, &relay]).contains("twice"));
+    world.ok(OWNER, &["init", OWNER, &relay]);
+
+    let path = world.home("ann/phone.toml");
+    fs::write(&path, "\u{feff}name = 'Zoë'\r\n").unwrap();
+    assert_eq!(world.ok(OWNER, &["card"])["name"], "Zoë");
+    fs::write(&path, "name = 'Zoë'\r\nrelais = []\r\n").unwrap();
+    let why = world.fails(Kind::Invalid, OWNER, &["card"]);
+    assert!(why.contains("line 2 `relais = []`: unknown field") && !why.contains('\n'), "{why}");
+}
+
+#[test]
 fn hostile_keys_reach_neither_the_terminal_nor_other_folders() {
     let world = World::draft();
     let outside = world.home("outside");
