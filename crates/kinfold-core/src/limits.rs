@@ -72,7 +72,8 @@ pub struct Limits {
     pub journals_max: usize,
     /// Journals kept decoded in memory, about 6 KiB each: 64 on a phone, 8,192 on a relay.
     pub cached_journals_max: usize,
-    /// Open links: 512 on a phone, 200,000 on a relay. A further one is answered `busy`.
+    /// Open links: 512 on a phone, 200,000 on a relay. A further one takes the place of a link
+    /// that has been idle for 5 s, or else is answered `busy`.
     pub links_max: usize,
     /// Journals open on all links together, about 200 bytes each: 8,192 on a phone, 1,000,000 on
     /// a relay. Past it, `busy`.

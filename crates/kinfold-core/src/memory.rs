@@ -87,6 +87,12 @@ impl MemoryDisk {
         self.lock().now = Snapshot { copied: true, ..snapshot.clone() };
     }
 
+    /// Puts back both from a block-level snapshot, which the vault cannot notice.
+    pub fn restore_blocks(&self, snapshot: &Snapshot) {
+        self.restore_data(snapshot);
+        self.lock().now = snapshot.clone();
+    }
+
     /// Damages one durable row, chosen by `pick`, so that reading it fails. Returns its key.
     pub fn rot(&self, pick: u64) -> Option<Vec<u8>> {
         let durable = self.snapshot().rows;

@@ -21,7 +21,7 @@ impl Node {
         }
         self.catch_up(journal)?;
         if self.keeper.record(journal.id)?.behind {
-            return Ok(());
+            return self.act_while_behind(journal);
         }
         // A phone fetches before it signs: a peer may hold proof that its vault is stale (R15).
         let may_sign = self.net.has_fetched(journal.id) && !journal.root.halted;
@@ -31,6 +31,23 @@ impl Node {
         }
         if self.own_journal() == Some(journal.id) {
             self.serve_owner(journal, may_sign)?;
+        }
+        self.retire_if_free(journal)
+    }
+
+    /// What a phone may do though it lacks what its seat vouched for, and may never get it: take a
+    /// fresh seat, which has vouched for nothing, and notice that it has no seat left (R14).
+    fn act_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        if journal.root.chain < record.chain.max(1) || record.retired {
+            return Ok(());
+        }
+        let seated = record.seat_in(&journal.epoch).is_some();
+        if record.unseated.is_some() && self.net.has_fetched(journal.id) && !journal.root.halted {
+            self.confirm_deals(journal)?;
+        }
+        if !seated && self.own_journal() == Some(journal.id) {
+            self.serve_owner(journal, false)?;
         }
         self.retire_if_free(journal)
     }
@@ -132,7 +149,14 @@ impl Node {
         if seated || role != record.role || contacts.is_some() || record.identity.is_none() {
             let record: &mut Record = self.keeper.record_mut(journal.id)?;
             (record.role, record.identity) = (role, Some(epoch.identity));
-            record.unseated = record.unseated.filter(|_| !seated);
+            if let Some(fresh) = record.unseated.take_if(|_| seated)
+                && record.behind
+                && role != Role::Device
+            {
+                // Its earlier seats may still owe closings, which they can no longer give in full.
+                record.seats.retain(|seat| *seat == fresh);
+                record.guardian.held.clear();
+            }
             if let Some(contacts) = contacts {
                 record.contacts = contacts;
             }

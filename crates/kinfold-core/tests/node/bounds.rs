@@ -130,6 +130,20 @@ fn full_queues_in_both_directions_answer_busy_and_do_not_deadlock() {
 }
 
 #[test]
+fn idle_links_give_way_to_phones_that_wait() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.peers[PHONES].config.limits.links_max = 2;
+    world.restart(PHONES);
+    world.only(&[2, 3]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.only(&[OWNER, 2, 3, 4]);
+    world.run_for(60_000);
+    assert_eq!(world.counters(PHONES).facts_stored, 1);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
 fn a_long_history_makes_no_wake_larger_and_its_replay_changes_nothing() {
     let mut world = World::new(1);
     let mut wake_bytes = Vec::new();

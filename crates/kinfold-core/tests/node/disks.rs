@@ -205,6 +205,41 @@ fn a_guardian_with_a_stale_vault_is_seated_afresh() {
 }
 
 #[test]
+fn a_guardian_that_lacks_what_exists_nowhere_is_seated_afresh() {
+    let mut world = World::new(0);
+    world.only(&[SECOND, 2]);
+    world.put(SECOND, "note", b"only these two have it");
+    world.run();
+    world.only(&[]);
+    world.peers[2].disk.wipe();
+    world.restart(2);
+    world.only(&[OWNER, 2, 3, 4, 5]);
+    assert_eq!(world.status(2).phase, Phase::CatchingUp);
+    let change = crate::agreement::change_guardians(&mut world, &[3, 4, 5, 6], &[2]);
+    world.run();
+    world.approve_all(&[3, 4, 5]);
+    world.run();
+    assert!(world.done(OWNER, change));
+    assert_eq!(world.status(2).phase, Phase::Active);
+}
+
+#[test]
+fn a_wiped_device_learns_that_it_was_removed() {
+    let mut world = World::new(1);
+    world.put(SECOND, "note", b"hello");
+    world.run();
+    world.set_online(SECOND, false);
+    let rotation = world.propose(SECOND, Operation::Rotate);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    world.wake(&[SECOND]);
+    assert_eq!(world.status(SECOND).phase, Phase::Removed);
+    assert!(matches!(world.operation(SECOND, rotation), OperationState::Refused(_)));
+}
+
+#[test]
 fn a_guardian_that_hears_a_receipt_of_its_own_that_it_forgot_stops_signing() {
     let mut world = World::new(2);
     let image = world.peers[2].disk.snapshot();

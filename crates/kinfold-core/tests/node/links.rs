@@ -49,6 +49,28 @@ fn a_recovery_over_short_windows_shows_progress_and_resumes() {
 }
 
 #[test]
+fn offers_on_dead_links_do_not_keep_a_mailbox_from_a_live_one() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "note", b"hi");
+    for _ in 0..5 {
+        world.frames.clear();
+        world.set_online(OWNER, true);
+        let offers = |(from, _, frame): &(_, _, Vec<u8>)| {
+            *from == OWNER && tap::describe(frame).contains("summary")
+        };
+        while !world.frames.iter().any(offers) {
+            world.run_frames(1);
+        }
+        world.vanish(OWNER);
+        world.run_for(100);
+    }
+    world.set_online(OWNER, true);
+    world.run_for(15_000);
+    assert_eq!(world.counters(PHONES).facts_stored, 1);
+}
+
+#[test]
 fn wrong_clocks_change_no_state() {
     let mut world = World::new(2);
     for (turn, years) in [-50, 30, 0, -1, 200].into_iter().enumerate() {

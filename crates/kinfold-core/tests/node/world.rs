@@ -194,6 +194,12 @@ impl World {
         self.poke(index, |node| node.set_online(online));
     }
 
+    /// Takes a phone offline without its peers noticing.
+    pub fn vanish(&mut self, index: usize) {
+        self.links.retain(|_, (a, b)| *a != index && *b != index);
+        self.set_online(index, false);
+    }
+
     /// Leaves exactly these phones online, and runs until nothing more happens.
     pub fn only(&mut self, phones: &[usize]) {
         for index in (0..PHONES).filter(|index| !phones.contains(index)) {

@@ -1,7 +1,8 @@
 //! What a phone's user does for other people: accept invitations, give links and approve.
 
 use kinfold_core::{
-    Answer, DiskError, Error, Hash, Invitation, JournalId, PeerKey, Phase, Request, Result, Subject,
+    Answer, DiskError, Error, Hash, Invitation, JournalId, PeerKey, Phase, Request, Result, Role,
+    Subject,
 };
 
 use super::letter::{Ask, Body, Reply};
@@ -93,7 +94,9 @@ fn join(
     let own = turn.node.card()?.contact.key;
     if seated.contains(&own) {
         let phase = tolerate(turn.node.status(invitation.journal))?.map(|status| status.phase);
-        if phase.is_some_and(|phase| phase != Phase::SeatLost) {
+        // What a guardian lacks may exist nowhere, and then only a fresh seat makes it count again.
+        let behind = phase == Some(Phase::CatchingUp) && invitation.role == Role::Guardian;
+        if phase.is_some_and(|phase| phase != Phase::SeatLost) && !behind {
             return Ok(Reply::Seated(own));
         }
     }

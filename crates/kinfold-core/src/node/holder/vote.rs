@@ -73,11 +73,13 @@ impl Node {
     }
 
     /// Says that it is ready for each proposed deal whose share is good and whose heads it holds.
-    pub(super) fn confirm_deals(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn confirm_deals(&mut self, journal: &mut Journal) -> Result<()> {
         let poll = journal.poll(&mut self.rows)?;
         for (id, proposal) in &poll.proposals {
             if let Some(Change::Deal { circle, deal, heads }) = proposal.change()
-                && let Some((index, seat)) = self.keeper.record(journal.id)?.guardian_in(circle)
+                && let record = self.keeper.record(journal.id)?
+                && let Some((index, seat)) = record.guardian_in(circle)
+                && (!record.behind || record.unseated == Some(seat))
                 && !poll.ready.contains(&(*id, seat))
                 && journal.find_all(&mut self.rows, heads)?.is_some()
                 && let Some(share) = self.open_share(journal.id, deal, (index, seat))

@@ -12,6 +12,10 @@ use crate::{JournalId, LinkId, Output, PeerKey, Result};
 
 /// A link is closed once its peer has owed an answer for this long and made no progress.
 const STALL_MS: u64 = 30_000;
+/// At its limit, a node gives a link's place to another peer once it has been idle for this long.
+const SPARE_AFTER_MS: u64 = 5_000;
+/// How many links it looks at, in turn, to find one.
+const SWEEP_LINKS: usize = 32;
 /// A relay asks for a confirmation once this much is unconfirmed.
 const UNCONFIRMED_BYTES_MAX: u64 = 16 << 10;
 /// A peer that lets this much pile up is asking without reading.
@@ -26,6 +30,8 @@ pub(super) struct Link {
     pub serving: VecDeque<Serving>,
     /// When facts last arrived.
     pub facts_ms: u64,
+    /// When a frame last arrived.
+    pub frame_ms: u64,
     /// Encoded messages, each with the journal that waits for its answer.
     queue: VecDeque<(Vec<u8>, Option<JournalId>)>,
     queued_bytes: usize,
@@ -68,15 +74,13 @@ impl Node {
         if !self.net.online && !self.is_relay() {
             return self.outputs.push(Output::Close(link));
         }
-        let over = self.net.links.len() >= self.config.limits.links_max;
+        let over = self.net.links.len() >= self.config.limits.links_max && !self.make_room();
+        let now_ms = self.now.monotonic_ms;
         self.net
             .links
-            .insert(link, Link { peer, heard_ms: self.now.monotonic_ms, ..Link::default() });
+            .insert(link, Link { peer, heard_ms: now_ms, frame_ms: now_ms, ..Link::default() });
         if over {
-            self.answer_busy(link, JournalId::default());
-            let (frame, _) = self.take_queue(link);
-            self.finish_frame(link, frame, false);
-            self.close_link(link);
+            self.turn_away(link);
             self.dial_failed(peer);
         } else {
             self.connected(link, peer);
@@ -129,6 +133,7 @@ impl Node {
         state.confirmed = header.received_bytes;
         self.net.in_flight_bytes += state.in_flight_bytes();
         state.received += frame.len() as u64;
+        state.frame_ms = self.now.monotonic_ms;
         state.owes_confirmation |= header.awaits;
         state.owes_answer |= header.awaits;
         self.wake_link(link);
@@ -161,6 +166,23 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Ends one link that has long had nothing to do, if it finds one. Otherwise the peers that came
+    /// first, and those that vanished, would keep the rest out for good.
+    pub(super) fn make_room(&mut self) -> bool {
+        let (links, from) = (&self.net.links, self.net.swept);
+        let mut spare = None;
+        for (link, state) in
+            links.range(LinkId(from)..).chain(links.range(..LinkId(from))).take(SWEEP_LINKS)
+        {
+            self.net.swept = link.0.wrapping_add(1);
+            if state.is_idle() && state.frame_ms + SPARE_AFTER_MS <= self.now.monotonic_ms {
+                spare = Some(*link);
+                break;
+            }
+        }
+        spare.inspect(|link| self.turn_away(*link)).is_some()
     }
 
     pub(super) fn mark_fetched(&mut self, id: JournalId) {
@@ -308,6 +330,14 @@ impl Node {
         self.counters.frames_sent += 1;
         self.counters.bytes_sent += frame.len() as u64;
         self.outputs.push(Output::Send(link, frame));
+    }
+
+    /// Says `busy` and ends the link.
+    fn turn_away(&mut self, link: LinkId) {
+        self.answer_busy(link, JournalId::default());
+        let (frame, _) = self.take_queue(link);
+        self.finish_frame(link, frame, false);
+        self.close_link(link);
     }
 
     fn has_window(&self) -> bool {

@@ -43,6 +43,8 @@ pub(super) struct Net {
     ready: VecDeque<LinkId>,
     /// Links whose facts wait for the node's window.
     starved: VecDeque<LinkId>,
+    /// Where the next search for an idle link starts.
+    swept: u64,
     channels: usize,
     transfers: usize,
     queued_bytes: usize,
@@ -223,6 +225,9 @@ impl Node {
     fn join(&mut self, journal: &Journal, link: LinkId) -> Result<bool> {
         if self.net.channel(journal.id, link).is_some() {
             return Ok(true);
+        }
+        if self.net.channels >= self.config.limits.channels_max {
+            self.make_room();
         }
         let Some(state) = self.net.links.get_mut(&link) else { return Ok(false) };
         if state.journals.len() >= LINK_CHANNELS_MAX

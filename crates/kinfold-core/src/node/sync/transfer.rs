@@ -1,5 +1,7 @@
 //! Pulling facts from one peer at a time, and serving the pulls of others.
 
+use std::cmp::Reverse;
+
 use super::link::Serving;
 use super::{Access, Net, Topic};
 use crate::fact::Run;
@@ -227,7 +229,10 @@ impl Node {
         };
         let open = topic.channels.iter().filter(|c| !c.paused && c.access == Access::Full);
         let links = open.filter(|c| c.incomplete || !c.offered.is_empty()).map(|c| c.link);
-        for link in links.collect::<Vec<_>>() {
+        // Phones vanish without a goodbye, so the peer that spoke last is the likeliest to answer.
+        let mut links: Vec<_> = links.collect();
+        links.sort_by_key(|link| Reverse(self.net.links.get(link).map(|link| link.frame_ms)));
+        for link in links {
             if !self.wants(journal, link)? {
                 if self.net.channel(journal.id, link).is_some_and(|channel| channel.incomplete) {
                     self.reopen(journal, link)?;
