@@ -17,7 +17,7 @@ use kinfold::Key;
 
 use crate::cluster::{Cluster, acknowledged};
 
-const SAVES: usize = 1500;
+const SAVES: usize = 1000;
 /// Lets the two slower guardians finish before the next measurement.
 const REST: Duration = Duration::from_millis(8);
 

@@ -163,6 +163,7 @@ impl Driver {
     }
 
     fn receive(&mut self, delivery: Delivery) {
+        self.waiters.recheck();
         if let Arrival::List(list) = &delivery.arrival {
             self.adopt(list);
         } else if let Ok(Live { node, network: Some(network), .. }) = &mut self.node
@@ -176,19 +177,19 @@ impl Driver {
     fn flush(&mut self) {
         self.update_online();
         while let Ok(live) = &mut self.node {
-            let outputs = match live.node.flush() {
+            // Showing an acknowledgement binds the vault, so ask now and share the receipt's flush.
+            let settled = self.waiters.settle(&mut live.node, &mut self.answers);
+            let outputs = match settled.map_err(Into::into).and_then(|()| live.node.flush()) {
                 Ok(outputs) => outputs,
                 Err(kinfold_core::Error::Disk(error)) => return self.fail(error),
                 Err(error) => return self.fail(DiskError::Failed(error.to_string())),
             };
             self.answers.drain(..).for_each(|answer| answer(None));
-            let mut more = live.dispatch(outputs, &mut *self.owner, &mut self.waiters);
-            match self.waiters.settle(&mut live.node, &mut self.answers) {
-                Ok(()) => more |= !self.answers.is_empty(),
-                Err(error) => return self.fail(error),
-            }
+            let more = live.dispatch(outputs, &mut *self.owner, &mut self.waiters);
             if !more {
                 live.network.iter_mut().for_each(Network::release);
+            }
+            if !more && !self.waiters.is_stale() {
                 break;
             }
         }

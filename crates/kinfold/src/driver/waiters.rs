@@ -104,6 +104,11 @@ impl Waiters {
         self.wakes.iter().filter_map(|wake| wake.deadline).chain(poll).min()
     }
 
+    /// Whether someone waits for something that may have happened.
+    pub(super) fn is_stale(&self) -> bool {
+        self.stale && !(self.operations.is_empty() && self.saves.values().all(BTreeMap::is_empty))
+    }
+
     pub(super) fn recheck(&mut self) {
         self.stale = true;
     }
