@@ -29,6 +29,11 @@ impl RelayList {
         if version == 0 {
             return Err(Error::Invalid("the versions of a relay list start at 1".into()));
         }
+        if relays.is_empty() {
+            return Err(Error::Invalid(
+                "phones that took an empty relay list would never get another".into(),
+            ));
+        }
         check_relays(&relays)?;
         Ok(Self { version, signature: operator.sign(&digest(version, &relays)), relays })
     }
@@ -105,6 +110,7 @@ mod tests {
 
     #[test]
     fn relays_that_cannot_be_dialled_are_refused() {
+        assert!(RelayList::sign(1, Vec::new(), &SigningSecret::from_bytes([1; 32])).is_err());
         assert!(check_relays(&[relay(1, "localhost:1"), relay(2, "[::1]:2")]).is_ok());
         assert!(check_relays(&[relay(1, "localhost:1"), relay(1, "localhost:2")]).is_err());
         for address in ["localhost", ":1", "localhost:70000"] {

@@ -161,3 +161,27 @@ fn a_phone_outside_the_roster_is_given_nothing() {
         assert_eq!((world.status(NEW).identity, world.status(NEW).facts), (None, 0));
     }
 }
+
+#[test]
+fn a_relay_gets_nothing_while_it_is_off_the_list_and_serves_again_once_it_is_back() {
+    let mut world = World::new(1);
+    let relays = world.peers[OWNER].config.relays.clone();
+    let stored = |world: &mut World| world.call(PHONES, |node| Ok(node.counters().facts_stored));
+    let list = |world: &mut World, relays: &[Contact]| {
+        let set = |node: &mut Node| {
+            node.set_relays(relays.to_vec());
+            Ok(())
+        };
+        world.call(OWNER, set).unwrap();
+    };
+    world.only(&[OWNER]);
+    let before = stored(&mut world).unwrap();
+    list(&mut world, &[]);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    assert_eq!(stored(&mut world), Ok(before));
+
+    list(&mut world, &relays);
+    world.run();
+    assert_eq!(stored(&mut world), Ok(before + 1));
+}

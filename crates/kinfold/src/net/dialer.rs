@@ -110,7 +110,9 @@ impl Dialer {
         }
     }
 
+    /// New links get gateways from the new list. The old connections end with their links.
     pub fn relays_changed(&mut self) {
+        self.gateways = Default::default();
         self.unroutable.clear();
         self.switched.clear();
     }

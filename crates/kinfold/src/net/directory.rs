@@ -84,7 +84,8 @@ mod tests {
     #[test]
     fn only_a_newer_list_of_the_operator_is_adopted() {
         let [operator, stranger] = [1, 2].map(|byte| SigningSecret::from_bytes([byte; 32]));
-        let list = |version, signer| RelayList::sign(version, Vec::new(), signer).unwrap();
+        let relay = Contact { key: PeerKey([3; 32]), address: Some("localhost:1".into()) };
+        let list = |version, signer| RelayList::sign(version, vec![relay.clone()], signer).unwrap();
         let directory = Directory::new(Vec::new(), Some(PeerKey(operator.public())));
         assert!(directory.adopt(&list(2, &operator)));
         assert!(!directory.adopt(&list(1, &operator)));

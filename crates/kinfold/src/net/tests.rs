@@ -254,8 +254,12 @@ async fn a_phone_that_does_not_read_loses_its_link_and_holds_up_no_other() {
     let mut links = Vec::new();
     for phone in [&slow, &quick] {
         let mut socket = phone.host.dial(&gateway).await.unwrap();
-        socket.write_all(&record(Kind::Open, 1, &prefix(target.key))).await.unwrap();
-        links.push((socket, relays[1].accept(phone.key()).await));
+        let opening =
+            [record(Kind::Open, 1, &prefix(target.key)), record(Kind::Frame, 1, b"hello")];
+        socket.write_all(&opening.concat()).await.unwrap();
+        let link = relays[1].accept(phone.key()).await;
+        relays[1].expect_frame(link.0, b"hello").await;
+        links.push((socket, link));
     }
     let [(_, (slow_link, to_slow)), (quick_socket, (_, to_quick))] = &mut links[..] else {
         panic!()

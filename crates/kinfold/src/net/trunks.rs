@@ -35,10 +35,8 @@ impl Trunks {
             None => None,
         };
         match onward {
-            Some(onward) => {
-                onward.connection.writable.notify_one();
-                link.connection.divert(link.number, onward);
-            }
+            // The writer is not woken: the opening leaves in one packet with the first frame.
+            Some(onward) => link.connection.divert(link.number, onward),
             None => link.close(Kind::Close),
         }
     }

@@ -60,13 +60,15 @@ async fn all_relays_are_replaced_under_load_by_signed_lists() {
     let path = folder.path().join("relays.toml");
     let secret = SigningSecret::from_bytes([9; 32]);
     let operator = Some(PeerKey(secret.public()));
-    RelayList::sign(1, Vec::new(), &secret).unwrap().save(&path).unwrap();
-    let mut cluster = Cluster::start_with(5, |options| {
-        (options.relay_list, options.operator) = (Some(path.clone()), operator);
-    })
-    .await;
+    let mut cluster = Cluster::start(5).await;
     let all = cluster.contacts.clone();
     RelayList::sign(2, all[..2].to_vec(), &secret).unwrap().save(&path).unwrap();
+    for index in 0..all.len() {
+        cluster.relays[index].close().await.unwrap();
+        let relay_list = Some(path.clone());
+        let options = RelayOptions { relay_list, operator, ..cluster.relay_options(index) };
+        cluster.relays[index] = Relay::start(options).await.unwrap();
+    }
     // The app ships with the first two.
     cluster.contacts.truncate(2);
     let open = async |name: &str| {

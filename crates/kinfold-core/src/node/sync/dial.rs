@@ -50,9 +50,16 @@ impl Node {
         }
     }
 
-    /// Replaces the list of relays.
+    /// Replaces the list of relays, and ends the links of peers that join or leave it, because
+    /// what they may read has changed.
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
-        self.config.relays = relays;
+        let before = std::mem::replace(&mut self.config.relays, relays);
+        let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
+        let changed = |peer| lists(&before, peer) != lists(&self.config.relays, peer);
+        let links = self.net.links.iter().filter(|(_, link)| changed(link.peer));
+        for link in links.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close_link(link);
+        }
         self.net.topics.values_mut().for_each(|topic| topic.mailboxes.clear());
         self.due.extend(self.journals());
     }
