@@ -29,6 +29,8 @@ pub struct Invitation {
     /// The owner's name.
     pub owner: String,
     pub(crate) identity: Option<IdentityId>,
+    /// The genesis and commits that the inviter held.
+    pub(crate) chain: u64,
     pub(crate) contacts: Vec<Contact>,
 }
 

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::cut::{Cut, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment, SegmentIndex};
 pub(crate) use self::poll::Poll;
+pub(crate) use self::rebuild::Kept;
 pub(crate) use self::runs::Admission;
 use crate::fact::Run;
 use crate::roster::Epoch;

@@ -8,23 +8,37 @@ use crate::rows::{RowKey, Rows, Table};
 use crate::statement::Statement;
 use crate::{JournalId, Result};
 
+/// What a rebuild keeps, of all that still checks.
+#[derive(Clone, Copy)]
+pub(crate) struct Kept<'a> {
+    /// How many of the genesis and commits.
+    pub chain: u64,
+    /// If set, the facts, and the statements for which it holds.
+    pub rest: Option<&'a dyn Fn(&Statement) -> bool>,
+}
+
+impl Kept<'_> {
+    pub const ALL: Self = Self { chain: u64::MAX, rest: Some(&|_| true) };
+    pub const COMMITS: Self = Self { chain: u64::MAX, rest: None };
+}
+
 impl Journal {
-    /// Rebuilds, under prefix `new`, the commits under prefix `old` that still check, and with
-    /// `whole` the facts and statements too. The old rows go.
-    pub fn rebuild(rows: &mut Rows, old: u64, new: u64, whole: bool) -> Result<Option<Self>> {
+    /// Rebuilds under prefix `new` the journal under prefix `old`, whose rows go.
+    pub fn rebuild(rows: &mut Rows, old: u64, new: u64, kept: Kept<'_>) -> Result<Option<Self>> {
         let mut rebuilt = None;
         let beginning = |number| RowKey::new(old, Table::Beginning).number(number);
         if let Some(Beginning::Genesis(genesis)) = rows.get(&beginning(0))? {
             let mut journal = Self::empty(JournalId::of(genesis.founding_key));
             while let number = journal.root.chain
+                && number < kept.chain
                 && let Some(next) = rows.get(&beginning(number))?
                 && journal.offer_beginning(rows, number, &next, || new)? == Verdict::Stored
             {
                 journal.news.clear();
             }
-            if whole {
+            if let Some(keeps) = kept.rest {
                 journal.replay_runs(rows, old)?;
-                journal.replay_statements(rows, old)?;
+                journal.replay_statements(rows, old, keeps)?;
             }
             journal.news.clear();
             journal.save(rows)?;
@@ -59,11 +73,18 @@ impl Journal {
         Ok(())
     }
 
-    fn replay_statements(&mut self, rows: &mut Rows, old: u64) -> Result<()> {
+    fn replay_statements(
+        &mut self,
+        rows: &mut Rows,
+        old: u64,
+        keeps: &dyn Fn(&Statement) -> bool,
+    ) -> Result<()> {
         let mut from = RowKey::new(old, Table::Statement);
         let to = from.clone().end();
         while let Some((key, statement)) = rows.scan::<Statement>(&from, &to, 1)?.pop() {
-            self.offer_statement(rows, &statement)?;
+            if keeps(&statement) {
+                self.offer_statement(rows, &statement)?;
+            }
             self.news.clear();
             from = key.next();
         }

@@ -6,8 +6,8 @@ use super::binding::{Keeper, Standing};
 use super::timers::{Timer, Timers};
 use super::{Node, Totals};
 use crate::crypto::Rng;
-use crate::journal::Journal;
-use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
+use crate::journal::{Journal, Kept};
+use crate::rows::{RowKey, Rows, STORE_VERSION, Table, missing};
 use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
 
 impl Node {
@@ -127,7 +127,7 @@ impl Node {
         let roots = RowKey::new(0, Table::Root);
         self.rows.delete_range(&roots, &roots.clone().end())?;
         for old in numbers {
-            let rebuilt = Journal::rebuild(&mut self.rows, old, self.totals.allocate(), true)?;
+            let rebuilt = Journal::rebuild(&mut self.rows, old, self.totals.allocate(), Kept::ALL)?;
             self.totals.bytes += rebuilt.map_or(0, |journal| journal.total_bytes());
         }
         Ok(())
@@ -138,10 +138,29 @@ impl Node {
         ids.into_iter().try_for_each(|id| self.lose_seats(id))
     }
 
+    /// A data folder from the instant between its own sync and the vault's holds statements that
+    /// never left. The phone has since said other things, so they must never leave.
+    fn unsay(&mut self, journal: &mut Journal) -> Result<()> {
+        let (record, mut forgot) = (self.keeper.record(journal.id)?, false);
+        for item in &journal.root.recent {
+            forgot |= record.forgot(&self.rows.need(&journal.slot_key(item.slot))?);
+        }
+        if forgot {
+            // A later commit may rest on one of them. Peers supply it again if it does not.
+            let (chain, statement) = (record.chain.max(1), |said: &_| !record.forgot(said));
+            let (old, new) = (journal.root.number, self.totals.allocate());
+            let kept = Kept { chain, rest: Some(&statement) };
+            *journal = Journal::rebuild(&mut self.rows, old, new, kept)?.ok_or_else(missing)?;
+        }
+        Ok(())
+    }
+
     /// The data folder may hold less than the vault remembers of this journal.
     fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
+        self.unsay(journal)?;
         let record = self.keeper.record_mut(journal.id)?;
         record.behind = true;
+        record.skip_versions();
         record.guardian.stance = record.guardian.stance.map(|_| crate::Hash::default());
         let device = &mut record.device;
         let current: Vec<_> =

@@ -10,6 +10,10 @@ use crate::{
     PeerKey, Request, Role, SeatKey,
 };
 
+/// More statements than one flush signs.
+const SKIPPED_VERSIONS: u64 = 1 << 16;
+const SKIPS_MAX: usize = 16;
+
 /// What binds a phone in one journal, and how to find that journal again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -21,6 +25,8 @@ pub(super) struct Record {
     pub seats: Vec<SeatKey>,
     /// The one of them that is not in the roster yet.
     pub unseated: Option<SeatKey>,
+    /// The invitation that it answered with that seat.
+    pub invited: Option<(Role, u64)>,
     /// The seats that it had when its vault was found stale.
     pub lost: Vec<SeatKey>,
     /// The key that will sign the genesis.
@@ -32,6 +38,8 @@ pub(super) struct Record {
 
     /// The version of its last statement.
     pub version: u64,
+    /// The versions after which it skipped [`SKIPPED_VERSIONS`], each time it lost a data folder.
+    pub skips: Vec<u64>,
     /// The genesis and commits that it held when it last spoke or showed a view.
     pub chain: u64,
     /// The settled heads that it last showed.
@@ -121,11 +129,13 @@ impl Record {
             contacts: Vec::new(),
             seats: Vec::new(),
             unseated: None,
+            invited: None,
             lost: Vec::new(),
             founding: None,
             retired: false,
             noted: false,
             version: 0,
+            skips: Vec::new(),
             chain: 0,
             shown: Vec::new(),
             behind: false,
@@ -140,8 +150,24 @@ impl Record {
             role,
             owner: self.owner.clone(),
             identity: self.identity,
+            chain: self.chain,
             contacts: self.contacts.clone(),
         }
+    }
+
+    /// Whether `statement` is by one of this phone's seats and yet never reached this vault.
+    pub fn forgot(&self, statement: &Statement) -> bool {
+        let skipped =
+            |after: &u64| (after + 1..=after + SKIPPED_VERSIONS).contains(&statement.version);
+        self.seats.contains(&statement.author)
+            && (statement.version > self.version || self.skips.iter().any(skipped))
+    }
+
+    /// Leaves out the versions that a lost data folder may have used just before a crash.
+    pub fn skip_versions(&mut self) {
+        self.skips.drain(..self.skips.len().saturating_sub(SKIPS_MAX - 1));
+        self.skips.push(self.version);
+        self.version += SKIPPED_VERSIONS;
     }
 
     /// This phone's seat in `epoch`.

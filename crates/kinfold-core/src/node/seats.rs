@@ -56,6 +56,7 @@ impl Node {
     pub fn invite(&mut self, role: Role) -> Result<Invitation> {
         let id = self.own()?;
         let mut invitation = self.keeper.record(id)?.invitation(id, role);
+        invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         let own = self.card()?.contact;
         if own.address.is_some() && !invitation.contacts.contains(&own) {
             invitation.contacts.push(own);
@@ -67,22 +68,15 @@ impl Node {
     pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
         let Invitation { journal: id, role, .. } = *invitation;
         self.expect_seat(id, role, &invitation.owner, invitation.identity, &invitation.contacts)?;
-        let unseated = self.with(id, |node, journal| {
-            // Accepting twice gives one seat, unless the first may have been used meanwhile.
-            let record = node.keeper.record(id)?;
-            let Some(seat) = record.unseated.filter(|_| !record.behind && record.role == role)
-            else {
-                return Ok(None);
-            };
-            Ok(Some(seat)
-                .filter(|_| node.keeper.own().request().is_none_or(|r| r.seat.key != seat))
-                .filter(|seat| journal.epoch.seat(*seat).is_none()))
-        })?;
+        // Accepting twice gives one seat. After a commit, that seat may have come and gone.
+        let (record, invited) = (self.keeper.record(id)?, Some((role, invitation.chain)));
+        let unseated = record.unseated.filter(|_| record.invited == invited);
         let seat = match unseated {
             Some(key) => self.seat(key)?,
             None => self.new_seat(id)?,
         };
         self.await_seat(id, role, seat.key)?;
+        self.keeper.record_mut(id)?.invited = invited;
         let consent = self.consent(id, &seat)?;
         Ok(Acceptance::new(id, role, seat, consent, self.keeper.phone()))
     }
@@ -362,7 +356,7 @@ impl Node {
             record.device =
                 DeviceRecord { needs_base: record.device.needs_base, ..DeviceRecord::default() };
         }
-        record.unseated = Some(seat);
+        (record.unseated, record.invited) = (Some(seat), None);
         record.guardian.resigned_until_s = None;
         if role == Role::Device {
             self.become_own(id)?;

@@ -63,6 +63,14 @@ impl Node {
             {
                 return Err(node.inactive(journal, phase)?);
             }
+            if !device && node.keeper.record(journal.id)?.device.needs_base {
+                // A stale vault does not know what it showed, so it waits for all that peers have.
+                let whole = journal.take_over(&mut node.rows, journal.epoch.number)?.is_some();
+                if !whole || !node.net.has_drained(journal.id) {
+                    return Err(Error::Busy(Busy::CatchingUp));
+                }
+                node.keeper.record_mut(journal.id)?.device.needs_base = false;
+            }
             if device {
                 node.check_readable(journal)?
             } else {

@@ -248,3 +248,23 @@ fn an_owner_can_read_out_the_code_of_their_own_change() {
     let (journal, id) = (own[0].journal, own[0].id);
     assert!(world.call(OWNER, |node| node.answer(journal, id, true)).is_err());
 }
+
+#[test]
+fn a_device_that_was_added_and_removed_in_its_sleep_can_be_added_again() {
+    let mut world = World::new(2);
+    world.put(OWNER, "note", b"hello");
+    world.only(&ROSTER);
+    let phone = world.peers[NEW].key;
+    for operation in
+        [Operation::AddDevice(phone), Operation::RemoveDevice(phone), Operation::AddDevice(phone)]
+    {
+        if let Operation::AddDevice(_) = operation {
+            world.enlist(OWNER, Role::Device, &[NEW]);
+        }
+        let id = world.propose(OWNER, operation);
+        world.run();
+        assert!(world.done(OWNER, id));
+    }
+    world.wake(&[NEW]);
+    assert_eq!(world.settled(NEW, "note"), [b"hello"]);
+}

@@ -267,3 +267,39 @@ fn guardians_prove_that_they_hold_the_data_and_one_that_is_away_does_not() {
     world.peers[OWNER].clock_s = 31 * 24 * 3600;
     assert!(!world.call(OWNER, Node::health).unwrap().recoverable);
 }
+
+#[test]
+fn a_vote_that_a_crash_kept_from_the_vault_never_leaves_even_from_a_backup() {
+    for after in 0.. {
+        let mut world = World::new(1);
+        world.only(&[OWNER]);
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+        let (journal, error) = (world.journal, DiskError::Failed("power".into()));
+        world.peers[2].disk.set_fault(Some(Fault {
+            point: Point::Sync,
+            after,
+            error,
+            lands: false,
+        }));
+        world.peers[2].backs_off = true;
+        world.wake(&[2]);
+        if world.peers[2].failures.is_empty() {
+            assert!(after >= 2, "it never failed between the store and the vault");
+            break;
+        }
+        world.only(&[]);
+        let backup = world.peers[2].disk.snapshot();
+        world.peers[2].disk.wipe();
+        world.restart(2);
+        world.peers[2].disk.restore_data(&backup);
+        world.restart(2);
+        world.frames.clear();
+        world.wake(&[2]);
+
+        let sent = world.frames.iter().filter(|(from, ..)| *from == 2);
+        let said: Vec<_> = sent.flat_map(|(.., frame)| tap::said(frame, journal)).collect();
+        assert!(said.iter().all(|said| said.version > 1 << 16), "after {after}: {said:?}");
+        assert_eq!(world.status(2).phase, Phase::Active);
+    }
+}

@@ -163,7 +163,7 @@ proptest! {
         }
         prop_assert_eq!(served.journal.tips(), plain.journal.tips());
 
-        let rebuilt = Journal::rebuild(&mut shuffled.rows, 1, 2, true).unwrap();
+        let rebuilt = Journal::rebuild(&mut shuffled.rows, 1, 2, crate::journal::Kept::ALL).unwrap();
         shuffled.journal = rebuilt.unwrap();
         prop_assert_eq!(plain.digests(), shuffled.digests());
     }

@@ -1,6 +1,6 @@
 //! Leaving a roster: when a phone may stop following a journal and drop its data (R10).
 
-use crate::journal::Journal;
+use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
 use crate::node::Node;
 use crate::node::record::GuardianRecord;
@@ -46,7 +46,7 @@ impl Node {
             record.behind = true;
             if journal.root.number != 0 {
                 let (old, new) = (journal.root.number, self.totals.allocate());
-                let rebuilt = Journal::rebuild(&mut self.rows, old, new, false)?;
+                let rebuilt = Journal::rebuild(&mut self.rows, old, new, Kept::COMMITS)?;
                 *journal = rebuilt.ok_or_else(crate::rows::missing)?;
             }
             self.due.extend(self.own_journal());

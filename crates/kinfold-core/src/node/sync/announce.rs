@@ -84,10 +84,7 @@ impl Node {
         id: JournalId,
         statement: &Statement,
     ) -> Result<()> {
-        let record = self.keeper.records().get(&id);
-        if record
-            .is_some_and(|r| r.seats.contains(&statement.author) && statement.version > r.version)
-        {
+        if self.keeper.records().get(&id).is_some_and(|record| record.forgot(statement)) {
             self.lose_seats(id)?;
         }
         Ok(())
