@@ -29,11 +29,13 @@ pub const DEVICES_MAX: usize = 8;
 /// The most guardians and friends in a roster, together.
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
-pub const SEAT_BRANCHES_MAX: usize = 64;
+pub const SEAT_BRANCHES_MAX: usize = 32;
 /// Past this many branches in a journal, each seat may have only one for each lane.
-pub const JOURNAL_BRANCHES_FULL: usize = 512;
+pub const JOURNAL_BRANCHES_FULL: usize = 96;
 /// The most heads in one message or statement, and so the most branches in a journal's life.
-pub const HEADS_MAX: usize = 4096;
+pub const HEADS_MAX: usize = 768;
+/// The most heads that a node remembers a peer to have offered. It compares again for the rest.
+pub const OFFERED_HEADS_MAX: usize = 16;
 /// The most journals open on one link. A further one is answered `busy`.
 pub const LINK_CHANNELS_MAX: usize = 2048;
 /// Messages that wait for one link. Past it, news is skipped and the journal compared later.
@@ -41,6 +43,7 @@ pub const LINK_QUEUE_BYTES_FULL: usize = 512 << 10;
 /// News of up to this size is pushed to peers unasked. They pull anything larger.
 pub const PUSH_BYTES_MAX: usize = 96 << 10;
 /// The most receipts of one journal that wait in memory for the facts that they name.
+/// Over all journals there are at most two for each transfer, each under 1 KiB.
 pub const PARKED_RECEIPTS_MAX: usize = 64;
 /// The most keys that one `Changed` event lists.
 pub const CHANGED_KEYS_MAX: usize = 256;

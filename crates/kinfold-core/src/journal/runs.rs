@@ -3,7 +3,7 @@
 use super::logs::{Lineage, SegmentIndex};
 use super::{Branch, Cut, Journal, News, Place, Segment, Verdict};
 use crate::fact::{Base, Run};
-use crate::limits::{JOURNAL_BRANCHES_FULL, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::{HEADS_MAX, JOURNAL_BRANCHES_FULL, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX};
 use crate::rows::Rows;
 use crate::statement::Statement;
 use crate::{FactId, Head, Lane, Result};
@@ -66,7 +66,8 @@ impl Journal {
         if weight_bytes > terms.room_bytes || crowded {
             let new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
             let reserved = (new_base && !crowded) || self.is_awaited(rows, log, run.first)?;
-            if !reserved || weight_bytes > terms.reserve_bytes {
+            let fits = self.is_tip(after) || self.root.branches.len() < HEADS_MAX;
+            if !reserved || !fits || weight_bytes > terms.reserve_bytes {
                 return Ok(Verdict::Full);
             }
         }
@@ -205,8 +206,11 @@ impl Journal {
     }
 
     pub fn has_room_for_branch(&self, seat: u32) -> bool {
-        let most =
-            if self.root.branches.len() < JOURNAL_BRANCHES_FULL { SEAT_BRANCHES_MAX } else { 2 };
+        let most = match self.root.branches.len() {
+            ..JOURNAL_BRANCHES_FULL => SEAT_BRANCHES_MAX,
+            JOURNAL_BRANCHES_FULL..HEADS_MAX => 2,
+            _ => 0,
+        };
         self.branches().filter(|(_, branch)| branch.tip.log.seat == seat).count() < most
     }
 

@@ -30,6 +30,8 @@ use crate::{Config, Counters, Error, Event, Head, JournalId, LinkId, Output, Res
 const RELAY_COMMIT_MS: u64 = 50;
 /// How much of the store is checked at a time: daily on a phone, each minute on a relay.
 const SCRUB_BYTES: u64 = 32 << 20;
+/// A summary grows with the square of its branches, so a relay does not cache an odd, large one.
+const CACHED_BRANCHES_MAX: usize = 32;
 const DAY_S: u64 = 24 * 3600;
 
 /// One phone or relay.
@@ -169,6 +171,10 @@ impl Node {
         self.announce(&mut journal, None)?;
         self.totals.bytes =
             (self.totals.bytes + journal.total_bytes()).saturating_sub(bytes_before);
+        if self.is_relay() && journal.root.branches.len() > CACHED_BRANCHES_MAX {
+            journal.save(&mut self.rows)?;
+            return result;
+        }
         if journal.dirty {
             self.unsaved.insert(id);
         }

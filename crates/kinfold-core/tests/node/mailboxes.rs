@@ -71,3 +71,15 @@ fn a_pruned_relay_that_is_repaired_serves_no_empty_bodies() {
     world.wake(&[SECOND, 2, SECOND]);
     assert_whole(&mut world, SECOND);
 }
+
+#[test]
+fn phones_turn_to_each_other_when_their_mailboxes_are_full() {
+    let mut world = World::new(1);
+    world.peers[RELAY].config.limits.journal_bytes_max = 1_000;
+    world.restart(RELAY);
+    world.run_for(60_000);
+    world.only(&[]);
+    let save = world.put(OWNER, "photo", &bytes(1, 100_000));
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, save) && world.counters(RELAY).facts_stored == 0);
+}

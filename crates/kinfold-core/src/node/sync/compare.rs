@@ -4,7 +4,7 @@ use super::Access;
 use crate::chain::Beginning;
 use crate::ids::encode;
 use crate::journal::{Journal, Verdict};
-use crate::limits::{FRAME_BYTES_FULL, PARKED_RECEIPTS_MAX};
+use crate::limits::{FRAME_BYTES_FULL, OFFERED_HEADS_MAX, PARKED_RECEIPTS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::statement::{Item, Kind, Section, Statement};
@@ -181,8 +181,9 @@ impl Node {
                 self.check_own_statement(journal.id, &statement)?;
                 if let crate::statement::Body::Receipt { heads, .. } = &statement.body {
                     self.on_have(journal, link, heads)?;
+                    let heads = heads.len();
+                    self.park(journal, link, statement, heads);
                 }
-                self.park(journal, link, statement);
             }
             _ => {}
         }
@@ -195,21 +196,27 @@ impl Node {
         for receipt in std::mem::take(&mut topic.parked) {
             if journal.keep_statement(&mut self.rows, &receipt)? == Verdict::NeedsFacts {
                 topic.parked.push(receipt);
+            } else {
+                self.net.parked -= 1;
             }
         }
         Ok(())
     }
 
-    fn park(&mut self, journal: &Journal, link: LinkId, receipt: Statement) {
+    /// Keeps a receipt until its facts arrive, or else asks for it again then.
+    fn park(&mut self, journal: &Journal, link: LinkId, receipt: Statement, heads: usize) {
         let Some(topic) = self.net.topics.get_mut(&journal.id) else { return };
-        let (slot, room) = (receipt.slot(), topic.parked.len() < PARKED_RECEIPTS_MAX);
+        let (slot, small) = (receipt.slot(), heads <= OFFERED_HEADS_MAX);
+        let room = topic.parked.len() < PARKED_RECEIPTS_MAX
+            && self.net.parked < self.config.limits.transfers_max.max(PARKED_RECEIPTS_MAX) * 2;
         match topic.parked.iter_mut().find(|parked| parked.slot() == slot) {
-            Some(parked) if parked.version < receipt.version => *parked = receipt,
-            Some(_) => {}
-            None if room => topic.parked.push(receipt),
-            None => {
-                self.net.channel(journal.id, link).into_iter().for_each(|c| c.incomplete = true)
+            Some(parked) if parked.version >= receipt.version => {}
+            Some(parked) if small => *parked = receipt,
+            None if small && room => {
+                topic.parked.push(receipt);
+                self.net.parked += 1;
             }
+            _ => self.net.channel(journal.id, link).into_iter().for_each(|c| c.incomplete = true),
         }
     }
 

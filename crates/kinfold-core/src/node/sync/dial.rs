@@ -94,8 +94,13 @@ impl Node {
             }
         }
         let mut wanted = topic.mailboxes.clone();
-        let failed =
-            |key| self.net.peers.get(key).is_none_or(|p| p.failures > 0 && p.links.is_empty());
+        let full: Vec<LinkId> = topic.channels.iter().filter(|c| c.full).map(|c| c.link).collect();
+        let failed = |key| {
+            self.net.peers.get(key).is_none_or(|peer| match peer.links.last() {
+                Some(link) => full.contains(link),
+                None => peer.failures > 0,
+            })
+        };
         if self.config.direct == Direct::Always || wanted.iter().all(failed) {
             for Contact { key, address } in self.phones(journal)? {
                 if !wanted.contains(&key)

@@ -104,6 +104,7 @@ impl Node {
             if let Some(topic) = self.net.topics.get_mut(&id) {
                 topic.channels.retain(|channel| channel.link != link);
                 if topic.channels.is_empty() && relay {
+                    self.net.parked -= topic.parked.len();
                     self.net.topics.remove(&id);
                 }
             }

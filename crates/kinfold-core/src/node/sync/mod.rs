@@ -47,6 +47,7 @@ pub(super) struct Net {
     swept: u64,
     channels: usize,
     transfers: usize,
+    parked: usize,
     queued_bytes: usize,
     in_flight_bytes: usize,
 }
@@ -81,6 +82,8 @@ struct Channel {
     paused: bool,
     /// Statements may have been missed, so compare again once the facts are in.
     incomplete: bool,
+    /// The peer has said `Full`.
+    full: bool,
 }
 
 impl Net {
@@ -195,6 +198,8 @@ impl Node {
                 self.abandon_pull(journal, link)
             }
             Message::Full => {
+                channel.full = true;
+                self.due.insert(journal.id);
                 self.stop_serving(link, journal.id);
                 Ok(())
             }
@@ -248,6 +253,7 @@ impl Node {
             declined: false,
             paused: false,
             incomplete: false,
+            full: false,
         });
         Ok(true)
     }

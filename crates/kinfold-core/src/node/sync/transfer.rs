@@ -7,7 +7,7 @@ use super::{Access, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
 use crate::journal::{Admission, Journal, Place, Verdict};
-use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, HOLDERS_MAX};
+use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, HOLDERS_MAX, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::wire::Message;
@@ -51,7 +51,13 @@ impl Node {
                 .offered
                 .retain(|old| heads.iter().all(|new| new.log != old.log || new.seq < old.seq));
             channel.offered.extend(heads);
-            channel.offered.truncate(HEADS_MAX);
+        }
+        self.wants(journal, link)?;
+        if let Some(channel) = self.net.channel(journal.id, link)
+            && channel.offered.len() > OFFERED_HEADS_MAX
+        {
+            channel.offered = channel.offered[..OFFERED_HEADS_MAX].to_vec();
+            channel.incomplete = true;
         }
         self.pull_next(journal)
     }
