@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Journal, Place, Segment};
+use super::{Journal, Place};
 use crate::fact::{FactBody, Run};
 use crate::limits::GRACE_S;
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
@@ -100,7 +100,7 @@ impl Journal {
         for span in spans {
             seq = seq.max(span.first);
             while let Some(place) = self.below(top, seq).filter(|_| seq < span.end()) {
-                let mut segment: Segment = self.segment(rows, place)?;
+                let mut segment = self.segment(rows, place)?;
                 let key = self.segment_key(Place { seq: segment.run.last(), ..place });
                 for (at, body) in (segment.run.first..).zip(&mut segment.run.bodies) {
                     // Past a fork, the rest of this segment is not below `top`.

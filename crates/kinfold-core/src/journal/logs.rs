@@ -1,5 +1,6 @@
 //! Finding facts in a journal's logs. A log is a tree of branches if it forked (R2).
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Cut, Journal, Place};
@@ -41,6 +42,13 @@ pub(crate) struct SegmentIndex {
     pub first: u64,
     pub ids: Vec<FactId>,
     pub lineage: Lineage,
+}
+
+impl SegmentIndex {
+    fn offset(&self, place: Place) -> Result<usize> {
+        let offset = place.seq.checked_sub(self.first);
+        Ok(offset.filter(|offset| *offset < self.ids.len() as u64).ok_or_else(missing)? as usize)
+    }
 }
 
 impl Lineage {
@@ -114,10 +122,8 @@ impl Journal {
         if place.seq == tip.seq {
             return Ok(tip);
         }
-        let index: SegmentIndex = self.segment(rows, place)?;
-        let offset = place.seq.checked_sub(index.first).ok_or_else(missing)?;
-        let fact = *index.ids.get(offset as usize).ok_or_else(missing)?;
-        Ok(Head { seq: place.seq, fact, ..tip })
+        let index = self.segment_index(rows, place)?;
+        Ok(Head { seq: place.seq, fact: index.ids[index.offset(place)?], ..tip })
     }
 
     /// The fact at `place` and all its ancestors.
@@ -126,7 +132,7 @@ impl Journal {
         let mut lineage = if place.seq >= branch.lineage_from {
             branch.lineage.clone()
         } else {
-            self.segment::<SegmentIndex>(rows, place)?.lineage
+            self.segment_index(rows, place)?.lineage
         };
         lineage.ancestors.raise(place);
         Ok(lineage)
@@ -167,21 +173,25 @@ impl Journal {
         Some(Place { seq, ..place })
     }
 
-    /// The [`Segment`] or [`SegmentIndex`] that holds `place`.
-    pub fn segment<T: serde::de::DeserializeOwned>(
-        &self,
-        rows: &mut Rows,
-        place: Place,
-    ) -> Result<T> {
-        let end = self.key(Table::Segment).index(place.branch).end();
-        let found = rows.scan(&self.segment_key(place), &end, 1)?.pop();
-        found.map(|(_, segment)| segment).ok_or_else(missing)
+    /// The segment that holds `place`.
+    pub fn segment(&self, rows: &mut Rows, place: Place) -> Result<Segment> {
+        let segment: Segment = self.segment_row(rows, place)?;
+        let Segment { index, run } = &segment;
+        self.check_index(index, place)?;
+        let matches = (run.first, run.bodies.len()) == (index.first, index.ids.len());
+        matches.then_some(segment).ok_or_else(missing)
+    }
+
+    /// The start of the segment that holds `place`.
+    pub fn segment_index(&self, rows: &mut Rows, place: Place) -> Result<SegmentIndex> {
+        let index = self.segment_row(rows, place)?;
+        self.check_index(&index, place).map(|()| index)
     }
 
     /// The run from `place` to the end of its segment.
     pub fn run_from(&self, rows: &mut Rows, place: Place) -> Result<Segment> {
-        let mut segment: Segment = self.segment(rows, place)?;
-        let skipped = place.seq.checked_sub(segment.index.first).ok_or_else(missing)? as usize;
+        let mut segment = self.segment(rows, place)?;
+        let skipped = segment.index.offset(place)?;
         if let Some(previous) = segment.index.ids.drain(..skipped).next_back() {
             segment.run.skip(skipped, previous);
             segment.index.first = place.seq;
@@ -195,5 +205,26 @@ impl Journal {
 
     pub(super) fn segment_key(&self, last: Place) -> RowKey {
         self.key(Table::Segment).index(last.branch).number(last.seq)
+    }
+
+    /// Whether every place in `cut` is in a branch.
+    pub(super) fn contains(&self, cut: &Cut) -> bool {
+        cut.places().all(|Place { branch, seq }| {
+            self.root.branches.get(branch).is_some_and(|b| b.start < seq && seq <= b.tip.seq)
+        })
+    }
+
+    fn segment_row<T: DeserializeOwned>(&self, rows: &mut Rows, place: Place) -> Result<T> {
+        let end = self.key(Table::Segment).index(place.branch).end();
+        let found = rows.scan(&self.segment_key(place), &end, 1)?.pop();
+        found.map(|(_, segment)| segment).ok_or_else(missing)
+    }
+
+    /// A walk along a log relies on each segment to take it further, and no further than the tip.
+    fn check_index(&self, index: &SegmentIndex, place: Place) -> Result<()> {
+        index.offset(place)?;
+        let last = index.first + index.ids.len() as u64 - 1;
+        let fits = last <= self.root.branches[place.branch].tip.seq;
+        (fits && self.contains(&index.lineage.ancestors)).then_some(()).ok_or_else(missing)
     }
 }

@@ -19,7 +19,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cut::{Cut, Place};
-pub(crate) use self::logs::{Branch, Lineage, Segment, SegmentIndex};
+pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::Kept;
 pub(crate) use self::runs::Admission;
@@ -27,7 +27,7 @@ use crate::fact::Run;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Item, Statement};
-use crate::{Contact, FactId, Hash, JournalId, Result};
+use crate::{Contact, DiskError, FactId, Hash, JournalId, Result};
 
 pub(crate) struct Journal {
     pub id: JournalId,
@@ -124,6 +124,11 @@ impl Journal {
             journal.root = root;
             let number = journal.root.chain.saturating_sub(1);
             journal.epoch = rows.need(&journal.key(Table::Epoch).number(number))?;
+            if !journal.is_sound() {
+                return Err(
+                    DiskError::Damaged("a journal's summary contradicts itself".into()).into()
+                );
+            }
         }
         Ok(journal)
     }
@@ -170,6 +175,23 @@ impl Journal {
     pub fn state(&self, rows: &mut Rows) -> Result<Hash> {
         let settled = self.heads(rows, &self.root.settled)?;
         Ok(Hash::of("kinfold 1 view", &(self.epoch.state, settled)))
+    }
+
+    /// Whether the summary and the roster can be used as indexes and counts.
+    fn is_sound(&self) -> bool {
+        let (root, epoch) = (&self.root, &self.epoch);
+        let lineages = root.branches.iter().map(|branch| &branch.lineage.ancestors);
+        let mut cuts = lineages.chain(&root.covers).chain([&root.settled, &root.local.indexed]);
+        let counts = [root.bytes, root.chain_bytes, root.waiting, root.local.keys];
+        cuts.all(|cut| self.contains(cut))
+            && self.branches().all(|(tip, branch)| {
+                (branch.start.saturating_add(1)..u64::MAX / 2).contains(&tip.seq)
+                    && branch.parent.is_none_or(|parent| parent < tip.branch)
+            })
+            && counts.iter().all(|count| *count < u64::MAX / 4)
+            && root.covers.len() == epoch.circle.guardians.len()
+            && epoch.number == root.chain.saturating_sub(1)
+            && epoch.dealt <= epoch.number
     }
 
     fn root_key(id: JournalId) -> RowKey {

@@ -121,7 +121,7 @@ impl Keeper {
         let binds = std::mem::take(&mut self.own_changed) || !self.changed.is_empty();
         if binds {
             let before = self.bound.stamp;
-            self.bound.stamp = Stamp { count: before.count + 1, nonce: rng.u64() };
+            self.bound.stamp = Stamp { count: before.count.saturating_add(1), nonce: rng.u64() };
             let changed = std::mem::take(&mut self.changed).into_iter();
             let records =
                 changed.filter_map(|id| Some((id, self.bound.records.get(&id)?))).collect();

@@ -87,7 +87,7 @@ impl Node {
         } else {
             let record = self.keeper.record_mut(journal.id)?;
             record.chain = journal.root.chain;
-            record.version += 1;
+            record.version = record.version.saturating_add(1);
             record.version
         };
         let statement = Statement::new(author, epoch, version, body);

@@ -166,7 +166,7 @@ impl Node {
         let current: Vec<_> =
             device.written.iter().filter(|h| h.log.stream == device.stream).copied().collect();
         if journal.find_all(&mut self.rows, &current)?.is_none() {
-            device.stream += 1;
+            device.stream = device.stream.wrapping_add(1);
             device.unsure = true;
         }
         self.redraft(journal)?;

@@ -100,9 +100,8 @@ impl Node {
             for (tip, branch) in journal.branches() {
                 let mut seq = branch.start + 1;
                 while seq <= tip.seq {
-                    let index: crate::journal::SegmentIndex =
-                        journal.segment(&mut node.rows, Place { seq, ..tip })?;
-                    seq += index.ids.len() as u64;
+                    let index = journal.segment_index(&mut node.rows, Place { seq, ..tip })?;
+                    seq = index.first + index.ids.len() as u64;
                     ids.extend(index.ids);
                 }
             }

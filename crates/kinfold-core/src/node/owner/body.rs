@@ -89,7 +89,7 @@ impl Node {
         let run = match self.opened.iter().position(holds) {
             Some(index) => self.opened.remove(index),
             None => {
-                let run = journal.segment::<crate::journal::Segment>(&mut self.rows, place)?.run;
+                let run = journal.segment(&mut self.rows, place)?.run;
                 Opened { first: Place { seq: run.first, ..place }, bodies: run.bodies }
             }
         };

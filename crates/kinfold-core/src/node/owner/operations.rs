@@ -80,7 +80,7 @@ impl Node {
 
     pub(in crate::node) fn queue(&mut self, intent: Intent) -> OperationId {
         let (nonce, own) = (self.rng.u64(), self.keeper.own_mut());
-        own.operations += 1;
+        own.operations = own.operations.wrapping_add(1);
         let id = OperationId(own.operations);
         own.open.push(OpenOperation {
             id,
