@@ -71,7 +71,7 @@ Both libraries sit on `blst`, and their speeds are close. `commonware-cryptograp
 crates and took 182 CPU seconds to build in release, against 27 crates and 23 s. It also needs its
 fault model replaced to give 3 of 5. The price of `blstrs` is that `crypto/threshold.rs` does its own
 Shamir dealing and Lagrange interpolation, about 50 lines. Tests compare the result with `blst`'s
-own signer and with `@noble/curves`.
+own signer and with `py_ecc`.
 
 Read against the library's documentation and source:
 

@@ -21,6 +21,8 @@ mod proposal;
 mod rendezvous;
 mod roster;
 mod rows;
+#[cfg(test)]
+mod snapshots;
 mod statement;
 pub mod tap;
 mod text;
@@ -32,6 +34,8 @@ pub use chain::{Chain, ChainSummary, CommitSignature};
 pub use disk::{DiskError, Row, Store, Vault, VaultContents};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
+#[cfg(feature = "fuzzing")]
+pub use node::fuzzing;
 pub use node::{Node, Upload};
 pub use rendezvous::mailboxes;
 pub use token::{Acceptance, Card, Invitation, RecoveryLink, Request};

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Journal, Place, Segment, Verdict};
+use super::{Cut, Journal, Place, Verdict};
 use crate::fact::{FactBody, Run};
 use crate::limits::{GRACE_S, STATEMENT_BYTES_MAX};
 use crate::rows::{RowKey, Rows, Table};
@@ -73,7 +73,7 @@ impl Journal {
             };
             while let seq = first(self)
                 && seq <= floor
-                && let mut segment = self.segment::<Segment>(rows, Place { branch, seq })?
+                && let mut segment = self.segment(rows, Place { branch, seq })?
                 && let last = (Place { branch, seq: segment.run.last() })
                 && last.seq <= floor
             {

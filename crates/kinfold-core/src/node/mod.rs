@@ -2,6 +2,8 @@
 
 mod binding;
 mod duties;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod health;
 mod holder;
 mod open;

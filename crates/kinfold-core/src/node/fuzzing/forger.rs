@@ -1,0 +1,96 @@
+//! Signs whatever a fuzzer makes up, with every key of the story.
+//!
+//! Without this, a changed statement or fact would stop at its signature check. With it, the fuzzer
+//! plays a device or guardian that has turned bad, and no check needs to be switched off.
+
+use std::collections::BTreeMap;
+
+use crate::chain::Beginning;
+use crate::crypto::SigningSecret;
+use crate::fact::Run;
+use crate::ids::encode;
+use crate::statement::{Body, Statement};
+use crate::wire::{Addressed, Header, Message};
+use crate::{Hash, Head, JournalId, Node, SeatKey};
+
+#[derive(Default)]
+pub(super) struct Forger {
+    seats: BTreeMap<SeatKey, Stolen>,
+    devices: BTreeMap<u32, SeatKey>,
+}
+
+struct Stolen {
+    seat: SigningSecret,
+    phone: SigningSecret,
+}
+
+impl Forger {
+    /// Copies the keys that `node` holds now.
+    pub fn steal(&mut self, node: &Node) {
+        let records = node.keeper.records().values();
+        for key in records.flat_map(|record| record.seats.iter().chain(&record.founding)) {
+            if let Ok(seat) = node.keeper.secret(*key) {
+                let stolen = || Stolen { seat: seat.clone(), phone: node.keeper.phone().clone() };
+                self.seats.entry(*key).or_insert_with(stolen);
+            }
+        }
+        let devices = node.cache.values().flat_map(|(_, journal)| &journal.epoch.devices);
+        self.devices.extend(devices.map(|device| (device.number, device.seat.key)));
+    }
+
+    /// `frame`, confirming `received_bytes`, with every message that can be decoded signed afresh.
+    pub fn forge(&self, frame: &[u8], received_bytes: u64) -> Vec<u8> {
+        let Ok((header, mut rest)) = postcard::take_from_bytes::<Header>(frame) else {
+            return frame.to_vec();
+        };
+        let mut forged = encode(&Header { received_bytes, ..header });
+        while let Ok(((id, mut message), after)) = postcard::take_from_bytes::<Addressed>(rest) {
+            match &mut message {
+                Message::Statement(statement) => self.sign_statement(id, statement),
+                Message::Facts { runs, .. } => {
+                    runs.iter_mut().for_each(|run| self.sign_run(id, run))
+                }
+                Message::Commits { beginnings, .. } => {
+                    beginnings.iter_mut().for_each(|beginning| self.sign_beginning(id, beginning));
+                }
+                _ => {}
+            }
+            forged.extend(encode(&(id, message)));
+            rest = after;
+        }
+        [&forged, rest].concat()
+    }
+
+    fn sign_statement(&self, id: JournalId, statement: &mut Statement) {
+        if let Some(Stolen { seat, phone }) = self.seats.get(&statement.author) {
+            let secret = if statement.body == Body::SeatLost { phone } else { seat };
+            statement.signature = secret.sign(&statement.digest(id));
+        }
+    }
+
+    fn sign_run(&self, id: JournalId, run: &mut Run) {
+        for closing in run.base.iter_mut().flat_map(|base| &mut base.closings) {
+            self.sign_statement(id, closing);
+        }
+        if let Some(stolen) = self.devices.get(&run.log.seat).and_then(|key| self.seats.get(key))
+            && run.is_well_formed()
+            && let Some(fact) = run.ids(id).pop()
+        {
+            let head = Head { log: run.log, seq: run.last(), fact };
+            run.signature = stolen.seat.sign(&head.digest(id));
+        }
+    }
+
+    fn sign_beginning(&self, id: JournalId, beginning: &mut Beginning) {
+        match beginning {
+            Beginning::Genesis(genesis) => {
+                if let Some(stolen) = self.seats.get(&genesis.founding_key) {
+                    genesis.signature = stolen.seat.sign(&Hash(genesis.identity().0));
+                }
+            }
+            Beginning::Commit(commit) => {
+                commit.closings.iter_mut().for_each(|closing| self.sign_statement(id, closing));
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What `fuzz/` runs under libFuzzer, and the tests below run briefly under proptest.
+//!
+//! It lives here because it signs with a node's keys. The `fuzzing` feature only adds this module,
+//! and changes nothing else.
+
+mod forger;
+mod story;
+mod targets;
+
+use std::sync::LazyLock;
+
+pub use self::story::Story;
+pub use self::targets::{CHAIN, FRAMES, ROWS, TOKENS, VAULT};
+
+/// One decoder, with all that stands behind it.
+pub struct Target {
+    /// Valid inputs, for a fuzzer to start from.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+    /// Tries one input.
+    pub run: fn(&[u8]),
+}
+
+/// The story that all targets share. It is the same in every process.
+pub fn story() -> &'static Story {
+    static STORY: LazyLock<Story> = LazyLock::new(|| Story::play().expect("the story plays"));
+    &STORY
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use proptest::prelude::*;
+    use proptest::sample::{Index, select};
+    use proptest::test_runner::{Config, TestRunner};
+
+    use super::*;
+
+    /// Runs `target` on seeds with a few bytes changed, cut out or put in.
+    fn mutate(target: &Target, cases: u32) {
+        let seeds = (target.seeds)();
+        let huge = [[0xff; 9].as_slice(), &[1]].concat();
+        let patch = prop_oneof![
+            any::<[u8; 1]>().prop_map(Vec::from),
+            select(vec![vec![], vec![0], vec![1], huge])
+        ];
+        let edit = (any::<Index>(), select(&[0, 1, 1, 1, 32][..]), patch);
+        let inputs = (any::<Index>(), prop::collection::vec(edit, 1..3));
+        let config = Config { cases, failure_persistence: None, ..Config::default() };
+        let outcome = TestRunner::new_with_rng(config, TestRunner::deterministic().new_rng()).run(
+            &inputs,
+            |(seed, edits)| {
+                let mut input = seed.get(&seeds).clone();
+                for (at, cut, patch) in edits {
+                    let at = at.index(input.len() + 1);
+                    input.splice(at..input.len().min(at + cut), patch);
+                }
+                (target.run)(&input);
+                Ok(())
+            },
+        );
+        outcome.unwrap();
+    }
+
+    #[test]
+    #[ignore = "needs the Python packages py_ecc and blake3"]
+    fn py_ecc_verifies_the_commits_of_an_exported_chain() {
+        let Story { identity, chain, .. } = story();
+        let summary = chain.as_ref().unwrap().verify(*identity).unwrap();
+        assert_eq!(summary.signatures.len(), 6);
+        let mut json = serde_json::to_value(summary).unwrap();
+        json["identity"] = identity.to_string().into();
+        let tool = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify_commits.py");
+        let mut python = Command::new("python3").arg(tool).stdin(Stdio::piped()).spawn().unwrap();
+        serde_json::to_writer(python.stdin.take().unwrap(), &json).unwrap();
+        assert!(python.wait().unwrap().success());
+    }
+
+    #[test]
+    fn replayed_frames_get_past_every_check() {
+        let mut stored = [0; 3];
+        for scene in &story().scenes {
+            let counters = targets::receive(scene, &scene.frames.join(targets::FRAME_END)).unwrap();
+            stored[0] += counters.facts_stored;
+            stored[1] += counters.statements_stored;
+            stored[2] += counters.commits_applied;
+        }
+        assert!(stored.iter().all(|count| *count > 40), "{stored:?}");
+    }
+
+    #[test]
+    fn changed_frames_fail_no_node() {
+        mutate(&FRAMES, 3_000);
+    }
+
+    #[test]
+    fn changed_tokens_fail_no_phone() {
+        mutate(&TOKENS, 3_000);
+    }
+
+    #[test]
+    fn changed_chains_forge_nothing() {
+        mutate(&CHAIN, 200);
+    }
+
+    #[test]
+    fn changed_vaults_cause_no_panic() {
+        mutate(&VAULT, 1_000);
+    }
+
+    /// Zeros decode as a segment with no facts, on which a walk along its log once stood still.
+    #[test]
+    fn a_row_of_zeros_stalls_no_node() {
+        for seed in (ROWS.seeds)() {
+            (ROWS.run)(&[&seed[..4], &[0; 200]].concat());
+        }
+    }
+
+    #[test]
+    fn changed_rows_cause_no_panic() {
+        mutate(&ROWS, 1_000);
+    }
+}

@@ -1,0 +1,216 @@
+//! The fuzz targets. Each takes any bytes, and panics only if the core misbehaves.
+//!
+//! Those that need a node take their first two bytes as the number of a scene.
+
+use std::fmt::{Debug, Display};
+use std::str::FromStr;
+
+use super::story::Scene;
+use super::{Target, story};
+use crate::ids::{decode, encode};
+use crate::memory::MemoryDisk;
+use crate::{
+    Acceptance, Card, Chain, Contact, Counters, DiskError, Error, Invitation, LinkId, Node, Output,
+    RecoveryLink, Request, Result, Scope, Time, VaultContents, text,
+};
+
+/// Marks the end of a frame in an input. A length would not survive a fuzzer's insertions.
+pub(super) const FRAME_END: &[u8] = b"<end>";
+const TOKEN_KINDS: [&str; 5] = ["card", "invitation", "acceptance", "link", "request"];
+const LINK: LinkId = LinkId(0);
+
+/// Frames from a peer that holds every key. None may make a node fail, then or after a restart.
+pub const FRAMES: Target = Target {
+    seeds: || for_each_scene(1, |scene| vec![scene.frames.join(FRAME_END)]),
+    run: |input| {
+        if let Some((scene, frames)) = pick_scene(input) {
+            receive(scene, frames).expect("a peer made the node fail");
+        }
+    },
+};
+
+/// Pasted text, and any bytes under a good checksum, handed to a phone.
+pub const TOKENS: Target = Target {
+    seeds: || {
+        let bytes = story().tokens.iter().flat_map(|token| {
+            let payloads = TOKEN_KINDS.iter().filter_map(|kind| text::from_text(kind, token).ok());
+            payloads.chain([token.clone().into_bytes()])
+        });
+        let bytes: Vec<_> = bytes.collect();
+        for_each_scene(60, |_| bytes.clone())
+    },
+    run: |input| {
+        if let Some((scene, bytes)) = pick_scene(input).filter(|(scene, _)| scene.has_vault()) {
+            let wrapped = TOKEN_KINDS.map(|kind| text::to_text(kind, bytes));
+            for text in wrapped.iter().map(String::as_str).chain([&*String::from_utf8_lossy(bytes)])
+            {
+                paste(scene, text).expect("a token made the node fail");
+            }
+        }
+    },
+};
+
+/// An exported chain, in binary or JSON. If it verifies, it passes through the true states only.
+pub const CHAIN: Target = Target {
+    seeds: || {
+        let chain = story().chain.as_ref().expect("the story has ended");
+        vec![encode(chain), serde_json::to_vec(chain).expect("a chain has a JSON form")]
+    },
+    run: |input| {
+        let verify = |chain: &Chain| chain.verify(story().identity).ok();
+        let chain = decode(input).or_else(|| serde_json::from_slice(input).ok());
+        if let Some(summary) = chain.as_ref().and_then(verify) {
+            let truth = story().chain.as_ref().and_then(verify).expect("the true chain verifies");
+            assert!(truth.signatures.starts_with(&summary.signatures), "a forged chain verifies");
+        }
+    },
+};
+
+/// Any blob in a phone's vault. The phone may refuse it, but must not panic.
+pub const VAULT: Target = Target {
+    seeds: || {
+        for_each_scene(5, |scene| match scene.disk.to_disk().vault().load() {
+            Ok(VaultContents::Current(blob)) => vec![blob],
+            _ => Vec::new(),
+        })
+    },
+    run: |input| {
+        if let Some((scene, blob)) = pick_scene(input) {
+            let disk = scene.disk.to_disk();
+            disk.vault().store(blob).expect("a disk in memory has room");
+            drop(restart(scene, &disk));
+        }
+    },
+};
+
+/// Any value in one row of a store, picked by the next two bytes. The node must not panic.
+pub const ROWS: Target = Target {
+    seeds: || {
+        for_each_scene(25, |scene| {
+            let rows = scene.disk.rows().zip(0u16..);
+            rows.map(|((_, value), index)| [&index.to_le_bytes(), value].concat()).collect()
+        })
+    },
+    run: |input| {
+        if let Some((scene, rest)) = pick_scene(input)
+            && let Some((index, value)) = rest.split_first_chunk()
+            && let Some((key, _)) = scene.disk.rows().nth(u16::from_le_bytes(*index).into())
+        {
+            let disk = scene.disk.to_disk();
+            let mut store = disk.store();
+            store.put(key, value).and_then(|()| store.commit()).expect("a disk in memory has room");
+            drop(restart(scene, &disk));
+        }
+    },
+};
+
+/// The inputs that `tails` gives for every `step`th scene.
+fn for_each_scene(step: usize, tails: impl Fn(&Scene) -> Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+    let scenes = story().scenes.iter().zip(0u16..).step_by(step);
+    let inputs = scenes.flat_map(|(scene, number)| {
+        tails(scene).into_iter().map(move |tail| [&number.to_le_bytes(), &tail[..]].concat())
+    });
+    inputs.collect()
+}
+
+fn pick_scene(input: &[u8]) -> Option<(&'static Scene, &[u8])> {
+    let ((number, rest), scenes) = (input.split_first_chunk()?, &story().scenes);
+    Some((&scenes[usize::from(u16::from_le_bytes(*number)) % scenes.len()], rest))
+}
+
+pub(super) fn receive(scene: &Scene, frames: &[u8]) -> Result<Counters> {
+    let disk = scene.disk.to_disk();
+    let mut node = scene.open(&disk, false)?;
+    talk(scene, &mut node, frames)?;
+    let counters = node.counters();
+    node.close()?;
+    read_everything(&mut scene.open(&disk, false)?)?;
+    Ok(counters)
+}
+
+/// Opens a node as a runtime would, with a repair if it needs one, and plays the scene.
+fn restart(scene: &Scene, disk: &MemoryDisk) -> Result<()> {
+    let play = |repair| talk(scene, &mut scene.open(disk, repair)?, &scene.frames.join(FRAME_END));
+    match play(false) {
+        Err(Error::Disk(DiskError::Damaged(_))) => play(true),
+        result => result,
+    }
+}
+
+fn talk(scene: &Scene, node: &mut Node, mut frames: &[u8]) -> Result<()> {
+    let (mut now, mut sent_bytes) = (scene.now, 0);
+    let mut flush = |node: &mut Node| -> Result<u64> {
+        now = Time { monotonic_ms: now.monotonic_ms + 60, ..now };
+        node.set_time(now);
+        for output in node.flush()? {
+            match output {
+                Output::Send(_, frame) => sent_bytes += frame.len() as u64,
+                Output::Dial(contact) => node.dial_failed(contact.key),
+                _ => {}
+            }
+        }
+        Ok(sent_bytes)
+    };
+    node.set_online(true);
+    node.link_up(LINK, scene.peer);
+    // A phone whose relay cannot be reached turns to its peers.
+    flush(node)?;
+    while !frames.is_empty() {
+        let end = frames.windows(FRAME_END.len()).position(|window| window == FRAME_END);
+        let (frame, rest) = frames.split_at(end.unwrap_or(frames.len()));
+        let frame = story().forger.forge(frame, flush(node)?);
+        node.handle_frame(LINK, &frame)?;
+        frames = rest.get(FRAME_END.len()..).unwrap_or_default();
+    }
+    (0..3).try_for_each(|_| flush(node).map(drop))?;
+    read_everything(node)
+}
+
+fn paste(scene: &Scene, text: &str) -> Result<()> {
+    parse::<Contact>(text);
+    parse::<Card>(text);
+    let hand = |call: &dyn Fn(&mut Node) -> Result<()>| {
+        let mut node = scene.open(&scene.disk.to_disk(), false)?;
+        allow_refusal(call(&mut node))?;
+        talk(scene, &mut node, &[])
+    };
+    parse::<Invitation>(text).iter().try_for_each(|t| hand(&|node| node.accept(t).map(drop)))?;
+    parse::<Acceptance>(text).iter().try_for_each(|t| hand(&|node| node.admit(t)))?;
+    parse::<RecoveryLink>(text).iter().try_for_each(|t| hand(&|node| node.recover(t).map(drop)))?;
+    parse::<Request>(text).iter().try_for_each(|t| hand(&|node| node.hand_request(t).map(drop)))
+}
+
+/// What parses must also come back unchanged from its own text form.
+fn parse<T: FromStr + Display + Debug + PartialEq>(text: &str) -> Option<T> {
+    let value: T = text.parse().ok()?;
+    assert_eq!(value.to_string().parse().ok().as_ref(), Some(&value));
+    Some(value)
+}
+
+/// Makes every call that only reads.
+fn read_everything(node: &mut Node) -> Result<()> {
+    let journal = story().journal;
+    allow_refusal(node.status(journal))?;
+    allow_refusal(node.view(journal))?;
+    allow_refusal(node.fact_ids(journal))?;
+    allow_refusal(node.export_chain(journal))?;
+    allow_refusal(node.recovery_link(journal))?;
+    allow_refusal(node.recovery_progress())?;
+    allow_refusal(node.questions())?;
+    allow_refusal(node.health())?;
+    for scope in [Scope::Latest, Scope::Settled] {
+        let entries = allow_refusal(node.list("", "", None, 10, scope))?.unwrap_or_default();
+        for version in entries.iter().flat_map(|entry| &entry.versions) {
+            allow_refusal(node.read(version))?;
+        }
+    }
+    node.flush().map(drop)
+}
+
+/// A call may be refused for any reason but a failure of the disk, which is sound.
+fn allow_refusal<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error @ Error::Disk(_)) => Err(error),
+        result => Ok(result.ok()),
+    }
+}

@@ -1,0 +1,230 @@
+//! The exact bytes of each wire type, token and signed digest.
+//!
+//! A change here breaks phones that are already in use, so it needs a new version of that format.
+//! To accept one, run the tests with `INSTA_UPDATE=always`.
+
+use std::fmt::Write;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::agreement::{Ballot, Vote};
+use crate::chain::{Beginning, Commit};
+use crate::crypto::threshold::{GroupSignature, Partial, deal};
+use crate::crypto::{DataKey, Rng, Signature, SigningSecret};
+use crate::fact::{Base, FactBody, Run};
+use crate::ids::{decode, encode};
+use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
+use crate::roster::{Circle, Deal, Genesis, Seat};
+use crate::statement::{Body, Closing, Item, Section, Stance, Statement};
+use crate::wire::{Header, Message, Shelves, Summary, WIRE_VERSION};
+use crate::{
+    Acceptance, Card, Contact, FactId, Hash, Head, IdentityId, Invitation, JournalId, Lane, LogId,
+    PeerKey, RecoveryLink, Request, Role, SeatKey,
+};
+
+const JOURNAL: JournalId = JournalId([0xa1; 32]);
+const IDENTITY: IdentityId = IdentityId([0xa2; 32]);
+const HASH: Hash = Hash([0xa3; 32]);
+const AUTHOR: SeatKey = SeatKey([0xa4; 32]);
+const PROPOSAL: ProposalId = ProposalId { recovery: true, hash: HASH };
+const HEAD: Head = Head {
+    log: LogId { seat: 1, stream: 2, lane: Lane::Bulk },
+    seq: 300,
+    fact: FactId([0xa5; 32]),
+};
+
+#[test]
+fn messages() {
+    let header =
+        Header { version: WIRE_VERSION, received_bytes: 300, answered: true, awaits: false };
+    let (tips, items) = (vec![HEAD], vec![Item { slot: closing().slot(), version: 5, id: 6 }]);
+    let messages = [
+        Message::Open { chain: 3, holds: [4; 8], claim: Some(Box::new(request())) },
+        Message::Denied,
+        Message::Commits { first: 3, beginnings: Vec::new() },
+        Message::Summary(Summary {
+            chain: 3,
+            tips,
+            recent: items.clone(),
+            shelved: 7,
+            reply: true,
+        }),
+        Message::Shelves(Shelves { chain: 3, before: Section(2), items, shelved: 7, reply: true }),
+        Message::Statement(statement(Body::SeatLost)),
+        Message::Have(vec![HEAD]),
+        Message::Pull { have: vec![HEAD], exact: true, bulk: false },
+        Message::Facts { runs: vec![run()], done: true },
+        Message::Busy { retry_ms: 300 },
+        Message::Full,
+        Message::Refill { top: HEAD, first: 2 },
+        Message::Refilled(vec![run()]),
+    ];
+    insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
+}
+
+#[test]
+fn statements() {
+    let ballot = |round| Some(Ballot { round, proposal: PROPOSAL });
+    let stance = Stance {
+        taken_over: 2,
+        requests: vec![(request(), Some(true))],
+        bad_share: true,
+        resigned_until_s: Some(300),
+    };
+    let bodies = [
+        Body::Vote {
+            approved: vec![PROPOSAL],
+            vote: Vote { promise: ballot(2), accept: ballot(1) },
+        },
+        Body::Proposal(Box::new(proposal())),
+        Body::Ready(PROPOSAL),
+        closing().body,
+        Body::KeyShares { page: 1, sealed: vec![(AUTHOR, dealt().0.shares.remove(0))] },
+        Body::Receipt { lane: Lane::Main, heads: vec![HEAD] },
+        Body::Stance(stance),
+        Body::Objections(vec![HASH]),
+        Body::SeatLost,
+        Body::Challenge { nonce: HASH, facts: vec![HEAD] },
+        Body::Proof { device: AUTHOR, nonce: HASH, digest: Hash([7; 32]), share: dealt().1 },
+    ];
+    insta::assert_snapshot!(listing(&bodies));
+}
+
+#[test]
+fn commits() {
+    let changes = [
+        Change::Rotate,
+        Change::SeatDevice(seat(), Signature::NONE),
+        Change::RemoveDevice(AUTHOR),
+        Change::Deal { circle: circle(), deal: dealt().0, heads: vec![HEAD] },
+        Change::Compact(Compaction {
+            after_s: 300,
+            logs: vec![(HEAD, vec![Span { first: 1, count: 2 }])],
+        }),
+    ];
+    let commit = Commit { proposal: proposal(), signature: dealt().2, closings: vec![closing()] };
+    let beginnings = [Beginning::Genesis(genesis()), Beginning::Commit(commit)];
+    let recovery = [Motion::Recover(request())];
+    insta::assert_snapshot!(listing(&changes) + &listing(&recovery) + &listing(&beginnings));
+}
+
+#[test]
+fn tokens() {
+    let (owner, contacts) = ("Ann".into(), vec![seat().card.contact]);
+    let invitation = Invitation {
+        journal: JOURNAL,
+        role: Role::Guardian,
+        owner,
+        identity: Some(IDENTITY),
+        contacts,
+    };
+    let acceptance = Acceptance::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &secret());
+    let tokens: [&dyn ToString; 7] = [
+        &seat().card,
+        &invitation,
+        &acceptance,
+        &acceptance.code(),
+        &link(),
+        &request(),
+        &request().code(),
+    ];
+    insta::assert_snapshot!(tokens.map(ToString::to_string).join("\n"));
+}
+
+#[test]
+fn digests_and_ciphertext() {
+    let cipher = DataKey::derive("snapshot", b"material").encrypt(b"aad", b"plain");
+    let lines = [
+        format!("journal {}", JournalId::of(AUTHOR)),
+        format!("identity {}", genesis().identity()),
+        format!("proposal {}", proposal().id().hash),
+        format!("statement {}", closing().digest(JOURNAL)),
+        format!("fact {}", run().ids(JOURNAL)[1]),
+        format!("head {}", HEAD.digest(JOURNAL)),
+        format!("ciphertext {}", hex::encode(cipher)),
+    ];
+    insta::assert_snapshot!(lines.join("\n"));
+}
+
+/// The name and the bytes of each value, which must also survive decoding.
+fn listing<T: Serialize + DeserializeOwned + std::fmt::Debug>(values: &[T]) -> String {
+    let mut listing = String::new();
+    for value in values {
+        let (bytes, shown) = (encode(value), format!("{value:?}"));
+        assert_eq!(encode(&decode::<T>(&bytes).unwrap()), bytes, "{shown}");
+        writeln!(listing, "{}", shown.split([' ', '(']).next().unwrap()).unwrap();
+        bytes.chunks(48).for_each(|line| writeln!(listing, "  {}", hex::encode(line)).unwrap());
+    }
+    listing
+}
+
+fn secret() -> SigningSecret {
+    SigningSecret::from_bytes([1; 32])
+}
+
+fn seat() -> Seat {
+    let contact = Contact { key: PeerKey([0xa6; 32]), address: Some("ann.test:1".into()) };
+    Seat { key: AUTHOR, seal: secret().seal_key(), card: Card { name: "Ann".into(), contact } }
+}
+
+fn circle() -> Circle {
+    Circle { guardians: vec![seat()], friends: Vec::new(), threshold: 3, wait_s: 300 }
+}
+
+fn dealt() -> (Deal, Partial, GroupSignature) {
+    let rng = &mut Rng::new([2; 32]);
+    let (group, whole, shares) = deal(rng, 3, 2);
+    let sealed = seat().seal.seal(rng, b"context", &encode(&shares[0])).unwrap();
+    let deal = Deal { group, shares: vec![sealed], wrapped: vec![8, 9] };
+    (deal, shares[0].sign(b"space", b"message"), whole.sign(b"space", b"message"))
+}
+
+fn genesis() -> Genesis {
+    let (devices, deal) = (vec![seat()], dealt().0);
+    Genesis { founding_key: AUTHOR, devices, circle: circle(), deal, signature: Signature::NONE }
+}
+
+fn proposal() -> Proposal {
+    Proposal {
+        prior: HASH,
+        motion: Motion::Change { proposer: AUTHOR, nonce: 9, change: Change::Rotate },
+    }
+}
+
+fn statement(body: Body) -> Statement {
+    Statement::new(AUTHOR, 3, 5, body).sign(JOURNAL, &secret())
+}
+
+fn closing() -> Statement {
+    statement(Body::Closing(Closing { proposal: PROPOSAL, share: dealt().1, heads: vec![HEAD] }))
+}
+
+fn run() -> Run {
+    Run {
+        log: HEAD.log,
+        first: 301,
+        previous: HEAD.fact,
+        parents: vec![HEAD],
+        base: Some(Base { epoch: 4, closings: Vec::new() }),
+        bodies: vec![FactBody::Held(vec![8, 9]), FactBody::Dropped(HASH)],
+        signature: Signature::NONE,
+    }
+}
+
+fn link() -> RecoveryLink {
+    let (owner, contacts) = ("Ann".into(), vec![seat().card.contact]);
+    RecoveryLink {
+        journal: JOURNAL,
+        identity: IDENTITY,
+        owner,
+        generation: 2,
+        threshold: 3,
+        bytes: 300,
+        contacts,
+    }
+}
+
+fn request() -> Request {
+    Request::new(&link(), seat(), &secret())
+}
