@@ -31,6 +31,18 @@ fn a_commit_takes_seven_wakes_and_delays_no_save() {
 }
 
 #[test]
+fn a_closing_covers_a_save_that_waited_in_the_mailbox() {
+    let mut world = World::new(2);
+    world.propose(OWNER, Operation::Rotate);
+    world.wake(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "photo", &bytes(1, 300_000));
+    // Guardian 6 is the first to close, and has the votes some frames before it has the photo.
+    world.wake(&[OWNER, 4, 5, 6, OWNER]);
+    assert_eq!(world.view(OWNER).unwrap().epoch, 0);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
 fn rival_operations_both_finish_one_after_the_other() {
     for relays in [0, 2] {
         let mut world = World::new(relays);

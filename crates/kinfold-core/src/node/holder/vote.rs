@@ -51,6 +51,8 @@ impl Node {
             self.keeper.record_mut(journal.id)?.guardian.vote = Some(statement);
         }
         match decision {
+            // What arrives after its closing counts only once the commit exists, wakes from now.
+            Some(_) if self.awaits_pull(journal.id) => Ok(()),
             Some(proposal) => self.close_epoch(journal, &journal.epoch.clone(), proposal),
             None => Ok(()),
         }

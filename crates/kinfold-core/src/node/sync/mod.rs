@@ -58,6 +58,8 @@ struct Topic {
     pull: Option<transfer::Pull>,
     /// On a relay: whom it has asked for pruned facts, and when.
     refill: Option<(LinkId, u64)>,
+    /// When a closing stops waiting for the pull.
+    closing_due_ms: Option<u64>,
     /// Receipts that wait for the facts that they name.
     parked: Vec<Statement>,
     /// Whether a peer has sent the statements that this node lacked, in this wake.

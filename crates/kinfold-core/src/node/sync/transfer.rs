@@ -18,6 +18,8 @@ const PULL_STALL_MS: u64 = 10_000;
 
 /// A relay keeps this much of commits for a journal, however small its quota for facts.
 const CHAIN_BYTES_MIN: u64 = 64 << 20;
+/// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
+const CLOSING_PATIENCE_MS: u64 = 1_000;
 
 pub(super) struct Pull {
     link: LinkId,
@@ -180,6 +182,19 @@ impl Node {
             self.end_pull(id);
         }
         pulled
+    }
+
+    /// Whether a closing should wait a moment more, to cover the facts that are being pulled.
+    pub(in crate::node) fn awaits_pull(&mut self, id: JournalId) -> bool {
+        let Some(topic) = self.net.topics.get_mut(&id) else { return false };
+        let now_ms = self.now.monotonic_ms;
+        let due_ms = topic.closing_due_ms.take().unwrap_or(now_ms + CLOSING_PATIENCE_MS);
+        let waits = topic.pull.is_some() && now_ms < due_ms;
+        if waits {
+            topic.closing_due_ms = Some(due_ms);
+            self.arm(Timer::Due(id), due_ms - now_ms);
+        }
+        waits
     }
 
     /// Starts a pull if there is none, and moves one that has stalled.
