@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 
 use crate::generate::{Scenario, generate};
 use crate::history::{self, Event};
+use crate::relaying::Relaying;
 use crate::run;
 
 const SCENARIO: &str = include_str!("bench.toml");
@@ -25,9 +26,9 @@ pub struct Options {
     /// Processes that share the phones
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub hosts: u16,
-    /// Relay processes
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(..=256))]
-    pub relays: u16,
+    /// The relays
+    #[command(flatten)]
+    pub relaying: Relaying,
     /// The seed of the script
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -48,9 +49,9 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     let (script_file, history) = (dir.join("bench-script.jsonl"), dir.join("bench-history.jsonl"));
     script.write(File::create(&script_file)?)?;
 
-    println!("{script}; {} hosts, {} relays", options.hosts, options.relays);
-    let (hosts, relays) = (options.hosts, options.relays);
-    let real = run::Options { dir, history, speed: 1.0, hosts, relays };
+    println!("{script}; {} hosts, {} relays", options.hosts, options.relaying.relays);
+    let (hosts, relaying) = (options.hosts, options.relaying);
+    let real = run::Options { dir, history, speed: 1.0, hosts, relaying };
     let lag = run::run(&script, &real)?;
     println!("hosts lagged by at most {lag:.3} s");
     print_processes(&real.history)?;

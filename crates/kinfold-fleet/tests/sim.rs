@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use kinfold_fleet::history::Writer;
+use kinfold_fleet::relaying::Relaying;
 use kinfold_fleet::script::Script;
 use kinfold_fleet::sim::{self, Options};
 
@@ -34,7 +35,7 @@ fn every_step() {
 
 #[test]
 fn one_seed_gives_one_history() {
-    let history = |seed| history("two-recoveries", Options { seed, relays: 2 });
+    let history = |seed| history("two-recoveries", Options { seed, relaying: Relaying::new(2) });
     assert_eq!(history(1), history(1));
     assert_ne!(history(1), history(2));
 }
@@ -42,7 +43,8 @@ fn one_seed_gives_one_history() {
 #[cfg(test)]
 fn check(name: &str, relays: u16, expect: bool) {
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("sim-{name}-{relays}.jsonl"));
-    std::fs::write(&path, history(name, Options { seed: 0, relays })).unwrap();
+    std::fs::write(&path, history(name, Options { seed: 0, relaying: Relaying::new(relays) }))
+        .unwrap();
     let mut checker = Command::new("python3");
     checker.arg(root().join("tools/check_history.py"));
     checker.arg(root().join(format!("scripts/{name}.jsonl"))).arg(path);

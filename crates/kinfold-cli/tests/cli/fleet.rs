@@ -57,6 +57,7 @@ macro_rules! scripts {
 scripts! {
     two_recoveries: "two-recoveries",
     change_then_recover: "change-then-recover",
+    old_disks: "old-disks",
 }
 
 /// No two phones of this script are ever online together, so it needs its relays.

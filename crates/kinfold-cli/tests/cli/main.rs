@@ -5,6 +5,7 @@
 mod care;
 mod changes;
 mod fleet;
+mod fleet_runner;
 mod local;
 mod old_disks;
 mod recovering;

@@ -27,6 +27,7 @@ use self::hosts::Hosts;
 use self::relays::Relays;
 use self::usage::Meter;
 use crate::history::{self, Writer};
+use crate::relaying::Relaying;
 use crate::script::{Action, Script};
 
 /// The pause between set-up and time 0, in which the last phones of the set-up close.
@@ -49,9 +50,9 @@ pub struct Options {
     /// Processes that share the phones
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub hosts: u16,
-    /// Relay processes. With 0, phones have only each other
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(..=256))]
-    pub relays: u16,
+    /// The relays
+    #[command(flatten)]
+    pub relaying: Relaying,
 }
 
 /// Runs `script` to its end and writes its history. Returns the most script seconds by which a
@@ -62,8 +63,9 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     raise_file_limit()?;
     let folder = Folder::claim(&options.dir)?;
     let mut history = Writer::create(&options.history)?;
-    let mut relays = Relays::start(&folder, options.relays.into())?;
-    let config = Config { relays: relays.contacts().to_vec(), ..Config::default() };
+    let mut relays = Relays::start(&folder, options.relaying.relays.into())?;
+    let mailboxes = options.relaying.mailboxes.into();
+    let config = Config { relays: relays.contacts().to_vec(), mailboxes, ..Config::default() };
     let mut hosts = Hosts::start(script, &folder, &config, options.hosts.into())?;
 
     let bar = progress("identities set up", script.identities.len() as u64)?;

@@ -17,6 +17,7 @@ pub(crate) use self::host::HostId;
 pub(crate) use self::network::Weather;
 pub(crate) use self::world::{Report, Settings, World};
 use crate::history::Writer;
+use crate::relaying::Relaying;
 use crate::script::{Script, Window};
 
 /// Later times count as this one, about 146,000 years, so that sums of times cannot overflow.
@@ -40,9 +41,9 @@ pub struct Options {
     /// The source of every key and random choice. One seed gives one history
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// How many relays there are. With 0, phones have only each other
-    #[arg(long, default_value_t = 2)]
-    pub relays: u16,
+    /// The relays
+    #[command(flatten)]
+    pub relaying: Relaying,
 }
 
 impl Args {
@@ -61,13 +62,10 @@ pub fn run(
     options: Options,
     history: &mut Writer<impl Write>,
 ) -> anyhow::Result<()> {
-    let phone = Config { report_held: true, ..Config::default() };
-    let settings = Settings {
-        seed: options.seed,
-        relays: options.relays.into(),
-        phone,
-        ..Settings::default()
-    };
+    let Relaying { relays, mailboxes } = options.relaying;
+    let phone = Config { report_held: true, mailboxes: mailboxes.into(), ..Config::default() };
+    let settings =
+        Settings { seed: options.seed, relays: relays.into(), phone, ..Settings::default() };
     let mut world = World::new(&script.phones, settings, Calm);
     world.set_up(&script.identities)?;
     let mut player = Player { zero_us: world.now_us(), world, history };

@@ -1,0 +1,76 @@
+//! What `kinfold fleet run` does with its input, its processes and its folder.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+use crate::support::{PROGRAM, succeed};
+
+const CAST: &str = r#"{"phone": "ann-1"}
+{"phone": "bob-1"}
+{"phone": "cy-1"}
+{"phone": "di-1"}
+{"phone": "ed-1"}
+{"phone": "flo-1"}
+{"identity": "ann", "devices": ["ann-1"], "guardians": ["bob-1", "cy-1", "di-1", "ed-1", "flo-1"]}
+"#;
+
+#[test]
+fn a_malformed_script_exits_2_and_touches_nothing() {
+    let dir = TempDir::new().unwrap();
+    let script = write_script(&dir, "\r\n{\"at\": 1, \"do\": \"crash\", \"phone\": \"zed\"}\n");
+    let output = fleet_run(&script, dir.path()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "line 9: phone \"zed\" is not declared\n");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn each_process_reports_its_stats_once_though_a_relay_died_twice() {
+    let dir = TempDir::new().unwrap();
+    let steps = r#"{"at": 0.1, "do": "relays", "state": "wipe", "index": 1}
+{"at": 0.2, "do": "relays", "state": "down"}
+{"at": 0.3, "do": "end"}"#;
+    succeed(fleet_run(&write_script(&dir, steps), dir.path()).args(["--hosts", "1"]));
+    let history = fs::read_to_string(dir.path().join("history.jsonl")).unwrap();
+    let events = history.lines().map(|line| line.parse::<serde_json::Value>().unwrap());
+    let processes: Vec<_> = events.map(|event| event["process"].clone()).collect();
+    assert_eq!(processes, ["host-0", "relay-0", "relay-1", "runner"]);
+}
+
+#[test]
+fn no_process_outlives_a_killed_runner() {
+    let dir = TempDir::new().unwrap();
+    let script = write_script(&dir, "{\"at\": 3600, \"do\": \"end\"}\n");
+    let mut runner = fleet_run(&script, dir.path()).stderr(Stdio::piped()).spawn().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !dir.path().join("fleet/phones/5").exists() {
+        assert!(Instant::now() < deadline, "the set-up never began");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    let shared_stderr = BufReader::new(runner.stderr.take().unwrap());
+    runner.kill().unwrap();
+    runner.wait().unwrap();
+
+    // Every child inherited this pipe, so it ends only when the last of them has.
+    let (ended, end) = std::sync::mpsc::channel();
+    std::thread::spawn(move || ended.send(shared_stderr.lines().count()));
+    assert!(end.recv_timeout(Duration::from_secs(60)).is_ok(), "a child is still running");
+}
+
+fn write_script(dir: &TempDir, steps: &str) -> PathBuf {
+    let path = dir.path().join("script.jsonl");
+    fs::write(&path, format!("{CAST}{steps}")).unwrap();
+    path
+}
+
+fn fleet_run(script: &Path, dir: &Path) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(["fleet", "run"]).arg(script);
+    command.arg("--dir").arg(dir.join("fleet")).arg("--history").arg(dir.join("history.jsonl"));
+    command
+}
