@@ -9,9 +9,14 @@ import kotlinx.coroutines.runBlocking
 /** The size of a value, and how many are saved. */
 val cases = listOf(256 to 3000, (16 shl 20) to 11)
 
+/** It counts the JVM's compiler and collector too. */
+fun cpuUs() = ProcessHandle.current().info().totalCpuDuration().get().toNanos() / 1000
+
 suspend fun report(name: String, keys: List<Key>, call: suspend (Key) -> Unit) {
+    val start = cpuUs()
     val times = keys.map { measureTime { call(it) } }.sorted()
-    println("$name: median ${times[times.size / 2].inWholeMicroseconds} us")
+    val median = times[keys.size / 2].inWholeMicroseconds
+    println("$name: median $median us, CPU ${(cpuUs() - start) / keys.size} us")
 }
 
 fun main() = runBlocking {
@@ -25,6 +30,7 @@ fun main() = runBlocking {
         report("read $size B", keys) {
             check(phone.read(phone.get(it, Scope.LATEST).first()).size == size)
         }
+        report("value $size B", keys) { check(phone.value(it, Scope.LATEST)?.size == size) }
     }
     phone.shutdown()
     check(home.toFile().deleteRecursively())

@@ -14,12 +14,13 @@ CASES = [(256, 3000), (16 << 20, 11)]
 
 
 async def report(name: str, keys: list[Key], call: Callable[[Key], Awaitable[object]]) -> None:
-    times = []
+    times, cpu = [], time.process_time()
     for key in keys:
         start = time.perf_counter()
         await call(key)
         times.append(time.perf_counter() - start)
-    print(f"{name}: median {statistics.median(times) * 1e6:.0f} us")
+    cpu = (time.process_time() - cpu) / len(keys)
+    print(f"{name}: median {statistics.median(times) * 1e6:.0f} us, CPU {cpu * 1e6:.0f} us")
 
 
 async def time_case(phone: Phone, size: int, count: int) -> None:
@@ -30,8 +31,12 @@ async def time_case(phone: Phone, size: int, count: int) -> None:
         versions = await phone.get(key, Scope.LATEST)
         assert len(await phone.read(versions[0])) == size
 
+    async def value_in_one_call(key: Key) -> None:
+        assert len(await phone.value(key, Scope.LATEST) or b"") == size
+
     await report(f"save {size} B", keys, lambda key: phone.put(key, value))
     await report(f"read {size} B", keys, read)
+    await report(f"value {size} B", keys, value_in_one_call)
 
 
 async def main(home: str) -> None:

@@ -1,54 +1,26 @@
-//! UniFFI's generator, at the version that the library is built with, and with Python's variants
-//! made visible to type checkers.
+//! UniFFI's generator, at the version that the library is built with, and two amendments to what
+//! it writes. It takes UniFFI's arguments, with one `--language`.
+
+mod kotlin;
+mod python;
 
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-use regex_lite::{Captures, Regex};
-
 fn main() -> io::Result<()> {
     uniffi::uniffi_bindgen_main();
-    if argument("--language").as_deref() == Some("python") {
-        let file = PathBuf::from(argument("--out-dir").unwrap_or_default()).join("kinfold.py");
-        let code = fs::read_to_string(&file)?;
-        fs::write(file, type_errors(&type_enums(&code)))?;
+    match argument("--language").as_deref() {
+        Some("kotlin") => rewrite("kinfold/kinfold.kt", kotlin::amend),
+        Some("python") => rewrite("kinfold.py", python::amend),
+        _ => Ok(()),
     }
-    Ok(())
+}
+
+fn rewrite(file: &str, amend: fn(&str) -> String) -> io::Result<()> {
+    let file = PathBuf::from(argument("--out-dir").unwrap_or_default()).join(file);
+    fs::write(&file, amend(&fs::read_to_string(&file)?))
 }
 
 fn argument(flag: &str) -> Option<String> {
     env::args().skip_while(|argument| argument != flag).nth(1)
-}
-
-/// UniFFI declares `Event.CHANGED` as a bare `type` and assigns its class later. This declares
-/// each as the class that it is assigned.
-fn type_enums(code: &str) -> String {
-    let mut typed = code.to_owned();
-    // Declarations and assignments come in the same order, so a repeated name finds its own.
-    for assignment in pattern(r"(?m)^\w+\.(\w+) = (UniffiEnumVariant\w+)$").captures_iter(code) {
-        let (_, [variant, class]) = assignment.extract();
-        let untyped = format!(" {variant}: type = None # type: ignore");
-        typed = typed.replacen(&untyped, &format!(" {variant}: typing.ClassVar[type[{class}]]"), 1);
-    }
-    typed
-}
-
-/// UniFFI defines each error class twice, and type checkers take the first, which has no variants.
-/// This hides the first from them.
-fn type_errors(code: &str) -> String {
-    let both =
-        r"(?ms)^(class (\w+Error)\(Exception\):\n    [^#]*?^_UniffiTemp\w+ = \w+)\n\nclass \w+:";
-    let hide_first = |found: &Captures| {
-        let (first, name) = (found[1].replace('\n', "\n    "), &found[2]);
-        format!(
-            "if typing.TYPE_CHECKING:\n    _UniffiTemp{name}: typing.TypeAlias = {name}\n\
-             else:\n    {first}\n\nclass {name}(Exception):"
-        )
-    };
-    let code = pattern(both).replace_all(code, hide_first);
-    code.replace("def __init__(self):", "def __init__(self) -> None:")
-}
-
-fn pattern(text: &str) -> Regex {
-    Regex::new(text).expect("the pattern is a constant")
 }

@@ -4,6 +4,7 @@
 use std::time::Instant;
 
 use kinfold::{Key, Phone, PhoneOptions, Result, Scope};
+use rustix::time::{ClockId, clock_gettime};
 
 /// The size of a value, and how many are saved.
 const CASES: [(usize, usize); 2] = [(256, 3000), (16 << 20, 11)];
@@ -34,13 +35,19 @@ async fn time(
     keys: &[Key],
     call: impl AsyncFn(&Key) -> Result<()>,
 ) -> Result<()> {
-    let mut times = Vec::new();
+    let (mut times, cpu) = (Vec::new(), cpu_us());
     for key in keys {
         let start = Instant::now();
         call(key).await?;
         times.push(start.elapsed());
     }
     times.sort();
-    println!("{name} {bytes} B: median {} us", times[times.len() / 2].as_micros());
+    let (median, cpu) = (times[keys.len() / 2].as_micros(), (cpu_us() - cpu) / keys.len() as i64);
+    println!("{name} {bytes} B: median {median} us, CPU {cpu} us");
     Ok(())
+}
+
+fn cpu_us() -> i64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec * 1_000_000 + time.tv_nsec / 1000
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kinfold::{Entry, Key, Node, SaveState, Scope, Version};
 use tokio::sync::Mutex;
 
+use crate::bytes::Bytes;
 use crate::error::{KinfoldError, Result};
 use crate::names::{Count, SaveId};
 use crate::phone::Phone;
@@ -18,21 +19,21 @@ pub struct Upload(Mutex<Option<kinfold::Put>>);
 #[derive(uniffi::Record)]
 pub struct Item {
     pub key: Key,
-    pub value: Vec<u8>,
+    pub value: Bytes,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
 impl Phone {
     /// Saves a value. It is durable here on return, and pending until guardians hold it.
-    pub async fn put(&self, key: Key, value: Vec<u8>) -> Result<SaveId> {
-        Ok(self.0.put(&key, &value).await?)
+    pub async fn put(&self, key: Key, value: Bytes) -> Result<SaveId> {
+        Ok(self.0.put(&key, &value.0).await?)
     }
 
     /// Saves many values, in order, for the price of one disk sync.
     ///
     /// It is not a transaction: if an item is refused its error is thrown, and the rest are saved.
     pub async fn put_many(&self, items: Vec<Item>) -> Result<Vec<SaveId>> {
-        let items = items.into_iter().map(|item| (item.key, item.value)).collect();
+        let items = items.into_iter().map(|item| (item.key, item.value.0)).collect();
         Ok(self.0.put_many(items).await?.into_iter().collect::<Result<_, _>>()?)
     }
 
@@ -47,11 +48,11 @@ impl Phone {
     }
 
     /// The preferred value of a key, if it has one. It is `get` and `read` in one step.
-    pub async fn value(&self, key: Key, scope: Scope) -> Result<Option<Vec<u8>>> {
+    pub async fn value(&self, key: Key, scope: Scope) -> Result<Option<Bytes>> {
         let read = move |node: &mut Node| {
             node.get(&key, scope)?.first().map(|version| node.read(version)).transpose()
         };
-        Ok(self.0.call(read).await?)
+        Ok(self.0.call(read).await?.map(Bytes))
     }
 
     /// The versions of a key, the preferred one first. There are none if it is absent.
@@ -60,13 +61,13 @@ impl Phone {
     }
 
     /// The whole value of a version.
-    pub async fn read(&self, version: Version) -> Result<Vec<u8>> {
-        Ok(self.0.read(&version).await?)
+    pub async fn read(&self, version: Version) -> Result<Bytes> {
+        Ok(Bytes(self.0.read(&version).await?))
     }
 
     /// One piece of a value, of at most 64 KiB, counted from 0. There is none past the end.
-    pub async fn read_chunk(&self, version: Version, index: u64) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.read_chunk(&version, index).await?)
+    pub async fn read_chunk(&self, version: Version, index: u64) -> Result<Option<Bytes>> {
+        Ok(self.0.read_chunk(&version, index).await?.map(Bytes))
     }
 
     /// Up to `count` keys in name order. Fewer means the end. To go on, pass the last name as `after`.
@@ -104,10 +105,10 @@ impl Phone {
 #[uniffi::export(async_runtime = "tokio")]
 impl Upload {
     /// Appends bytes. If it fails or is cancelled the upload is over, so no value has a gap.
-    pub async fn write(&self, bytes: Vec<u8>) -> Result<()> {
+    pub async fn write(&self, bytes: Bytes) -> Result<()> {
         let mut slot = self.0.lock().await;
         let mut put = slot.take().ok_or_else(over)?;
-        put.write(&bytes).await?;
+        put.write(&bytes.0).await?;
         *slot = Some(put);
         Ok(())
     }

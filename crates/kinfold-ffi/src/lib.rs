@@ -3,6 +3,7 @@
 //! Nothing is decided here: each call converts its arguments and makes the library's call. The doc
 //! comments are copied into the generated code, so they are written for app developers.
 
+mod bytes;
 mod data;
 mod error;
 mod events;

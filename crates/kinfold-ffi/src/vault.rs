@@ -2,6 +2,8 @@
 
 use kinfold::{DiskError, VaultContents};
 
+use crate::bytes::Bytes;
+
 /// One secret blob: the phone's keys, and what it has signed. docs/embedding.md has the contract.
 ///
 /// Both methods are called on the phone's own thread, one at a time, and may block. They must not
@@ -14,13 +16,13 @@ pub trait Vault: Send + Sync {
     fn load(&self) -> Result<Option<StoredVault>, VaultError>;
 
     /// Replaces the blob atomically, and returns only once that would survive a power loss.
-    fn store(&self, blob: Vec<u8>) -> Result<(), VaultError>;
+    fn store(&self, blob: Bytes) -> Result<(), VaultError>;
 }
 
 /// What a vault holds.
 #[derive(uniffi::Record)]
 pub struct StoredVault {
-    pub blob: Vec<u8>,
+    pub blob: Bytes,
     /// Set this if the blob came back from a backup, so that it may not be the newest. The phone
     /// then signs nothing under its old seats.
     #[uniffi(default = false)]
@@ -48,13 +50,13 @@ impl kinfold::Vault for AppVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
         Ok(match self.0.load()? {
             None => VaultContents::Empty,
-            Some(StoredVault { blob, copied: false }) => VaultContents::Current(blob),
-            Some(StoredVault { blob, copied: true }) => VaultContents::Copied(blob),
+            Some(StoredVault { blob, copied: false }) => VaultContents::Current(blob.0),
+            Some(StoredVault { blob, copied: true }) => VaultContents::Copied(blob.0),
         })
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        Ok(self.0.store(blob.to_vec())?)
+        Ok(self.0.store(Bytes(blob.to_vec()))?)
     }
 }
 

@@ -1,0 +1,40 @@
+//! Makes the variants of enums and errors visible to type checkers.
+
+use regex_lite::{Captures, Regex};
+
+pub fn amend(code: &str) -> String {
+    type_errors(&type_enums(code))
+}
+
+/// UniFFI declares `Event.CHANGED` as a bare `type` and assigns its class later. This declares
+/// each as the class that it is assigned.
+fn type_enums(code: &str) -> String {
+    let mut typed = code.to_owned();
+    // Declarations and assignments come in the same order, so a repeated name finds its own.
+    for assignment in pattern(r"(?m)^\w+\.(\w+) = (UniffiEnumVariant\w+)$").captures_iter(code) {
+        let (_, [variant, class]) = assignment.extract();
+        let untyped = format!(" {variant}: type = None # type: ignore");
+        typed = typed.replacen(&untyped, &format!(" {variant}: typing.ClassVar[type[{class}]]"), 1);
+    }
+    typed
+}
+
+/// UniFFI defines each error class twice, and type checkers take the first, which has no variants.
+/// This hides the first from them.
+fn type_errors(code: &str) -> String {
+    let both =
+        r"(?ms)^(class (\w+Error)\(Exception\):\n    [^#]*?^_UniffiTemp\w+ = \w+)\n\nclass \w+:";
+    let hide_first = |found: &Captures| {
+        let (first, name) = (found[1].replace('\n', "\n    "), &found[2]);
+        format!(
+            "if typing.TYPE_CHECKING:\n    _UniffiTemp{name}: typing.TypeAlias = {name}\n\
+             else:\n    {first}\n\nclass {name}(Exception):"
+        )
+    };
+    let code = pattern(both).replace_all(code, hide_first);
+    code.replace("def __init__(self):", "def __init__(self) -> None:")
+}
+
+fn pattern(text: &str) -> Regex {
+    Regex::new(text).expect("the pattern is a constant")
+}
