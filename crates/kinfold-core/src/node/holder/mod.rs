@@ -31,7 +31,7 @@ impl Node {
         }
         let decided = self.decided(journal)?;
         self.give_key_shares(journal, decided.as_ref())?;
-        self.give_receipts(journal, None)?;
+        self.give_receipts(journal, decided.as_ref())?;
         self.prove(journal)
     }
 }
