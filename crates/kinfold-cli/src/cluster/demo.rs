@@ -1,10 +1,13 @@
 //! `demo`: the whole story, on real processes. Each claim is checked before it is printed.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::{Cluster, GUARDIANS, Lifetime, OWNER, compare_folders, text, write_sample};
 use crate::arguments::Globals;
@@ -26,11 +29,11 @@ impl Demo {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let start = Instant::now();
         let scratch = tempfile::Builder::new().prefix("kinfold-demo-").tempdir()?;
-        // Ctrl-C also reaches the cluster's processes, so the next step fails and cleans up.
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-        let _interrupts = runtime.block_on(async {
-            tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt())
-        })?;
+        // The scratch folder has exports in the clear, so a signal must not skip its removal.
+        let stopped = Arc::new(AtomicBool::new(false));
+        for signal in [SIGHUP, SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, stopped.clone())?;
+        }
         let original = match self.dir {
             Some(dir) if dir.read_dir().at(&dir)?.next().is_none() => {
                 return Err(Kind::Invalid.because("the folder is empty")).at(&dir);
@@ -46,15 +49,8 @@ impl Demo {
             return Err(Kind::Invalid.because(message)).at(&original);
         }
         let cluster = Cluster::open(&std::env::current_exe()?, scratch.path(), Lifetime::Attached)?;
-        let mut story = Story { cluster, original, output: globals.output };
-
-        let identity = story.set_up()?;
-        story.save()?;
-        story.lose()?;
-        let winner = story.race()?;
-        story.restore(winner, &identity)?;
-
-        drop(story);
+        let story = Story { cluster, original, output: globals.output, stopped: &stopped };
+        let winner = story.tell().or_else(|failure| go_on(&stopped).and(Err(failure)))?;
         scratch.close()?;
         let seconds = start.elapsed().as_secs_f64();
         Ok(Report::new(json!({ "passed": true, "winner": winner, "seconds": seconds }))
@@ -63,13 +59,23 @@ impl Demo {
     }
 }
 
-struct Story {
+struct Story<'a> {
     cluster: Cluster,
     original: PathBuf,
     output: Output,
+    stopped: &'a AtomicBool,
 }
 
-impl Story {
+impl Story<'_> {
+    /// Returns the phone that recovered.
+    fn tell(mut self) -> Result<&'static str> {
+        let identity = self.set_up()?;
+        self.save()?;
+        self.lose()?;
+        let winner = self.race()?;
+        self.restore(winner, &identity).map(|()| winner)
+    }
+
     fn set_up(&mut self) -> Result<String> {
         self.chapter("1. Ann chooses her guardians")?;
         let identity = self.cluster.found(2, &[LAPTOP])?;
@@ -177,6 +183,7 @@ impl Story {
     }
 
     fn say(&self, step: impl AsRef<str>) -> Result<()> {
+        go_on(self.stopped)?;
         let step = step.as_ref();
         self.output.show(Report::new(json!({ "step": step })).line(format!("   {step}")))
     }
@@ -186,6 +193,14 @@ impl Story {
 fn holds_all(status: &Value, guardian: &str) -> bool {
     let mut members = status["members"].as_array().into_iter().flatten();
     members.any(|member| member["name"] == guardian && member["receipted_facts"] == status["facts"])
+}
+
+fn go_on(stopped: &AtomicBool) -> Result<()> {
+    if stopped.load(Ordering::Relaxed) {
+        Err(Kind::Failed.because("the demo was stopped"))
+    } else {
+        Ok(())
+    }
 }
 
 fn check(holds: bool, claim: &str) -> Result<()> {

@@ -1,9 +1,12 @@
 //! Losing every device, and the people who bring an identity back.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::support::{World, str};
@@ -121,5 +124,17 @@ fn the_demo_passes_and_leaves_nothing() {
     let said =
         crate::support::succeed(world.command("-").arg("demo").env("TMPDIR", scratch.path()));
     assert!(said.contains("2 of 3 guardians") && said.contains("The demo passed"), "{said}");
+    assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_demo_that_is_stopped_leaves_nothing() {
+    let (world, scratch) = (World::empty(), tempfile::tempdir().unwrap());
+    let mut command = world.command("-");
+    command.arg("demo").env("TMPDIR", scratch.path()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut demo = command.spawn().unwrap();
+    demo.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&demo), Signal::TERM).unwrap();
+    assert_eq!(demo.wait().unwrap().code(), Some(1));
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
 }
