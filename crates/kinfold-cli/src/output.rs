@@ -6,21 +6,22 @@ use std::io::{self, Write as _};
 use std::time::{Duration, SystemTime};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde_json::{Value, json};
+use serde::Serialize;
+use serde_json::json;
 
 use crate::failure::{Failure, Result};
 
 /// What a command has to say, for programs and for people.
 pub struct Report {
-    json: Value,
+    json: String,
     lines: Vec<String>,
     hints: Vec<String>,
 }
 
 impl Report {
     /// A report that is `json` under `--json`, and so far says nothing to people.
-    pub fn new(json: Value) -> Self {
-        Self { json, lines: Vec::new(), hints: Vec::new() }
+    pub fn new(json: impl Serialize) -> Self {
+        Self { json: json_line(&json), lines: Vec::new(), hints: Vec::new() }
     }
 
     /// Adds a line of standard output.
@@ -62,7 +63,7 @@ impl Output {
     pub fn show(self, report: Report) -> Result<()> {
         let mut out = io::BufWriter::new(io::stdout().lock());
         if self.json {
-            writeln!(out, "{}", json_line(&report.json))?;
+            writeln!(out, "{}", report.json)?;
         } else {
             report.lines.iter().try_for_each(|line| writeln!(out, "{}", escape(line)))?;
         }
@@ -124,7 +125,7 @@ impl Terminal {
     /// The value's lines.
     pub fn report(self) -> Report {
         let text = String::from_utf8_lossy(&self.0);
-        Report::new(Value::Null).lines(text.lines().map(|line| line.replace('\t', "    ")))
+        Report::new(()).lines(text.lines().map(|line| line.replace('\t', "    ")))
     }
 }
 
@@ -162,7 +163,7 @@ pub fn table<const N: usize>(
 }
 
 /// A plain enum's name in words: `CatchingUp` gives "catching up".
-pub fn word(value: impl serde::Serialize) -> String {
+pub fn word(value: impl Serialize) -> String {
     json!(value).as_str().unwrap_or_default().replace('_', " ")
 }
 
@@ -209,8 +210,9 @@ fn escape(text: &str) -> String {
 }
 
 /// `value` on one line, with nothing in it that disturbs a terminal.
-pub fn json_line(value: &Value) -> String {
-    replace_disturbing(&value.to_string(), |out, character| {
+pub fn json_line(value: &impl Serialize) -> String {
+    let json = serde_json::to_string(value).expect("the keys of every map are text");
+    replace_disturbing(&json, |out, character| {
         let _ = write!(out, "\\u{:04x}", u32::from(character));
     })
 }

@@ -61,7 +61,7 @@ impl ShowHealth {
         } else {
             "Not shown to be recoverable: no quorum has"
         };
-        Ok(Report::new(json!(health))
+        Ok(Report::new(&health)
             .line(format!("{verdict} proved, in the last 30 days, that it holds your data."))
             .lines(table(["GUARDIAN", "PHONE", "PROVED", ""], health.guardians.iter().map(row)))
             .hint_if(

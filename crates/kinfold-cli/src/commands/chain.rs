@@ -21,7 +21,7 @@ impl Export {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
         let journal = journal_of(&mut phone, self.owner.as_deref())?.journal;
-        let chain = serde_json::to_value(phone.export_chain(journal)?)?;
+        let chain = phone.export_chain(journal)?;
         let line = json_line(&chain);
         Ok(Report::new(chain).line(line))
     }

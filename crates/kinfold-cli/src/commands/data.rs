@@ -1,6 +1,9 @@
 //! `put`, `get`, `delete`, `list`, `contexts` and `wait`.
 
+use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use base64::engine::general_purpose::STANDARD;
@@ -12,7 +15,7 @@ use super::SYNC_HINT;
 use super::values::{self, Saves};
 use crate::arguments::Globals;
 use crate::control::Client;
-use crate::failure::{About, Kind, Result};
+use crate::failure::{Kind, Result};
 use crate::input;
 use crate::output::{Report, Terminal, table, word};
 
@@ -72,18 +75,21 @@ impl Put {
             (Some(value), _) => Box::new(io::Cursor::new(value)),
             (None, Some(path)) => {
                 bytes = path.metadata().map_or(0, |file| file.len());
-                values::check_length(bytes).at(path)?;
                 input::open(path)?
             }
             (None, None) if io::stdin().is_terminal() => {
                 return Err(Kind::Invalid.because("give a value, pass --file, or pipe one in"));
             }
-            (None, None) => Box::new(io::stdin()),
+            (None, None) => {
+                let stdin = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+                bytes = stdin.metadata()?.len();
+                Box::new(stdin)
+            }
         };
         let mut phone = globals.phone()?;
         let key = self.writing.context.key(self.key);
         let source = globals.output.bytes_bar("Saving", bytes).wrap_read(source);
-        let save = values::save(&mut phone, key.clone(), source)?;
+        let save = values::save(&mut phone, key.clone(), source, bytes)?;
         saved(&mut phone, globals, key, save, self.writing.wait)
     }
 }
@@ -165,16 +171,22 @@ impl List {
         if self.pending {
             entries.retain(|e| e.versions.iter().any(|v| v.state != SaveState::Acknowledged));
         }
-        let keys = entries.iter().map(|entry| {
-            let versions: Vec<_> = entry.versions.iter().map(version_json).collect();
-            json!({ "key": entry.key.name, "versions": versions })
-        });
+        if globals.output.json {
+            let keys = entries.iter().map(|entry| {
+                let versions: Vec<_> = entry.versions.iter().map(version_json).collect();
+                serde_json::value::to_raw_value(
+                    &json!({ "key": entry.key.name, "versions": versions }),
+                )
+            });
+            // As text, a long listing takes far less memory than as a tree.
+            let keys = keys.collect::<Result<Vec<_>, _>>()?;
+            return Ok(Report::new(BTreeMap::from([("keys", keys)])));
+        }
         let rows = entries.iter().flat_map(|entry| {
             let row = |v: &Version| [word(v.state), v.bytes.to_string(), entry.key.name.clone()];
             entry.versions.iter().map(row)
         });
-        let report = Report::new(json!({ "keys": keys.collect::<Vec<_>>() }));
-        Ok(report.lines(table(["STATE", "BYTES", "KEY"], rows)))
+        Ok(Report::new(()).lines(table(["STATE", "BYTES", "KEY"], rows)))
     }
 }
 

@@ -76,7 +76,7 @@ impl Import {
                 }
             } else {
                 let source = bar.wrap_read(File::open(&file.path).at(&file.path)?);
-                saves.add(values::save(&mut phone, key, source).at(&file.path)?);
+                saves.add(values::save(&mut phone, key, source, file.bytes).at(&file.path)?);
             }
         }
         batch.save(&mut phone, &mut saves)?;

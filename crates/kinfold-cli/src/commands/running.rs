@@ -107,7 +107,7 @@ impl Sync {
         if !wake.caught_up && wake.traffic.connections == 0 && phone.is_alone() {
             return Err(Kind::Busy.because("no relay or phone could be reached"));
         }
-        Ok(Report::new(json!(wake))
+        Ok(Report::new(wake)
             .line(format!("Synced: {done}."))
             .hint_if(!wake.caught_up, "Some journals had no peer to sync with."))
     }

@@ -20,7 +20,7 @@ impl ShowStatus {
         let mut phone = globals.phone()?;
         if self.owner.is_some() {
             let status = journal_of(&mut phone, self.owner.as_deref())?;
-            return Ok(Report::new(json!(status)).lines(journal(&status)));
+            return Ok(Report::new(&status).lines(journal(&status)));
         }
         let (card, relays, own) = (phone.card()?, phone.relays()?, phone.own_journal()?);
         let (own, held): (Vec<_>, Vec<_>) =

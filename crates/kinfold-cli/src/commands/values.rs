@@ -24,8 +24,13 @@ pub fn check_length(bytes: u64) -> Result<()> {
     Ok(())
 }
 
-/// Saves all of `source` under `key`.
-pub fn save(phone: &mut Client, key: Key, mut source: impl Read) -> Result<Head> {
+/// Saves all of `source` under `key`. `expected_bytes` is its length if that is known, or else 0.
+pub fn save(
+    phone: &mut Client,
+    key: Key,
+    mut source: impl Read,
+    expected_bytes: u64,
+) -> Result<Head> {
     let mut next_piece = || -> Result<ByteBuf> {
         let mut piece = Vec::with_capacity(PIECE_BYTES);
         source.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
@@ -35,6 +40,7 @@ pub fn save(phone: &mut Client, key: Key, mut source: impl Read) -> Result<Head>
     if piece.len() < PIECE_BYTES {
         return phone.put(key, piece);
     }
+    phone.check_fits(expected_bytes)?;
     phone.begin_put(key)?;
     while !piece.is_empty() {
         phone.write(piece)?;

@@ -104,6 +104,7 @@ calls! { session, phone;
 
     put(key: Key, value: ByteBuf) -> Head = phone.put(&key, &value);
     put_many(items: Vec<(Key, ByteBuf)>) -> Vec<Result<Head>> = session.put_many(items);
+    check_fits(bytes: u64) -> () = phone.call(move |node| node.check_fits(bytes));
     begin_put(key: Key) -> () = session.begin_put(key);
     write(bytes: ByteBuf) -> () = session.write(bytes);
     finish_put() -> Head = session.finish_put();

@@ -95,8 +95,12 @@ fn failures_have_their_exit_codes() {
     assert!(!world.home("absent").exists());
 
     let mut settings = fs::File::options().append(true).open(world.home("ann/phone.toml")).unwrap();
-    writeln!(settings, "[limits]\njournal_bytes_max = 100000").unwrap();
-    assert_eq!(world.plain(OWNER, &["put", "large"], &[0; 200_000]).status.code(), Some(6));
+    writeln!(settings, "[limits]\njournal_bytes_max = 10_000_000").unwrap();
+    fs::File::create(&huge).unwrap().set_len(20_000_000).unwrap();
+    let before = world.ok(OWNER, &["status", OWNER]);
+    let full = world.plain(OWNER, &["put", "large", "--file", str(&huge)], b"");
+    assert_eq!(full.status.code(), Some(6));
+    assert_eq!(world.ok(OWNER, &["status", OWNER]), before, "a refused file uses no quota");
 }
 
 #[test]

@@ -41,12 +41,16 @@ impl Node {
         if value.len() <= CHUNK_BYTES {
             return self.mutate(key, Lane::Main, Value::Whole(value));
         }
-        check_length(value.len() as u64)?;
-        self.with_unsealed(self.own()?, |node, journal| {
-            node.check_room(journal, value.len() as u64, 0)
-        })?;
+        self.check_fits(value.len() as u64)?;
         self.write(&mut upload, value)?;
         self.finish_put(upload)
+    }
+
+    /// Refuses a length that is past the limit or the quota. Ask before streaming a value whose
+    /// length is known, because the chunks of an upload that fails still count against the quota.
+    pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
+        check_length(bytes)?;
+        self.with_unsealed(self.own()?, |node, journal| node.check_room(journal, bytes, 0))
     }
 
     /// Deletes the values of `key` that this device holds. A concurrent put survives.
