@@ -83,7 +83,7 @@ impl Node {
         self.write_chunk(&mut upload)?;
         self.mutate(
             &upload.key,
-            Lane::Main,
+            Lane::Bulk,
             Value::Chunks { bytes: upload.bytes, spans: upload.spans },
         )
     }
@@ -151,7 +151,7 @@ impl Node {
 
     fn write_chunk(&mut self, upload: &mut Upload) -> Result<()> {
         let head = self.with_unsealed(self.own()?, |node, journal| {
-            node.write_fact(journal, Lane::Main, true, &upload.buffer, Vec::new(), 0)
+            node.write_fact(journal, Lane::Bulk, true, &upload.buffer, Vec::new(), 0)
         })?;
         if *upload.log.get_or_insert(head.log) != head.log {
             return Err(Error::Refused(
