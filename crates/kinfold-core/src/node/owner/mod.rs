@@ -86,7 +86,7 @@ impl Node {
             return Ok(());
         }
         let mut ready =
-            journal.take_over(&mut self.rows, device.joined)?.is_some();
+            !record.needs_base && journal.take_over(&mut self.rows, device.joined)?.is_some();
         for place in root.settled.places() {
             let own = root.branches[place.branch].tip.log.seat == device.number;
             ready |= own && journal.closure(&mut self.rows, place)?.based >= device.joined.max(1);
