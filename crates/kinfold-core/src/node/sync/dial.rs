@@ -211,6 +211,8 @@ impl Node {
             }
         }
         let known = seats.into_iter().map(|seat| &seat.card.contact).chain(&record.contacts);
-        Ok(journal.contacts().into_iter().chain(known.cloned()).collect())
+        let is_device = |key| journal.epoch.devices.iter().any(|d| d.seat.phone() == key);
+        let across = |contact: &Contact| is_device(contact.key) != (record.role == crate::Role::Device);
+        Ok(journal.contacts().into_iter().chain(known.cloned()).filter(across).collect())
     }
 }
