@@ -211,8 +211,6 @@ impl Node {
             }
         }
         let known = seats.into_iter().map(|seat| &seat.card.contact).chain(&record.contacts);
-        let is_device = |key| journal.epoch.devices.iter().any(|d| d.seat.phone() == key);
-        let across = |contact: &Contact| is_device(contact.key) != (record.role == crate::Role::Device);
-        Ok(journal.contacts().into_iter().chain(known.cloned()).filter(across).collect())
+        Ok(journal.contacts().into_iter().chain(known.cloned()).collect())
     }
 }
