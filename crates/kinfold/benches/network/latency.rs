@@ -1,8 +1,12 @@
 //! Everyone online: the time from a save to its acknowledgement, against its floor.
 //!
-//! The floor is the same journey with nothing but what R13 demands: the origin syncs its data and
-//! then its vault, five guardians do the same at once, and the third answer ends it. Threads pass
-//! 256 bytes over plain TCP and overwrite one block for each sync. Saves and floor alternate.
+//! A floor is the same journey with nothing but its syncs and hops: threads pass 256 bytes over
+//! plain TCP, and overwrite one block for each sync. Saves and floors alternate.
+//!
+//! In the strict floor the origin syncs its data and then its vault, five guardians do the same at
+//! once, and the third answer ends it: 4 syncs in a row. The full floor adds what the rules ask
+//! besides: a second sync for each vault's new name (R15), and the origin's record of the view that
+//! it is about to show (R13). That makes 9.
 
 use std::fs::File;
 use std::io::{Read, Write};
@@ -19,42 +23,39 @@ use crate::cluster::{Cluster, acknowledged};
 
 const SAVES: usize = 1000;
 /// Lets the two slower guardians finish before the next measurement.
-const REST: Duration = Duration::from_millis(8);
+const REST: Duration = Duration::from_millis(5);
 
 type Message = [u8; 256];
 
 pub async fn run() {
-    println!("save to acknowledged, {SAVES} saves of 256 B, ms");
-    println!(
-        "relays  save p50    p99  floor p50    p99  ratio p50    p99  syncs a save: owner guardian"
-    );
+    println!("save to acknowledged, {SAVES} saves of 256 B: p50 and p99 in ms, and their ratios");
+    println!("relays            save   4-sync floor      ratio   9-sync floor      ratio");
     for relays in [2, 5, 0] {
         let cluster = Cluster::start(relays).await;
-        let (ann, guardians, _) = cluster.family().await;
-        let mut floor = Floor::start(&cluster.home(""), relays > 0);
-        let syncs = async |phone: &kinfold::Phone| {
-            let counters = phone.counters().await.unwrap();
-            (counters.store_commits + counters.vault_writes) as f64 / SAVES as f64
-        };
-        let before = (syncs(&ann).await, syncs(&guardians[0]).await);
-        let (mut saves, mut floors) = (Vec::new(), Vec::new());
+        let (ann, _guardians, _) = cluster.family().await;
+        let mut floors =
+            [false, true].map(|full| Floor::start(&cluster.home(""), relays > 0, full));
+        let mut saves = Vec::new();
         for index in 0..SAVES {
             let start = Instant::now();
             let save = ann.put(&Key::new("", index.to_string()), &[0; 256]).await.unwrap();
             acknowledged(&ann, save).await;
             saves.push(start.elapsed());
-            tokio::time::sleep(REST).await;
-            floors.push(floor.journey());
-            tokio::time::sleep(REST).await;
+            for floor in &mut floors {
+                tokio::time::sleep(REST).await;
+                floor.journey();
+            }
         }
-        let ([p50, p99], [floor_p50, floor_p99]) = (percentiles(saves), percentiles(floors));
-        println!(
-            "{relays:6} {p50:9.2} {p99:6.2} {floor_p50:10.2} {floor_p99:6.2} {:10.1} {:6.1} {:20.1} {:8.1}",
-            p50 / floor_p50,
-            p99 / floor_p99,
-            syncs(&ann).await - before.0,
-            syncs(&guardians[0]).await - before.1,
-        );
+        let [p50, p99] = percentiles(saves);
+        print!("{relays:6} {p50:7.2} {p99:7.2}");
+        for [floor_p50, floor_p99] in floors.map(|floor| percentiles(floor.times)) {
+            print!(
+                " {floor_p50:6.2} {floor_p99:7.2} {:5.1} {:4.1}",
+                p50 / floor_p50,
+                p99 / floor_p99
+            );
+        }
+        println!();
     }
 }
 
@@ -64,17 +65,19 @@ fn percentiles(mut times: Vec<Duration>) -> [f64; 2] {
 }
 
 struct Floor {
+    full: bool,
+    times: Vec<Duration>,
     disk: Disk,
     guardians: Vec<TcpStream>,
     answers: mpsc::Receiver<()>,
 }
 
 impl Floor {
-    fn start(folder: &Path, relayed: bool) -> Self {
+    fn start(folder: &Path, relayed: bool, full: bool) -> Self {
         let (answer, answers) = mpsc::channel();
         let start_guardian = |index| {
             let (mut near, far) = pair();
-            let disk = Disk::new(folder, index);
+            let disk = Disk::new(folder, index, full);
             pass(&far, &far, move || disk.sync());
             if relayed {
                 let (owner, relay) = pair();
@@ -92,31 +95,36 @@ impl Floor {
         };
         Self {
             guardians: (1..=5).map(start_guardian).collect(),
-            disk: Disk::new(folder, 0),
+            disk: Disk::new(folder, 0, full),
+            full,
+            times: Vec::new(),
             answers,
         }
     }
 
-    fn journey(&mut self) -> Duration {
+    fn journey(&mut self) {
         let start = Instant::now();
         self.disk.sync();
         for guardian in &mut self.guardians {
             guardian.write_all(&[0; size_of::<Message>()]).unwrap();
         }
         self.answers.iter().take(3).count();
-        let elapsed = start.elapsed();
+        if self.full {
+            self.disk.sync();
+        }
+        self.times.push(start.elapsed());
         self.answers.iter().take(2).count();
-        elapsed
     }
 }
 
-/// A data file and a vault file.
-struct Disk([File; 2]);
+/// A file for each sync of one phone.
+struct Disk(Vec<File>);
 
 impl Disk {
-    fn new(folder: &Path, index: usize) -> Self {
-        let file = |name| File::create(folder.join(format!("floor-{name}-{index}"))).unwrap();
-        let disk = Self(["data", "vault"].map(file));
+    fn new(folder: &Path, index: usize, full: bool) -> Self {
+        let file =
+            |name| File::create(folder.join(format!("floor-{full}-{name}-{index}"))).unwrap();
+        let disk = Self((0..2 + usize::from(full)).map(file).collect());
         disk.sync();
         disk
     }

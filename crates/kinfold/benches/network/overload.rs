@@ -134,7 +134,7 @@ async fn check_survival(cluster: &Cluster, owners: &[Owner]) {
 /// The app itself offers a phone more puts than it can take.
 async fn calls(cluster: &Cluster) {
     println!("puts of 4 KiB from the app, for 1 s\noffered/s  saved/s     busy");
-    let mut offered_per_s = 1000;
+    let mut offered_per_s = 4000;
     while offered_per_s <= 512_000 {
         let name = format!("writer-{offered_per_s}");
         let mut options = cluster.phone_options(&name);
@@ -168,6 +168,6 @@ async fn calls(cluster: &Cluster) {
         assert_eq!(phone.list("", "", None, usize::MAX, Scope::Latest).await.unwrap().len(), saved);
         phone.close().await.unwrap();
         std::fs::remove_dir_all(cluster.home(&name)).unwrap();
-        offered_per_s *= 8;
+        offered_per_s *= 4;
     }
 }

@@ -14,6 +14,8 @@ pub const PROBE: Duration = Duration::from_secs(60);
 pub const TRUNK_PROBE: Duration = Duration::from_secs(10);
 /// The longest that a dial may take, with its name lookup and handshake.
 pub const DIAL: Duration = Duration::from_secs(5);
+/// A phone also dials its next choice of gateway once a dial has taken this long.
+pub const GATEWAY_SLOW: Duration = Duration::from_millis(1500);
 /// A connection with no link for this long is dropped at its next record, unless it is a trunk.
 pub const UNUSED: Duration = Duration::from_secs(10);
 /// The longest that a gateway holds a first answer back, so that it leaves with the others.

@@ -7,12 +7,15 @@ use std::time::Instant;
 
 use kinfold_core::{Contact, LinkId, PeerKey, mailboxes};
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-use super::bounds::{GATEWAY_TRIES_MAX, SILENCE};
+use super::bounds::{GATEWAY_SLOW, GATEWAY_TRIES_MAX, SILENCE};
 use super::connection::{Connection, End, Route, Side};
 use super::host::{Arrival, Host, unique};
 use super::pump;
 use super::record::{Kind, prefix};
+use super::tls::Socket;
 
 /// How a phone reaches its journals' relays.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,15 +179,30 @@ async fn run_gateway(
     failures: Arc<AtomicUsize>,
 ) {
     let _guard = connection.guard();
-    for relay in candidates {
-        let Ok(socket) = connection.host.dial(&relay).await else {
-            failures.fetch_add(1, Relaxed);
-            continue;
-        };
-        if pump::run(&connection, relay.key, socket).await.is_err() {
-            failures.fetch_add(1, Relaxed);
-            connection.host.tell(Arrival::GatewayLost(connection.abandon()));
+    let Some((relay, socket)) = race(&connection.host, candidates, &failures).await else { return };
+    if pump::run(&connection, relay, socket).await.is_err() {
+        failures.fetch_add(1, Relaxed);
+        connection.host.tell(Arrival::GatewayLost(connection.abandon()));
+    }
+}
+
+/// Dials the next candidate whenever one fails or is slow, and keeps the first that answers.
+async fn race(
+    host: &Arc<Host>,
+    candidates: Vec<Contact>,
+    failures: &AtomicUsize,
+) -> Option<(PeerKey, Box<Socket>)> {
+    let (mut candidates, mut dials) = (candidates.into_iter(), JoinSet::new());
+    loop {
+        if let Some(relay) = candidates.next() {
+            let host = host.clone();
+            dials.spawn(async move { Some((relay.key, host.dial(&relay).await.ok()?)) });
         }
-        return;
+        match timeout(GATEWAY_SLOW, dials.join_next()).await {
+            Ok(Some(Ok(Some(winner)))) => return Some(winner),
+            Ok(Some(_)) => failures.fetch_add(1, Relaxed),
+            Ok(None) => return None,
+            Err(_slow) => continue,
+        };
     }
 }

@@ -123,8 +123,10 @@ impl Network {
     }
 
     pub fn close(&mut self, link: LinkId) {
-        if let Some((_, end)) = self.links.remove(&link) {
+        if let Some((peer, end)) = self.links.remove(&link) {
             end.close(Kind::Close);
+            // The node closes a link that has stalled, perhaps because its gateway withholds.
+            self.dialer.link_failed(peer);
         }
     }
 

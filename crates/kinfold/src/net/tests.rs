@@ -370,3 +370,17 @@ async fn a_relay_that_never_answers_is_given_up_on() {
     let (link, _) = ann.dial(paused).await;
     ann.expect_down(link).await;
 }
+
+#[tokio::test]
+async fn gateways_that_never_answer_cost_no_link() {
+    let mut relays = Peer::relays(5, Bounds::RELAY);
+    let mut ann = Peer::phone(1, &relays);
+    let ranking = ann.ranking(&relays);
+    let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut contacts = ann.host.directory.relays().to_vec();
+    for &index in &ranking[..2] {
+        contacts[index].address = Some(paused.local_addr().unwrap().to_string());
+    }
+    ann.host.directory.set_relays(contacts);
+    ann.meet(&mut relays[ranking[4]]).await;
+}
