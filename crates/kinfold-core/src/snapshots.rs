@@ -113,6 +113,7 @@ fn commits() {
 fn tokens() {
     let (owner, contacts) = ("Ann".into(), vec![seat().card.contact]);
     let invitation = Invitation {
+        chain: 3,
         journal: JOURNAL,
         role: Role::Guardian,
         owner,

@@ -172,7 +172,7 @@ impl Node {
         }
         self.announce(&mut journal, None)?;
         self.totals.bytes =
-            (self.totals.bytes + journal.total_bytes()).saturating_sub(bytes_before);
+            self.totals.bytes.saturating_add(journal.total_bytes()).saturating_sub(bytes_before);
         if self.is_relay() && journal.root.branches.len() > CACHED_BRANCHES_MAX {
             journal.save(&mut self.rows)?;
             return result;

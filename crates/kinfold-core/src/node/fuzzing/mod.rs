@@ -10,7 +10,7 @@ mod targets;
 use std::sync::LazyLock;
 
 pub use self::story::Story;
-pub use self::targets::{CHAIN, FRAMES, ROWS, TOKENS, VAULT};
+pub use self::targets::{BODIES, CHAIN, FRAMES, ROWS, TOKENS, VAULT};
 
 /// One decoder, with all that stands behind it.
 pub struct Target {
@@ -91,6 +91,11 @@ mod tests {
     #[test]
     fn changed_frames_fail_no_node() {
         mutate(&FRAMES, 3_000);
+    }
+
+    #[test]
+    fn changed_bodies_fail_no_device() {
+        mutate(&BODIES, 500);
     }
 
     #[test]

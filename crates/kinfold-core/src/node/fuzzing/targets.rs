@@ -8,10 +8,11 @@ use std::str::FromStr;
 use super::story::Scene;
 use super::{Target, story};
 use crate::ids::{decode, encode};
+use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::memory::MemoryDisk;
 use crate::{
-    Acceptance, Card, Chain, Contact, Counters, DiskError, Error, Invitation, LinkId, Node, Output,
-    RecoveryLink, Request, Result, Scope, Time, VaultContents, text,
+    Acceptance, Card, Chain, Contact, Counters, DiskError, Error, Invitation, Lane, LinkId, Node,
+    Operation, Output, RecoveryLink, Request, Result, Scope, Time, VaultContents, text,
 };
 
 /// Marks the end of a frame in an input. A length would not survive a fuzzer's insertions.
@@ -25,6 +26,22 @@ pub const FRAMES: Target = Target {
     run: |input| {
         if let Some((scene, frames)) = pick_scene(input) {
             receive(scene, frames).expect("a peer made the node fail");
+        }
+    },
+};
+
+/// Any plaintext in a fact, as a stolen device could write it. The data must stay readable.
+pub const BODIES: Target = Target {
+    seeds: || {
+        let (key, chunks) = (("", "note"), (2u8, 2 * CHUNK_BYTES, vec![(1u8, 1u8), (2, 1)]));
+        let whole = (1u8, "value");
+        let bodies = [encode(&(key, 0u8)), encode(&(key, whole)), encode(&(key, chunks))];
+        let is_device = |scene: &Scene| write_body(scene, &[]).is_ok();
+        for_each_scene(7, |scene| if is_device(scene) { bodies.to_vec() } else { Vec::new() })
+    },
+    run: |input| {
+        if let Some((scene, body)) = pick_scene(input) {
+            allow_refusal(write_body(scene, body)).expect("a fact made the device fail");
         }
     },
 };
@@ -166,6 +183,18 @@ fn talk(scene: &Scene, node: &mut Node, mut frames: &[u8]) -> Result<()> {
     read_everything(node)
 }
 
+/// Writes two chunks and then `body`, which may name them.
+fn write_body(scene: &Scene, body: &[u8]) -> Result<()> {
+    let mut node = scene.open(&scene.disk.to_disk(), false)?;
+    for (chunk, plain) in [(true, &b"one"[..]), (true, b"two"), (false, body)] {
+        node.with(node.own()?, |node, journal| {
+            node.write_fact(journal, Lane::Bulk, chunk, plain, Vec::new(), 0)
+        })?;
+    }
+    allow_refusal(node.propose(Operation::Compact))?;
+    talk(scene, &mut node, &scene.frames.join(FRAME_END))
+}
+
 fn paste(scene: &Scene, text: &str) -> Result<()> {
     parse::<Contact>(text);
     parse::<Card>(text);
@@ -198,9 +227,14 @@ fn read_everything(node: &mut Node) -> Result<()> {
     allow_refusal(node.recovery_progress())?;
     allow_refusal(node.questions())?;
     allow_refusal(node.health())?;
+    allow_refusal(node.wards())?;
+    allow_refusal(node.contexts())?;
     for scope in [Scope::Latest, Scope::Settled] {
         let entries = allow_refusal(node.list("", "", None, 10, scope))?.unwrap_or_default();
         for version in entries.iter().flat_map(|entry| &entry.versions) {
+            assert!(version.bytes <= VALUE_BYTES_MAX, "a value is over the limit");
+            let past_end = version.bytes.div_ceil(CHUNK_BYTES as u64);
+            assert_eq!(allow_refusal(node.read_chunk(version, past_end))?.flatten(), None);
             allow_refusal(node.read(version))?;
         }
     }

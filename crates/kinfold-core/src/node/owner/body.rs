@@ -6,6 +6,7 @@ use crate::crypto::DataKey;
 use crate::fact::FactBody;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
+use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
 use crate::proposal::Span;
 use crate::{JournalId, Key, LogId, Result};
@@ -69,6 +70,18 @@ impl Envelope {
         cipher: &[u8],
     ) -> Option<Vec<u8>> {
         key.decrypt(&encode(&(journal, log, seq, self)), cipher)
+    }
+}
+
+impl Value<'_> {
+    /// Whether it is within the limit and names just enough chunks. A stolen device could otherwise
+    /// name the same chunks without end, and reading the value would use up memory or disk.
+    pub fn is_well_formed(&self) -> bool {
+        let Self::Chunks { bytes, spans } = self else { return true };
+        let chunks = spans.iter().try_fold(0u64, |sum, span| sum.checked_add(span.count));
+        *bytes <= VALUE_BYTES_MAX
+            && chunks == Some(bytes.div_ceil(CHUNK_BYTES as u64))
+            && spans.iter().all(|span| span.count > 0)
     }
 }
 

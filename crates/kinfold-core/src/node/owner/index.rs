@@ -70,6 +70,7 @@ impl Node {
                                 envelope.open(&key, journal.id, tip.log, seq, cipher)
                             && let Some(Mutation { context, name, value }) = decode(&plain)
                             && check_key(context, name).is_ok()
+                            && value.is_well_formed()
                         {
                             let write = Write::new(place, fact, envelope.key_number, value);
                             batch_bytes +=

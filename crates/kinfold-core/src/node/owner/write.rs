@@ -169,7 +169,7 @@ impl Node {
         })
     }
 
-    fn write_fact(
+    pub(in crate::node) fn write_fact(
         &mut self,
         journal: &mut Journal,
         lane: Lane,
