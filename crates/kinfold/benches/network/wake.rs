@@ -25,7 +25,7 @@ pub async fn run() {
     println!(
         "relays    routing  connections  handshake B  other B  round trips after TLS  CPU ms  wall ms"
     );
-    for relays in [2, 100] {
+    for relays in [2, 5, 100] {
         let cluster = Cluster::start(relays).await;
         set_up(&cluster).await;
         let mut delayed = Vec::new();

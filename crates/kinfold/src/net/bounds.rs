@@ -29,8 +29,6 @@ pub const HANDSHAKE_CROWDED: Duration = Duration::from_secs(2);
 /// Connections that the kernel holds for a listener.
 pub const BACKLOG: u32 = 4096;
 
-/// Links on one connection, unless it is a trunk. A peer that opens more is dropped.
-pub const LINKS_MAX: usize = 512;
 /// Relays that a phone tries as one gateway before it reports the links as failed.
 pub const GATEWAY_TRIES_MAX: usize = 4;
 

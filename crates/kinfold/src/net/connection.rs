@@ -79,10 +79,9 @@ impl End {
     pub fn send(&self, frame: &[u8]) -> bool {
         let Connection { host, state, .. } = &*self.connection;
         let mut state = state.lock();
-        let bytes = state.queued_bytes + frame.len();
-        let bytes_max = host.bounds.outbound_bytes_max;
-        let spent = bytes > bytes_max / 4 || host.outbound_bytes.load(Relaxed) > bytes_max;
-        if (spent && bytes > SMALL_BYTES) || !state.routes.contains_key(&self.number) {
+        if state.exceeds(host, host.bounds.outbound_bytes_max, frame.len())
+            || !state.routes.contains_key(&self.number)
+        {
             return false;
         }
         state.unanswered.remove(&self.number);
@@ -160,9 +159,11 @@ impl Connection {
             .collect()
     }
 
-    /// Whether the peer has left so much unread that it may not ask for more answers.
+    /// Whether the peer has left so much unread that it may not ask for more answers. Frames alone
+    /// never get that far: only pings, closings and lists, which are not refused.
     pub fn is_clogged(&self) -> bool {
-        self.state.lock().queued_bytes > self.host.bounds.outbound_bytes_max / 2
+        let bytes_max = 2 * self.host.bounds.outbound_bytes_max;
+        self.state.lock().exceeds(&self.host, bytes_max, 0)
     }
 
     /// Queues a record and wakes the writer.
@@ -257,6 +258,13 @@ impl Drop for Guard {
 }
 
 impl State {
+    /// Whether `more` bytes would take this connection past its share of `bytes_max`.
+    fn exceeds(&self, host: &Host, bytes_max: usize, more: usize) -> bool {
+        let bytes = self.queued_bytes + more;
+        let spent = bytes > bytes_max / 4 || host.outbound_bytes.load(Relaxed) > bytes_max;
+        spent && bytes > SMALL_BYTES
+    }
+
     fn push(&mut self, host: &Host, kind: Kind, number: u64, body: &[u8]) {
         if self.closed {
             return;

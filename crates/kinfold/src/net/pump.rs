@@ -1,5 +1,6 @@
 //! Moves records between a socket and its [`Connection`].
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -12,13 +13,11 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::bounds::{
-    FRAME_BYTES_PER_S_MIN, LINGER, LINKS_MAX, SILENCE, SMALL_BYTES, UNREAD, UNUSED,
-};
+use super::bounds::{FRAME_BYTES_PER_S_MIN, LINGER, SILENCE, SMALL_BYTES, UNREAD, UNUSED};
 use super::connection::{Connection, End, Route, Side, Step};
 use super::host::{Arrival, unique};
 use super::liveness::{Duty, Liveness};
-use super::record::{Header, Kind, PLAIN_PING, malformed, prefix};
+use super::record::{Header, Kind, PLAIN_PING, Prefix, malformed, prefix};
 use super::tls::Socket;
 
 /// Runs a connection until it fails or has no more use.
@@ -30,7 +29,14 @@ pub async fn run(
     let (input, output) = tokio::io::split(socket);
     let now = Instant::now();
     let liveness = Mutex::new(Liveness::new(connection.side, now));
-    let mut reader = Reader { connection, peer, list_version: None, vouched: false, used: now };
+    let mut reader = Reader {
+        connection,
+        peer,
+        targets: BTreeMap::new(),
+        list_version: None,
+        vouched: false,
+        used: now,
+    };
     let ended = tokio::select! {
         // In this order: the watch must see what the other two have just done.
         biased;
@@ -98,6 +104,8 @@ async fn watch(connection: &Connection, liveness: &Mutex<Liveness>) -> io::Error
 struct Reader<'a> {
     connection: &'a Arc<Connection>,
     peer: PeerKey,
+    /// The newest link to each peer.
+    targets: BTreeMap<Prefix, u64>,
     /// The relay list that the peer has, if it wants newer ones.
     list_version: Option<u64>,
     /// The peer is a listed relay that opens links for phones.
@@ -175,21 +183,32 @@ impl Reader<'_> {
         }
     }
 
-    async fn open(&self, number: u64, body: &[u8]) -> io::Result<()> {
+    async fn open(&mut self, number: u64, body: &[u8]) -> io::Result<()> {
         let host = &self.connection.host;
         let target = body.try_into().map_err(|_| malformed("a link names no peer"))?;
-        if self.connection.links() >= LINKS_MAX {
-            return Err(malformed("too many links on one connection"));
-        }
         if target == prefix(host.credentials.key) {
+            self.replace(target, number);
             return self.open_to_node(number, self.peer).await;
         }
         let (_, end) = self.accept(number)?;
         match host.trunks.as_ref().zip(host.directory.find(target)) {
-            Some((trunks, relay)) => trunks.carry(end, self.peer, relay).await,
+            Some((trunks, relay)) => {
+                self.replace(target, number);
+                trunks.carry(end, self.peer, relay).await;
+            }
             None => end.close(Kind::Unroutable),
         }
         Ok(())
+    }
+
+    /// Ends any earlier link to `target`, so that one connection takes one of a relay's links.
+    fn replace(&mut self, target: Prefix, number: u64) {
+        if let Some(earlier) = self.targets.insert(target, number)
+            && self.connection.route(earlier).is_some()
+        {
+            self.connection.closed_by_peer(earlier, Kind::Close);
+            self.connection.push(Kind::Close, earlier, &[]);
+        }
     }
 
     async fn open_vouched(&mut self, number: u64, body: &[u8]) -> io::Result<()> {

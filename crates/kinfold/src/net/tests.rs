@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::bounds::{HANDSHAKES_MAX, LINKS_MAX, SILENCE};
+use super::bounds::{HANDSHAKES_MAX, SILENCE};
 use super::connection::End;
 use super::dialer::Dialer;
 use super::host::Host;
@@ -299,7 +299,6 @@ async fn a_peer_that_breaks_the_format_is_dropped() {
         record(Kind::Open, 2, b"abc"),
         record(Kind::List, 1, b""),
         open(1),
-        (2..=LINKS_MAX as u64 + 1).flat_map(open).collect(),
     ] {
         let mut socket = ann.host.dial(&bob.contact()).await.unwrap();
         // A link and pings, so that neither disuse nor silence ends the connection.
@@ -310,6 +309,34 @@ async fn a_peer_that_breaks_the_format_is_dropped() {
             }
         };
         timeout(PATIENCE, pinging).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_second_link_to_one_peer_ends_the_first() {
+    let (ann, mut bob) = (Peer::phone(1, &[]), Peer::phone(2, &[]));
+    let mut socket = ann.host.dial(&bob.contact()).await.unwrap();
+    let opens = [1, 2].map(|number| record(Kind::Open, number, &prefix(bob.key())));
+    socket.write_all(&opens.concat()).await.unwrap();
+    let (first, _) = bob.accept(ann.key()).await;
+    bob.expect_down(first).await;
+    bob.accept(ann.key()).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_asks_without_reading_is_dropped() {
+    let bob = Peer::new(2, Role::Relay, Bounds { outbound_bytes_max: 64 << 10, ..Bounds::RELAY });
+    let mut socket = Peer::phone(1, &[]).host.dial(&bob.contact()).await.unwrap();
+    socket.write_all(&record(Kind::Open, 1, &prefix(bob.key()))).await.unwrap();
+    // Each opening to an unknown relay is answered, with a number as long as its own.
+    let mut numbers = 1 << 60..;
+    loop {
+        let opens =
+            numbers.by_ref().take(1000).flat_map(|number| record(Kind::Open, number, b"none"));
+        if socket.write_all(&opens.collect::<Vec<_>>()).await.is_err() {
+            break;
+        }
+        assert!(bob.host.outbound_bytes.load(Relaxed) < 128 << 10);
     }
 }
 
