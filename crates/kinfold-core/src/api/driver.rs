@@ -43,7 +43,7 @@ impl Default for Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direct {
-    /// When none of the journal's mailboxes can be reached.
+    /// When each of the journal's mailboxes is out of reach or full.
     Fallback,
     /// On every wake.
     Always,

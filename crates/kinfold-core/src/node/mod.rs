@@ -216,6 +216,7 @@ impl Node {
             Timer::Dial(peer) => self.redial(peer),
             Timer::Stall(link) => self.check_link(link),
             Timer::Pull(id) => self.with(id, Self::check_pull)?,
+            Timer::Refill(id) => self.with(id, |node, journal| node.ask_refill(journal))?,
             Timer::Reopen(id, link) => self.with(id, |node, journal| node.reopen(journal, link))?,
         }
         Ok(())

@@ -12,6 +12,7 @@ pub(super) enum Timer {
     Dial(PeerKey),
     Stall(LinkId),
     Pull(JournalId),
+    Refill(JournalId),
     Reopen(JournalId, LinkId),
 }
 

@@ -144,6 +144,21 @@ fn idle_links_give_way_to_phones_that_wait() {
 }
 
 #[test]
+fn a_wiped_device_whose_new_saves_fill_its_quota_still_catches_up() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 10_000);
+    world.only(&[]);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "old", &bytes(1, 9_000));
+    world.only(&ROSTER);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    world.put(OWNER, "new", &bytes(2, 9_000));
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "old"), [bytes(1, 9_000)]);
+}
+
+#[test]
 fn a_long_history_makes_no_wake_larger_and_its_replay_changes_nothing() {
     let mut world = World::new(1);
     let mut wake_bytes = Vec::new();

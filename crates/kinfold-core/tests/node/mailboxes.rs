@@ -83,3 +83,17 @@ fn phones_turn_to_each_other_when_their_mailboxes_are_full() {
     world.only(&ROSTER);
     assert!(world.acked(OWNER, save) && world.counters(RELAY).facts_stored == 0);
 }
+
+#[test]
+fn a_member_that_vanished_does_not_hold_up_a_refill() {
+    let mut world = pruned_world();
+    world.only(&[2, 3]);
+    world.vanish(2);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.vanish(3);
+    world.only(&[SECOND]);
+    world.only(&[SECOND, 4]);
+    world.run_for(10_000);
+    assert_whole(&mut world, SECOND);
+}

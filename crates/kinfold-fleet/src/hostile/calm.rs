@@ -17,6 +17,8 @@ use crate::sim::{HostId, SECOND_US};
 /// How many times each phone wakes before what is unfinished counts as stuck.
 const ROUNDS_MAX: usize = 24;
 const WAKE_US: u64 = 20 * SECOND_US;
+/// What the keys of the saves that are made in the calm start with.
+const PROBE: &str = "probe";
 /// The most frames that one host sends in a wake's time, once there is nothing left to do.
 const IDLE_FRAMES_MAX: u64 = 40;
 
@@ -95,7 +97,8 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
         _ if sudden => RelayState::Wipe,
         _ => RelayState::Up,
     };
-    let in_turn = trial.plan.relays > 0 && state != RelayState::Down && trial.dice.percent(40);
+    let has_mailbox = trial.plan.relays > 0 && trial.plan.relay_bytes_max.is_none();
+    let in_turn = has_mailbox && state != RelayState::Down && trial.dice.percent(40);
     trial.record("heal", 0, format_args!("relays: {state:?}, phones in turn: {in_turn}"));
     for host in hosts(trial) {
         trial.world.disk(host).set_fault(None);
@@ -103,10 +106,10 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     }
     trial.world.set_relays(state, None);
     hosts(trial).into_iter().for_each(|host| trial.world.resume(host));
+    trial.check()?;
     if trial.dice.percent(70) {
         scrub(trial);
     }
-    trial.check()?;
     Ok(Calm { in_turn })
 }
 
@@ -141,10 +144,11 @@ fn lose_guardians(trial: &mut Trial<'_>) {
 fn probe(trial: &mut Trial<'_>) -> Result<()> {
     for device in trial.devices.clone() {
         if is_active_device(trial, device) {
-            let put = Call::Put { key: format!("calm-{device}"), bytes: 32 };
+            let put = Call::Put { key: format!("{PROBE}-{device}"), bytes: 32 };
             let line = trial.call(OWNER, device, put)?;
             let declined = trial.ledger.0[&line].outcome == Some(Outcome::Declined);
-            ensure!(!declined || trial.failed.contains_key(&device), "line {line} was not taken");
+            let excused = trial.plan.small_quota || trial.failed.contains_key(&device);
+            ensure!(!declined || excused, "line {line} was not taken");
         }
     }
     Ok(())
@@ -153,10 +157,18 @@ fn probe(trial: &mut Trial<'_>) -> Result<()> {
 /// Repair and sync have to end: hosts with nothing to do send next to nothing.
 fn quiet(trial: &mut Trial<'_>) -> Result<()> {
     trial.run_for(WAKE_US, 0)?;
-    let before = trial.frames;
+    let busy = |trial: &Trial<'_>| -> u64 {
+        let nodes = hosts(trial).into_iter().filter_map(|host| trial.world.node(host));
+        nodes.map(|node| node.counters().busy_sent).sum()
+    };
+    let (before, busy_before) = (trial.frames, busy(trial));
     trial.run_for(WAKE_US, 0)?;
     let (frames, most) = (trial.frames - before, IDLE_FRAMES_MAX * hosts(trial).len() as u64);
-    ensure!(frames <= most, "{frames} frames were sent with nothing left to do");
+    // More phones than a node has room for keep taking turns.
+    ensure!(
+        frames <= most || busy(trial) > busy_before,
+        "{frames} frames were sent with nothing left to do"
+    );
     Ok(())
 }
 
@@ -184,7 +196,7 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
         sights.push((phone, trial.look(phone)?));
     }
     let failed = trial.failed_holders();
-    let sound = |phone| !failed.contains(&phone) && trial.failed.get(&phone) != Some(&Harm::Gone);
+    let sound = |phone| !failed.contains(&phone) && !is_gone(trial, phone);
     let mut statuses: Vec<_> = live(trial).into_iter().filter_map(|p| trial.status(p)).collect();
     statuses.sort_by_key(|status| status.epoch);
     let members = statuses.pop().context("no phone holds the journal")?.members;
@@ -196,7 +208,8 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
             states.push((name, sight.view.epoch, sight.view.state));
         }
     }
-    let agree = states.iter().all(|(_, _, state)| *state == states[0].2);
+    // Replicas that are full may have taken different facts.
+    let agree = trial.plan.small_quota || states.iter().all(|(_, _, state)| *state == states[0].2);
     Ok((!agree).then(|| format!("the views differ: {states:?}")))
 }
 
@@ -204,19 +217,37 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
 fn open_line(trial: &mut Trial<'_>) -> Option<String> {
     let failed: Vec<_> =
         trial.failed_holders().into_iter().map(|phone| trial.name(phone)).collect();
+    let roster = trial.durable.rosters().next_back()?;
+    let is_sound = |name: &&String| roster.guardians.contains(name) && !failed.contains(name);
+    let [lost, unseated] = [Harm::Lost, Harm::Unseated].map(|harm| {
+        let harmed = trial.failed.iter().filter(|(_, suffered)| **suffered == harm);
+        harmed.map(|(phone, _)| trial.name(*phone)).collect::<Vec<_>>()
+    });
     let mut blocked = Vec::new();
     for (line, entry) in trial.ledger.0.iter().filter(|(_, entry)| entry.outcome.is_none()) {
         let Entry { phone, call, harmed, .. } = entry;
+        let is_probe = entry.key().is_some_and(|key| key.starts_with(PROBE));
         let may_wait = match call {
-            // A device that was removed first keeps its pending saves as orphans.
-            Call::Put { .. } | Call::Delete { .. } => *harmed || !is_active_device(trial, *phone),
+            // A save is an orphan if its device was removed first, and waits if guardians are full.
+            Call::Put { .. } | Call::Delete { .. } => {
+                let recovers = |other: &Entry| {
+                    other.phone == *phone && matches!(other.call, Call::Recover { .. })
+                };
+                let was_removed = !is_active_device(trial, *phone)
+                    || (!is_probe && trial.ledger.0.values().any(recovers));
+                *harmed || trial.plan.small_quota || was_removed
+            }
             _ if blocked.contains(phone) => true,
-            // Every newcomer has to confirm its share.
-            Call::SetGuardians { guardians } => guardians.iter().any(|name| failed.contains(name)),
-            Call::Recover { approvers } => approvers.len() < trial.plan.holders.len(),
+            // Every newcomer has to confirm its share, but a lost guardian that stays need not.
+            Call::SetGuardians { guardians } => guardians.iter().any(|name| {
+                unseated.contains(name) || (lost.contains(name) && !roster.guardians.contains(name))
+            }),
+            Call::Recover { approvers } => {
+                approvers.iter().filter(is_sound).count() < roster.threshold
+            }
             _ => false,
         };
-        if !may_wait && trial.failed.get(phone) != Some(&Harm::Gone) {
+        if !may_wait && !is_gone(trial, *phone) {
             return Some(format!("line {line} on {} never ends: {call:?}", trial.name(*phone)));
         }
         if entry.key().is_none() {
@@ -224,6 +255,10 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
         }
     }
     None
+}
+
+fn is_gone(trial: &Trial<'_>, phone: HostId) -> bool {
+    trial.failed.get(&phone) >= Some(&Harm::Lost)
 }
 
 fn is_active_device(trial: &Trial<'_>, phone: HostId) -> bool {

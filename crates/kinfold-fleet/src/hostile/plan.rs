@@ -37,13 +37,20 @@ pub(super) struct Plan {
     pub(super) direct: Direct,
     /// Whether every queue, cache and window is as small as it can be.
     pub(super) cramped: bool,
+    /// A relay drops the bodies that every member holds once it is half full.
+    pub(super) relay_bytes_max: Option<u64>,
+    /// Whether a few saves fill the journal's quota.
+    pub(super) small_quota: bool,
     /// Whether more guardians may fail than the roster can spare. Only safety is checked then.
     pub(super) reckless: bool,
     /// The moves to draw from. Common ones are repeated.
     pub(super) moves: Vec<Move>,
     pub(super) move_count: u64,
     pub(super) operation_count: usize,
-    /// The chance that a phone is online.
+    /// The phone that suffers most, since some bugs need several faults in a row on one disk.
+pub(super) victim: HostId,
+pub(super) victim_percent: u64,
+/// The chance that a phone is online.
     pub(super) online_percent: u64,
     /// The chance that the next move comes right after something is reported.
     pub(super) pounce_percent: u64,
@@ -74,8 +81,8 @@ impl Plan {
         for fault in Move::OPTIONAL {
             moves.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 0, 0, 1, 1, 2, 8])));
         }
-        Self {
-            names,
+        let victim = dice.pick(&[&devices[..1], &holders[..guardian_count]].concat());
+Self { victim, victim_percent: dice.pick(&[0, 0, 50, 90]), names,
             devices,
             unused,
             holders,
@@ -86,6 +93,8 @@ impl Plan {
             relays: dice.pick(&[0, 1, 1, 1, 2]),
             direct: if dice.percent(15) { Direct::Always } else { Direct::Fallback },
             cramped: dice.percent(20),
+            relay_bytes_max: dice.percent(15).then(|| dice.pick(&[4, 32, 48, 64, 256]) << 10),
+            small_quota: dice.percent(12),
             reckless: dice.percent(15),
             moves,
             move_count: dice.within(10..=80),
@@ -134,10 +143,17 @@ impl Plan {
     pub(super) fn settings(&self, seed: u64) -> Settings {
         let limits = self.limits(Limits::phone());
         let phone = Config { direct: self.direct, limits, ..Config::default() };
-        Settings { seed, relays: self.relays, phone, relay_limits: self.limits(Limits::relay()) }
+        Settings { seed, relays: self.relays, phone, relay_limits: self.relay_limits() }
+    }
+
+    pub(super) fn relay_limits(&self) -> Limits {
+        let limits = self.limits(Limits::relay());
+        Limits { total_bytes_max: self.relay_bytes_max.unwrap_or(limits.total_bytes_max), ..limits }
     }
 
     pub(super) fn limits(&self, roomy: Limits) -> Limits {
+        let journal_bytes_max = if self.small_quota { 2 << 10 } else { roomy.journal_bytes_max };
+        let roomy = Limits { journal_bytes_max, ..roomy };
         if !self.cramped {
             return roomy;
         }

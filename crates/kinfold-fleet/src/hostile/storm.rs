@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use kinfold_core::memory::{self, Point};
-use kinfold_core::{DiskError, Operation};
+use kinfold_core::{DiskError, Node, Operation};
 
 use super::plan::{NEIGHBOUR, OWNER};
 use super::trial::{Harm, Trial};
@@ -24,20 +24,22 @@ pub(super) enum Move {
     Tamper,
     Pause,
     Crash,
-    FailWrite,
-    FillDisk,
+    FailWrite, Tear, FillDisk,
     Clock,
     Relay,
     Rot,
     Wipe,
     RollBack,
     CopyBack,
+    BlocksBack,
     Lose,
+    Resign,
+    Chore,
 }
 
 impl Move {
     /// The moves that a seed may leave out.
-    pub(super) const OPTIONAL: [Self; 16] = [
+    pub(super) const OPTIONAL: [Self; 20] = [
         Self::Window,
         Self::Cut,
         Self::Partition,
@@ -45,7 +47,7 @@ impl Move {
         Self::Tamper,
         Self::Pause,
         Self::Crash,
-        Self::FailWrite,
+        Self::FailWrite, Self::Tear,
         Self::FillDisk,
         Self::Clock,
         Self::Relay,
@@ -53,7 +55,10 @@ impl Move {
         Self::Wipe,
         Self::RollBack,
         Self::CopyBack,
+        Self::BlocksBack,
         Self::Lose,
+        Self::Resign,
+        Self::Chore,
     ];
 }
 
@@ -75,7 +80,8 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
                 let phone = trial.dice.pick(&phones(trial));
                 trial.look(phone)?;
             }
-            fault => strike(trial, fault),
+            Move::Tear => tear(trial)?,
+fault => strike(trial, fault),
         }
         let longest_ms =
             trial.dice.pick(&[0, 10, pace_ms, pace_ms, pace_ms, pace_ms, 20 * pace_ms]);
@@ -102,6 +108,15 @@ pub(super) fn new_device(trial: &mut Trial<'_>) -> Option<HostId> {
     Some(phone)
 }
 
+/// A new phone, or by `old_percent` one that has been a device or has asked to be.
+fn would_be_device(trial: &mut Trial<'_>, old_percent: u64) -> Option<HostId> {
+    if trial.dice.percent(old_percent) {
+        Some(trial.dice.pick(&trial.devices))
+    } else {
+        new_device(trial)
+    }
+}
+
 fn save(trial: &mut Trial<'_>) -> Result<()> {
     let dice = &mut trial.dice;
     let key = format!("key-{}", if dice.percent(50) { dice.within(0..=2) } else { dice.any() });
@@ -123,7 +138,7 @@ fn operate(trial: &mut Trial<'_>) -> Result<()> {
     let call = match trial.dice.within(0..=11) {
         0 | 1 => Call::Rotate,
         2 => {
-            let Some(device) = new_device(trial) else { return Ok(()) };
+            let Some(device) = would_be_device(trial, 40) else { return Ok(()) };
             window(trial, device);
             Call::AddDevice { device: trial.name(device) }
         }
@@ -144,7 +159,10 @@ fn operate(trial: &mut Trial<'_>) -> Result<()> {
             return Ok(());
         }
         5..=7 => {
-            let guardians = trial.dice.sample(&holders, trial.plan.guardian_count);
+            // Five may grow to 4 of 6 or 4 of 7, which can spare as many.
+            let more =
+                if trial.plan.guardian_count == 5 { trial.dice.pick(&[0, 0, 0, 1, 2]) } else { 0 };
+            let guardians = trial.dice.sample(&holders, trial.plan.guardian_count + more);
             Call::SetGuardians { guardians: trial.plan.names_of(&guardians) }
         }
         _ => return recover(trial),
@@ -154,7 +172,7 @@ fn operate(trial: &mut Trial<'_>) -> Result<()> {
 
 /// Starts a recovery, and often a rival at the same time.
 fn recover(trial: &mut Trial<'_>) -> Result<()> {
-    let Some(phone) = new_device(trial) else { return Ok(()) };
+    let Some(phone) = would_be_device(trial, 20) else { return Ok(()) };
     let (all, threshold) = (trial.plan.holders.len(), trial.plan.threshold);
     let count = trial.dice.pick(&[threshold - 1, threshold, threshold + 1, all, all, all]);
     let approvers = trial.plan.names_of(&trial.dice.sample(&trial.plan.holders, count));
@@ -175,11 +193,37 @@ fn window(trial: &mut Trial<'_>, phone: HostId) {
     trial.world.set_online(phone, online);
 }
 
+/// The plan's victim, or any of `targets`.
+fn aim(trial: &mut Trial<'_>, targets: fn(&Trial<'_>) -> Vec<HostId>) -> HostId {
+    if trial.dice.percent(trial.plan.victim_percent) { trial.plan.victim } else { trial.dice.pick(&targets(trial)) }
+}
+
+/// Kills a phone between two of its next syncs, and copies or changes its disk before it is back.
+fn tear(trial: &mut Trial<'_>) -> Result<()> {
+    let (phone, after) = (aim(trial, phones), trial.dice.within(0..=3) as u32);
+    trial.record("tear", phone, format_args!("after {after} syncs"));
+    let error = DiskError::Failed("the power failed".into());
+    let fault = memory::Fault { point: Point::Sync, after, error, lands: false };
+    trial.world.disk(phone).set_fault(Some(fault));
+    for _ in 0..30 {
+        if trial.world.node(phone).is_some() {
+            trial.run_for(100 * MILLISECOND_US, 0)?;
+        }
+    }
+    if trial.dice.percent(70) {
+        befall(trial, "backup", phone, Fault::Backup { everything: true });
+    }
+    if trial.dice.percent(70) && trial.permit(phone, Harm::Behind) {
+        befall(trial, "wipe", phone, Fault::Wipe);
+    }
+    Ok(())
+}
+
 fn strike(trial: &mut Trial<'_>, fault: Move) {
-    let (phone, host) = (trial.dice.pick(&phones(trial)), trial.dice.pick(&hosts(trial)));
+    let (phone, host) = (aim(trial, phones), aim(trial, hosts));
     let on = trial.dice.percent(50);
     match fault {
-        Move::Save | Move::Look | Move::Operate => {}
+        Move::Save | Move::Look | Move::Operate | Move::Tear => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);
@@ -237,24 +281,47 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
             trial.record("rot", host, format_args!("{}", hex::encode(key.unwrap_or_default())));
         }
         Move::Wipe if trial.permit(host, Harm::Behind) => befall(trial, "wipe", host, Fault::Wipe),
-        Move::RollBack | Move::CopyBack if on => {
+        Move::RollBack | Move::CopyBack | Move::BlocksBack if on => {
             befall(trial, "backup", host, Fault::Backup { everything: true });
         }
         // The copy may be one with a rotten row, which the phone has been counted as failed for.
         Move::RollBack if trial.permit(host, Harm::Behind) => {
             befall(trial, "restore", host, Fault::Restore { everything: false });
         }
-        Move::CopyBack if trial.permit(phone, Harm::Gone) => {
+        Move::CopyBack if trial.permit(phone, Harm::Unseated) => {
             befall(trial, "restore_everything", phone, Fault::Restore { everything: true });
         }
+        // Only a device: it may fork its log (R2), while a guardian could vote twice.
+        Move::BlocksBack => {
+            let device = trial.dice.pick(&trial.devices);
+            if trial.permit(device, Harm::Unseated) {
+                trial.record("restore_blocks", device, format_args!(""));
+                trial.forward.deceived.insert(device);
+                trial.world.restore_blocks(device);
+            }
+        }
         Move::Lose => lose(trial, phone),
-        Move::Rot | Move::Wipe | Move::RollBack | Move::CopyBack => {}
+        Move::Resign
+            if trial.plan.holders.contains(&phone) && trial.permit(phone, Harm::Unseated) =>
+        {
+            trial.record("resign", phone, format_args!(""));
+            trial.world.call(phone, |node| node.resign(trial.journal));
+        }
+        Move::Chore if on => {
+            trial.record("scrub", phone, format_args!(""));
+            trial.world.call(phone, |node| node.scrub(u64::MAX));
+        }
+        Move::Chore => {
+            trial.record("check_health", phone, format_args!(""));
+            trial.world.call(phone, Node::check_health);
+        }
+        Move::Rot | Move::Wipe | Move::RollBack | Move::CopyBack | Move::Resign => {}
     }
 }
 
 /// Destroys `phone`, if the promises allow for that.
 pub(super) fn lose(trial: &mut Trial<'_>, phone: HostId) {
-    if trial.permit(phone, Harm::Gone) {
+    if trial.permit(phone, Harm::Lost) {
         befall(trial, "lose", phone, Fault::Lose);
     }
 }

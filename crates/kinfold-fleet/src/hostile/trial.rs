@@ -36,6 +36,7 @@ pub(super) struct Trial<'a> {
     pub(super) failed: BTreeMap<HostId, Harm>,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
+    ever_harmed: BTreeSet<HostId>,
     one_commit: OneCommit,
     recovery: Recovery,
     bounded: Bounded,
@@ -56,8 +57,10 @@ pub(super) enum Harm {
     Behind,
     /// A row rotted, which the phone may not notice for a long time.
     Rotten,
-    /// The phone or its vault is gone.
-    Gone,
+    /// The phone is gone.
+    Lost,
+    /// It gave up its seat, or its vault went back.
+    Unseated,
 }
 
 impl<'a> Trial<'a> {
@@ -76,15 +79,13 @@ impl<'a> Trial<'a> {
         let mut trial = Self {
             journal: world.actor(founder).journal(OWNER).context("set-up made no journal")?,
             devices: plan.devices.clone(),
-            bounded: Bounded {
-                phone: plan.limits(Limits::phone()),
-                relay: plan.limits(Limits::relay()),
-            },
+            bounded: Bounded { phone: plan.limits(Limits::phone()), relay: plan.relay_limits() },
             world,
             plan,
             dice,
             ledger: Ledger::default(),
             failed: BTreeMap::new(),
+            ever_harmed: BTreeSet::new(),
             durable: Durable::default(),
             forward: Forward::default(),
             one_commit: OneCommit::default(),
@@ -147,14 +148,16 @@ impl<'a> Trial<'a> {
         let journal = self.journal;
         let sight = self.world.call(phone, |node| {
             let view = node.view(journal)?;
-            Ok(Sight { values: view.device.then(|| actor::values(node)).transpose()?, view })
+            let values = view.device.then(|| actor::values(node)).transpose()?;
+            Ok((Sight { view, values }, node.status(journal)?.bytes))
         });
         self.check()?;
-        let Some(Ok(sight)) = sight else { return Ok(None) };
+        let Some(Ok((sight, bytes))) = sight else { return Ok(None) };
         self.record("view", phone, format_args!("{sight:?}"));
         let name = self.name(phone);
-        if sight.values.is_some() {
-            Recovery::shown(phone, &self.ledger).context(name.clone())?;
+        self.bounded.holds(bytes).context(name.clone())?;
+        if sight.values.is_some() && !self.forward.deceived.contains(&phone) {
+            Recovery::shown(phone, &self.plan, &self.ledger).context(name.clone())?;
         }
         self.forward.shown(phone, &sight, &self.ledger).context(name)?;
         Ok(Some(sight))
@@ -172,6 +175,9 @@ impl<'a> Trial<'a> {
             return false;
         }
         self.durable.survey(&self.world, host, self.journal);
+        // A guardian that was behind may have been offered a fresh seat, and lost before confirming it.
+        let again = !self.ever_harmed.insert(host);
+        let harm = if again && harm == Harm::Lost { Harm::Unseated } else { harm };
         let worst = self.failed.entry(host).or_insert(harm);
         *worst = harm.max(*worst);
         let calls = self.ledger.0.values_mut().filter(|entry| entry.phone == host);
@@ -267,6 +273,8 @@ impl<'a> Trial<'a> {
             Event::View { values, .. } => {
                 self.recovered.insert(*line, values.clone().unwrap_or_default());
             }
+            // A real app would have gone back with its phone, and forgotten the save.
+            Event::Acked { .. } if entry.harmed && self.forward.deceived.contains(&phone) => {}
             Event::Acked { .. } => {
                 entry.outcome = Some(Outcome::Done);
                 let fact = entry.fact.context("it was never saved")?;
@@ -274,9 +282,11 @@ impl<'a> Trial<'a> {
                 let holders = &self.plan.holders;
                 self.durable.acknowledged(&self.world, self.journal, phone, fact, holders)?;
                 self.recovery.all_restored(&self.ledger)?;
+                self.recovery.acknowledged(*line, &self.plan, &self.ledger)?;
             }
             Event::Done { .. } => {
                 entry.outcome = Some(Outcome::Done);
+                self.recovery.removed(*line, &self.ledger);
                 let values = self.recovered.remove(line);
                 self.one_commit.done(*line, values.is_some())?;
                 self.note_roster(phone);

@@ -186,6 +186,13 @@ impl<W: Weather> World<W> {
         self.deliver_letters();
     }
 
+    /// Starts a phone again from its newest copy, as a block-level snapshot that it cannot notice.
+    pub(crate) fn restore_blocks(&mut self, id: HostId) {
+        let host = &self.hosts[id];
+        host.backup.iter().for_each(|backup| host.disk.restore_blocks(backup));
+        self.befall(id, Fault::Crash);
+    }
+
     /// Makes a call on a host's node. There is a result only if the flush after it succeeded.
     pub(crate) fn call<T>(
         &mut self,

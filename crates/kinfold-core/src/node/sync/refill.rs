@@ -5,6 +5,7 @@ use crate::fact::Run;
 use crate::journal::{Cut, Journal, Place, Verdict};
 use crate::limits::STATEMENT_BYTES_MAX;
 use crate::node::Node;
+use crate::node::timers::Timer;
 use crate::wire::Message;
 use crate::{Head, Lane, LinkId, Result};
 
@@ -36,22 +37,30 @@ impl Node {
         self.ask_refill(journal)
     }
 
-    /// Asks one connected member for the first gap that it can fill.
-    pub(super) fn ask_refill(&mut self, journal: &Journal) -> Result<()> {
+    /// Asks the member that spoke last, among those that can fill a gap, for the first such gap.
+    pub(in crate::node) fn ask_refill(&mut self, journal: &Journal) -> Result<()> {
         let (mailbox, now_ms) = (&journal.root.mailbox, self.now.monotonic_ms);
         let Some(topic) = self.net.topics.get_mut(&journal.id) else { return Ok(()) };
         let waits =
             |(link, at_ms)| self.net.links.contains_key(&link) && now_ms < at_ms + REFILL_STALL_MS;
-        if mailbox.gaps.is_empty() || topic.refill.is_some_and(waits) {
+        if mailbox.gaps.is_empty() {
+            return Ok(());
+        }
+        if let Some((_, at_ms)) = topic.refill.filter(|asked| waits(*asked)) {
+            self.timers.arm(Timer::Refill(journal.id), at_ms + REFILL_STALL_MS);
             return Ok(());
         }
         let members = topic.channels.iter().filter(|channel| channel.access == Access::Full);
-        let mut members = members.filter_map(|c| Some((c.link, self.net.links.get(&c.link)?.peer)));
-        let can_fill = |(link, peer)| {
-            Some((link, *mailbox.gaps.iter().find(|gap| mailbox.is_held_by(peer, **gap))?))
+        let able = members.filter_map(|channel| {
+            let link = self.net.links.get(&channel.link)?;
+            let gap = mailbox.gaps.iter().find(|gap| mailbox.is_held_by(link.peer, **gap))?;
+            Some((link.frame_ms, channel.link, *gap))
+        });
+        let Some((_, link, gap)) = able.max_by_key(|(frame_ms, ..)| *frame_ms) else {
+            return Ok(());
         };
-        let Some((link, gap)) = members.find_map(can_fill) else { return Ok(()) };
         topic.refill = Some((link, now_ms));
+        self.arm(Timer::Refill(journal.id), REFILL_STALL_MS);
         let (top, first) = (Place { seq: mailbox.pruned.get(gap.branch), ..gap }, gap.seq);
         let top = journal.head_at(&mut self.rows, top)?;
         self.send(link, journal.id, &Message::Refill { top, first });

@@ -235,10 +235,14 @@ impl Node {
         // Holders allow a little more than devices write, so that deletes always fit.
         let quota_bytes = self.config.limits.journal_bytes_max;
         let left = |most: u64| most.saturating_sub(journal.root.bytes);
+        let room_bytes =
+            left(quota_bytes.saturating_add(quota_bytes / 8)).min(self.total_room_bytes());
+        let reserve_bytes = left(quota_bytes.saturating_mul(HOLDERS_MAX as u64 + 2));
+        // A phone that is catching up has to take back all that it held, whatever came in since.
+        let behind = self.keeper.records().get(&journal.id).is_some_and(|record| record.behind);
         Admission {
-            room_bytes: left(quota_bytes.saturating_add(quota_bytes / 8))
-                .min(self.total_room_bytes()),
-            reserve_bytes: left(quota_bytes.saturating_mul(HOLDERS_MAX as u64 + 2)),
+            room_bytes: if behind { reserve_bytes } else { room_bytes },
+            reserve_bytes,
             wall_s: self.now.wall_s,
         }
     }

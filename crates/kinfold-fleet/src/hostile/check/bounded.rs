@@ -3,7 +3,10 @@
 
 use anyhow::{Result, ensure};
 use kinfold_core::Counters;
-use kinfold_core::limits::{FRAME_BYTES_MAX, Limits};
+use kinfold_core::limits::{FRAME_BYTES_MAX, HOLDERS_MAX, Limits};
+
+/// How many quotas a journal may take, with the reserve for what closings name (R16).
+const RESERVE_QUOTAS: u64 = HOLDERS_MAX as u64 + 2;
 
 /// The limits of phones and of relays.
 pub(in crate::hostile) struct Bounded {
@@ -17,10 +20,15 @@ impl Bounded {
         for (what, used, most) in [
             ("links", counters.links, limits.links_max as u64),
             ("channels", counters.channels, limits.channels_max as u64),
-            ("bytes of facts", counters.held_bytes, limits.total_bytes_max),
         ] {
             ensure!(used <= most, "promise 5: it has {used} {what}, and its limit is {most}");
         }
+        Ok(())
+    }
+
+    pub(in crate::hostile) fn holds(&self, bytes: u64) -> Result<()> {
+        let most = RESERVE_QUOTAS * self.phone.journal_bytes_max;
+        ensure!(bytes <= most, "promise 5: it has {bytes} bytes of facts, and its limit is {most}");
         Ok(())
     }
 

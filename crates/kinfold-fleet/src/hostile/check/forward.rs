@@ -1,6 +1,6 @@
 //! Promise 2: replicas that hold the same show the same, and no view goes backward.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::{Hash, View};
@@ -15,6 +15,8 @@ pub(in crate::hostile) struct Forward {
     by_holds: BTreeMap<Hash, View>,
     by_state: BTreeMap<Hash, Values>,
     last: BTreeMap<HostId, Sight>,
+    /// Devices that went back without being able to tell. Their own views are not promised.
+    pub(in crate::hostile) deceived: BTreeSet<HostId>,
 }
 
 impl Forward {
@@ -45,6 +47,9 @@ impl Forward {
 
     fn onward(&mut self, phone: HostId, sight: &Sight, ledger: &Ledger) -> Result<()> {
         let before = self.last.insert(phone, sight.clone()).unwrap_or_else(|| sight.clone());
+        if self.deceived.contains(&phone) {
+            return Ok(());
+        }
         let (from, to) = (before.view.epoch, sight.view.epoch);
         ensure!(from <= to, "the epoch fell from {from} to {to}");
         if let Some(log) = sight.shorter_log(&before) {

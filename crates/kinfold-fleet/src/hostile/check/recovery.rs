@@ -6,7 +6,8 @@ use anyhow::{Result, bail, ensure};
 use kinfold_core::FactId;
 
 use super::{Durable, Forward, Sight};
-use crate::hostile::ledger::{Ledger, Outcome, Values};
+use crate::hostile::ledger::{Entry, Ledger, Outcome, Values};
+use crate::hostile::plan::Plan;
 use crate::script::{Call, Line};
 use crate::sim::HostId;
 
@@ -14,6 +15,8 @@ use crate::sim::HostId;
 #[derive(Default)]
 pub(in crate::hostile) struct Recovery {
     restored: BTreeMap<Line, Restored>,
+    /// Each operation that is done, with the last line that had been called by then.
+    done: Vec<(Line, Line)>,
 }
 
 struct Restored {
@@ -58,13 +61,42 @@ impl Recovery {
         Ok(())
     }
 
-    /// A phone shows nothing while its recovery is undone.
-    pub(in crate::hostile) fn shown(phone: HostId, ledger: &Ledger) -> Result<()> {
-        let undone = ledger.0.values().any(|entry| {
-            let is_recovery = matches!(entry.call, Call::Recover { .. });
-            is_recovery && entry.phone == phone && entry.outcome != Some(Outcome::Done)
-        });
-        ensure!(!undone, "promise 4: it shows data, but its recovery is not done");
+    /// A phone that was never added shows nothing until a recovery of its own is done.
+    pub(in crate::hostile) fn shown(phone: HostId, plan: &Plan, ledger: &Ledger) -> Result<()> {
+        let seats = |entry: &Entry| match &entry.call {
+            Call::AddDevice { device } => *device == plan.names[phone],
+            Call::Recover { .. } => entry.phone == phone && entry.outcome == Some(Outcome::Done),
+            _ => false,
+        };
+        let seated = plan.devices.contains(&phone) || ledger.0.values().any(seats);
+        ensure!(seated, "promise 4: it shows data, but its recovery is not done");
+        Ok(())
+    }
+
+    /// Notes an operation that is done, since it may have removed devices.
+    pub(in crate::hostile) fn removed(&mut self, line: Line, ledger: &Ledger) {
+        self.done.extend(ledger.0.keys().next_back().map(|last| (line, *last)));
+    }
+
+    /// What a device saves after its removal is done is never acknowledged.
+    pub(in crate::hostile) fn acknowledged(
+        &self,
+        line: Line,
+        plan: &Plan,
+        ledger: &Ledger,
+    ) -> Result<()> {
+        let phone = ledger.0[&line].phone;
+        let seats = |entry: &Entry| match &entry.call {
+            Call::AddDevice { device } => *device == plan.names[phone],
+            call => matches!(call, Call::Recover { .. }) && entry.phone == phone,
+        };
+        let removes = |entry: &Entry| match &entry.call {
+            Call::RemoveDevice { device } => *device == plan.names[phone],
+            call => matches!(call, Call::Recover { .. }),
+        };
+        let removed = self.done.iter().any(|(done, last)| *last < line && removes(&ledger.0[done]));
+        let may_be_back = ledger.0.values().any(seats);
+        ensure!(!removed || may_be_back, "promise 4: acknowledged, though its device was removed");
         Ok(())
     }
 
