@@ -48,9 +48,9 @@ pub(super) struct Plan {
     pub(super) move_count: u64,
     pub(super) operation_count: usize,
     /// The phone that suffers most, since some bugs need several faults in a row on one disk.
-pub(super) victim: HostId,
-pub(super) victim_percent: u64,
-/// The chance that a phone is online.
+    pub(super) victim: HostId,
+    pub(super) victim_percent: u64,
+    /// The chance that a phone is online.
     pub(super) online_percent: u64,
     /// The chance that the next move comes right after something is reported.
     pub(super) pounce_percent: u64,
@@ -82,7 +82,10 @@ impl Plan {
             moves.extend(std::iter::repeat_n(fault, dice.pick(&[0, 0, 0, 0, 1, 1, 2, 8])));
         }
         let victim = dice.pick(&[&devices[..1], &holders[..guardian_count]].concat());
-Self { victim, victim_percent: dice.pick(&[0, 0, 50, 90]), names,
+        Self {
+            victim,
+            victim_percent: dice.pick(&[0, 0, 50, 90]),
+            names,
             devices,
             unused,
             holders,

@@ -24,7 +24,9 @@ pub(super) enum Move {
     Tamper,
     Pause,
     Crash,
-    FailWrite, Tear, FillDisk,
+    FailWrite,
+    Tear,
+    FillDisk,
     Clock,
     Relay,
     Rot,
@@ -47,7 +49,8 @@ impl Move {
         Self::Tamper,
         Self::Pause,
         Self::Crash,
-        Self::FailWrite, Self::Tear,
+        Self::FailWrite,
+        Self::Tear,
         Self::FillDisk,
         Self::Clock,
         Self::Relay,
@@ -81,7 +84,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
                 trial.look(phone)?;
             }
             Move::Tear => tear(trial)?,
-fault => strike(trial, fault),
+            fault => strike(trial, fault),
         }
         let longest_ms =
             trial.dice.pick(&[0, 10, pace_ms, pace_ms, pace_ms, pace_ms, 20 * pace_ms]);
@@ -195,7 +198,11 @@ fn window(trial: &mut Trial<'_>, phone: HostId) {
 
 /// The plan's victim, or any of `targets`.
 fn aim(trial: &mut Trial<'_>, targets: fn(&Trial<'_>) -> Vec<HostId>) -> HostId {
-    if trial.dice.percent(trial.plan.victim_percent) { trial.plan.victim } else { trial.dice.pick(&targets(trial)) }
+    if trial.dice.percent(trial.plan.victim_percent) {
+        trial.plan.victim
+    } else {
+        trial.dice.pick(&targets(trial))
+    }
 }
 
 /// Kills a phone between two of its next syncs, and copies or changes its disk before it is back.

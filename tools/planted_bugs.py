@@ -1,0 +1,186 @@
+#!/usr/bin/env python3
+"""Plant each known bug in a copy of the source, and require the hostile simulator to catch it.
+
+Exits 1 if a bug goes unnoticed, or if the code that it replaces has changed.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+CORE = Path("crates/kinfold-core/src")
+
+
+@dataclass(frozen=True)
+class Edit:
+    """Replaces the one occurrence of `old` in a file of the core, whatever its spacing."""
+
+    file: str
+    old: str
+    new: str
+
+    def apply(self, source: str) -> str:
+        pattern = r"\s*".join(map(re.escape, self.old.split()))
+        planted, count = re.subn(pattern, lambda _: self.new, source)
+        if count != 1:
+            sys.exit(f"{self.file} has {count} places, not one, that read: {self.old}")
+        return planted
+
+
+BUGS: dict[str, list[Edit]] = {
+    # A holder gathers its writes as a relay does, so its receipts leave before they are synced.
+    "receipt-before-fsync": [
+        Edit(
+            "node/mod.rs",
+            "let mut commit = !self.is_relay();",
+            "let mut commit = self.own_journal().is_some();",
+        )
+    ],
+    "acknowledge-at-two": [
+        Edit("journal/settle.rs", "quorum().checked_sub(1)?", "quorum().checked_sub(2)?")
+    ],
+    # The vote goes with the data folder.
+    "forgotten-vote": [
+        Edit(
+            "node/open.rs",
+            "record.behind = true;",
+            "record.behind = true; record.guardian.vote = None;",
+        )
+    ],
+    "skip-take-over": [
+        Edit(
+            "node/holder/vote.rs",
+            "journal.take_over(&mut self.rows, epoch.number)?.is_none()",
+            "false",
+        )
+    ],
+    # R3: a guardian's receipts of earlier epochs are not kept.
+    "one-receipt-a-guardian": [
+        Edit(
+            "statement.rs",
+            "pub fn is_passing(self) -> bool { matches!(self, Self::Vote",
+            "pub fn is_passing(self) -> bool { matches!(self, Self::Receipt | Self::Vote",
+        )
+    ],
+    # R4: a receipt or closing counts in the epochs before its own.
+    "count-later-receipts": [
+        Edit("journal/settle.rs", "for number in from..self", "for number in 0..self"),
+        Edit(
+            "journal/settle.rs",
+            "covers[index].join(held)) { return Ok(());",
+            "covers[index].join(held)) { continue;",
+        ),
+    ],
+    # R10: leavers lose their access at the commit.
+    "lock-leavers-out": [
+        Edit(
+            "node/sync/access.rs",
+            "filter(|_| !journal.root.leavers_free)",
+            "filter(|_| false)",
+        )
+    ],
+    # R11: a base is settled as soon as it is stored.
+    "base-without-receipts": [
+        Edit("journal/settle.rs", "fn settle(", "pub(super) fn settle("),
+        Edit(
+            "journal/runs.rs",
+            "let first = segment.run.first;",
+            "let first = segment.run.first;"
+            "if segment.run.base.is_some() { self.settle(rows, vec![last])?; }",
+        ),
+    ],
+    # R14: a guardian that lost its data folder signs before it has refetched what it vouched for.
+    "sign-while-behind": [
+        Edit(
+            "node/duties.rs",
+            "journal.find_all(&mut self.rows, &record.guardian.held)?.is_none()",
+            "false",
+        )
+    ],
+    # R15: a vault that was put back from a file copy keeps its seats.
+    "trust-a-copied-vault": [
+        Edit(
+            "node/binding.rs",
+            "Copied(blob) => (Zeroizing::new(blob), true)",
+            "Copied(blob) => (Zeroizing::new(blob), false)",
+        )
+    ],
+}
+
+
+def copy_source(to: Path) -> None:
+    listed = subprocess.run(
+        ["git", "ls-files", "-z"], cwd=ROOT, check=True, capture_output=True, text=True
+    )
+    for name in filter(None, listed.stdout.split("\0")):
+        (to / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(ROOT / name, to / name)
+
+
+def first_failure(copy: Path, seeds: str) -> str | None:
+    """Builds the copy and runs seeds until one fails."""
+    target = ROOT / "target" / "planted"
+    build = ["cargo", "build", "--quiet", "--locked", "--package", "kinfold-cli"]
+    built = subprocess.run(
+        build,
+        check=False,
+        cwd=copy,
+        env=os.environ | {"CARGO_TARGET_DIR": str(target)},
+        capture_output=True,
+    )
+    if built.returncode:
+        sys.exit(built.stderr.decode())
+    command = [str(target / "debug" / "kinfold"), "fleet", "hostile", "--seeds", seeds]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+    ) as simulator:
+        failure = next((line for line in simulator.stdout or [] if line.startswith("seed ")), None)
+        simulator.kill()
+    return failure
+
+
+def hunt(copy: Path, edits: list[Edit], seeds: str) -> str | None:
+    files = [copy / CORE / edit.file for edit in edits]
+    sound = {file: file.read_text() for file in files}
+    for edit, file in zip(edits, files):
+        file.write_text(edit.apply(file.read_text()))
+    failure = first_failure(copy, seeds)
+    for file, source in sound.items():
+        file.write_text(source)
+    return failure
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bugs", nargs="*", metavar="BUG", help=f"default: {', '.join(BUGS)}")
+    parser.add_argument("--seeds", default="0..5000", help="seeds that pass without the bugs")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each still fits")
+    args = parser.parse_args()
+    if unknown := set(args.bugs) - BUGS.keys():
+        parser.error(f"there is no bug {', '.join(sorted(unknown))}")
+    chosen = {name: BUGS[name] for name in args.bugs or BUGS}
+    for edits in chosen.values():
+        for edit in edits:
+            edit.apply((ROOT / CORE / edit.file).read_text())
+    if args.dry_run:
+        return 0
+
+    missed = 0
+    with tempfile.TemporaryDirectory(prefix="kinfold-planted-") as folder:
+        copy_source(Path(folder))
+        for name, edits in chosen.items():
+            failure = hunt(Path(folder), edits, args.seeds)
+            missed += failure is None
+            print(f"{name}: {(failure or 'NOT CAUGHT').strip()[:140]}", flush=True)
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
