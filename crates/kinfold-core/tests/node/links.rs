@@ -185,3 +185,15 @@ fn a_relay_gets_nothing_while_it_is_off_the_list_and_serves_again_once_it_is_bac
     world.run();
     assert_eq!(stored(&mut world), Ok(before + 1));
 }
+
+#[test]
+fn a_long_fetch_gets_one_receipt_and_not_one_for_each_frame() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, 2, 3]);
+    let save = world.put(OWNER, "archive", &bytes(1, 4_000_000));
+    world.run();
+    let before = world.counters(4).vault_writes;
+    world.only(&[OWNER, 4]);
+    assert!(world.acked(OWNER, save));
+    assert_eq!(world.counters(4).vault_writes, before + 1);
+}

@@ -19,14 +19,15 @@ pub(super) struct Log(pub(super) PathBuf);
 
 impl Log {
     /// Moves the log and empties it, if it is longer than `bytes_max` or a move was cut short.
+    /// Returns whether it did.
     pub(super) fn move_if_over(
         &self,
         connection: &Connection,
         bytes_max: usize,
-    ) -> Result<(), DiskError> {
+    ) -> Result<bool, DiskError> {
         let frames = checkpoint(connection, CheckpointMode::NOOP)?;
         if frames <= (bytes_max / FRAME_BYTES) as u64 && self.sealed_frames()?.is_none() {
-            return Ok(());
+            return Ok(false);
         }
         let mut file = PageFile::open(&self.0, Kind::Log)?;
         let mut page = [0; PAGE_BYTES];
@@ -36,7 +37,7 @@ impl Log {
         // SQLite syncs the log, and with it the seal, before it moves anything.
         file.truncate(frame_offset(frames) + 1)?;
         checkpoint(connection, CheckpointMode::TRUNCATE)?;
-        file.sync()
+        file.sync().map(|()| true)
     }
 
     /// Fails if a move was cut short and the log has been damaged since. No row can be trusted then.

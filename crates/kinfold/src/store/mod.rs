@@ -32,6 +32,9 @@ const FINISHED: &str = "store.finished";
 
 /// The log is emptied before a write once it is longer than this, and than the cache.
 const OPEN_LOG_BYTES_MAX: usize = 4 << 20;
+/// Emptying it costs four syncs, so a log of a few large transactions may grow to this.
+const BULK_LOG_BYTES_MAX: usize = 16 << 20;
+const BULK_TRANSACTIONS_MAX: u64 = 64;
 /// The log is emptied on closing if it is longer than this, because each open reads all of it.
 const CLOSED_LOG_BYTES_MAX: usize = 256 << 10;
 
@@ -42,6 +45,8 @@ pub struct SqliteStore {
     cache_bytes: usize,
     /// Whether the lock file says that a commit may be unsynced.
     marked: bool,
+    /// How many were begun since the store was opened or its log emptied.
+    transactions: u64,
     folder: Folder,
 }
 
@@ -66,7 +71,7 @@ impl SqliteStore {
             Err(damage @ DiskError::Damaged(_)) => Err(damage),
             result => Ok(result?),
         };
-        Ok(Self { connection, cache_bytes, marked, folder })
+        Ok(Self { connection, cache_bytes, marked, transactions: 0, folder })
     }
 
     fn run<T>(
@@ -86,7 +91,10 @@ impl SqliteStore {
             self.marked = true;
         }
         if !self.is_writing()? {
-            self.move_log(OPEN_LOG_BYTES_MAX.max(self.cache_bytes))?;
+            let bulk = self.transactions < BULK_TRANSACTIONS_MAX;
+            let log_bytes_max = if bulk { BULK_LOG_BYTES_MAX } else { OPEN_LOG_BYTES_MAX };
+            self.move_log(log_bytes_max.max(self.cache_bytes))?;
+            self.transactions += 1;
             self.execute("BEGIN", [])?;
         }
         self.execute(statement, arguments)
@@ -104,7 +112,10 @@ impl SqliteStore {
 
     fn move_log(&mut self, log_bytes_max: usize) -> Result<(), DiskError> {
         let log = log_in(&self.folder);
-        self.run(|connection| log.move_if_over(connection, log_bytes_max))
+        if self.run(|connection| log.move_if_over(connection, log_bytes_max))? {
+            self.transactions = 0;
+        }
+        Ok(())
     }
 
     /// With uncommitted writes this is like a crash: the mark stays.
@@ -179,7 +190,7 @@ fn connect(folder: &Folder, cache_bytes: usize, marked: bool) -> Result<Connecti
         folder.sync()?;
         match log_in(folder).move_if_over(&connection, 0) {
             // The log is synced before it is moved. A full disk must not stop reads.
-            Ok(()) | Err(DiskError::Full) => {}
+            Ok(_) | Err(DiskError::Full) => {}
             Err(error) => return Err(error),
         }
     }

@@ -133,6 +133,6 @@ fn rewriting_rows_does_not_grow_the_files() {
         store.put(&[round % 4], &pattern(round.into(), 128 << 10)).unwrap();
         store.commit().unwrap();
         assert!(length(&dir.path().join("store")) < 1 << 20);
-        assert!(length(&dir.path().join("store-wal")) < 5 << 20);
+        assert!(length(&dir.path().join("store-wal")) < 17 << 20);
     }
 }

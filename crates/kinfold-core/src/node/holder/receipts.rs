@@ -27,7 +27,9 @@ impl Node {
         }
         for lane in [Lane::Main, Lane::Bulk] {
             let tips = || journal.live_branches().filter(|(_, branch)| branch.tip.log.lane == lane);
-            if tips().all(|(tip, _)| journal.root.covers[index].has(tip)) {
+            if tips().all(|(tip, _)| journal.root.covers[index].has(tip))
+                || self.delays_receipt(journal, lane)
+            {
                 continue;
             }
             let heads: Vec<_> = tips().map(|(_, branch)| branch.tip).collect();

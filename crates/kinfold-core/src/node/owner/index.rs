@@ -14,7 +14,7 @@ use crate::limits::{
 use crate::node::Node;
 use crate::proposal::Span;
 use crate::rows::{RowKey, Table};
-use crate::{Error, Event, FactId, Hash, Head, Key, Result, SaveState, Scope, Version};
+use crate::{Error, Event, FactId, Hash, Head, Key, Lane, Result, SaveState, Scope, Version};
 
 /// A put or a delete.
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ impl Node {
     pub(in crate::node) fn index_in_batches(&mut self, journal: &mut Journal) -> Result<()> {
         let waiting = journal.fact_count() - journal.count(&journal.root.local.indexed);
         self.index_waits =
-            waiting < INDEX_BATCH_FACTS as u64 && self.net.expects_small_facts(journal);
+            waiting < INDEX_BATCH_FACTS as u64 && self.net.expects(journal, Lane::Main);
         if self.index_waits { Ok(()) } else { self.index(journal) }
     }
 

@@ -15,6 +15,8 @@ use crate::{Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
 const PULL_STALL_MS: u64 = 10_000;
+/// While a pull has more of a lane to bring, that lane's receipts wait this long at most.
+const RECEIPT_WAIT_MS: u64 = 250;
 
 /// A relay keeps this much of commits for a journal, however small its quota for facts.
 const CHAIN_BYTES_MIN: u64 = 64 << 20;
@@ -25,11 +27,13 @@ pub(super) struct Pull {
     link: LinkId,
     exact: bool,
     progress: bool,
+    /// For each lane, when the receipt that waits for this pull is due.
+    receipt_ms: [Option<u64>; 2],
 }
 
 impl Net {
-    /// Whether a pull is under way that has more facts of a main lane to bring.
-    pub fn expects_small_facts(&self, journal: &Journal) -> bool {
+    /// Whether a pull is under way that has more facts of `lane` to bring.
+    pub fn expects(&self, journal: &Journal, lane: Lane) -> bool {
         let Some(Topic { pull: Some(pull), channels, .. }) = self.topics.get(&journal.id) else {
             return false;
         };
@@ -37,7 +41,7 @@ impl Net {
             journal.branches().any(|(tip, b)| b.tip.log == head.log && tip.seq >= head.seq)
         };
         let mut offered = channels.iter().filter(|c| c.link == pull.link).flat_map(|c| &c.offered);
-        offered.any(|head| head.log.lane == Lane::Main && !held(head))
+        offered.any(|head| head.log.lane == lane && !held(head))
     }
 }
 
@@ -209,6 +213,20 @@ impl Node {
         self.abandon_pull(journal, link)
     }
 
+    /// Whether a receipt should wait for more facts. Each one costs a write to the vault here, and
+    /// a check by every replica.
+    pub(in crate::node) fn delays_receipt(&mut self, journal: &Journal, lane: Lane) -> bool {
+        let (expects, now_ms) = (self.net.expects(journal, lane), self.now.monotonic_ms);
+        let pull = self.net.topics.get_mut(&journal.id).and_then(|topic| topic.pull.as_mut());
+        let Some(pull) = pull.filter(|_| expects) else { return false };
+        let due_ms = &mut pull.receipt_ms[lane as usize];
+        if due_ms.take_if(|due_ms| *due_ms <= now_ms).is_some() {
+            return false;
+        }
+        self.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(now_ms + RECEIPT_WAIT_MS));
+        true
+    }
+
     pub(super) fn answer_full(&mut self, link: LinkId, id: JournalId) {
         if let Some(channel) = self.net.channel(id, link)
             && !std::mem::replace(&mut channel.paused, true)
@@ -297,7 +315,7 @@ impl Node {
         }
         have.truncate(2 * HEADS_MAX);
         if let Some(topic) = self.net.topics.get_mut(&journal.id) {
-            topic.pull = Some(Pull { link, exact, progress: false });
+            topic.pull = Some(Pull { link, exact, progress: false, receipt_ms: [None; 2] });
             self.net.transfers += 1;
             self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
             self.send(link, journal.id, &Message::Pull { have, exact, bulk: !self.net.metered });
