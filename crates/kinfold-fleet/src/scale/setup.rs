@@ -153,8 +153,11 @@ async fn guard(host: &Arc<Host>, places: &[Place]) -> anyhow::Result<()> {
 async fn fetch_keys(host: &Arc<Host>, place: Place) -> anyhow::Result<()> {
     let journal = host.journal(place.person)?;
     let work = |phone: kinfold::Phone| async move {
-        sync(&phone).await?;
-        Ok(phone.view(journal).await.map(drop)?)
+        if phone.view(journal).await.is_err() {
+            sync(&phone).await?;
+            phone.view(journal).await?;
+        }
+        Ok(())
     };
     host.with(place, Need::Offline, work).await.context("fetching a device's keys")
 }

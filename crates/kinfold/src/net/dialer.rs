@@ -46,6 +46,8 @@ pub struct Dialer {
 
 #[derive(Default)]
 struct Gateway {
+    /// The first relay that it was asked for, and so its first candidate.
+    first: Option<Contact>,
     connection: Weak<Connection>,
     /// How many candidates have failed in this period online.
     failures: Arc<AtomicUsize>,
@@ -73,7 +75,7 @@ impl Dialer {
             && relays.contains(&peer)
             && !self.unroutable.contains(&peer.key);
         if routed {
-            return Some(self.open_routed(peer.key, &relays));
+            return Some(self.open_routed(&peer, &relays));
         }
         if self.dialling.insert(peer.key) {
             self.host.spawn(run_direct(new_connection(&self.host), peer));
@@ -120,11 +122,17 @@ impl Dialer {
         self.switched.clear();
     }
 
-    fn open_routed(&mut self, relay: PeerKey, relays: &[Contact]) -> (LinkId, End) {
-        let own = self.host.credentials.key;
-        let index =
-            usize::from(relay.0[31] ^ own.0[31]) + usize::from(self.switched.contains(&relay));
-        let index = index % GATEWAYS;
+    /// Which gateway `relay` is, if any. The first two relays that a phone needs become its
+    /// gateways, so a phone with one journal, as most are, has no hop before its mailboxes.
+    pub fn gateway_at(&mut self, relay: &Contact) -> Option<usize> {
+        let mut gateways = self.gateways.iter_mut();
+        gateways.position(|gateway| gateway.first.get_or_insert_with(|| relay.clone()) == relay)
+    }
+
+    fn open_routed(&mut self, peer: &Contact, relays: &[Contact]) -> (LinkId, End) {
+        let (own, relay) = (self.host.credentials.key, peer.key);
+        let index = self.gateway_at(peer).unwrap_or(usize::from(relay.0[31] ^ own.0[31]));
+        let index = (index + usize::from(self.switched.contains(&relay))) % GATEWAYS;
         let link = LinkId(unique());
         let open = |connection: &Arc<Connection>| {
             connection.open(Kind::Open, &prefix(relay), Route::Node(link))
@@ -134,10 +142,11 @@ impl Dialer {
             return (link, end);
         }
 
-        // Each gateway prefers its own half of the ranking, so two connections mean two relays.
+        // Then each prefers its own half of the ranking, so that two seldom fall back on one relay.
         let mut ranked: Vec<_> =
             mailboxes(&own.0, relays, relays.len()).into_iter().zip(0..).collect();
-        ranked.sort_by_key(|&(_, rank)| rank % GATEWAYS != index);
+        let first = gateway.first.as_ref();
+        ranked.sort_by_key(|&(relay, rank)| (Some(relay) != first, rank % GATEWAYS != index));
         ranked.rotate_left(gateway.failures.load(Relaxed) % relays.len());
         let candidates = ranked.iter().take(GATEWAY_TRIES_MAX).map(|&(relay, _)| relay.clone());
 

@@ -70,11 +70,13 @@ impl Peer {
         Contact { key: self.key(), address: Some(self.listener.address().to_string()) }
     }
 
-    /// The indexes of `relays`, in this phone's order of preference as gateways.
-    fn ranking(&self, relays: &[Self]) -> Vec<usize> {
+    /// The indexes of `relays` in this phone's ranking. It makes the first two its gateways.
+    fn ranking(&mut self, relays: &[Self]) -> Vec<usize> {
         let contacts: Vec<_> = relays.iter().map(Self::contact).collect();
         let place = |ranked| contacts.iter().position(|relay| relay == ranked).unwrap();
-        mailboxes(&self.key().0, &contacts, contacts.len()).into_iter().map(place).collect()
+        let ranked = mailboxes(&self.key().0, &contacts, contacts.len());
+        assert_eq!([0, 1].map(|rank| self.dialer.gateway_at(ranked[rank])), [Some(0), Some(1)]);
+        ranked.into_iter().map(place).collect()
     }
 
     async fn next(&mut self) -> Arrival {
@@ -187,6 +189,14 @@ async fn two_connections_reach_every_relay() {
         ann.meet(relay).await;
     }
     assert!(ann.host.meter.read().connections <= 2);
+}
+
+#[tokio::test]
+async fn a_phone_that_needs_two_relays_uses_no_trunk() {
+    let mut relays = Peer::relays(7, Bounds::RELAY);
+    let mut ann = Peer::phone(1, &relays);
+    let _links = (ann.meet(&mut relays[2]).await, ann.meet(&mut relays[5]).await);
+    assert!(relays.iter().all(|relay| relay.host.trunks.as_ref().unwrap().count() == 0));
 }
 
 #[tokio::test]
