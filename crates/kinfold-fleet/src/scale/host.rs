@@ -86,6 +86,7 @@ async fn phases(host: &Arc<Host>) -> anyhow::Result<()> {
         audit::total(host);
         meter.edit(number, |figures| figures.end_s = Some(clock::now_ms().div_ceil(1000)));
         meter.store()?;
+        host.post.sync_copies()?;
         host.reach(Mark::Finished(number)).await?;
     }
     Meter::next_tick(scenario.tick_s).await;

@@ -88,6 +88,12 @@ impl Post {
         Ok(tokio::task::spawn_blocking(move || post.sync_now()).await??)
     }
 
+    /// Makes the copies of the partners' logs survive a power loss. In between, what a power loss
+    /// takes is copied again.
+    pub fn sync_copies(&self) -> io::Result<()> {
+        self.logs.iter().try_for_each(File::sync_data)
+    }
+
     /// Waits until `look` finds something in the ledger.
     pub async fn wait<T>(&self, mut look: impl FnMut(&Ledger) -> Option<T>) -> T {
         let mut changes = self.changed.subscribe();
