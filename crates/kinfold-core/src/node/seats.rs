@@ -67,6 +67,9 @@ impl Node {
     /// Agrees to hold a journal. The owner must be handed the acceptance.
     pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
         let Invitation { journal: id, role, .. } = *invitation;
+        if self.keeper.own().request().is_some_and(|request| request.journal() == id) {
+            return Err(Error::Refused("this phone has asked to recover that identity, and takes no other seat until the guardians have answered".into()));
+        }
         self.expect_seat(id, role, &invitation.owner, invitation.identity, &invitation.contacts)?;
         // Accepting twice gives one seat. After a commit, that seat may have come and gone.
         let (record, invited) = (self.keeper.record(id)?, Some((role, invitation.chain)));

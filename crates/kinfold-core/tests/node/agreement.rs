@@ -280,3 +280,20 @@ fn a_device_that_was_added_and_removed_in_its_sleep_can_be_added_again() {
     world.wake(&[NEW]);
     assert_eq!(world.settled(NEW, "note"), [b"hello"]);
 }
+
+#[test]
+fn a_device_that_comes_back_after_a_recovery_leaves_its_old_saves_orphans() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let save = world.put(OWNER, "note", b"the recovery never saw this");
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    assert!(world.done(SPARE[0], recovery));
+    let back = world.enlist(SPARE[0], Role::Device, &[OWNER])[0];
+    world.propose(SPARE[0], Operation::AddDevice(back));
+    world.only(&[OWNER, SPARE[0], 2, 3, 4]);
+    let next = world.put(OWNER, "other", b"hello");
+    world.run();
+    assert!(world.acked(OWNER, next));
+    assert_eq!(world.call(OWNER, |node| node.save_state(&save)), Ok(SaveState::Orphaned));
+}

@@ -71,6 +71,30 @@ fn offers_on_dead_links_do_not_keep_a_mailbox_from_a_live_one() {
 }
 
 #[test]
+fn dead_links_do_not_take_turns_at_a_relays_window() {
+    let mut world = World::with_limits(1, |limits| limits.window_bytes = 8 << 10);
+    world.only(&[]);
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    world.wake(&[OWNER]);
+    for _ in 0..4 {
+        world.frames.clear();
+        world.set_online(2, true);
+        while !world
+            .frames
+            .iter()
+            .any(|(from, _, frame)| *from == 2 && tap::describe(frame).contains("pull"))
+        {
+            world.run_frames(1);
+        }
+        world.vanish(2);
+        world.run_for(100);
+    }
+    world.set_online(2, true);
+    world.run_for(55_000);
+    assert_eq!(world.status(2).facts, 3);
+}
+
+#[test]
 fn wrong_clocks_change_no_state() {
     let mut world = World::new(2);
     for (turn, years) in [-50, 30, 0, -1, 200].into_iter().enumerate() {

@@ -60,9 +60,9 @@ impl Node {
         let mut own = journal.branches().filter(|(_, branch)| branch.tip.log.seat == device.number);
         let lacks_own =
             record.needs_base && !own.any(|(_, branch)| branch.lineage.based >= device.joined);
-        let adopts = record.written.iter().any(|head| head.log.seat != device.number)
-            && journal.branches().all(|(_, branch)| branch.tip.log.seat != device.number);
         drop(own);
+        let adopts = journal.branches().all(|(_, branch)| branch.tip.log.seat != device.number)
+            && !self.adopted(journal)?.is_empty();
         let epoch = journal.epoch.removal.max(device.joined);
         if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
             return Ok(());

@@ -78,7 +78,8 @@ impl Node {
                 return Ok(if unsure { SaveState::Pending } else { SaveState::Lost });
             };
             // What it wrote from a seat that it replaced becomes an ancestor of its next fact.
-            let adopted = own && node.device(journal).is_some();
+            let adopted = node.device(journal).is_some()
+                && node.adopted(journal)?.iter().any(|head| head.log == save.log);
             Ok(match save_state(journal, place) {
                 SaveState::Orphaned if adopted => SaveState::Pending,
                 SaveState::Acknowledged if !shown => {

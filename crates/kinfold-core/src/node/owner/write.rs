@@ -9,7 +9,7 @@ use crate::journal::{Journal, Lineage, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
 use crate::node::record::advance;
-use crate::proposal::Span;
+use crate::proposal::{Change, Span};
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Phase, Result, SeatKey};
@@ -208,19 +208,30 @@ impl Node {
         Ok(())
     }
 
+    /// What this phone wrote from seats that it gave up for a new one. What it wrote before it was
+    /// removed stays an orphan even if it comes back, or a recovery would not have restored it all.
+    pub(super) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
+        let mut heads = Vec::new();
+        for head in &self.keeper.record(journal.id)?.device.written {
+            if let Some(left) =
+                journal.tenure(&mut self.rows, head.log.seat)?.and_then(|tenure| tenure.left)
+                && let Some(Change::SeatDevice(..)) =
+                    journal.winner(&mut self.rows, left - 1)?.change()
+                && journal.find(&mut self.rows, head)?.is_some()
+            {
+                heads.push(*head);
+            }
+        }
+        Ok(heads)
+    }
+
     /// The heads that a write names: the main lanes of the current devices, what this phone wrote
     /// from an earlier seat, and the writes of `key` that it replaces. A removed device's later
     /// writes are left out, so that they do not settle (R11).
     fn seen(&mut self, journal: &Journal, key: Option<&Key>) -> Result<Vec<Head>> {
         let main = journal.live_branches().map(|(_, branch)| branch.tip);
         let mut heads: Vec<Head> = main.filter(|tip| tip.log.lane == Lane::Main).collect();
-        for head in &self.keeper.record(journal.id)?.device.written {
-            if !journal.epoch.has_device(head.log.seat)
-                && journal.find(&mut self.rows, head)?.is_some()
-            {
-                heads.push(*head);
-            }
-        }
+        heads.extend(self.adopted(journal)?);
         let Some(key) = key.filter(|_| heads.len() < journal.root.branches.len()) else {
             return Ok(heads);
         };

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::transfer::PULL_STALL_MS;
 use crate::ids::encode;
 use crate::journal::Cut;
 use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_QUEUE_BYTES_FULL};
@@ -236,6 +237,10 @@ impl Node {
             let Some(link) = starved.or_else(|| self.net.ready.pop_front()) else { return Ok(()) };
             if let Some(state) = self.net.links.get_mut(&link) {
                 *(if starved.is_some() { &mut state.starved } else { &mut state.ready }) = false;
+                // A peer that waited this long has given up or gone, and must not take the window.
+                if starved.is_some() && state.frame_ms + PULL_STALL_MS <= self.now.monotonic_ms {
+                    self.net.transfers -= std::mem::take(&mut state.serving).len();
+                }
                 self.write_frame(link)?;
             }
         }

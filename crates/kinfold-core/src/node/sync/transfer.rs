@@ -14,7 +14,7 @@ use crate::wire::Message;
 use crate::{Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
-const PULL_STALL_MS: u64 = 10_000;
+pub(super) const PULL_STALL_MS: u64 = 10_000;
 /// While a pull has more of a lane to bring, that lane's receipts wait this long at most.
 const RECEIPT_WAIT_MS: u64 = 250;
 
@@ -27,6 +27,8 @@ pub(super) struct Pull {
     link: LinkId,
     exact: bool,
     progress: bool,
+    /// A run was left out for want of room.
+    full: bool,
     /// For each lane, when the receipt that waits for this pull is due.
     receipt_ms: [Option<u64>; 2],
 }
@@ -75,7 +77,7 @@ impl Node {
         runs: Vec<Run>,
         done: bool,
     ) -> Result<()> {
-        let (id, mut progress, mut offered) = (journal.id, false, Vec::new());
+        let (id, mut progress, mut full, mut offered) = (journal.id, false, false, Vec::new());
         for run in runs {
             let ids = run.ids(id);
             let last = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
@@ -87,7 +89,10 @@ impl Node {
                 Verdict::NeedsCommits => self.reopen_soon(id, link),
                 // Later runs may still be ones that the reserve is for.
                 Verdict::Full
-                    if journal.root.waiting > 0 || journal.based() < journal.epoch.removal => {}
+                    if journal.root.waiting > 0 || journal.based() < journal.epoch.removal =>
+                {
+                    full = true;
+                }
                 Verdict::Full => {
                     self.answer_full(link, id);
                     self.abandon_pull(journal, link)?;
@@ -107,7 +112,8 @@ impl Node {
             return self.on_have(journal, link, &offered);
         };
         pull.progress |= progress;
-        let Pull { exact, progress, .. } = *pull;
+        pull.full |= full;
+        let Pull { exact, progress, full, .. } = *pull;
         if !done {
             return self.on_have(journal, link, &offered);
         }
@@ -115,6 +121,9 @@ impl Node {
         if !self.wants(journal, link)? || progress {
             self.pull_next(journal)
         } else if exact {
+            if full {
+                self.answer_full(link, id);
+            }
             self.abandon_pull(journal, link)
         } else {
             // The logs may have forked, so that neither side knows the other's tip.
@@ -315,7 +324,8 @@ impl Node {
         }
         have.truncate(2 * HEADS_MAX);
         if let Some(topic) = self.net.topics.get_mut(&journal.id) {
-            topic.pull = Some(Pull { link, exact, progress: false, receipt_ms: [None; 2] });
+            topic.pull =
+                Some(Pull { link, exact, progress: false, full: false, receipt_ms: [None; 2] });
             self.net.transfers += 1;
             self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
             self.send(link, journal.id, &Message::Pull { have, exact, bulk: !self.net.metered });
