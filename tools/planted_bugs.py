@@ -124,20 +124,30 @@ def copy_source(to: Path) -> None:
         shutil.copy(ROOT / name, to / name)
 
 
-def first_failure(copy: Path, seeds: str) -> str | None:
-    """Builds the copy and runs seeds until one fails."""
+def build(copy: Path, program: Path) -> Path:
     target = ROOT / "target" / "planted"
-    build = ["cargo", "build", "--quiet", "--locked", "--package", "kinfold-cli"]
-    built = subprocess.run(
-        build,
-        check=False,
-        cwd=copy,
-        env=os.environ | {"CARGO_TARGET_DIR": str(target)},
-        capture_output=True,
-    )
+    command = ["cargo", "build", "--quiet", "--locked", "--package", "kinfold-cli"]
+    environment = os.environ | {"CARGO_TARGET_DIR": str(target)}
+    built = subprocess.run(command, cwd=copy, env=environment, capture_output=True, check=False)
     if built.returncode:
         sys.exit(built.stderr.decode())
-    command = [str(target / "debug" / "kinfold"), "fleet", "hostile", "--seeds", seeds]
+    return Path(shutil.copy(target / "debug" / "kinfold", program))
+
+
+def build_with(copy: Path, edits: list[Edit]) -> Path:
+    files = [copy / CORE / edit.file for edit in edits]
+    sound = {file: file.read_text() for file in files}
+    for edit, file in zip(edits, files):
+        file.write_text(edit.apply(file.read_text()))
+    program = build(copy, copy / "planted")
+    for file, source in sound.items():
+        file.write_text(source)
+    return program
+
+
+def first_failure(program: Path, seeds: str) -> str | None:
+    """Runs seeds until one fails, and returns the simulator's line about it."""
+    command = [str(program), "fleet", "hostile", "--seeds", seeds]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
     ) as simulator:
@@ -146,21 +156,10 @@ def first_failure(copy: Path, seeds: str) -> str | None:
     return failure
 
 
-def hunt(copy: Path, edits: list[Edit], seeds: str) -> str | None:
-    files = [copy / CORE / edit.file for edit in edits]
-    sound = {file: file.read_text() for file in files}
-    for edit, file in zip(edits, files):
-        file.write_text(edit.apply(file.read_text()))
-    failure = first_failure(copy, seeds)
-    for file, source in sound.items():
-        file.write_text(source)
-    return failure
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bugs", nargs="*", metavar="BUG", help=f"default: {', '.join(BUGS)}")
-    parser.add_argument("--seeds", default="0..5000", help="seeds that pass without the bugs")
+    parser.add_argument("--seeds", default="0..5000", help="the seeds to try")
     parser.add_argument("--dry-run", action="store_true", help="only check that each still fits")
     args = parser.parse_args()
     if unknown := set(args.bugs) - BUGS.keys():
@@ -174,9 +173,13 @@ def main() -> int:
 
     missed = 0
     with tempfile.TemporaryDirectory(prefix="kinfold-planted-") as folder:
-        copy_source(Path(folder))
+        copy = Path(folder)
+        copy_source(copy)
+        sound = build(copy, copy / "sound")
         for name, edits in chosen.items():
-            failure = hunt(Path(folder), edits, args.seeds)
+            failure = first_failure(build_with(copy, edits), args.seeds)
+            if failure and first_failure(sound, failure.split()[1].rstrip(":")):
+                sys.exit(f"this fails without any planted bug too: {failure}")
             missed += failure is None
             print(f"{name}: {(failure or 'NOT CAUGHT').strip()[:140]}", flush=True)
     return 1 if missed else 0

@@ -203,7 +203,9 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
     let mut states = Vec::new();
     for (phone, sight) in sights {
         let name = trial.name(phone);
-        if sound(phone) && members.iter().any(|member| member.name == name) {
+        // A phone shows nothing while a request of its own is open, whatever seat it has.
+        let asks = trial.status(phone).is_some_and(|status| status.phase == Phase::Recovering);
+        if sound(phone) && !asks && members.iter().any(|member| member.name == name) {
             let Some(sight) = sight else { return Ok(Some(format!("{name} shows no view"))) };
             states.push((name, sight.view.epoch, sight.view.state));
         }
@@ -230,11 +232,14 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
         let may_wait = match call {
             // A save is an orphan if its device was removed first, and waits if guardians are full.
             Call::Put { .. } | Call::Delete { .. } => {
-                let recovers = |other: &Entry| {
-                    other.phone == *phone && matches!(other.call, Call::Recover { .. })
+                let name = trial.name(*phone);
+                let seats = |other: &&Entry| match &other.call {
+                    Call::AddDevice { device } => *device == name,
+                    call => other.phone == *phone && matches!(call, Call::Recover { .. }),
                 };
-                let was_removed = !is_active_device(trial, *phone)
-                    || (!is_probe && trial.ledger.0.values().any(recovers));
+                let seatings = trial.ledger.0.values().filter(seats).count()
+                    + usize::from(trial.plan.devices.contains(phone));
+                let was_removed = !is_active_device(trial, *phone) || (!is_probe && seatings > 1);
                 *harmed || trial.plan.small_quota || was_removed
             }
             _ if blocked.contains(phone) => true,
