@@ -22,7 +22,7 @@ fn main() {
     let pool = || Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
     match arguments[..] {
         [] | ["catch-up"] => pool().block_on(catch_up::run(100_000, 2000)),
-        ["single-saves"] => pool().block_on(catch_up::run(100_000, 1)),
+        ["single-saves"] => pool().block_on(catch_up::run(20_000, 1)),
         ["guardian", friends] => pool().block_on(guardian::run(friends.parse().unwrap())),
         [process::COMMAND, home, relay] => {
             let runtime = Builder::new_current_thread().enable_all().build().unwrap();
