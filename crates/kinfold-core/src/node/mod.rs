@@ -30,8 +30,10 @@ use crate::{Config, Counters, Error, Event, Head, JournalId, LinkId, Output, Res
 
 /// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
 const RELAY_COMMIT_MS: u64 = 50;
-/// How much of the store is checked at a time: daily on a phone, each minute on a relay.
-const SCRUB_BYTES: u64 = 32 << 20;
+/// A node scrubs its store once in this long: a part each day, or on a relay each minute.
+const SCRUB_PASS_S: u64 = 30 * DAY_S;
+/// The largest such part. Reading it keeps the node from other work for about 50 ms.
+const SCRUB_BYTES_MAX: u64 = 32 << 20;
 /// A summary grows with the square of its branches, so a relay does not cache an odd, large one.
 const CACHED_BRANCHES_MAX: usize = 32;
 const DAY_S: u64 = 24 * 3600;
@@ -207,11 +209,14 @@ impl Node {
     fn fire(&mut self, timer: Timer) -> Result<()> {
         match timer {
             Timer::Commit => {}
-            Timer::Scrub if self.is_relay() => {
-                self.scrub(SCRUB_BYTES)?;
-                self.arm(Timer::Scrub, 60_000);
+            Timer::Scrub => {
+                let since_s = self.now.wall_s.abs_diff(self.totals.scrubbed_s);
+                let bytes = self.totals.bytes.saturating_mul(since_s) / SCRUB_PASS_S;
+                self.scrub(bytes.clamp(1, SCRUB_BYTES_MAX))?;
+                if self.is_relay() {
+                    self.arm(Timer::Scrub, 60_000);
+                }
             }
-            Timer::Scrub => drop(self.scrub(SCRUB_BYTES)?),
             Timer::Due(id) => drop(self.due.insert(id)),
             Timer::Dial(peer) => self.redial(peer),
             Timer::Stall(link) => self.check_link(link),
