@@ -98,6 +98,8 @@ impl Node {
             } else if let Some(timer) = self.timers.pop(self.now.monotonic_ms) {
                 commit |= timer == Timer::Commit;
                 self.fire(timer)?;
+            } else if self.can_resume() {
+                self.resume()?;
             } else {
                 break;
             }
@@ -119,7 +121,10 @@ impl Node {
 
     /// The monotonic time at which to flush again.
     pub fn next_timer(&self) -> Option<u64> {
-        let work = !self.due.is_empty() || !self.outputs.is_empty() || self.can_write_frames();
+        let work = !self.due.is_empty()
+            || !self.outputs.is_empty()
+            || self.can_write_frames()
+            || self.can_resume();
         if work { Some(self.now.monotonic_ms) } else { self.timers.next() }
     }
 

@@ -130,6 +130,27 @@ fn full_queues_in_both_directions_answer_busy_and_do_not_deadlock() {
 }
 
 #[test]
+fn a_relay_takes_up_what_it_answered_busy_without_waiting_for_the_retry() {
+    let mut world = World::with_limits(1, |limits| limits.transfers_max = 1);
+    for owner in SPARE {
+        world.found(owner, &[], &GUARDIANS, 0);
+    }
+    world.only(&[]);
+    let before = world.counters(PHONES);
+    for owner in SPARE {
+        world.put(owner, "photo", &bytes(1, 400_000));
+        world.set_online(owner, true);
+        // A flush, so that all have spoken before the relay answers any.
+        world.call(owner, |_| Ok(())).unwrap();
+    }
+    // Less than the shortest time that `busy` asks a peer to wait.
+    world.run_for(400);
+    let after = world.counters(PHONES);
+    assert!(after.busy_sent > before.busy_sent);
+    assert!(after.held_bytes - before.held_bytes >= 400_000 * SPARE.len() as u64);
+}
+
+#[test]
 fn idle_links_give_way_to_phones_that_wait() {
     let mut world = World::new(1);
     world.only(&[]);

@@ -43,6 +43,8 @@ pub(super) struct Net {
     ready: VecDeque<LinkId>,
     /// Links whose facts wait for the node's window.
     starved: VecDeque<LinkId>,
+    /// Offers that were answered `busy`, oldest first. They are pulled once there is room.
+    turned_away: VecDeque<(JournalId, LinkId)>,
     /// Where the next search for an idle link starts.
     swept: u64,
     channels: usize,

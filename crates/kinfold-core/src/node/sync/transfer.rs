@@ -294,9 +294,26 @@ impl Node {
             } else if let Some(channel) = self.net.channel(journal.id, link) {
                 channel.paused = true;
                 self.answer_busy(link, journal.id);
+                if self.net.turned_away.len() < self.net.channels {
+                    self.net.turned_away.push_back((journal.id, link));
+                }
             }
         }
         Ok(())
+    }
+
+    pub(in crate::node) fn can_resume(&self) -> bool {
+        !self.net.turned_away.is_empty() && self.net.transfers < self.config.limits.transfers_max
+    }
+
+    /// Takes up the oldest offer that was answered `busy`, rather than idle until its peer retries.
+    pub(in crate::node) fn resume(&mut self) -> Result<()> {
+        let Some((id, link)) = self.net.turned_away.pop_front() else { return Ok(()) };
+        match self.net.channel(id, link) {
+            Some(channel) if channel.paused && !channel.declined => channel.paused = false,
+            _ => return Ok(()),
+        }
+        self.with(id, |node, journal| node.pull_next(journal))
     }
 
     /// Whether `link` has offered facts that this node still lacks.
