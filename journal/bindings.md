@@ -1,0 +1,68 @@
+# What the bindings cost
+
+## The problem
+
+Apps call the library through UniFFI. A save or a read should cost about what it does in Rust. One
+timing program in each of Rust, Python and Kotlin makes the same calls, one at a time, on an offline
+phone with a draft identity and real fsyncs: 3,000 values of 256 B and 11 of 16 MiB.
+
+    cargo run --release -p kinfold-ffi --example timing
+    bindings/run python timing
+    bindings/run kotlin timing
+
+The first run, at 922ccf1, showed two gaps. A small read took 11 to 16 times as long as in Rust.
+Every 16 MiB save or read took 55 ms or more longer. Small saves are mostly fsyncs.
+
+## What was tried
+
+Before is 922ccf1, and after is the same library with the changes of 053f8d7. Each figure is the
+median of three alternating rounds. The machine had 32 x86-64 cores and a load average of 55 to 85,
+so wall times that include an fsync or last long varied by a factor of two or more. Those rows give
+the process's CPU time for each call, which for Kotlin includes the JVM's compiler and collector.
+
+| | Rust | Python before | Python after | Kotlin before | Kotlin after |
+| --- | --- | --- | --- | --- | --- |
+| Read 256 B with `get` and `read`, wall us | 22 | 273 | 335 | 321 | 117 |
+| Read 256 B with `value`, wall us | | 153 | 142 | 153 | **44** |
+| Save 256 B, CPU ms | 1.0 | 1.6 | 1.7 | 2.2 | 2.1 |
+| Save 16 MiB, CPU ms | 118 | 214 | 167 | 197 | 138 |
+| Read 16 MiB with `get` and `read`, CPU ms | 42 | 90 | 61 | 105 | 73 |
+| Read 16 MiB with `value`, CPU ms | | 85 | 83 | 78 | 52 |
+
+Nothing that changed touches Python's small reads, so 273 against 335 shows the noise.
+
+1. **One call for a read.** `get` and then `read` cross twice, and a `Version` is decoded and encoded
+   again between them. `value` does both in one step on the phone's thread, and halves the time.
+2. **Stay attached to the JVM.** A call completes by a callback from the phone's thread. JNA attached
+   that thread to the JVM and detached it again every time. The generator now adds a
+   `CallbackThreadInitializer` to the generated code. Small reads in Kotlin became 3 times as fast.
+3. **Copy values in blocks.** UniFFI treats `Vec<u8>` as any other vector, and moves each element on
+   its own. `Bytes` has the same encoding and foreign type, and copies a slice. It saved 26 to 59 ms of
+   CPU on 16 MiB in five of the six cases. Python's `value` showed no gain, which is not explained.
+
+The worst gap, a small read in Kotlin, went from 15 times Rust's `get` and `read` to 5 times with the
+same two calls, and to 2 times with `value`. Python's went from 12 to 6 times with `value`. What is
+left there is presumably ctypes and the asyncio loop; it was not profiled. A large value still pays
+for its copies into and out of UniFFI's buffer.
+
+## Not taken
+
+- **Borrowed `&[u8]` arguments.** UniFFI passes them without a copy, but the borrow lasts only for the
+  foreign call, and a save outlives that. Kotlin callers would also need a direct `ByteBuffer`.
+- **Blocking calls.** They would skip the event loop, but a read can wait behind an fsync, and that
+  must not happen on an app's main thread.
+- **The generator in the main workspace.** That was the first layout. The workspace optimises
+  dependencies even in tests, and the generator's features made cargo build shared crates again: the
+  first wheel took 14 CPU minutes. Alone and unoptimised, the generator takes under 3.
+- **A hand-written stub for Python.** mypy cannot see the variants that UniFFI attaches to enums and
+  errors at run time. A stub would repeat every variant, and its classes would not be the ones in the
+  generated signatures. The generator amends the annotations instead, and mypy checks the examples
+  against the result.
+
+## Wrong guesses
+
+- The byte-by-byte copy looked like the worst gap when reading UniFFI's source. It was about 2 times
+  Rust, and small reads were 15 times. The JVM's part came to light through a warning, "JNA: could not
+  detach thread", from an example that resumed on the phone's own thread.
+- Rust 1.93's ready-made standard libraries for aarch64 and Android did not do for cross-compiling,
+  because a dependency needs a newer compiler. The builds used 1.95 with `-Zbuild-std`.
