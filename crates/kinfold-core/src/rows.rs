@@ -142,6 +142,24 @@ impl Rows {
         .collect()
     }
 
+    /// Visits every row that starts with `prefix`, a few at a time. They must be small.
+    pub fn each<T: DeserializeOwned>(
+        &mut self,
+        prefix: RowKey,
+        mut visit: impl FnMut(T),
+    ) -> Result<()> {
+        let (to, mut from) = (prefix.clone().end(), prefix);
+        while let page = self.scan(&from, &to, 256)?
+            && !page.is_empty()
+        {
+            for (key, value) in page {
+                visit(value);
+                from = key.next();
+            }
+        }
+        Ok(())
+    }
+
     /// Reads rows from `from` on, so that the store checks them. Returns where to go on, if
     /// `bytes_max` ran out before the end.
     pub fn read_through(&mut self, mut from: Vec<u8>, bytes_max: u64) -> Result<Option<Vec<u8>>> {

@@ -17,6 +17,7 @@ mod sync;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,8 @@ pub struct Node {
     unsigned: Option<owner::Unsigned>,
     /// Whether stored facts may be missing from the index for no reason but batching.
     index_waits: bool,
+    /// Each open upload holds a reference.
+    uploads: Arc<()>,
     data_keys: Vec<(u64, DataKey)>,
     opened: Vec<owner::Opened>,
     read_last: Option<(Head, Place)>,

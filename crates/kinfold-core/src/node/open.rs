@@ -83,6 +83,7 @@ impl Node {
             due: BTreeSet::new(),
             unsigned: None,
             index_waits: true,
+            uploads: Default::default(),
             data_keys: Vec::new(),
             opened: Vec::new(),
             read_last: None,

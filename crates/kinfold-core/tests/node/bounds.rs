@@ -221,3 +221,29 @@ fn a_long_history_makes_no_wake_larger_and_its_replay_changes_nothing() {
     assert_eq!(world.call(2, replay), Ok(0));
     assert_eq!((world.view(2), world.counters(2).statements_stored), (before, stored));
 }
+
+#[test]
+fn a_compaction_frees_the_chunks_of_an_abandoned_save_but_not_of_an_open_one() {
+    for open in [false, true] {
+        let mut world = World::new(1);
+        world.put(OWNER, "before", &bytes(1, 100_000));
+        let mut upload = world.call(OWNER, |node| node.begin_put(&"film".into())).unwrap();
+        world.call(OWNER, |node| node.write(&mut upload, &bytes(2, 900_000))).unwrap();
+        world.put(OWNER, "after", &bytes(3, 100_000));
+        let upload = open.then_some(upload);
+        world.run();
+        world.propose(OWNER, Operation::Compact);
+        world.run();
+        world.approve_all(&GUARDIANS);
+        world.run();
+        if let Some(upload) = upload {
+            world.call(OWNER, |node| node.finish_put(upload)).unwrap();
+        }
+        pass_days(&mut world, GRACE_S + 10, &ROSTER);
+        assert_eq!(world.status(2).bytes > 1_000_000, open);
+        assert_eq!(world.status(2).bytes < 210_000, !open);
+        assert_eq!(world.settled(SECOND, "film"), Vec::from_iter(open.then(|| bytes(2, 900_000))));
+        assert_eq!(world.settled(SECOND, "before"), [bytes(1, 100_000)]);
+        assert_eq!(world.settled(SECOND, "after"), [bytes(3, 100_000)]);
+    }
+}

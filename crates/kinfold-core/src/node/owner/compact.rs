@@ -1,20 +1,22 @@
 //! Choosing the bodies that a compaction may drop (R17).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::index::{Write, key_of, older_key};
-use crate::Result;
-use crate::journal::Journal;
+use crate::journal::{Journal, Place};
 use crate::limits::GRACE_S;
 use crate::node::Node;
 use crate::proposal::{Compaction, Span};
 use crate::rows::Table;
+use crate::{Lane, Result};
 
 /// Keeps a compaction within the size of a proposal. The rest of the bodies stay.
 const SPANS_MAX: usize = 32_768;
 
 impl Node {
-    /// Names every settled write that a settled write replaced, with its chunks.
+    /// Names every settled write that a settled write replaced, with its chunks, and the
+    /// chunks of this device's saves that were never finished.
     pub(super) fn plan_compaction(&mut self, journal: &Journal) -> Result<Compaction> {
         let mut dead: BTreeMap<usize, Vec<Span>> = BTreeMap::new();
         let mut bury = |Write { place, chunks, .. }| {
@@ -45,6 +47,10 @@ impl Node {
             from = row.next();
         }
 
+        if let Some(settled) = self.own_bulk_log(journal)? {
+            dead.entry(settled.branch).or_default().extend(self.abandoned(journal, settled)?);
+        }
+
         // Every settled head is named, so that a replica drops nothing before it has what replaced it.
         let (mut logs, mut room) = (Vec::new(), SPANS_MAX);
         for place in journal.root.settled.places() {
@@ -54,6 +60,44 @@ impl Node {
             logs.push((journal.head_at(&mut self.rows, place)?, spans));
         }
         Ok(Compaction { after_s: self.now.wall_s + GRACE_S, logs })
+    }
+
+    /// The last settled fact of this device's bulk log, if no more values can come for its chunks.
+    /// Only their author can know that.
+    fn own_bulk_log(&self, journal: &Journal) -> Result<Option<Place>> {
+        let record = &self.keeper.record(journal.id)?.device;
+        let seat = self.device(journal).map(|device| device.number);
+        let mut own = journal.branches().filter(|(_, branch)| {
+            let log = branch.tip.log;
+            (Some(log.seat), log.stream, log.lane) == (seat, record.stream, Lane::Bulk)
+        });
+        let tip = own.next().map(|(tip, _)| tip).filter(|tip| {
+            own.next().is_none()
+                && Arc::strong_count(&self.uploads) == 1
+                && journal.root.local.indexed.has(*tip)
+        });
+        Ok(tip.map(|tip| Place { seq: journal.root.settled.get(tip.branch), ..tip }))
+    }
+
+    /// The facts up to `last` in its branch that are no part of any write.
+    fn abandoned(&mut self, journal: &Journal, last: Place) -> Result<Vec<Span>> {
+        let mut used = vec![Span { first: last.seq + 1, count: 1 }];
+        let mut note = |Write { place, chunks, .. }| {
+            if place.branch == last.branch {
+                used.extend(chunks.into_iter().chain([Span { first: place.seq, count: 1 }]));
+            }
+        };
+        self.rows.each(journal.key(Table::Newest), |newest: Vec<Write>| {
+            newest.into_iter().for_each(&mut note)
+        })?;
+        self.rows.each(journal.key(Table::Older), note)?;
+        let mut first = 1;
+        let gaps = merge(used).into_iter().filter(|span| span.first <= last.seq + 1).map(|span| {
+            let gap = Span { first, count: span.first.saturating_sub(first) };
+            first = span.end();
+            gap
+        });
+        Ok(gaps.filter(|gap| gap.count > 0).collect())
     }
 }
 

@@ -1,5 +1,7 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
+use std::sync::Arc;
+
 use super::body::{Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
 use crate::crypto::Signature;
@@ -22,6 +24,8 @@ pub struct Upload {
     log: Option<LogId>,
     spans: Vec<Span>,
     failed: Option<Error>,
+    /// Tells the node that some chunks may still get a value.
+    _open: Arc<()>,
 }
 
 /// The facts that wait for their signature.
@@ -63,7 +67,15 @@ impl Node {
     pub fn begin_put(&mut self, key: &Key) -> Result<Upload> {
         check_own_key(key)?;
         let key = key.clone();
-        Ok(Upload { key, buffer: Vec::new(), bytes: 0, log: None, spans: Vec::new(), failed: None })
+        Ok(Upload {
+            key,
+            buffer: Vec::new(),
+            bytes: 0,
+            log: None,
+            spans: Vec::new(),
+            failed: None,
+            _open: self.uploads.clone(),
+        })
     }
 
     /// Adds `bytes` to the value. After an error, the upload only repeats it.
