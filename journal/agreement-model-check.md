@@ -44,6 +44,7 @@ voted. And a promise counts as every lower promise too, which adds behaviours an
 | 5 of 9 | 2 | 2 | every state | 823 | always |
 | 3 of 5, 4 of 7, 5 of 9 | 4 | 32 | random walks | 2,000 each, 100 for progress | always |
 | 3 of 5, with one liar and with two | 2 | 3, and the last round | random walks | 2,000 and 200 | always |
+| 3 of 5 | 2 | 5 | every state | 92,693 | wide, 9 CPU minutes |
 | 3 of 5 | 3 | 4 | every state | 2,582 | wide |
 | 4 of 7 | 2 | 4 | every state | 126,137 | wide, 41 CPU minutes |
 | 5 of 9 | 2 | 3 | every state | 24,859 | wide, 6 CPU minutes |
@@ -52,6 +53,7 @@ voted. And a promise counts as every lower promise too, which adds behaviours an
 | 3 of 5, 4 of 7, 5 of 9, 5 of 7, 7 of 9 | 4 | 32 | random walks | 300,000 each, 15,000 for progress | wide, 16 CPU minutes |
 
 The wide runs are `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
+3 of 5 with six ballots had not ended after 45 minutes, and was stopped.
 A liar signs every vote and closing there is, well formed or not, in rounds 1, 2 and 2^64 - 1.
 
 Each shortcut is a test that wraps the production step, and passes only if the check then fails.

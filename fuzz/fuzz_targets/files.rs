@@ -15,7 +15,10 @@ use kinfold_fuzz::Target;
 const CACHE_BYTES: usize = 16 << 10;
 const BLOBS: [&[u8]; 2] = [b"the older blob", b"the newer blob"];
 
-kinfold_fuzz::fuzz!(Target { seeds: || (0..16).map(|n| vec![n % 4, n / 4, n, n * 9, 1]).collect(), run });
+kinfold_fuzz::fuzz!(Target {
+    seeds: || (0..16).map(|n| vec![n % 4, n / 4, n, n * 9, 1]).collect(),
+    run
+});
 
 fn run(input: &[u8]) {
     let home = tempfile::tempdir().unwrap();
@@ -26,7 +29,12 @@ fn run(input: &[u8]) {
     files.retain(|path| path.metadata().unwrap().len() > 0);
     files.sort();
     for &[file, how, low, high, value] in input.as_chunks().0.iter().take(8) {
-        damage(&files[usize::from(file) % files.len()], how, u16::from_le_bytes([low, high]), value);
+        damage(
+            &files[usize::from(file) % files.len()],
+            how,
+            u16::from_le_bytes([low, high]),
+            value,
+        );
     }
     check_store(&data);
     match FileVault::open(&vault).unwrap().load() {
@@ -68,7 +76,10 @@ fn damage(path: &Path, how: u8, place: u16, value: u8) {
         0 => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= value),
         1 => bytes.iter_mut().skip(at & !511).take(4096).for_each(|byte| *byte = value),
         2 => bytes.truncate(at),
-        _ => bytes.copy_within(at & !4095..length.min((at & !4095) + 4096), (usize::from(value) << 12).min(at & !4095)),
+        _ => bytes.copy_within(
+            at & !4095..length.min((at & !4095) + 4096),
+            (usize::from(value) << 12).min(at & !4095),
+        ),
     }
     fs::write(path, bytes).unwrap();
 }

@@ -33,7 +33,11 @@ fn run(mut input: &[u8]) {
             assert!(header.bytes <= FRAME_BYTES_MAX);
             let Some(body) = input.split_off(..header.bytes) else { break };
             if let Ok(list) = postcard::from_bytes::<RelayList>(body) {
-                drop(RelayList::sign(list.version, list.relays, &SigningSecret::from_bytes([2; 32])));
+                drop(RelayList::sign(
+                    list.version,
+                    list.relays,
+                    &SigningSecret::from_bytes([2; 32]),
+                ));
             }
         }
     });

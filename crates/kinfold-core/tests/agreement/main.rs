@@ -105,8 +105,8 @@ mod wide {
 
     #[test]
     #[ignore = "takes minutes"]
-    fn every_state_of_3_of_5_in_six_ballots() {
-        exhaust(rivals(5, 3, (3, 1)));
+    fn every_state_of_3_of_5_in_five_ballots() {
+        exhaust(rivals(5, 3, (3, 0)));
     }
 
     #[test]
