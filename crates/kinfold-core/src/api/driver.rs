@@ -47,6 +47,8 @@ pub enum Direct {
     Fallback,
     /// On every wake.
     Always,
+    /// Not at all. It still answers phones that dial it.
+    Never,
 }
 
 /// How to reach a phone or relay, and how to know it.

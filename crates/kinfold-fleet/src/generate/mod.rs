@@ -304,8 +304,9 @@ mod tests {
     #[test]
     fn every_scenario_gives_a_script_that_reads_back_the_same() {
         let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
-        for file in std::fs::read_dir(folder).unwrap() {
-            let scenario = Scenario::load(&file.unwrap().path(), &["identities = 60".into()]);
+        let files = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+        for file in files.filter(|file| file.is_file()) {
+            let scenario = Scenario::load(&file, &["identities = 60".into()]);
             let script = generate(&scenario.unwrap()).unwrap();
             let mut text = Vec::new();
             script.write(&mut text).unwrap();

@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use anyhow::Context;
-use kinfold::{Config, Hook, Listener, Phone, PhoneOptions};
+use kinfold::{Config, Direct, Hook, Listener, Phone, PhoneOptions};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -51,6 +51,8 @@ pub enum Order {
     Found(Identity),
     /// Report [`Report::Done`] once it holds each genesis, and as a device its keys.
     AwaitReady,
+    /// Reopen, and from then on dial other phones, or only answer them.
+    Dial(bool),
     /// Do a line of the script.
     Step(Step),
     /// Take what someone passed by hand.
@@ -93,6 +95,7 @@ struct Task {
     phone: Option<Phone>,
     /// What the actor was last told of the radio.
     online: bool,
+    dials: bool,
     lost: bool,
     founding: bool,
     awaiting_ready: bool,
@@ -115,6 +118,7 @@ impl Handset {
             shared: shared.clone(),
             phone: None,
             online: false,
+            dials: true,
             lost: false,
             founding: false,
             awaiting_ready: false,
@@ -195,6 +199,10 @@ impl Task {
                 Order::Found(identity) => {
                     self.founding = true;
                     self.take(Input::Found(identity));
+                }
+                Order::Dial(dials) => {
+                    self.dials = dials;
+                    self.close().await?;
                 }
                 Order::AwaitReady => self.awaiting_ready = true,
                 Order::Step(Step { line, action: Action::Fault { fault, .. }, .. }) => {
@@ -323,8 +331,14 @@ impl Task {
             return Ok(phone.clone());
         }
         let (site, shared) = (&self.shared.site, self.shared.clone());
+        let direct = if self.dials { site.config.direct } else { Direct::Never };
         let options = PhoneOptions {
-            config: Config { name: self.name.clone(), report_held: true, ..site.config.clone() },
+            config: Config {
+                name: self.name.clone(),
+                report_held: true,
+                direct,
+                ..site.config.clone()
+            },
             listener: Some(site.listener.clone()),
             online: false,
             clock_offset_s: self.clock_s as i64,

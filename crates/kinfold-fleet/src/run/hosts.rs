@@ -89,14 +89,19 @@ impl<'a> Hosts<'a> {
                 self.demand(&identity.devices[0], handset::Order::Found(identity.clone()))?;
             }
             self.await_phones()?;
+            // Without relays, a guardian that dialled would try every phone of 30 rosters.
+            let devices: BTreeSet<_> =
+                batch.iter().flat_map(|identity| &identity.devices).collect();
             let members: BTreeSet<_> = batch.iter().flat_map(Identity::members).collect();
             for &phone in &members {
+                self.tell(phone, handset::Order::Dial(devices.contains(phone)))?;
                 self.send(phone, &Order::Online(phone.clone(), true))?;
                 self.demand(phone, handset::Order::AwaitReady)?;
             }
             self.await_phones()?;
             for &phone in &members {
                 self.send(phone, &Order::Online(phone.clone(), false))?;
+                self.tell(phone, handset::Order::Dial(true))?;
             }
             progress(batch.len());
         }
@@ -115,8 +120,7 @@ impl<'a> Hosts<'a> {
         let name = self.children[host].name();
         match report.with_context(|| format!("{name} has stopped"))? {
             Report::Phone(handset::Report::Letter(letter)) => {
-                let to = letter.to.clone();
-                self.send(&to, &Order::Phone(to.clone(), handset::Order::Letter(letter)))?;
+                self.tell(&letter.to.clone(), handset::Order::Letter(letter))?;
             }
             Report::Phone(handset::Report::Done(phone)) => drop(self.awaited.remove(&phone)),
             Report::Phone(handset::Report::Failed(why)) => bail!("{name}: {why}"),
@@ -140,6 +144,10 @@ impl<'a> Hosts<'a> {
 
     fn demand(&mut self, phone: &str, order: handset::Order) -> anyhow::Result<()> {
         self.awaited.insert(phone.into());
+        self.tell(phone, order)
+    }
+
+    fn tell(&mut self, phone: &str, order: handset::Order) -> anyhow::Result<()> {
         self.send(phone, &Order::Phone(phone.into(), order))
     }
 

@@ -101,7 +101,12 @@ impl Node {
                 None => peer.failures > 0,
             })
         };
-        if self.config.direct == Direct::Always || wanted.iter().all(failed) {
+        let direct = match self.config.direct {
+            Direct::Fallback => wanted.iter().all(failed),
+            Direct::Always => true,
+            Direct::Never => false,
+        };
+        if direct {
             for Contact { key, address } in self.phones(journal)? {
                 if !wanted.contains(&key)
                     && address.is_some()
