@@ -98,7 +98,9 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
         _ => RelayState::Up,
     };
     let has_mailbox = trial.plan.relays > 0 && trial.plan.relay_bytes_max.is_none();
-    let in_turn = has_mailbox && state != RelayState::Down && trial.dice.percent(40);
+    // In turn, each operation of a long queue would need several rounds of its own.
+    let in_turn =
+        has_mailbox && state != RelayState::Down && trial.dice.percent(40) && !trial.plan.spins;
     trial.record("heal", 0, format_args!("relays: {state:?}, phones in turn: {in_turn}"));
     for host in hosts(trial) {
         trial.world.disk(host).set_fault(None);

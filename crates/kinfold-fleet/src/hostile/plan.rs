@@ -47,6 +47,8 @@ pub(super) struct Plan {
     pub(super) moves: Vec<Move>,
     pub(super) move_count: u64,
     pub(super) operation_count: usize,
+    /// Whether the first device starts by queueing many rotations, so that old epochs pile up.
+    pub(super) spins: bool,
     /// The phone that suffers most, since some bugs need several faults in a row on one disk.
     pub(super) victim: HostId,
     pub(super) victim_percent: u64,
@@ -105,6 +107,7 @@ impl Plan {
             online_percent: dice.pick(&[30, 50, 70, 90]),
             pounce_percent: dice.pick(&[0, 10, 50]),
             look_percent: dice.pick(&[0, 0, 2, 20]),
+            spins: dice.percent(1),
         }
     }
 

@@ -10,6 +10,8 @@ use crate::script::{Call, Fault, RelayState};
 use crate::sim::{HostId, MILLISECOND_US};
 
 const YEAR_S: i64 = 365 * 24 * 3600;
+/// More epochs than peers compare in one round trip.
+const SPIN_ROTATIONS: usize = 20;
 
 /// One thing that a storm does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +75,9 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
         if !trial.plan.relay_hosts().contains(&host) {
             window(trial, host);
         }
+    }
+    for _ in 0..if trial.plan.spins { SPIN_ROTATIONS } else { 0 } {
+        trial.call(OWNER, trial.plan.devices[0], Call::Rotate)?;
     }
     let pace_ms = trial.dice.pick(&[100, 400, 2000]);
     for _ in 0..trial.plan.move_count {
