@@ -80,7 +80,8 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
         trial.call(OWNER, trial.plan.devices[0], Call::Rotate)?;
     }
     let pace_ms = trial.dice.pick(&[100, 400, 2000]);
-    for _ in 0..trial.plan.move_count {
+    while let Some(left) = trial.plan.move_count.checked_sub(1) {
+        trial.plan.move_count = left;
         match trial.dice.pick(&trial.plan.moves) {
             Move::Operate if trial.plan.operation_count > 0 => operate(trial)?,
             Move::Save | Move::Operate => save(trial)?,
@@ -166,6 +167,7 @@ fn operate(trial: &mut Trial<'_>) -> Result<()> {
             trial.world.call(phone, |node| node.propose(operation));
             return Ok(());
         }
+        5 if holders.len() > trial.plan.guardian_count + 2 => return hand_over(trial, phone),
         5..=7 => {
             // Five may grow to 4 of 6 or 4 of 7, which can spare as many.
             let more =
@@ -176,6 +178,28 @@ fn operate(trial: &mut Trial<'_>) -> Result<()> {
         _ => return recover(trial),
     };
     trial.call(OWNER, phone, call).map(drop)
+}
+
+/// Replaces as many guardians as it can while saves race the change. The newcomers confirm first
+/// and sleep through the commit, so that the last saves may be on leavers only (R10).
+fn hand_over(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
+    let (holders, count) = (trial.plan.holders.clone(), trial.plan.guardian_count);
+    let (old, new) = holders.split_at(count);
+    let guardians = trial.plan.names_of(&holders[holders.len() - count..]);
+    trial.call(OWNER, phone, Call::SetGuardians { guardians })?;
+    for awake in [new, old] {
+        trial.record("shift", phone, format_args!("with {:?}", trial.plan.names_of(awake)));
+        for other in phones(trial) {
+            trial.world.set_online(other, other == phone || awake.contains(&other));
+        }
+        save(trial)?;
+        let gap_us = trial.dice.within(500..=8_000) * MILLISECOND_US;
+        trial.run_for(gap_us, 0)?;
+    }
+    if trial.dice.percent(50) {
+        trial.plan.move_count = 0;
+    }
+    Ok(())
 }
 
 /// Starts a recovery, and often a rival at the same time.
