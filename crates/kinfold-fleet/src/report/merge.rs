@@ -103,6 +103,16 @@ impl Run {
         self.phases.get(&number).and_then(|(it, _)| it.counts.get(&count)).map_or(0, |&it| it)
     }
 
+    /// How many violations there were.
+    pub fn violation_count(&self) -> u64 {
+        self.violations.values().sum()
+    }
+
+    /// How many acknowledged facts the largest audit covered.
+    pub fn audited_facts(&self) -> u64 {
+        self.phases.keys().map(|&it| self.count(it, Count::FactsAudited)).max().unwrap_or(0)
+    }
+
     fn add(&mut self, folder: PathBuf, figures: Figures) -> anyhow::Result<()> {
         for row in records::load_lines::<Row>(&folder.join(records::SERIES_FILE))? {
             let tick = self.ticks.entry(row[Column::TimeS as usize]).or_default();

@@ -39,8 +39,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             samples::write(&run, folder).with_context(|| format!("cannot write in {folder:?}"))?;
         println!("sampled_histories={written}");
     }
-    let violations: u64 = run.violations.values().sum();
-    println!("violations={violations}");
+    let violations = run.violation_count();
+    println!("violations={violations} audited_facts={}", run.audited_facts());
     ensure!(violations == 0, "a promise was broken");
     Ok(())
 }

@@ -3,15 +3,17 @@
 use super::Run;
 use super::chart::Chart;
 use super::merge::Tick;
-use super::summary::{CATCH_UP_TARGET_MS, Section};
+use super::summary::{self, CATCH_UP_TARGET_MS, Section};
 use crate::scale::records::{Column, Histogram, Wait};
 
 /// The page.
 pub fn render(run: &Run, sections: &[Section]) -> String {
-    let violations: u64 = run.violations.values().sum();
-    let class = if violations == 0 { "kept" } else { "broken" };
-    let mut body =
-        format!("<h1>Kinfold fleet report <b class='{class}'>{violations} violations</b></h1>");
+    let (class, verdict) = match (run.violation_count(), run.audited_facts()) {
+        (0, 0) => ("unchecked", "no fact audited".into()),
+        (0, facts) => ("kept", format!("no violation in {} facts", summary::number(facts as f64))),
+        (violations, _) => ("broken", format!("{violations} violations")),
+    };
+    let mut body = format!("<h1>Kinfold fleet report <b class='{class}'>{verdict}</b></h1>");
     for (index, section) in sections.iter().enumerate() {
         let row = |(label, value): &(String, String)| {
             format!("<tr><th>{}<td>{}", escape(label), escape(value))

@@ -88,12 +88,15 @@ impl Gates {
         Ok(stream.write_u64(start_s).await?)
     }
 
-    /// A gate opens for all hosts, or for two in three once no more seem to be coming.
+    /// A gate opens for the hosts that came to the last one, or once no more seem to be coming.
+    /// Either way it needs two in three.
     fn open_due(&self) -> anyhow::Result<()> {
-        let all = (self.hosts.end - self.hosts.start) as usize;
-        for (&gate, (hosts, latest)) in self.ready.lock().iter() {
+        let (all, ready) = ((self.hosts.end - self.hosts.start) as usize, self.ready.lock());
+        let mut expected = all;
+        for (&gate, (hosts, latest)) in ready.iter() {
             let overdue = latest.elapsed().as_secs() >= self.scenario.patience_s;
-            let due = hosts.len() == all || (overdue && 3 * hosts.len() >= 2 * all);
+            let due = (hosts.len() >= expected || overdue) && 3 * hosts.len() >= 2 * all;
+            expected = if 3 * hosts.len() >= 2 * all { hosts.len() } else { all };
             if due && !self.starts_s.borrow().contains_key(&gate) {
                 let timed = self.scenario.phase(gate as usize);
                 let timed = matches!(timed, Some(Phase::Load(_) | Phase::Storm(_)));

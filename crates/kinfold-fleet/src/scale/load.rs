@@ -32,8 +32,9 @@ pub async fn run(host: &Arc<Host>, stage: Stage, load: &Load) -> anyhow::Result<
             start_ms
         })
         .await;
-        if clock::now_ms() >= clock::after(stage.start_ms, wake.window.end) {
-            host.meter().count(stage.number, Count::WakesMissed, 1);
+        let end_ms = clock::after(stage.start_ms, wake.window.end);
+        if clock::now_ms() >= end_ms {
+            host.meter().count(stage.number, Count::WakesMissed, (end_ms > joined_ms).into());
             continue;
         }
         let floor = |&(at, deed): &(f64, Deed)| {
