@@ -55,7 +55,7 @@ runs, in thousands of facts a second, with the highest peak of resident memory:
 | All at once | 257 (161 MiB) | 126 (35 MiB) |
 
 Single trials fell as low as 61% of their run's best, at 2 times as well as at 10, while the
-receiver's CPU time for the same facts stayed within a fifth. All facts were acknowledged, and every
+receiver's CPU time for the same facts stayed within a quarter. All facts were acknowledged, and every
 guardian still held them after `kill -9`.
 
 With the default limits, 200 peers never draw a `busy`: they are only slowed. With 16 transfers the
