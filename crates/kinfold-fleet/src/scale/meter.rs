@@ -33,10 +33,10 @@ impl Meter {
     pub fn open(folder: &Path, fresh: Figures) -> anyhow::Result<Arc<Self>> {
         let path = folder.join(records::FIGURES_FILE);
         let old: Figures = records::load(&path)?.unwrap_or_else(|| fresh.clone());
-        let run = |it: &Figures| {
-            (it.index, it.machines, it.relays, it.scenario.seed, it.scenario.identities)
-        };
-        ensure!(run(&old) == run(&fresh), "{folder:?} holds the output of another run or machine");
+        let run = |it: &Figures| (it.index, it.machines, it.relays, it.scenario.seed);
+        // Bands are set up in order, so a run can go on with the first ones.
+        let same = run(&old) == run(&fresh) && fresh.scenario.identities <= old.scenario.identities;
+        ensure!(same, "{folder:?} holds the output of another run or machine");
         let (scenario, hardware) = (fresh.scenario, hardware());
         let figures = Figures { scenario, hardware, starts: old.starts + 1, ..old };
         let series = records::open_lines(&folder.join(records::SERIES_FILE))?;
