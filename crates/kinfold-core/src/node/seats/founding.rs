@@ -1,0 +1,77 @@
+//! Making an identity: the draft, then the genesis.
+
+use crate::chain::Beginning;
+use crate::crypto::{DataKey, Signature};
+use crate::journal::{Journal, Verdict};
+use crate::node::Node;
+use crate::node::record::Record;
+use crate::node::shares::{Label, derive_key};
+use crate::roster::Genesis;
+use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, Role};
+
+impl Node {
+    /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
+    pub fn create_identity(&mut self) -> Result<JournalId> {
+        self.check_free(None)?;
+        let founding = self.keeper.new_secret(&mut self.rng);
+        let id = JournalId::of(founding);
+        let mut record = Record::new(Role::Device);
+        (record.founding, record.device.ready) = (Some(founding), true);
+        record.owner.clone_from(&self.config.name);
+        self.add_record(id, record)?;
+        self.new_seat(id)?;
+        self.become_own(id)?;
+        self.with(id, Self::redraft)?;
+        Ok(id)
+    }
+
+    /// Signs the genesis and deals the threshold key. `devices` are the owner's other devices.
+    pub fn found(&mut self, devices: &[PeerKey], holders: &Holders) -> Result<IdentityId> {
+        self.with(self.own()?, |node, journal| {
+            let record = node.keeper.record(journal.id)?;
+            let (Some(founding_key), Some(device)) = (record.founding, node.device(journal)) else {
+                return Err(Error::Refused(
+                    "this identity is already founded, or this phone is not its founder".into(),
+                ));
+            };
+            let mut seats = vec![node.seat(device.seat.key)?];
+            for phone in devices {
+                seats.push(node.acceptance(journal, *phone, Role::Device)?.seat);
+            }
+            let circle = node.circle(journal, holders)?;
+            circle.check(seats.iter()).map_err(Error::Invalid)?;
+            let (deal, secret) = node.deal(journal, &circle)?.ok_or(Error::Busy(Busy::Keys))?;
+            let mut genesis =
+                Genesis { founding_key, devices: seats, circle, deal, signature: Signature::NONE };
+            let identity = genesis.identity();
+            genesis.signature = node.keeper.secret(founding_key)?.sign(&Hash(identity.0));
+            if journal.offer_beginning(&mut node.rows, 0, &Beginning::Genesis(genesis), || 0)?
+                != Verdict::Stored
+            {
+                return Err(Error::Invalid("the genesis does not check".into()));
+            }
+            for label in [Label::Wrap(0), Label::Data(0)] {
+                let key =
+                    derive_key(&secret.sign(label.namespace(), &node.key_message(journal, label)?));
+                node.keep_key(journal, label, &key)?;
+            }
+            let record = node.keeper.record_mut(journal.id)?;
+            (record.founding, record.device.challenged_s) = (None, node.now.wall_s);
+            Ok(identity)
+        })
+    }
+
+    /// Gives a draft its rows and its first key, when it is new or its data folder was lost.
+    pub(in crate::node) fn redraft(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        if let Some(founder) =
+            record.seats.first().filter(|_| record.founding.is_some() && journal.root.number == 0)
+        {
+            let founder = self.seat(*founder)?;
+            journal.draft(&mut self.rows, self.totals.allocate(), &founder)?;
+            let key = DataKey::generate(&mut self.rng);
+            self.keep_data_key(journal, 0, &key)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,151 @@
+//! Inviting phones, accepting, and turning acceptances into a roster.
+
+use crate::journal::Journal;
+use crate::limits::HOLDERS_MAX;
+use crate::node::Node;
+use crate::roster::{Circle, Seat};
+use crate::rows::{RowKey, Table};
+use crate::{Acceptance, Busy, Error, Holders, Invitation, PeerKey, Result, Role};
+
+/// The most acceptances that wait for a seat on one device.
+const ADMITTED_MAX: usize = 8 * HOLDERS_MAX;
+
+impl Node {
+    /// An invitation to a seat in this phone's identity. Several people may use the same one.
+    pub fn invite(&mut self, role: Role) -> Result<Invitation> {
+        let id = self.own()?;
+        let mut invitation = self.keeper.record(id)?.invitation(id, role);
+        invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
+        let own = self.card()?.contact;
+        if own.address.is_some() && !invitation.contacts.contains(&own) {
+            invitation.contacts.push(own);
+        }
+        Ok(invitation)
+    }
+
+    /// Agrees to hold a journal. The owner must be handed the acceptance.
+    pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
+        let Invitation { journal: id, role, .. } = *invitation;
+        if self.keeper.own().request().is_some_and(|request| request.journal() == id) {
+            return Err(Error::Refused("this phone has asked to recover that identity, and takes no other seat until the guardians have answered".into()));
+        }
+        self.expect_seat(id, role, &invitation.owner, invitation.identity, &invitation.contacts)?;
+        // Accepting twice gives one seat. After a commit, that seat may have come and gone.
+        let (record, invited) = (self.keeper.record(id)?, Some((role, invitation.chain)));
+        let unseated = record.unseated.filter(|_| record.invited == invited);
+        let seat = match unseated {
+            Some(key) => self.seat(key)?,
+            None => self.new_seat(id)?,
+        };
+        self.await_seat(id, role, seat.key)?;
+        self.keeper.record_mut(id)?.invited = invited;
+        let consent = self.consent(id, &seat)?;
+        Ok(Acceptance::new(id, role, seat, consent, self.keeper.phone()))
+    }
+
+    /// Keeps an acceptance until a genesis or an operation seats its phone.
+    pub fn admit(&mut self, acceptance: &Acceptance) -> Result<()> {
+        if acceptance.journal != self.own()? {
+            return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
+        }
+        if !acceptance.is_genuine() {
+            return Err(Error::Invalid("this acceptance has a bad signature".into()));
+        }
+        if self.admitted()?.len() >= ADMITTED_MAX {
+            return Err(Error::Refused(format!(
+                "{ADMITTED_MAX} acceptances already wait for a seat"
+            )));
+        }
+        self.with(acceptance.journal, |node, journal| {
+            if journal.root.number == 0 {
+                return Err(Error::Busy(Busy::CatchingUp));
+            }
+            node.rows.put(&admitted_key(journal, acceptance.phone()), acceptance)
+        })
+    }
+
+    /// The acceptances that wait for a seat.
+    pub fn admitted(&mut self) -> Result<Vec<Acceptance>> {
+        self.with(self.own()?, |node, journal| {
+            let (table, mut waiting) = (journal.key(Table::Admitted), Vec::new());
+            for (row, acceptance) in
+                node.rows.scan::<Acceptance>(&table, &table.clone().end(), ADMITTED_MAX)?
+            {
+                if journal.was_seated(&mut node.rows, &acceptance.seat.key.0)? {
+                    node.rows.delete(&row)?;
+                } else {
+                    waiting.push(acceptance);
+                }
+            }
+            Ok(waiting)
+        })
+    }
+
+    /// The current holders of this phone's identity.
+    pub fn holders(&mut self) -> Result<Holders> {
+        self.with(self.own()?, |node, journal| {
+            let Circle { guardians, friends, threshold, wait_s } = &journal.epoch.circle;
+            if journal.root.chain == 0 {
+                let phase = node.phase(journal)?;
+                return Err(node.inactive(journal, phase)?);
+            }
+            let phones = |seats: &[Seat]| seats.iter().map(Seat::phone).collect();
+            Ok(Holders {
+                guardians: phones(guardians),
+                friends: phones(friends),
+                threshold: *threshold,
+                wait_s: *wait_s,
+            })
+        })
+    }
+
+    pub(in crate::node) fn circle(
+        &mut self,
+        journal: &Journal,
+        holders: &Holders,
+    ) -> Result<Circle> {
+        let mut seats = |phones: &[PeerKey], role| -> Result<Vec<Seat>> {
+            phones.iter().map(|phone| self.seat_for(journal, *phone, role)).collect()
+        };
+        let (guardians, friends) =
+            (seats(&holders.guardians, Role::Guardian)?, seats(&holders.friends, Role::Friend)?);
+        Ok(Circle { guardians, friends, threshold: holders.threshold, wait_s: holders.wait_s })
+    }
+
+    /// The acceptance of `phone` for `role` whose seat is still unused.
+    pub(in crate::node) fn acceptance(
+        &mut self,
+        journal: &Journal,
+        phone: PeerKey,
+        role: Role,
+    ) -> Result<Acceptance> {
+        match self.rows.get::<Acceptance>(&admitted_key(journal, phone))? {
+            Some(found)
+                if found.role == role
+                    && !journal.was_seated(&mut self.rows, &found.seat.key.0)? =>
+            {
+                Ok(found)
+            }
+            _ => {
+                let role = format!("{role:?}").to_lowercase();
+                Err(Error::NotFound(format!(
+                    "phone {phone:.16} has not accepted an invitation to be a {role}"
+                )))
+            }
+        }
+    }
+
+    /// The seat that `phone` has newly accepted for `role`, or else its present one.
+    fn seat_for(&mut self, journal: &Journal, phone: PeerKey, role: Role) -> Result<Seat> {
+        let present =
+            journal.epoch.seats().find(|(held, seat)| (*held, seat.phone()) == (role, phone));
+        match (self.acceptance(journal, phone, role), present) {
+            (Err(Error::NotFound(_)), Some((_, seat))) => Ok(seat.clone()),
+            (acceptance, _) => Ok(acceptance?.seat),
+        }
+    }
+}
+
+fn admitted_key(journal: &Journal, phone: PeerKey) -> RowKey {
+    journal.key(Table::Admitted).bytes(&phone.0)
+}

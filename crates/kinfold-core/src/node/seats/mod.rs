@@ -1,0 +1,145 @@
+//! A phone's own keys and seats, and what every way of taking a seat has in common.
+
+mod founding;
+mod invitations;
+mod recovery;
+
+use crate::crypto::{Signature, SigningSecret};
+use crate::limits::NAME_BYTES_MAX;
+use crate::node::Node;
+use crate::node::record::{DeviceRecord, Record};
+use crate::roster::Seat;
+use crate::{Card, Contact, Error, IdentityId, JournalId, PeerKey, Phase, Result, Role, SeatKey};
+
+/// The most contacts that a token can bring.
+const CONTACTS_MAX: usize = 32;
+
+impl Node {
+    /// The key with which this phone authenticates its links.
+    pub fn peer_secret(&self) -> Result<&SigningSecret> {
+        if self.is_relay() {
+            return Err(Error::Refused("a relay's key is not in its node".into()));
+        }
+        Ok(self.keeper.phone())
+    }
+
+    /// This phone's name and contact.
+    pub fn card(&self) -> Result<Card> {
+        let contact = Contact {
+            key: PeerKey(self.peer_secret()?.public()),
+            address: self.config.address.clone(),
+        };
+        Ok(Card { name: self.config.name.clone(), contact })
+    }
+
+    pub(super) fn new_seat(&mut self, id: JournalId) -> Result<Seat> {
+        let key = self.keeper.new_secret(&mut self.rng);
+        self.keeper.record_mut(id)?.seats.push(key);
+        self.seat(key)
+    }
+
+    pub(super) fn consent(&self, id: JournalId, seat: &Seat) -> Result<Signature> {
+        Ok(self.keeper.secret(seat.key)?.sign(&seat.consent(id)))
+    }
+
+    fn seat(&self, key: SeatKey) -> Result<Seat> {
+        Ok(Seat { key, seal: self.keeper.secret(key)?.seal_key(), card: self.card()? })
+    }
+
+    /// Checks that this phone may take a seat in journal `id`, and gives the journal a record.
+    fn expect_seat(
+        &mut self,
+        id: JournalId,
+        role: Role,
+        owner: &str,
+        identity: Option<IdentityId>,
+        contacts: &[Contact],
+    ) -> Result<()> {
+        let long =
+            |contact: &Contact| contact.address.as_ref().is_some_and(|a| a.len() > NAME_BYTES_MAX);
+        if owner.len() > NAME_BYTES_MAX
+            || contacts.len() > CONTACTS_MAX
+            || contacts.iter().any(long)
+        {
+            return Err(Error::Invalid("a name or an address is over its limit".into()));
+        }
+        if let Ok(record) = self.keeper.record(id) {
+            if record.identity.zip(identity).is_some_and(|(known, named)| known != named) {
+                return Err(Error::Invalid(
+                    "this names another identity than the one that this phone holds".into(),
+                ));
+            }
+            if record.founding.is_some()
+                || (!record.retired && (record.role == Role::Device) != (role == Role::Device))
+            {
+                return Err(Error::Refused(
+                    "a phone cannot be both a device and a holder of one identity".into(),
+                ));
+            }
+        }
+        if role == Role::Device {
+            self.check_free(Some(id))?;
+        }
+        let record = self.add_record(id, Record::new(role))?;
+        owner.clone_into(&mut record.owner);
+        record.identity = record.identity.or(identity);
+        record.contacts.retain(|known| contacts.iter().all(|contact| contact.key != known.key));
+        record.contacts.splice(..0, contacts.iter().cloned());
+        record.contacts.truncate(CONTACTS_MAX);
+        Ok(())
+    }
+
+    fn await_seat(&mut self, id: JournalId, role: Role, seat: SeatKey) -> Result<()> {
+        let record = self.keeper.record_mut(id)?;
+        if std::mem::take(&mut record.retired) {
+            record.role = role;
+            record.device =
+                DeviceRecord { needs_base: record.device.needs_base, ..DeviceRecord::default() };
+        }
+        (record.unseated, record.invited) = (Some(seat), None);
+        record.guardian.resigned_until_s = None;
+        if role == Role::Device {
+            self.become_own(id)?;
+        } else if self.own_journal() == Some(id) {
+            self.keeper.own_mut().journal = None;
+        }
+        self.with(id, |node, journal| node.reopen_all(journal))
+    }
+
+    fn add_record(&mut self, id: JournalId, record: Record) -> Result<&mut Record> {
+        let (records, most) = (self.keeper.records(), self.config.limits.journals_max);
+        if self.is_relay()
+            || (!records.contains_key(&id)
+                && records.values().filter(|r| !r.retired).count() >= most)
+        {
+            return Err(Error::Refused(format!(
+                "this phone already holds its limit of {most} journals"
+            )));
+        }
+        Ok(self.keeper.record_or(id, record))
+    }
+
+    /// Fails if this phone is a device of an identity other than `except` that it would abandon.
+    fn check_free(&mut self, except: Option<JournalId>) -> Result<()> {
+        let Some(own) = self.own_journal().filter(|own| Some(*own) != except) else {
+            return Ok(());
+        };
+        match self.with(own, |node, journal| Ok((node.phase(journal)?, journal.fact_count())))? {
+            (Phase::Removed | Phase::SeatLost | Phase::Invited, _) => Ok(()),
+            (Phase::Draft, 0) if except.is_some() => Ok(()),
+            _ => Err(Error::Refused("this phone is already a device of an identity".into())),
+        }
+    }
+
+    fn become_own(&mut self, id: JournalId) -> Result<()> {
+        if let Some(old) = self.own_journal().filter(|old| *old != id) {
+            self.seal_own()?;
+            self.refuse_all("this phone joined another identity");
+            let record = self.keeper.record_mut(old)?;
+            (record.retired, record.founding, record.seats) = (true, None, Vec::new());
+            (self.data_keys, self.opened, self.read_last) = (Vec::new(), Vec::new(), None);
+        }
+        self.keeper.own_mut().journal = Some(id);
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! Asking for a recovery (R12).
+
+use crate::node::Node;
+use crate::node::record::Intent;
+use crate::{Busy, Error, JournalId, OperationId, RecoveryLink, Request, Result, Role};
+
+impl Node {
+    /// What a guardian gives an owner who has lost every device.
+    pub fn recovery_link(&mut self, journal: JournalId) -> Result<RecoveryLink> {
+        self.keeper.record(journal)?;
+        self.with(journal, |node, journal| {
+            let epoch = &journal.epoch;
+            if journal.root.chain < node.keeper.record(journal.id)?.chain.max(1) {
+                return Err(Error::Busy(Busy::CatchingUp));
+            }
+            let holders = epoch.circle.seats().map(|seat| seat.card.contact.clone());
+            Ok(RecoveryLink {
+                journal: journal.id,
+                identity: epoch.identity,
+                owner: epoch.owner.clone(),
+                generation: epoch.generation,
+                threshold: epoch.circle.threshold,
+                bytes: journal.root.bytes,
+                contacts: holders.filter(|contact| contact.address.is_some()).collect(),
+            })
+        })
+    }
+
+    /// Asks to become the identity's only device. Each guardian must be handed the request.
+    pub fn recover(&mut self, link: &RecoveryLink) -> Result<(OperationId, Request)> {
+        let open = self.keeper.own().open.first().map(|operation| operation.id);
+        if let Some((id, request)) = open.zip(self.keeper.own().request())
+            && request.journal() == link.journal
+            && request.generation >= link.generation
+        {
+            return Ok((id, request.clone()));
+        }
+        if self.own_journal() == Some(link.journal)
+            && self.with(link.journal, |node, journal| Ok(node.device(journal).is_some()))?
+        {
+            return Err(Error::Refused("this phone is already a device of that identity".into()));
+        }
+        self.expect_seat(
+            link.journal,
+            Role::Device,
+            &link.owner,
+            Some(link.identity),
+            &link.contacts,
+        )?;
+        self.refuse_all("a newer request replaced it");
+        let seat = self.new_seat(link.journal)?;
+        let request = Request::new(link, seat.clone(), self.keeper.secret(seat.key)?);
+        let record = &mut self.keeper.record_mut(link.journal)?.device;
+        (record.ready, record.needs_base, record.written) = (false, true, Vec::new());
+        let intent = Intent::Recover {
+            request: request.clone(),
+            threshold: link.threshold,
+            expected_bytes: link.bytes,
+        };
+        let id = self.queue(intent);
+        self.keeper.own_mut().recovery = Some(id);
+        self.await_seat(link.journal, Role::Device, seat.key)?;
+        Ok((id, request))
+    }
+
+    /// This phone's newest recovery, open or finished.
+    pub fn recovery(&self) -> Option<OperationId> {
+        self.keeper.own().recovery
+    }
+}
