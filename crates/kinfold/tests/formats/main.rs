@@ -1,0 +1,113 @@
+//! What each release wrote to disk must open whole in every later one.
+//!
+//! `fixtures/VERSION` holds an owner, a guardian and a relay, with what they showed at the time.
+//! Their keys were made for this test. Never change a fixture: add one for each new format, with
+//! `cargo test -p kinfold --test formats -- --ignored`.
+
+#![cfg(test)]
+
+mod nodes;
+mod write;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use kinfold_core::{Key, Node, Phase, Scope};
+use serde_json::{Value, json};
+
+use self::nodes::{Opening, exchange, open};
+
+fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/fixtures")
+}
+
+/// Each release's fixture, copied so that opening it changes nothing.
+fn releases() -> Vec<(tempfile::TempDir, Value)> {
+    let copy = |release: fs::DirEntry| {
+        let folder = tempfile::tempdir().unwrap();
+        copy_folder(&release.path(), folder.path());
+        let shown = fs::read(folder.path().join("shown.json")).unwrap();
+        (folder, serde_json::from_slice(&shown).unwrap())
+    };
+    let releases: Vec<_> = fs::read_dir(fixtures()).unwrap().map(|e| copy(e.unwrap())).collect();
+    assert!(!releases.is_empty());
+    releases
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_folder(&entry.path(), &to.join(entry.file_name()));
+        } else {
+            fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+/// The hash of every value of every key.
+fn values(device: &mut Node, scope: Scope) -> Value {
+    let mut values = serde_json::Map::new();
+    for context in device.contexts().unwrap() {
+        for entry in device.list(&context, "", None, usize::MAX, scope).unwrap() {
+            let Key { context, name } = entry.key;
+            let hash = |version| blake3::hash(&device.read(version).unwrap()).to_string();
+            values.insert(format!("{context}:{name}"), entry.versions.iter().map(hash).collect());
+        }
+    }
+    values.into()
+}
+
+/// What a phone shows, in terms that do not depend on how the library spells its types.
+fn shown(phone: &mut Node) -> Value {
+    let journal = phone.journals()[0];
+    let (status, view) = (phone.status(journal).unwrap(), phone.view(journal).unwrap());
+    let chain = phone.export_chain(journal).unwrap().verify(status.identity.unwrap()).unwrap();
+    let questions = phone.questions().unwrap();
+    json!({
+        "identity": status.identity,
+        "facts": [status.facts, status.pending_facts],
+        "epoch": [view.epoch, chain.epoch],
+        "state": [view.state, chain.state],
+        "receipted": Vec::from_iter(status.members.iter().map(|member| member.receipted_facts)),
+        "questions": Vec::from_iter(questions.iter().map(|asked| json!([asked.code, asked.approvals]))),
+        "operations": phone.operations().len(),
+        "values": view.device.then(|| [Scope::Settled, Scope::Latest, Scope::History].map(|s| values(phone, s))),
+    })
+}
+
+#[test]
+fn phones_show_what_they_showed() {
+    for (folder, expected) in releases() {
+        for name in ["owner", "guardian"] {
+            let mut phone = open(&folder.path().join(name), Opening::InPlace);
+            assert_eq!(shown(&mut phone), expected[name], "{name}");
+            assert_eq!(phone.scrub(u64::MAX), Ok(true));
+        }
+    }
+}
+
+#[test]
+fn a_relay_refills_an_owner_that_has_only_its_vault() {
+    for (folder, expected) in releases() {
+        fs::remove_dir_all(folder.path().join("owner/data")).unwrap();
+        let mut relay = open(&folder.path().join("relay"), Opening::Relay);
+        let mut owner = open(&folder.path().join("owner"), Opening::InPlace);
+        exchange(&mut owner, &mut relay);
+        assert_eq!(values(&mut owner, Scope::Settled), expected["owner"]["values"][0]);
+    }
+}
+
+#[test]
+fn as_copies_they_keep_their_facts_and_lose_their_seats() {
+    for (folder, expected) in releases() {
+        for name in ["owner", "guardian"] {
+            let mut phone = open(&folder.path().join(name), Opening::AsItIs);
+            let status = phone.status(phone.journals()[0]).unwrap();
+            assert_eq!(
+                (status.phase, json!(status.facts)),
+                (Phase::SeatLost, expected[name]["facts"][0].clone())
+            );
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Nodes on real files, with no network between them.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kinfold::store::SqliteStore;
+use kinfold::vault::FileVault;
+use kinfold_core::{
+    Config, Contact, DiskError, Hash, LinkId, Node, Output, PeerKey, Time, Vault, VaultContents,
+};
+
+const RELAY: PeerKey = PeerKey([7; 32]);
+const NOW: Time = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
+
+static SERIAL: AtomicU64 = AtomicU64::new(0);
+
+pub enum Opening {
+    Relay,
+    AsItIs,
+    /// As an upgrade finds it. A checked-out fixture is always a copy, so this says that it is not.
+    InPlace,
+}
+
+struct NotCopied(FileVault);
+
+impl Vault for NotCopied {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        Ok(match self.0.load()? {
+            VaultContents::Copied(blob) => VaultContents::Current(blob),
+            other => other,
+        })
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        self.0.store(blob)
+    }
+}
+
+pub fn open(home: &Path, opening: Opening) -> Node {
+    let store = Box::new(SqliteStore::open(&home.join("data"), 1 << 20).unwrap());
+    let vault = || FileVault::open(&home.join("vault")).unwrap();
+    let name = home.file_name().unwrap().to_string_lossy().into();
+    let relays = vec![Contact { key: RELAY, address: Some("localhost:1".into()) }];
+    let config = Config { name, relays, ..Config::default() };
+    let seed = Hash::of("seed", &(home, SERIAL.fetch_add(1, Ordering::Relaxed))).0;
+    match opening {
+        Opening::Relay => Node::open_relay(store, config, seed, NOW, false),
+        Opening::AsItIs => Node::open_phone(store, Box::new(vault()), config, seed, NOW, false),
+        Opening::InPlace => {
+            Node::open_phone(store, Box::new(NotCopied(vault())), config, seed, NOW, false)
+        }
+    }
+    .unwrap()
+}
+
+/// One wake of `phone`, until neither side has more to say.
+pub fn exchange(phone: &mut Node, relay: &mut Node) {
+    let link = LinkId(SERIAL.fetch_add(1, Ordering::Relaxed));
+    phone.set_hurry(true);
+    phone.set_online(true);
+    phone.link_up(link, RELAY);
+    relay.link_up(link, phone.card().unwrap().contact.key);
+    let pass = |from: &mut Node, to: &mut Node| {
+        let frames = from.flush().unwrap().into_iter().filter_map(|output| match output {
+            Output::Send(_, frame) => Some(frame),
+            _ => None,
+        });
+        let frames: Vec<_> = frames.collect();
+        frames.iter().for_each(|frame| to.handle_frame(link, frame).unwrap());
+        frames.len()
+    };
+    while pass(phone, relay) + pass(relay, phone) > 0 {}
+    phone.set_online(false);
+    relay.link_down(link);
+}
