@@ -24,6 +24,8 @@ pub enum Scope {
     Latest,
     /// Settled saves only. This view never goes backward.
     Settled,
+    /// Replaced and deleted values too, latest first, until a compaction drops them.
+    History,
 }
 
 /// How safe a save is.

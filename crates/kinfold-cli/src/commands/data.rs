@@ -48,11 +48,18 @@ pub struct Reading {
     /// Leave out pending saves
     #[arg(long)]
     settled: bool,
+    /// Include replaced and deleted values, latest first
+    #[arg(long, conflicts_with = "settled")]
+    history: bool,
 }
 
 impl Reading {
     pub fn scope(&self) -> Scope {
-        if self.settled { Scope::Settled } else { Scope::Latest }
+        match (self.settled, self.history) {
+            (true, _) => Scope::Settled,
+            (_, true) => Scope::History,
+            _ => Scope::Latest,
+        }
     }
 }
 
@@ -114,7 +121,7 @@ impl Delete {
 #[derive(clap::Args)]
 pub struct Get {
     key: String,
-    /// Which of several concurrent values, from 1
+    /// Which of several values, from 1
     #[arg(long, value_name = "N", default_value = "1")]
     nth: std::num::NonZeroUsize,
     #[command(flatten)]
@@ -146,7 +153,7 @@ impl Get {
             values::read(&mut phone, version, out)?;
         }
         if count > 1 {
-            globals.output.hint(&format!("The key has {count} concurrent values: see --nth."));
+            globals.output.hint(&format!("The key has {count} values: see --nth."));
         }
         Ok(())
     }

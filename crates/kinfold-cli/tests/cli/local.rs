@@ -68,6 +68,7 @@ fn values_round_trip_in_their_contexts() {
     world.ok(OWNER, &["put", "value", "hello", "--context", "work"]);
     world.ok(OWNER, &["delete", "value"]);
     assert_eq!(world.ok(OWNER, &["list"])["keys"], json!([]));
+    assert_eq!(world.ok(OWNER, &["get", "value", "--history", "--nth", "4"])["base64"], "AA==");
     assert_eq!(world.ok(OWNER, &["get", "value", "--context", "work"])["base64"], "aGVsbG8=");
     let exported = world.ok(OWNER, &["export", str(&world.home("out"))]);
     assert_eq!(exported["other_contexts"], json!(["work"]));

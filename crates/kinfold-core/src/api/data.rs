@@ -38,6 +38,9 @@ pub enum Scope {
     Latest,
     /// Settled facts only. This view never goes backward.
     Settled,
+    /// Every put whose body is still held, replaced and deleted ones too, latest first: up to 64
+    /// for each key. A compaction ends it. This is how to undo what a thief wrote.
+    History,
 }
 
 /// How safe a save is.

@@ -69,6 +69,7 @@ fn a_full_journal_refuses_saves_until_a_compaction_frees_it() {
         assert_eq!(world.settled(phone, "photo"), [bytes(3, 200_000)]);
         assert_eq!(world.settled(phone, "kept"), [bytes(9, 100_000)]);
         assert!(world.settled(phone, "deleted").is_empty());
+        assert_eq!(world.get(phone, "photo", Scope::History).unwrap(), [bytes(3, 200_000)]);
     }
     assert!(ROSTER.iter().all(|phone| world.status(*phone).bytes < 310_000));
     let save = world.put(OWNER, "photo", &bytes(5, 200_000));
@@ -89,6 +90,8 @@ fn a_recovery_cancels_a_compaction_that_still_waits() {
     world.recover(NEW, &[2, 3, 4]);
     world.run();
     pass_days(&mut world, 2 * GRACE_S, &[2, 3, 4, NEW]);
+    let history = world.get(NEW, "photo", Scope::History).unwrap();
+    assert_eq!(history, [b"overwritten by a thief".to_vec(), bytes(1, 200_000)]);
     assert!(
         world.status(2).epoch == 2
             && world.status(2).bytes > 200_000

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::body::{Envelope, Mutation, Value};
 use crate::ids::decode;
-use crate::journal::{Journal, Place};
+use crate::journal::{Cut, Journal, Place};
+use crate::limits::HISTORY_VERSIONS_MAX;
 use crate::limits::{
     CHANGED_KEYS_MAX, INDEX_BATCH_BYTES, INDEX_BATCH_FACTS, KEY_BYTES_MAX, NAME_BYTES_MAX,
 };
@@ -126,6 +127,25 @@ impl Node {
         newest: Vec<Write>,
         scope: Scope,
     ) -> Result<Vec<Version>> {
+        let shown = match scope {
+            Scope::History => self.history(journal, key, newest)?,
+            Scope::Latest | Scope::Settled => self.current(journal, key, newest, scope)?,
+        };
+        let versions = shown.into_iter().filter_map(|write| {
+            let log = journal.root.branches[write.place.branch].tip.log;
+            let save = Head { log, seq: write.place.seq, fact: write.fact };
+            Some(Version { save, bytes: write.bytes?, state: save_state(journal, write.place) })
+        });
+        Ok(versions.collect())
+    }
+
+    fn current(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        scope: Scope,
+    ) -> Result<Vec<Write>> {
         let (mut writes, mut orphans) = (Vec::new(), Vec::new());
         for write in newest {
             let seat = journal.root.branches[write.place.branch].tip.log.seat;
@@ -140,17 +160,42 @@ impl Node {
         // An orphan comes last, until a device that knew of the removal writes the key.
         orphans.retain(|(left, _)| writes.iter().all(|write| write.key_number <= *left));
         let (current, _) = self.rank(journal, writes)?;
-        let shown = current.into_iter().chain(orphans.into_iter().map(|(_, write)| write));
-        let versions = shown.filter_map(|write| {
-            let log = journal.root.branches[write.place.branch].tip.log;
-            let save = Head { log, seq: write.place.seq, fact: write.fact };
-            Some(Version { save, bytes: write.bytes?, state: save_state(journal, write.place) })
-        });
-        Ok(versions.collect())
+        Ok(current.into_iter().chain(orphans.into_iter().map(|(_, write)| write)).collect())
     }
 
-    /// Splits writes of one key into the current and the replaced. The current ones are ordered by
-    /// how many ancestors they have, then by hash.
+    fn history(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        mut writes: Vec<Write>,
+    ) -> Result<Vec<Write>> {
+        for branch in writes.iter().map(|write| write.place.branch).collect::<Vec<_>>() {
+            let older = older_key(journal, &key.context, &key.name, branch);
+            let rows = self.rows.scan(&older, &older.clone().end(), HISTORY_VERSIONS_MAX)?;
+            writes.extend(rows.into_iter().map(|(_, write)| write));
+        }
+        writes.retain(|write| write.bytes.is_some());
+        let mut held = Vec::new();
+        for (_, write) in self.ordered(journal, writes)?.into_iter().take(HISTORY_VERSIONS_MAX) {
+            if journal.root.compacted.is_empty() || self.plaintext(journal, write.place)?.is_some()
+            {
+                held.push(write);
+            }
+        }
+        Ok(held)
+    }
+
+    /// Each write with its ancestors, by how many those are and then by hash, most first.
+    fn ordered(&mut self, journal: &Journal, writes: Vec<Write>) -> Result<Vec<(Cut, Write)>> {
+        let mut ordered = Vec::new();
+        for write in writes {
+            ordered.push((journal.closure(&mut self.rows, write.place)?.ancestors, write));
+        }
+        ordered.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
+        Ok(ordered)
+    }
+
+    /// Splits writes of one key into the current and the replaced, each in order.
     pub(super) fn rank(
         &mut self,
         journal: &Journal,
@@ -159,11 +204,7 @@ impl Node {
         if writes.len() < 2 {
             return Ok((writes, Vec::new()));
         }
-        let mut ranked = Vec::new();
-        for write in writes {
-            ranked.push((journal.closure(&mut self.rows, write.place)?.ancestors, write));
-        }
-        ranked.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
+        let ranked = self.ordered(journal, writes)?;
         let replaced = |write: &Write| {
             ranked.iter().any(|(cut, by)| by.place != write.place && cut.has(write.place))
         };
