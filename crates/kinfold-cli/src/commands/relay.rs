@@ -46,7 +46,7 @@ impl Run {
         tokio::runtime::Runtime::new()?.block_on(async {
             let relay = Relay::start(options).await?;
             let ready = contact_report(&relay.contact(), relay.metrics_address());
-            self.daemon.run(globals.output, ready).await?;
+            self.daemon.run(globals.output, ready, relay.stopped()).await?;
             Ok(relay.close().await?)
         })
     }

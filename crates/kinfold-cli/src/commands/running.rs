@@ -37,8 +37,8 @@ impl Daemon {
         }
     }
 
-    /// Prints `ready`, and returns when the process is told to stop.
-    pub async fn run(&self, output: Output, ready: Report) -> Result<()> {
+    /// Prints `ready`, and returns when the process is told to stop or its node has `stopped`.
+    pub async fn run(&self, output: Output, ready: Report, stopped: impl Future) -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let (reading, ended) = tokio::sync::oneshot::channel::<()>();
@@ -51,6 +51,7 @@ impl Daemon {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+            _ = stopped => return Err(Kind::Failed.because("the node stopped by itself")),
             _ = ended, if self.until_stdin_ends => {}
         }
         Ok(())
@@ -76,7 +77,9 @@ impl Serve {
             let card = host.phone.card().await?;
             let json = json!({ "name": card.name, "phone": card.contact.key });
             let ready = Report::new(json).line(format!("Serving {}.", card.name));
-            self.daemon.run(globals.output, ready).await?;
+            let mut events = host.phone.events();
+            let stopped = async { while events.next().await.is_some() {} };
+            self.daemon.run(globals.output, ready, stopped).await?;
             Ok(host.phone.close().await?)
         })
     }
