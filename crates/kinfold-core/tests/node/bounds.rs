@@ -160,11 +160,13 @@ fn idle_links_give_way_to_phones_that_wait() {
     world.peers[PHONES].config.limits.links_max = 2;
     world.restart(PHONES);
     world.only(&[2, 3]);
-    let save = world.put(OWNER, "note", b"hello");
-    world.only(&[OWNER, 2, 3, 4]);
-    world.run_for(60_000);
-    assert_eq!(world.counters(PHONES).facts_stored, 1);
-    assert!(world.acked(OWNER, save));
+    world.frames.clear();
+    world.only(&[OWNER, 2, 3]);
+    world.run_for(20_000);
+    let answers = world.frames.iter().filter(|(from, to, _)| (*from, *to) == (PHONES, OWNER));
+    let busy: Vec<_> = answers.map(|(.., frame)| tap::describe(frame).contains("Busy")).collect();
+    assert!(busy.contains(&false), "{busy:?}");
+    assert_eq!(world.counters(PHONES).links, 2);
 }
 
 #[test]
