@@ -35,7 +35,7 @@ class Run:
             print(f"  late, {cause}: {len(lines)} ({len(lines) / len(due):.2%}){examples}")
 
     def report_roster_changes(self) -> None:
-        """The floor is that of the first guardians, so a save can beat it."""
+        """The floor is the first guardians', so each save is also set against its slowest set."""
         for change in ROSTER_CHANGES:
             saves = [
                 save
@@ -47,9 +47,11 @@ class Run:
             if saves:
                 floors = [self.script.floor(save) for save in saves]
                 on_time = sum(map(self._is_on_time, saves, floors)) / len(saves)
+                slowest = map(self._slowest_floor, saves)
+                by_slowest = sum(map(self._meets, saves, slowest)) / len(saves)
                 print(
                     f"saves of identities with a {change}: {len(saves)} due,",
-                    f"{on_time:.2%} on time,",
+                    f"{on_time:.2%} on time ({by_slowest:.2%} by the slowest guardian set),",
                     f"wait {spread(self._wait('acked', save) for save in saves)},",
                     f"floor {spread(f - s['at'] for s, f in zip(saves, floors, strict=True))}",
                 )
@@ -73,8 +75,7 @@ class Run:
         floor = self.script.floor(save)
         if line not in self.history.first["saved"]:
             return "not taken"
-        usable = self._usable_floor(save)
-        if usable >= self.script.end - self.margin or self._is_on_time(save, usable):
+        if self._meets(save, self._usable_floor(save, identity["guardians"])):
             return f"the floor needs a contact of under {self.margin:g} s"
         phones = [save["phone"], *identity["guardians"]]
         if any(fault["at"] <= floor for phone in phones for fault in self.script.faults[phone]):
@@ -87,11 +88,19 @@ class Run:
             return "during a rotation"
         return "unexplained"
 
-    def _usable_floor(self, save: Record) -> float:
+    def _slowest_floor(self, save: Record) -> float:
+        name = save["identity"]
+        rosters = [self.script.identities[name], *self.script.of_identity[name, "set_guardians"]]
+        return max(self._usable_floor(save, roster["guardians"]) for roster in rosters)
+
+    def _meets(self, save: Record, floor: float) -> bool:
+        return floor >= self.script.end - self.margin or self._is_on_time(save, floor)
+
+    def _usable_floor(self, save: Record, guardians: list[str]) -> float:
         """The floor if each hop took the margin."""
         identity = self.script.identities[save["identity"]]
         sent = self._after_contact(save["phone"], save["at"])
-        held = sorted(self._after_contact(guardian, sent) for guardian in identity["guardians"])
+        held = sorted(self._after_contact(guardian, sent) for guardian in guardians)
         return self._after_contact(save["phone"], held[identity["threshold"] - 1])
 
     def _after_contact(self, phone: str, after: float) -> float:

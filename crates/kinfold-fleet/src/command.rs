@@ -1,11 +1,12 @@
 //! The `kinfold fleet` commands.
 
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use crate::generate::{Scenario, generate};
 use crate::script::{Script, ScriptError};
-use crate::{bench, run};
+use crate::{bench, history, run};
 
 /// A `kinfold fleet` command.
 #[derive(Debug, clap::Subcommand)]
@@ -62,6 +63,7 @@ pub fn run(command: Command) -> ExitCode {
 fn dispatch(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run { script, options } => {
+            history::check_apart(&options.history, &script)?;
             let script = Script::load(&script)?;
             let lag = run::run(&script, &options)?;
             eprintln!("{script}; hosts lagged by at most {lag:.3} script seconds");
@@ -73,7 +75,10 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Generate { scenario, seed, settings } => {
             let mut scenario = Scenario::load(&scenario, &settings)?;
             scenario.seed = seed.unwrap_or(scenario.seed);
-            Ok(generate(&scenario)?.write(std::io::stdout().lock())?)
+            match generate(&scenario)?.write(io::stdout().lock()) {
+                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+                written => Ok(written?),
+            }
         }
         Command::Sim(args) => args.run(),
         Command::Hostile(args) => args.run(),

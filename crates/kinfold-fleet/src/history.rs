@@ -110,6 +110,13 @@ impl ValueDigest {
     }
 }
 
+/// Refuses to write a history over the script that it comes from.
+pub fn check_apart(history: &Path, script: &Path) -> anyhow::Result<()> {
+    let same = history.canonicalize().is_ok_and(|path| Some(path) == script.canonicalize().ok());
+    anyhow::ensure!(!same, "the history would replace the script {script:?}");
+    Ok(())
+}
+
 /// The lines of the history in a file, one at a time.
 pub fn read(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Entry>> + use<>> {
     let file = File::open(path).with_context(|| format!("cannot open the history {path:?}"))?;

@@ -30,6 +30,15 @@ fn a_malformed_script_exits_2_and_touches_nothing() {
 }
 
 #[test]
+fn a_history_never_replaces_its_script() {
+    let dir = TempDir::new().unwrap();
+    let script = dir.path().join("history.jsonl");
+    fs::write(&script, r#"{"at": 0, "do": "end"}"#).unwrap();
+    assert_eq!(fleet_run(&script, dir.path()).output().unwrap().status.code(), Some(1));
+    assert_eq!(fs::read_to_string(script).unwrap(), r#"{"at": 0, "do": "end"}"#);
+}
+
+#[test]
 fn each_process_reports_its_stats_once_though_a_relay_died_twice() {
     let dir = TempDir::new().unwrap();
     let steps = r#"{"at": 0.1, "do": "relays", "state": "wipe", "index": 1}

@@ -49,6 +49,7 @@ pub struct Options {
 impl Args {
     /// Plays the script and writes its history.
     pub fn run(self) -> anyhow::Result<()> {
+        crate::history::check_apart(&self.history, &self.script)?;
         let script = Script::load(&self.script)?;
         let mut history = Writer::create(&self.history)?;
         run(&script, self.options, &mut history)?;
