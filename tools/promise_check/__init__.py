@@ -1,0 +1,1 @@
+"""Checks Kinfold's promises from outside, on real processes under faults."""

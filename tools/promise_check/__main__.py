@@ -1,0 +1,62 @@
+"""Runs real relays and phones under load and faults, and checks what clients saw.
+
+    python3 -m tools.promise_check --seed 1 --seconds 60
+
+A seed fixes the draws, not the timing. The folder of a failed run is kept.
+"""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from . import record
+from .check import Checker
+from .doctor import missed_lies
+from .nodes import World
+from .story import Story
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("--binary", type=Path, default=Path("target/release/kinfold"))
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=60, help="how long the faults last")
+    parser.add_argument("--identities", type=int, default=3)
+    parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
+    arguments = parser.parse_args()
+    if arguments.record:
+        return report(arguments.record)
+    if not arguments.binary.is_file():
+        parser.error(f"{arguments.binary} is missing: run `cargo build --release`")
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = Path(tempfile.mkdtemp(prefix=f"promises-{arguments.seed}-"))
+    print(f"running in {folder}", flush=True)
+    world = World(str(arguments.binary.resolve()), folder)
+    try:
+        Story(world, arguments.seed, arguments.identities).play(arguments.seconds)
+    finally:
+        world.close()
+    code = report(folder / "record.jsonl")
+    if code == 0:
+        shutil.rmtree(folder)
+    return code
+
+
+def report(path: Path) -> int:
+    entries = record.read(path)
+    checker = Checker(entries)
+    violations = checker.violations() or list(missed_lies(entries))
+    for violation in violations[:40]:
+        print(violation)
+    print(f"violations={len(violations)}", *(f"{k}={v}" for k, v in checker.figures().items()))
+    return 1 if violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

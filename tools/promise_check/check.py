@@ -1,0 +1,262 @@
+"""Checks a record against the promises. It knows only what clients sent and got back."""
+
+import json
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .record import Entry
+
+PHONE_BYTES_MAX = 64 << 20
+RELAY_BYTES_MAX = 256 << 20
+HARMS = ("wipe", "flip", "restore_data", "restore_home")
+# These codes say that nothing was saved. After any other failure, a save may have happened.
+NOT_SAVED = (2, 3, 4, 6)
+ORPHANED = "its device was removed"
+
+
+@dataclass(eq=False)
+class Write:
+    call: Entry
+    fact: str | None
+    acknowledged_s: float = math.inf
+
+    @property
+    def key(self) -> str:
+        return str(self.call["words"][1])
+
+    @property
+    def is_put(self) -> bool:
+        return bool(self.call["words"][0] == "put")
+
+    def __str__(self) -> str:
+        verb = self.call["words"][0]
+        return f"{verb} {self.key} on {_where(self.call)} (fact {str(self.fact)[:8]})"
+
+
+class Checker:
+    """Each public method but the last two yields the violations of one promise."""
+
+    def __init__(self, entries: list[Entry]) -> None:
+        self.events: dict[str, list[Entry]] = defaultdict(list)
+        self.calls: dict[str, list[Entry]] = defaultdict(list)
+        self.answers: dict[str, list[Entry]] = defaultdict(list)
+        for entry in entries:
+            self.events[entry["event"]].append(entry)
+        for call in self.events["call"]:
+            self.calls[call["words"][0]].append(call)
+            if call["code"] == 0:
+                self.answers[call["words"][0]].append(call)
+        self.writes: dict[tuple[str, str], list[Write]] = defaultdict(list)
+        self.facts: dict[str, Write] = {}
+        for call in self.calls["put"] + self.calls["delete"]:
+            if call["code"] not in NOT_SAVED or ORPHANED in call["error"]:
+                write = Write(call, call["out"] and call["out"]["fact"])
+                self.writes[call["owner"], write.key].append(write)
+                if write.fact:
+                    self.facts[write.fact] = write
+                    if call["out"]["state"] == "acknowledged":
+                        write.acknowledged_s = call["end"]
+        self.unknown: list[str] = []
+        self.views = [(call, self._shown(call)) for call in self.answers["list"]]
+        self.acknowledged = [w for w in self.facts.values() if w.acknowledged_s < math.inf]
+
+    def durable(self) -> Iterator[str]:
+        for write in self.acknowledged:
+            if write.call["code"] in NOT_SAVED and "never" in write.call["error"]:
+                yield f"{write} was acknowledged, after its client was told that it never would be"
+            for span in self.events["no_quorum"]:
+                if span["start"] < write.call["start"] and write.acknowledged_s < span["end"]:
+                    yield f"{write} was acknowledged with two guardians in reach"
+            for removal in self.events["removed"]:
+                direct = (write.call["out"] or {}).get("state") == "acknowledged"
+                is_late = write.call["start"] > removal["end"]
+                if removal["node"] == write.call["node"] and is_late and direct:
+                    yield f"{write} was acknowledged after its device was removed"
+        for end in self.events["restored"]:
+            gets = [call for call in self.answers["get"] if call["node"] == end["node"]]
+            read = {call["out"]["version"]["fact"] for call in gets}
+            views = [shown for view, shown in self.views if view["node"] == end["node"]]
+            for write in set().union(*views[-1].values()):
+                if write.fact not in read:
+                    yield f"{write} is listed after the disaster, but was not read"
+
+    def forward(self) -> Iterator[str]:
+        yield from self.unknown
+        for call in self.answers["get"]:
+            version, key = call["out"]["version"], call["words"][1]
+            write = self._identify(call, key, version)
+            if write is None or write.call["digest"] != call["out"]["digest"]:
+                yield f"{_where(call)} read bytes of {key} that nobody had saved"
+        for node in {view["node"] for view, _ in self.views}:
+            yield from self._forward_on(node)
+        epochs: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
+        for call in self.answers["status"]:
+            for status in [call["out"]["own"], *call["out"]["held"]]:
+                if status and status["phase"] == "active":
+                    seen = epochs[call["node"], status["journal"]]
+                    before = max((epoch for end, epoch in seen if end < call["start"]), default=0)
+                    if status["epoch"] < before:
+                        yield f"{_where(call)} is active in epoch {status['epoch']} after {before}"
+                    seen.append((call["end"], status["epoch"]))
+
+    def one_commit(self) -> Iterator[str]:
+        proposals: dict[str, set[str]] = defaultdict(set)
+        for call in self.answers["chain"]:
+            for commit in call["out"]["commits"]:
+                proposals[commit["proposal"]["prior"]].add(json.dumps(commit["proposal"]))
+        for prior, distinct in proposals.items():
+            if len(distinct) > 1:
+                yield f"{len(distinct)} commits on prior state {prior[:12]}"
+        winners: dict[str, set[tuple[str, int]]] = defaultdict(set)
+        states: dict[tuple[str, int], set[str]] = defaultdict(set)
+        for call, operation in self._operations():
+            states[call["node"], operation["operation"]].add(operation["state"])
+            if operation["state"] == "done":
+                winners[operation["prior"]].add((call["node"], operation["operation"]))
+        for prior, done in winners.items():
+            if len(done) > 1:
+                yield f"{sorted(done)} are all done on prior state {prior[:12]}"
+        for name, seen in states.items():
+            if {"done", "refused"} <= seen:
+                yield f"operation {name} was both done and refused"
+
+    def recovery(self) -> Iterator[str]:
+        requests = {c["node"]: c for c in self.answers["recover"] if len(c["words"]) > 1}
+        done = {call["node"] for call, one in self._operations() if one["state"] == "done"}
+        winners = Counter(requests[node]["words"][1] for node in done & requests.keys())
+        yield from (f"{n} recoveries won from one link" for n in winners.values() if n > 1)
+        thresholds = {event["owner"]: event["threshold"] for event in self.events["founded"]}
+        for node, request in requests.items():
+            code = request["out"]["code"]
+            approvers = {call["node"] for call in self.calls["approve"] if call["words"][1] == code}
+            views = [(view, shown) for view, shown in self.views if view["node"] == node]
+            has_read = views or any(call["node"] == node for call in self.answers["get"])
+            if has_read and node not in done:
+                yield f"{node} read data, but its recovery was never done"
+            if len(approvers) < thresholds[request["owner"]]:
+                statuses = (c["out"]["own"] for c in self.answers["status"] if c["node"] == node)
+                if has_read or node in done or any(own and own["facts"] for own in statuses):
+                    yield f"{node} got something from only {len(approvers)} guardians"
+            for view, shown in views[:1] + views[-1:]:
+                for write in self.acknowledged:
+                    is_direct = (write.call["out"] or {}).get("state") == "acknowledged"
+                    is_owed = write.acknowledged_s < request["start"] or (
+                        is_direct and write.call["end"] < view["start"]
+                    )
+                    is_older = self._born(write.call["node"]) < request["start"]
+                    if write.call["owner"] == request["owner"] and is_owed and is_older:
+                        yield from self._includes(view, shown, write)
+
+    def bounded(self) -> Iterator[str]:
+        for event in self.events["memory"]:
+            bound = RELAY_BYTES_MAX if event["node"].startswith("relay") else PHONE_BYTES_MAX
+            if event["peak_bytes"] > bound:
+                yield f"{_where(event)} had used {event['peak_bytes'] >> 20} MiB"
+
+    def progress(self) -> Iterator[str]:
+        yield from (f"never, by {e['end']:.0f} s: {e['what']}" for e in self.events["stalled"])
+        yield from (f"{_where(e)} had exited with {e['code']}" for e in self.events["died"])
+        for call in self.events["call"]:
+            if call["code"] not in range(7):
+                yield f"{_where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
+        restored = {event["owner"] for event in self.events["restored"]}
+        for owner in {event["owner"] for event in self.events["founded"]} - restored:
+            yield f"{owner} was not restored"
+        if not self.acknowledged:
+            yield "nothing was acknowledged"
+
+    def violations(self) -> list[str]:
+        promises = [self.durable, self.forward, self.one_commit]
+        promises += [self.recovery, self.bounded, self.progress]
+        return list(dict.fromkeys(f"{p.__name__}: {text}" for p in promises for text in p()))
+
+    def figures(self) -> dict[str, int]:
+        priors = {o["prior"] for _, o in self._operations() if o["state"] == "done"}
+        figures = {"calls": len(self.events["call"]), "acknowledged": len(self.acknowledged)}
+        figures |= {"views": len(self.views), "commits": len(priors)}
+        figures["recoveries"] = len(
+            {c["words"][1] for c in self.calls["recover"] if c["words"][1:]}
+        )
+        for name, is_relay in (("phone_mib", False), ("relay_mib", True)):
+            peaks = [e for e in self.events["memory"] if e["node"].startswith("relay") == is_relay]
+            figures[name] = max((event["peak_bytes"] >> 20 for event in peaks), default=0)
+        return figures | Counter(sorted(event["kind"] for event in self.events["fault"]))
+
+    def _forward_on(self, node: str) -> Iterator[str]:
+        """A view includes what the phone had shown or reported, and nothing replaced comes back."""
+        views = [(view, shown) for view, shown in self.views if view["node"] == node]
+        known = {w: w.call["end"] for w in self.acknowledged if w.call["node"] == node}
+        known = {w: end for w, end in known.items() if w.acknowledged_s == end}
+        gone: dict[Write, float] = {}
+        for view, shown in views:
+            for write, since in known.items():
+                is_shown = write in shown.get(write.key, ())
+                if is_shown and gone.get(write, math.inf) < view["start"]:
+                    yield f"{write} came back on {node} after it was replaced"
+                if since < view["start"]:
+                    yield from self._includes(view, shown, write)
+                    if not is_shown:
+                        gone.setdefault(write, view["end"])
+            for writes in shown.values():
+                for write in writes:
+                    known.setdefault(write, view["end"])
+
+    def _includes(self, view: Entry, shown: dict[str, set[Write]], write: Write) -> Iterator[str]:
+        """The view has this write or one that may have replaced it, and none that it replaced."""
+        present = shown.get(write.key, set())
+        deletes = [w for w in self.writes[view["owner"], write.key] if not w.is_put]
+        if write.is_put and write not in present:
+            rivals = [w for w in (*present, *deletes) if w.call["start"] < view["end"]]
+            if not any(w.call["end"] > write.call["start"] for w in rivals):
+                yield f"{view['node']} lacks the acknowledged {write}"
+        for old in present:
+            is_before = old.call["end"] < write.call["start"] and old.call["code"] == 0
+            is_own = old.call["node"] == write.call["node"]
+            if is_before and is_own and not self._was_harmed(write.call):
+                yield f"{view['node']} shows {old}, which {write} replaced"
+
+    def _was_harmed(self, call: Entry) -> bool:
+        return any(
+            fault["node"] == call["node"] and fault["kind"] in HARMS and fault["end"] < call["end"]
+            for fault in self.events["fault"]
+        )
+
+    def _born(self, node: str) -> float:
+        return float(next(call["end"] for call in self.calls["init"] if call["node"] == node))
+
+    def _shown(self, view: Entry) -> dict[str, set[Write]]:
+        shown: dict[str, set[Write]] = {}
+        for entry in view["out"]["keys"]:
+            for version in entry["versions"]:
+                write = self._identify(view, entry["key"], version)
+                if write is None:
+                    self.unknown.append(f"{view['node']} lists {entry['key']}, which nobody saved")
+                    continue
+                shown.setdefault(entry["key"], set()).add(write)
+                if version["state"] == "acknowledged":
+                    write.acknowledged_s = min(write.acknowledged_s, view["end"])
+        return shown
+
+    def _identify(self, call: Entry, key: str, version: Entry) -> Write | None:
+        """A put that failed halfway gave no fact, so it is known by its key and size."""
+        writes = self.writes[call["owner"], key]
+        fits = [w for w in writes if w.call.get("bytes") == version["bytes"]]
+        fits = [w for w in fits if w.call["start"] < call["end"]]
+        if known := self.facts.get(version["fact"]):
+            return known if known in fits else None
+        for write in reversed(fits):
+            if write.fact is None:
+                write.fact = version["fact"]
+                self.facts[version["fact"]] = write
+                return write
+        return None
+
+    def _operations(self) -> Iterator[tuple[Entry, Entry]]:
+        for call in self.answers["operations"]:
+            yield from ((call, operation) for operation in call["out"]["operations"])
+
+
+def _where(entry: Entry) -> str:
+    return f"{entry['node']} at {entry['end']:.1f} s"

@@ -1,0 +1,72 @@
+"""Shows that the checker can fail: each lie, told in a real record, must be caught."""
+
+import json
+from collections.abc import Callable, Iterator
+
+from .check import Checker
+from .record import Entry
+
+
+def missed_lies(entries: list[Entry]) -> Iterator[str]:
+    text = json.dumps(entries)
+    honest = set(Checker(entries).violations())
+    for lie, promise in LIES:
+        doctored = json.loads(text)
+        lie(Checker(doctored), doctored)
+        if not any(v.startswith(promise) for v in set(Checker(doctored).violations()) - honest):
+            yield f"checker: `{promise}` missed the lie `{lie.__name__}`"
+
+
+def acknowledge_without_quorum(record: Checker, entries: list[Entry]) -> None:
+    write = record.acknowledged[0]
+    start, end = write.call["start"] - 0.01, write.acknowledged_s + 0.01
+    entries.append({"event": "no_quorum", "start": start, "end": end})
+
+
+def lose_a_value(record: Checker, _: list[Entry]) -> None:
+    end = record.events["restored"][0]
+    owed = (w for w in record.acknowledged if w.acknowledged_s == w.call["end"])
+    key = next(w.key for w in owed if w.call["owner"] == end["owner"] and "once/" in w.key)
+    for view in record.answers["list"]:
+        if view["node"] == end["node"]:
+            view["out"]["keys"] = [one for one in view["out"]["keys"] if one["key"] != key]
+
+
+def change_bytes(record: Checker, _: list[Entry]) -> None:
+    record.answers["get"][-1]["out"]["digest"] = "0"
+
+
+def go_backward(record: Checker, entries: list[Entry]) -> None:
+    view = record.answers["list"][-1]
+    entries.append(view | {"start": view["end"] + 1, "end": view["end"] + 2, "out": {"keys": []}})
+
+
+def fork_the_chain(record: Checker, _: list[Entry]) -> None:
+    record.answers["chain"][-1]["out"]["commits"][0]["proposal"]["motion"] = "another"
+
+
+def let_losers_win(record: Checker, _: list[Entry]) -> None:
+    for call in record.answers["operations"]:
+        for operation in call["out"]["operations"]:
+            operation |= {"state": "done", "prior": operation["prior"] or "none"}
+
+
+def drop_approvals(record: Checker, _: list[Entry]) -> None:
+    for call in record.calls["approve"]:
+        call["node"] = "guardian-0"
+
+
+def swell(record: Checker, _: list[Entry]) -> None:
+    record.events["memory"][-1]["peak_bytes"] = 1 << 30
+
+
+LIES: list[tuple[Callable[[Checker, list[Entry]], None], str]] = [
+    (acknowledge_without_quorum, "durable"),
+    (lose_a_value, "recovery"),
+    (change_bytes, "forward"),
+    (go_backward, "forward"),
+    (fork_the_chain, "one_commit"),
+    (let_losers_win, "recovery"),
+    (drop_approvals, "recovery"),
+    (swell, "bounded"),
+]

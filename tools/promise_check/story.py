@@ -1,0 +1,137 @@
+"""One run: load under faults, a calm, then the loss of every device, two guardians and the relays."""
+
+import random
+import shutil
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from functools import partial
+
+from .faults import Faults
+from .nodes import Relay, Stalled, World, until
+from .owner import Owner
+
+Step = Callable[[random.Random], object]
+
+
+class Crew:
+    """Threads that each repeat one step until they are stopped. With no gap, a step runs once."""
+
+    def __init__(self, world: World, seed: str) -> None:
+        self._world, self._seed = world, seed
+        self._stop = threading.Event()
+        self._threads: list[threading.Thread] = []
+
+    def add(self, step: Step, gap_s: float | None = None) -> None:
+        draw = random.Random(f"{self._seed} {len(self._threads)}")
+        thread = threading.Thread(target=self._work, args=(step, gap_s, draw), daemon=True)
+        self._threads.append(thread)
+        thread.start()
+
+    def stop(self) -> None:
+        self._stop.set()
+        for thread in self._threads:
+            thread.join()
+
+    def _work(self, step: Step, gap_s: float | None, draw: random.Random) -> None:
+        try:
+            if gap_s is None:
+                step(draw)
+            while gap_s is not None and not self._stop.wait(draw.uniform(0, 2 * gap_s)):
+                step(draw)
+        except Stalled as stall:
+            self._world.record.add("stalled", what=str(stall))
+        except Exception:  # noqa: BLE001 - a broken thread must fail the run, not vanish.
+            self._world.record.add("stalled", what=traceback.format_exc())
+
+
+class Story:
+    def __init__(self, world: World, seed: int, identities: int) -> None:
+        self.world, self.seed = world, seed
+        world.relays.extend(Relay(world, f"relay-{index}") for index in range(2))
+        self.pool = [world.add_phone(f"guardian-{index}") for index in range(6)]
+        self.owners = [Owner(world, f"owner{n}", self.pool, seed) for n in range(identities)]
+
+    def play(self, seconds: float) -> None:
+        self._each(Owner.found)
+        self._storm(seconds)
+        self._each(self._calm)
+        self._disaster()
+        self._each(self._recover)
+
+    def _storm(self, seconds: float) -> None:
+        faults = Faults(self.world, self.pool, self.owners)
+        load = self._load("storm")
+        changes = self._for_owners("changes", Owner.change, 1.5)
+        crew = Crew(self.world, f"{self.seed} faults")
+        for _ in range(3):
+            crew.add(faults.disturb, 0.7)
+        for half in range(2):
+            crew.add(partial(faults.harm_guardian, half=half), 3)
+        crew.add(faults.harm_other, 2.5)
+        crew.add(faults.leave_two, 12)
+        time.sleep(seconds)
+        crew.stop()
+        changes.stop()
+        load.stop()
+
+    def _calm(self, owner: Owner) -> None:
+        owner.repair()
+
+        def devices_agree() -> bool:
+            views = [device.call("list", "--settled") for device in owner.devices]
+            return views[0] is not None and all(view == views[0] for view in views)
+
+        until(f"the devices of {owner.name} show the same values", devices_agree)
+
+    def _disaster(self) -> None:
+        """It strikes mid-save and mid-rotation, while the newest saves have the fewest holders."""
+        for guardian in self.pool[2:4]:
+            guardian.cut()
+        load = self._load("disaster")
+        time.sleep(4)
+        for owner in self.owners:
+            owner.lead.call("rotate")
+        doomed = [phone for phone in self.world.phones if phone not in self.pool[2:]]
+        for phone in doomed:
+            phone.is_gone = True
+        for node in (*self.world.relays, *doomed):
+            node.kill()
+        for phone in doomed:
+            phone.destroy()
+        load.stop()
+        for relay in self.world.relays:
+            shutil.rmtree(relay.home / "data")
+            relay.start()
+        for guardian in self.pool[2:4]:
+            guardian.mend()
+        self.world.record.add("disaster")
+
+    def _recover(self, owner: Owner) -> None:
+        def is_seated(held: list[dict[str, str]]) -> bool:
+            return any(one["owner"] == owner.name and one["phase"] == "active" for one in held)
+
+        owner.race([one for one in self.pool[2:] if is_seated(one.insist("status")["held"])])
+        owner.read_everything()
+        for phone in (owner.lead, *self.pool[2:]):
+            phone.call("chain", owner.name)
+        self.world.record.add("restored", owner=owner.name, node=owner.lead.name)
+
+    def _load(self, name: str) -> Crew:
+        crew = Crew(self.world, f"{self.seed} {name}")
+        for owner in self.owners * 4:
+            crew.add(owner.use, 0.03)
+        return crew
+
+    def _for_owners(self, name: str, step: Callable[[Owner], None], gap_s: float | None) -> Crew:
+        def act(owner: Owner, _: random.Random) -> None:
+            step(owner)
+
+        crew = Crew(self.world, f"{self.seed} {name}")
+        for owner in self.owners:
+            crew.add(partial(act, owner), gap_s)
+        return crew
+
+    def _each(self, step: Callable[[Owner], None]) -> None:
+        self._for_owners("each", step, None).stop()
