@@ -41,7 +41,7 @@ so the peer finds one from before the fork and at most half of what it sends is 
 A phone has two mailboxes for each journal. If both pushed, every photo would come twice. So facts
 are pulled from one at a time, and only news under 96 KiB is pushed. A phone does not echo what one
 mailbox told it to the other, which has nearly always heard from the same source. It sends that one
-a digest 100 ms later.
+a digest a second later.
 
 Flow control is a byte window on the link, not TCP's. Through a gateway many phones share one trunk,
 and TCP would stall all of them for the slowest. A frame carries two marks: bytes handled, and

@@ -60,8 +60,16 @@ pub(crate) struct RowKey(Vec<u8>);
 /// The store, with values encoded and decoded.
 pub(crate) struct Rows {
     store: Box<dyn Store>,
-    /// Whether anything waits for a commit.
-    pub dirty: bool,
+    pub dirty: Dirty,
+}
+
+/// What waits for a commit.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Dirty {
+    No,
+    /// Only statements of other phones. They bind nobody here, and peers would send them again.
+    Hearsay,
+    Yes,
 }
 
 impl RowKey {
@@ -115,7 +123,7 @@ impl RowKey {
 
 impl Rows {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, dirty: false }
+        Self { store, dirty: Dirty::No }
     }
 
     pub fn get<T: DeserializeOwned>(&mut self, key: &RowKey) -> Result<Option<T>> {
@@ -174,7 +182,7 @@ impl Rows {
     }
 
     pub fn put(&mut self, key: &RowKey, value: &impl Serialize) -> Result<()> {
-        self.dirty = true;
+        self.dirty = Dirty::Yes;
         Ok(self.store.put(&key.0, &encode(value))?)
     }
 
@@ -183,13 +191,13 @@ impl Rows {
     }
 
     pub fn delete_range(&mut self, from: &RowKey, to: &RowKey) -> Result<()> {
-        self.dirty = true;
+        self.dirty = Dirty::Yes;
         Ok(self.store.delete(&from.0, &to.0)?)
     }
 
     pub fn commit(&mut self) -> Result<()> {
         self.store.commit()?;
-        self.dirty = false;
+        self.dirty = Dirty::No;
         Ok(())
     }
 

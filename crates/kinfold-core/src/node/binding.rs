@@ -12,7 +12,7 @@ use zeroize::Zeroizing;
 use super::record::{Own, Record};
 use crate::crypto::{DataKey, Rng, SigningSecret};
 use crate::ids::{decode, encode};
-use crate::rows::{RowKey, Rows, Table};
+use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
 /// The version of the vault's contents.
@@ -129,7 +129,7 @@ impl Keeper {
                 (before, self.bound.stamp, records, &self.bound.own);
             rows.put(&binding_key(), &binding)?;
         }
-        if rows.dirty {
+        if rows.dirty > Dirty::No {
             counters.store_commits += 1;
             rows.commit()?;
         }
@@ -144,6 +144,11 @@ impl Keeper {
     pub fn store_now(&mut self) -> Result<()> {
         self.bound.stamp.nonce = !self.bound.stamp.nonce;
         self.store_bound()
+    }
+
+    /// Whether the vault waits for a commit.
+    pub fn is_changed(&self) -> bool {
+        self.new_secret || self.own_changed || !self.changed.is_empty()
     }
 
     pub fn is_relay(&self) -> bool {

@@ -26,11 +26,14 @@ pub use self::owner::Upload;
 use self::timers::{Timer, Timers};
 use crate::crypto::{DataKey, Rng};
 use crate::journal::{Journal, Place};
-use crate::rows::{RowKey, Rows, Table};
+use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Config, Counters, Error, Event, Head, JournalId, LinkId, Output, Result, Time};
 
 /// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
 const RELAY_COMMIT_MS: u64 = 50;
+/// A phone syncs other phones' statements with its next real change, at the end of its wake, or
+/// after this long.
+const HEARSAY_COMMIT_MS: u64 = 10_000;
 /// A node scrubs its store once in this long: a part each day, or on a relay each minute.
 const SCRUB_PASS_S: u64 = 30 * DAY_S;
 /// The largest such part. Reading it keeps the node from other work for about 50 ms.
@@ -94,7 +97,7 @@ impl Node {
     /// returns what may leave (R13).
     pub fn flush(&mut self) -> Result<Vec<Output>> {
         self.seal_own()?;
-        let mut commit = !self.is_relay();
+        let mut commit = false;
         loop {
             if let Some(id) = self.due.pop_first() {
                 self.with(id, Self::do_duties)?;
@@ -108,10 +111,15 @@ impl Node {
             }
         }
         self.write_frames()?;
-        if commit {
+        let waits =
+            self.net.is_online() && self.rows.dirty < Dirty::Yes && !self.keeper.is_changed();
+        if commit || !(waits || self.is_relay()) {
             self.commit()?;
-        } else if self.rows.dirty || !self.unsaved.is_empty() {
-            self.arm(Timer::Commit, RELAY_COMMIT_MS);
+        } else if self.rows.dirty > Dirty::No || !self.unsaved.is_empty() {
+            self.arm(
+                Timer::Commit,
+                if self.is_relay() { RELAY_COMMIT_MS } else { HEARSAY_COMMIT_MS },
+            );
         }
         Ok(self.events.drain(..).map(Output::Event).chain(self.outputs.drain(..)).collect())
     }
@@ -202,6 +210,7 @@ impl Node {
     }
 
     fn commit(&mut self) -> Result<()> {
+        self.timers.cancel(Timer::Commit);
         while let Some(id) = self.unsaved.pop_first() {
             if let Some((_, journal)) = self.cache.get_mut(&id) {
                 journal.save(&mut self.rows)?;
@@ -227,6 +236,7 @@ impl Node {
             }
             Timer::Due(id) => drop(self.due.insert(id)),
             Timer::Dial(peer) => self.redial(peer),
+            Timer::Send(link) => self.wake_link(link),
             Timer::Stall(link) => self.check_link(link),
             Timer::Pull(id) => self.with(id, Self::check_pull)?,
             Timer::Refill(id) => self.with(id, |node, journal| node.ask_refill(journal))?,

@@ -5,7 +5,7 @@ use super::record::Intent;
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
 use crate::proposal::Motion;
-use crate::rows::missing;
+use crate::rows::{Dirty, missing};
 use crate::statement::{Kind, Slot};
 use crate::{
     Busy, Chain, Error, FactId, JournalId, Member, Phase, RecoveryProgress, Result, Role, Status,
@@ -186,6 +186,10 @@ impl Node {
         work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
         self.keeper.record(id)?;
+        // What is about to be shown must survive a crash.
+        if self.rows.dirty == Dirty::Hearsay {
+            self.rows.dirty = Dirty::Yes;
+        }
         self.with(id, work)
     }
 

@@ -11,6 +11,7 @@ pub(super) enum Timer {
     Due(JournalId),
     Dial(PeerKey),
     Stall(LinkId),
+    Send(LinkId),
     Pull(JournalId),
     Refill(JournalId),
     Reopen(JournalId, LinkId),

@@ -76,7 +76,7 @@ impl Node {
         Ok(risen)
     }
 
-    fn is_own_relay(&self, peer: PeerKey) -> bool {
+    pub(super) fn is_own_relay(&self, peer: PeerKey) -> bool {
         !self.is_relay() && self.config.relays.iter().any(|relay| relay.key == peer)
     }
 }

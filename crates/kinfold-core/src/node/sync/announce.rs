@@ -1,10 +1,11 @@
 //! Telling the app and the other peers what a journal has newly stored.
 
-use super::Access;
+use super::{Access, REOPEN_MS, UNHURRIED_MS};
 use crate::ids::encode;
 use crate::journal::{Journal, News};
 use crate::limits::PUSH_BYTES_MAX;
 use crate::node::Node;
+use crate::node::timers::Timer;
 use crate::statement::{Body, Kind, Statement};
 use crate::wire::Message;
 use crate::{Event, JournalId, Lane, LinkId, Output, Result, Role};
@@ -38,6 +39,12 @@ impl Node {
         // The other peers of a phone have usually heard from the same source.
         let pushes = !others.is_empty() && (self.is_relay() || source.is_none());
         let (mut push, mut agreement, mut urgent) = (Push::default(), false, false);
+        let only_receipts = journal.news.iter().all(|news| {
+            matches!(
+                news,
+                News::Settled | News::Statement(Statement { body: Body::Receipt { .. }, .. })
+            )
+        });
         for news in std::mem::take(&mut journal.news) {
             self.report(journal, &news, source.is_some())?;
             match &news {
@@ -63,12 +70,24 @@ impl Node {
         }
         for link in others.into_iter().filter(|link| !risen.contains(link)) {
             let access = self.net.channel(id, link).map_or(Access::None, |channel| channel.access);
+            let Some(peer) = self.net.links.get(&link).map(|link| link.peer) else { continue };
+            let holder = || journal.epoch.circle.seats().any(|seat| seat.phone() == peer);
+            let waits = only_receipts && self.is_relay() && holder();
             if pushes && !push.overflows && !self.is_crowded(link) {
                 for (_, message) in push.messages.iter().filter(|(needed, _)| access >= *needed) {
                     self.enqueue(link, message.clone(), None);
                 }
+                if waits {
+                    self.arm(Timer::Send(link), UNHURRIED_MS);
+                } else {
+                    self.wake_link(link);
+                }
             } else if access > Access::None {
-                self.reopen_soon(id, link);
+                self.reopen_soon(
+                    id,
+                    link,
+                    if self.is_own_relay(peer) && !pushes { UNHURRIED_MS } else { REOPEN_MS },
+                );
             }
         }
         // A source that has just lost its access must still hear the commit that its closing made.

@@ -7,6 +7,7 @@ use crate::journal::{Journal, Verdict};
 use crate::limits::{FRAME_BYTES_FULL, OFFERED_HEADS_MAX, PARKED_RECEIPTS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
+use crate::rows::Dirty;
 use crate::statement::{Item, Kind, Section, Statement};
 use crate::wire::{Message, Shelves, Summary};
 use crate::{LinkId, Request, Result};
@@ -169,14 +170,18 @@ impl Node {
         link: LinkId,
         statement: Statement,
     ) -> Result<()> {
+        let before = self.rows.dirty;
         let verdict = journal.offer_statement(&mut self.rows, &statement)?;
+        if self.rows.dirty > before && !journal.root.halted {
+            self.rows.dirty = Dirty::Hearsay;
+        }
         match self.count(verdict) {
             Verdict::Stored
                 if statement.slot().kind.is_agreement() && self.has_room_for_commit(journal) =>
             {
                 journal.try_commit(&mut self.rows)?
             }
-            Verdict::NeedsCommits => self.reopen_soon(journal.id, link),
+            Verdict::NeedsCommits => self.reopen_soon(journal.id, link, super::REOPEN_MS),
             Verdict::NeedsFacts => {
                 self.check_own_statement(journal.id, &statement)?;
                 if let crate::statement::Body::Receipt { heads, .. } = &statement.body {

@@ -96,6 +96,7 @@ impl Node {
         self.net.transfers -= state.serving.len();
         self.net.channels -= state.journals.len();
         self.timers.cancel(Timer::Stall(link));
+        self.timers.cancel(Timer::Send(link));
         let relay = self.is_relay();
         for id in state.journals {
             self.timers.cancel(Timer::Reopen(id, link));
@@ -195,12 +196,12 @@ impl Node {
         }
     }
 
+    /// The message leaves once the link is woken.
     pub(super) fn enqueue(&mut self, link: LinkId, message: Vec<u8>, asks: Option<JournalId>) {
         if let Some(state) = self.net.links.get_mut(&link) {
             state.queued_bytes += message.len();
             self.net.queued_bytes += message.len();
             state.queue.push_back((message, asks));
-            self.wake_link(link);
         }
     }
 
@@ -214,7 +215,7 @@ impl Node {
                 && queued_bytes > window_bytes / self.net.links.len())
     }
 
-    pub(super) fn wake_link(&mut self, link: LinkId) {
+    pub(in crate::node) fn wake_link(&mut self, link: LinkId) {
         if self
             .net
             .links

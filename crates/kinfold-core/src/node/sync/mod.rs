@@ -28,6 +28,9 @@ use crate::{Head, IdentityId, JournalId, LinkId, PeerKey, Result};
 
 /// How long a phone lets peers hear news from its source before it compares with them again.
 const REOPEN_MS: u64 = 100;
+/// How long news waits when nobody's save waits for it: a receipt on its way from a mailbox to
+/// another holder, and a phone's check that its second mailbox heard what the first did.
+const UNHURRIED_MS: u64 = 1_000;
 /// The least time that `busy` asks a peer to wait. Up to twice as much is added at random.
 const BUSY_MS: u64 = 500;
 
@@ -93,6 +96,10 @@ struct Channel {
 impl Net {
     pub fn size(&self) -> (u64, u64) {
         (self.links.len() as u64, self.channels as u64)
+    }
+
+    pub fn is_online(&self) -> bool {
+        self.online
     }
 
     pub fn has_fetched(&self, id: JournalId) -> bool {
@@ -269,6 +276,7 @@ impl Node {
             channel.asking += 1;
         }
         self.enqueue(link, encode(&(id, message)), asks.then_some(id));
+        self.wake_link(link);
     }
 
     fn answer_busy(&mut self, link: LinkId, id: JournalId) {
@@ -278,10 +286,10 @@ impl Node {
     }
 
     /// Compares the journal with this peer again soon.
-    fn reopen_soon(&mut self, id: JournalId, link: LinkId) {
+    fn reopen_soon(&mut self, id: JournalId, link: LinkId, after_ms: u64) {
         let busy = self.net.channel(id, link).is_some_and(|c| c.paused && c.declined);
         if !busy {
-            self.arm(Timer::Reopen(id, link), if self.net.hurry { 0 } else { REOPEN_MS });
+            self.arm(Timer::Reopen(id, link), if self.net.hurry { 0 } else { after_ms });
         }
     }
 

@@ -86,7 +86,7 @@ impl Node {
             match self.count(verdict) {
                 Verdict::Stored => progress = true,
                 Verdict::NeedsFacts => offered.push(last),
-                Verdict::NeedsCommits => self.reopen_soon(id, link),
+                Verdict::NeedsCommits => self.reopen_soon(id, link, super::REOPEN_MS),
                 // Later runs may still be ones that the reserve is for.
                 Verdict::Full
                     if journal.root.waiting > 0 || journal.based() < journal.epoch.removal =>
