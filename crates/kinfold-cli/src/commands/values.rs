@@ -91,8 +91,10 @@ impl Saves {
         }
         match self.least(phone)? {
             SaveState::Lost => Err(Kind::Failed.because("the save went with a lost data folder")),
-            SaveState::Orphaned => Err(Kind::Refused
-                .because("the save will never be acknowledged: its device was removed")),
+            SaveState::Orphaned => Err(Kind::Failed.because(
+                "this device was removed before the save was acknowledged; \
+                 it may or may not have been kept, so look on a current device",
+            )),
             state => Ok(state),
         }
     }

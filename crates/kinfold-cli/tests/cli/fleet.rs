@@ -12,7 +12,9 @@ const SLACK: &str = "25";
 
 fn check(name: &str, mode: &str, relays: &str) {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let scratch = tempfile::tempdir().unwrap();
+    // A failure leaves the history behind, to be read.
+    let mut scratch = tempfile::tempdir().unwrap();
+    scratch.disable_cleanup(true);
     let (script, history) =
         (root.join(format!("scripts/{name}.jsonl")), scratch.path().join("out"));
     let mut fleet = Command::new(PROGRAM);
@@ -26,6 +28,7 @@ fn check(name: &str, mode: &str, relays: &str) {
     }
     succeed(&mut fleet);
     assert!(succeed(&mut checker).contains("violations=0"));
+    scratch.close().unwrap();
 }
 
 macro_rules! scripts {

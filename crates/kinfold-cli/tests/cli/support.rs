@@ -116,6 +116,8 @@ pub fn succeed(command: &mut Command) -> String {
     let Output { status, stdout, stderr } = command.output().unwrap();
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
     assert!(status.success(), "{command:?} gave {status}\n{stdout}\n{stderr}");
+    // Shown only if the test fails later.
+    eprint!("{stderr}");
     stdout.into_owned()
 }
 
