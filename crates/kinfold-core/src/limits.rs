@@ -57,6 +57,9 @@ pub const CHALLENGE_FACTS_MAX: usize = 8;
 pub const DEVICE_PROPOSALS_MAX: usize = 4;
 /// The most proposals that one guardian approves in one epoch.
 pub const APPROVALS_MAX: usize = 16;
+/// The most proposals in one epoch: those of each device, and those that each guardian approves.
+pub const EPOCH_PROPOSALS_MAX: usize =
+    DEVICES_MAX * DEVICE_PROPOSALS_MAX + HOLDERS_MAX * APPROVALS_MAX;
 /// The most recovery requests that one guardian passes on in one generation.
 pub const REQUESTS_MAX: usize = 16;
 /// The most operations that wait on one device. A further one is answered `busy`.

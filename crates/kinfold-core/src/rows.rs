@@ -34,7 +34,7 @@ pub(crate) enum Table {
     Statement = 8,
     /// By device number: its key, and when it joined and left.
     Tenure = 9,
-    /// By key: a seat key or phone that has been in the roster.
+    /// By seat key: a seat that has left the roster.
     Seated = 10,
     /// By log and position: a head that a closing names and this replica lacks.
     Waiting = 11,
@@ -52,6 +52,10 @@ pub(crate) enum Table {
     Admitted = 17,
     /// On a relay, by branch and last position: a pruned run that was taken back.
     Refill = 18,
+    /// By phone: a phone that has left the roster. Whoever proposes a seat chooses this key freely.
+    Departed = 19,
+    /// By question: a proposal that needed a yes and has won.
+    Spent = 20,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -9,7 +9,7 @@ use crate::proposal::{Change, Proposal};
 use crate::roster::{Epoch, Seat};
 use crate::rows::{Rows, Table, missing};
 use crate::statement::{Kind, Section};
-use crate::{JournalId, Result, SeatKey};
+use crate::{JournalId, PeerKey, Result, SeatKey};
 
 /// About what the roster and statements of one epoch take.
 const EPOCH_BYTES: u64 = 8 << 10;
@@ -47,8 +47,11 @@ impl Journal {
                 && number > 0
                 && commit.proposal != self.winner(rows, number - 1)?
             {
-                for closing in &commit.closings {
-                    self.offer_statement(rows, closing)?;
+                if commit.verify(self.id, &self.epoch_at(rows, number - 1)?).is_ok() {
+                    for closing in &commit.closings {
+                        self.keep_statement(rows, closing)?;
+                    }
+                    self.halt();
                 }
                 return Ok(Verdict::Refused);
             }
@@ -131,13 +134,24 @@ impl Journal {
         {
             return Ok(Err(format!("{:?} did not agree to that seat", seat.card.name)));
         }
+        if let Some(Change::Compact(compaction)) = proposal.change()
+            && compaction.logs.iter().any(|(head, _)| head.log.seat >= self.epoch.devices_seated)
+        {
+            return Ok(Err("the compaction names a device that has never had a seat".into()));
+        }
+        // A yes outlasts the prior state, so a thief could otherwise use it again and again.
+        if let Some(question) = proposal.question()
+            && rows.get::<()>(&self.key(Table::Spent).bytes(&question.0))?.is_some()
+        {
+            return Ok(Err("that proposal has won already".into()));
+        }
         let next = self.epoch.follow(proposal);
         let Ok(epoch) = &next else { return Ok(next) };
         let reseated = epoch.devices.iter().filter(|device| device.joined == epoch.number);
         let moved =
             epoch.seats().filter(|(role, seat)| self.epoch.seat(seat.key) != Some((*role, seat)));
         for seat in moved.map(|(_, seat)| seat).chain(reseated.map(|device| &device.seat)) {
-            if self.was_seated(rows, &seat.key.0)? {
+            if self.was_seated(rows, seat.key)? {
                 return Ok(Err(format!(
                     "{:?} needs a new invitation: its key was used",
                     seat.card.name
@@ -169,12 +183,22 @@ impl Journal {
         }
     }
 
-    /// Whether a seat key or a phone's key is or was in the roster.
-    pub fn was_seated(&self, rows: &mut Rows, key: &[u8; 32]) -> Result<bool> {
-        if self.epoch.seats().any(|(_, seat)| [seat.key.0, seat.phone().0].contains(key)) {
-            return Ok(true);
+    /// Whether a seat is or was in the roster.
+    pub fn was_seated(&self, rows: &mut Rows, seat: SeatKey) -> Result<bool> {
+        Ok(self.epoch.seat(seat).is_some()
+            || rows.get::<()>(&self.key(Table::Seated).bytes(&seat.0))?.is_some())
+    }
+
+    /// Whether a seat of `phone` has left the roster.
+    pub fn has_departed(&self, rows: &mut Rows, phone: PeerKey) -> Result<bool> {
+        Ok(rows.get::<()>(&self.key(Table::Departed).bytes(&phone.0))?.is_some())
+    }
+
+    pub(super) fn halt(&mut self) {
+        if !std::mem::replace(&mut self.root.halted, true) {
+            self.news.push(News::Halted);
+            self.dirty = true;
         }
-        Ok(self.epoch.number > 0 && rows.get::<()>(&self.key(Table::Seated).bytes(key))?.is_some())
     }
 
     fn begin(&mut self, rows: &mut Rows, beginning: &Beginning, next: Epoch) -> Result<()> {
@@ -199,9 +223,11 @@ impl Journal {
 
         rows.put(&self.key(Table::Covers).number(old.number), &covers)?;
         for (_, seat) in old.seats().filter(|(_, seat)| self.epoch.seat(seat.key).is_none()) {
-            for key in [seat.key.0, seat.phone().0] {
-                rows.put(&self.key(Table::Seated).bytes(&key), &())?;
-            }
+            rows.put(&self.key(Table::Seated).bytes(&seat.key.0), &())?;
+            rows.put(&self.key(Table::Departed).bytes(&seat.phone().0), &())?;
+        }
+        if let Some(question) = proposal.question() {
+            rows.put(&self.key(Table::Spent).bytes(&question.0), &())?;
         }
         for device in old.devices.iter().filter(|device| !self.epoch.has_device(device.number)) {
             let tenure = Tenure { key: device.seat.key, joined: device.joined, left: Some(number) };

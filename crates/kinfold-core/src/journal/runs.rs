@@ -15,12 +15,15 @@ pub(crate) struct Admission {
     pub room_bytes: u64,
     /// What the reserve for take-overs and bases has left (R16).
     pub reserve_bytes: u64,
+    /// Whether the sender is a holder or a relay, which took these facts within bounds of its own.
+    /// A stolen device has no end of forks, and nothing shows which one a closing waits for.
+    pub from_holder: bool,
     pub wall_s: u64,
 }
 
 impl Admission {
     pub const UNLIMITED: Self =
-        Self { room_bytes: u64::MAX, reserve_bytes: u64::MAX, wall_s: u64::MAX };
+        Self { room_bytes: u64::MAX, reserve_bytes: u64::MAX, from_holder: true, wall_s: u64::MAX };
 }
 
 impl Journal {
@@ -65,7 +68,8 @@ impl Journal {
         let crowded = !self.is_tip(after) && !self.has_room_for_branch(log.seat);
         if weight_bytes > terms.room_bytes || crowded {
             let new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
-            let reserved = (new_base && !crowded) || self.is_awaited(rows, log, run.first)?;
+            let reserved = (new_base && !crowded)
+                || (terms.from_holder && self.is_awaited(rows, log, run.first)?);
             let fits = self.is_tip(after) || self.root.branches.len() < HEADS_MAX;
             if !reserved || !fits || weight_bytes > terms.reserve_bytes {
                 return Ok(Verdict::Full);

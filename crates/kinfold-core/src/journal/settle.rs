@@ -59,13 +59,31 @@ impl Journal {
                 continue;
             }
             let awaited: Awaited = (epoch, guardian, *head);
-            let key = self.waiting_key(head.log, head.seq).bytes(&encode(&awaited));
+            let key = self.awaited_key(&awaited);
             if rows.get::<Awaited>(&key)?.is_none() {
                 rows.put(&key, &awaited)?;
                 self.root.waiting += 1;
             }
         }
         self.credit(rows, epoch, guardian, &held)
+    }
+
+    /// Forgets the heads of a closing that its guardian has signed over.
+    pub(super) fn stop_awaiting(
+        &mut self,
+        rows: &mut Rows,
+        epoch: u64,
+        guardian: SeatKey,
+        heads: &[Head],
+    ) -> Result<()> {
+        for head in heads {
+            let key = self.awaited_key(&(epoch, guardian, *head));
+            if rows.get::<Awaited>(&key)?.is_some() {
+                rows.delete(&key)?;
+                self.root.waiting = self.root.waiting.saturating_sub(1);
+            }
+        }
+        Ok(())
     }
 
     /// Counts the closings that waited for the facts from position `first` to `tip`.
@@ -130,6 +148,10 @@ impl Journal {
             }
         }
         Ok(())
+    }
+
+    fn awaited_key(&self, awaited @ (.., head): &Awaited) -> RowKey {
+        self.waiting_key(head.log, head.seq).bytes(&encode(awaited))
     }
 
     fn waiting_key(&self, log: LogId, seq: u64) -> RowKey {

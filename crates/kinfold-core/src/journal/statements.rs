@@ -3,10 +3,10 @@
 use super::{Journal, News, Verdict};
 use crate::ids::encode;
 use crate::limits::{
-    APPROVALS_MAX, CHALLENGE_FACTS_MAX, DEVICE_PROPOSALS_MAX, HEADS_MAX, KEY_SHARES_PAGE_MAX,
-    REQUESTS_MAX, STATEMENT_BYTES_MAX,
+    APPROVALS_MAX, CHALLENGE_FACTS_MAX, DEVICE_PROPOSALS_MAX, EPOCH_PROPOSALS_MAX, HEADS_MAX,
+    KEY_SHARES_PAGE_MAX, REQUESTS_MAX, STATEMENT_BYTES_MAX,
 };
-use crate::proposal::{Change, Motion};
+use crate::proposal::{Change, Motion, ProposalId};
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Kind, Section, Slot, Statement};
@@ -121,6 +121,12 @@ impl Journal {
             return Ok(Verdict::NeedsFacts);
         }
 
+        if replaced.is_some()
+            && slot.kind == Kind::Closing
+            && let Body::Closing(old) = rows.need::<Statement>(&self.slot_key(slot))?.body
+        {
+            self.stop_awaiting(rows, statement.epoch, statement.author, &old.heads)?;
+        }
         rows.put(&self.slot_key(slot), statement)?;
         if self.is_shelved(slot.section) {
             let mut shelf = self.items(rows, slot.section)?;
@@ -148,8 +154,10 @@ impl Journal {
                 let Motion::Change { proposer, .. } = proposal.motion else { return Ok(false) };
                 let within_quota = self.count_by(rows, statement, author)? < DEVICE_PROPOSALS_MAX
                     || self.poll(rows)?.approvals(proposal.id()) > 0;
+                let held = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Proposal);
                 proposer == author
                     && within_quota
+                    && held.count() < EPOCH_PROPOSALS_MAX
                     && encode(proposal).len() <= STATEMENT_BYTES_MAX / 2
                     && self.admit(rows, proposal)?.is_ok()
             }
@@ -186,9 +194,12 @@ impl Journal {
                 self.credit(rows, epoch, author, &held.ancestors)
             }
             Body::Closing(closing) => {
-                if !self.root.halted && self.count_by(rows, statement, author)? > 1 {
-                    self.root.halted = true;
-                    self.news.push(News::Halted);
+                // A guardian that was replaced keeps its key, so alone it must stop nothing.
+                let seated = self.epoch.circle.guardian(author).is_some();
+                if (seated && self.count_by(rows, statement, author)? > 1)
+                    || self.is_second_commit(rows, epoch, closing.proposal)?
+                {
+                    self.halt();
                 }
                 self.credit_closing(rows, epoch, author, &closing.heads)
             }
@@ -198,6 +209,16 @@ impl Journal {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether a quorum has closed epoch `number` for `proposal`, though another one ended it.
+    fn is_second_commit(&self, rows: &mut Rows, number: u64, proposal: ProposalId) -> Result<bool> {
+        if number >= self.epoch.number || self.winner(rows, number)?.id() == proposal {
+            return Ok(false);
+        }
+        let held = self.statements(rows, Section::of(number), Kind::Closing)?;
+        let rivals = held.iter().filter_map(Statement::closing).filter(|c| c.proposal == proposal);
+        Ok(rivals.count() >= self.epoch_at(rows, number)?.quorum())
     }
 
     /// How many statements like `statement`, in kind and section, `author` has here.

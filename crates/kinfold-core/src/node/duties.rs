@@ -138,7 +138,7 @@ impl Node {
             return Ok(());
         }
         let seated = match record.unseated {
-            Some(seat) => journal.was_seated(&mut self.rows, &seat.0)?,
+            Some(seat) => journal.was_seated(&mut self.rows, seat)?,
             None => false,
         };
         let seat = record.seat_in(epoch);

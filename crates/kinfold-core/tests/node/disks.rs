@@ -303,3 +303,25 @@ fn a_vote_that_a_crash_kept_from_the_vault_never_leaves_even_from_a_backup() {
         assert_eq!(world.status(2).phase, Phase::Active);
     }
 }
+
+#[test]
+fn a_device_that_has_used_up_its_logs_outlives_a_removal_and_replaces_its_key() {
+    let mut world = World::new(1);
+    for _ in 0..limits::SEAT_BRANCHES_MAX {
+        world.put(OWNER, "note", b"kept");
+        world.run();
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        world.only(&[OWNER, 2, 3, 4]);
+    }
+    let refused = world.call(OWNER, |node| node.put(&"note".into(), b"one too many"));
+    assert!(matches!(refused, Err(Error::Refused(_))), "{refused:?}");
+    for operation in [Operation::RemoveDevice(world.peers[SECOND].key), Operation::ReplaceKey] {
+        let id = world.propose(OWNER, operation);
+        world.run();
+        assert!(world.done(OWNER, id));
+    }
+    let save = world.put(OWNER, "note", b"again");
+    world.run();
+    assert!(world.acked(OWNER, save));
+}

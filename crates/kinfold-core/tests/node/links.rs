@@ -221,3 +221,31 @@ fn a_long_fetch_gets_one_receipt_and_not_one_for_each_frame() {
     assert!(world.acked(OWNER, save));
     assert_eq!(world.counters(4).vault_writes, before + 1);
 }
+
+#[test]
+fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
+    const HAVE: u8 = 6;
+    const FACTS: u8 = 8;
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    let save = world.put(OWNER, "photo", &bytes(1, 200_000));
+    world.only(&[OWNER, 3, 4]);
+
+    // Guardian 6 reaches guardian 2 before the relay has answered.
+    let (journal, liar, link) = (world.journal, world.peers[6].key, LinkId(u64::MAX));
+    let send = |world: &mut World, message: Vec<u8>| {
+        let header = (WIRE_VERSION, 0u64, false, false, journal);
+        let frame = [postcard::to_allocvec(&header).unwrap(), message].concat();
+        world.call(2, |node| node.handle_frame(link, &frame)).unwrap();
+    };
+    world.set_online(2, true);
+    world.peers[2].node.as_mut().unwrap().link_up(link, liar);
+    send(&mut world, vec![0; 11]);
+    send(&mut world, postcard::to_allocvec(&(HAVE, vec![Head { seq: 99, ..save }])).unwrap());
+    for turn in 0..6 {
+        world.run();
+        assert!(turn > 0 || !world.acked(OWNER, save), "the liar never had the pull");
+        send(&mut world, vec![FACTS, 0, 0]);
+    }
+    assert!(world.acked(OWNER, save));
+}

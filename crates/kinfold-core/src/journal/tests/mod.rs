@@ -1,5 +1,6 @@
 //! Replicas fed by hand, with real signatures.
 
+mod liars;
 mod merge;
 mod refusals;
 

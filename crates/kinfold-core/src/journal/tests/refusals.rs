@@ -6,7 +6,7 @@ use crate::fact::Base;
 use crate::limits::SEAT_BRANCHES_MAX;
 
 /// Commits `change` with the closings of guardians 0 to 2, which name `heads`.
-fn commit(
+pub(super) fn commit(
     people: &People,
     replica: &mut Replica,
     change: Change,

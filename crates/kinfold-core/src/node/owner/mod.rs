@@ -72,7 +72,11 @@ impl Node {
             closings.iter().filter_map(Statement::closing).flat_map(|c| c.heads.clone()).collect();
         let based = journal.find_all(&mut self.rows, &named)?.unwrap_or_default().based;
         let parents = journal.base_parents(&mut self.rows, &closings, based)?;
-        self.write_base(journal, device, Base { epoch, closings }, parents)
+        match self.write_base(journal, device, Base { epoch, closings }, parents) {
+            // It has no log left. Another device signs the base, or this one with a new key.
+            Err(Error::Refused(_)) => Ok(()),
+            written => written,
+        }
     }
 
     /// A new device shows the data only once it has the keys and all that was acknowledged before.

@@ -147,7 +147,7 @@ impl Node {
             }
             return Ok(());
         }
-        let seated = journal.was_seated(&mut self.rows, &request.seat.key.0)?;
+        let seated = journal.was_seated(&mut self.rows, request.seat.key)?;
         let ended = if seated { epoch.removal.saturating_sub(1) } else { last.number };
         let winner = if epoch.number > 0 {
             journal.winner(&mut self.rows, ended)?.describe()
@@ -261,7 +261,7 @@ impl Node {
 
     fn erase_old_seats(&mut self, journal: &Journal) -> Result<()> {
         for seat in self.keeper.record(journal.id)?.seats.clone() {
-            if journal.epoch.seat(seat).is_none() && journal.was_seated(&mut self.rows, &seat.0)? {
+            if journal.epoch.seat(seat).is_none() && journal.was_seated(&mut self.rows, seat)? {
                 self.keeper.record_mut(journal.id)?.seats.retain(|kept| *kept != seat);
             }
         }

@@ -71,7 +71,7 @@ impl Node {
             for (row, acceptance) in
                 node.rows.scan::<Acceptance>(&table, &table.clone().end(), ADMITTED_MAX)?
             {
-                if journal.was_seated(&mut node.rows, &acceptance.seat.key.0)? {
+                if journal.was_seated(&mut node.rows, acceptance.seat.key)? {
                     node.rows.delete(&row)?;
                 } else {
                     waiting.push(acceptance);
@@ -121,8 +121,7 @@ impl Node {
     ) -> Result<Acceptance> {
         match self.rows.get::<Acceptance>(&admitted_key(journal, phone))? {
             Some(found)
-                if found.role == role
-                    && !journal.was_seated(&mut self.rows, &found.seat.key.0)? =>
+                if found.role == role && !journal.was_seated(&mut self.rows, found.seat.key)? =>
             {
                 Ok(found)
             }

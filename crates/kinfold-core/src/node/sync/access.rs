@@ -35,7 +35,7 @@ impl Node {
             return Ok(Access::None);
         }
         let known =
-            claimed == Some(epoch.identity) || journal.was_seated(&mut self.rows, &peer.0)?;
+            claimed == Some(epoch.identity) || journal.has_departed(&mut self.rows, peer)?;
         let mut access = if known { Access::Commits } else { Access::None };
         let poll = journal.poll(&mut self.rows)?;
         for (id, proposal) in &poll.proposals {

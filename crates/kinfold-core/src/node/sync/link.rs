@@ -31,6 +31,8 @@ pub(super) struct Link {
     pub serving: VecDeque<Serving>,
     /// When facts last arrived.
     pub facts_ms: u64,
+    /// When some of them were last new.
+    pub stored_ms: u64,
     /// When a frame last arrived.
     pub frame_ms: u64,
     /// Encoded messages, each with the journal that waits for its answer.

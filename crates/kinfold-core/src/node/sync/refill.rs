@@ -110,7 +110,7 @@ impl Node {
         let (others, mut progress): (Vec<_>, _) =
             (others.map(|channel| channel.link).collect(), false);
         for run in runs {
-            if run.weight_bytes() <= self.admission(journal).reserve_bytes {
+            if run.weight_bytes() <= self.admission(journal, link).reserve_bytes {
                 let verdict = journal.offer_refill(&mut self.rows, run, self.now.wall_s)?;
                 progress |= self.count(verdict) == Verdict::Stored;
             }

@@ -81,7 +81,7 @@ impl Node {
         for run in runs {
             let ids = run.ids(id);
             let last = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
-            let terms = self.admission(journal);
+            let terms = self.admission(journal, link);
             let verdict = journal.offer_run(&mut self.rows, run, ids, terms)?;
             match self.count(verdict) {
                 Verdict::Stored => progress = true,
@@ -106,6 +106,7 @@ impl Node {
         }
         if let Some(state) = self.net.links.get_mut(&link) {
             state.facts_ms = self.now.monotonic_ms;
+            state.stored_ms = if progress { state.facts_ms } else { state.stored_ms };
         }
         let pull = self.net.topics.get_mut(&id).and_then(|topic| topic.pull.as_mut());
         let Some(pull) = pull.filter(|pull| pull.link == link) else {
@@ -213,7 +214,11 @@ impl Node {
     /// Starts a pull if there is none, and moves one that has stalled.
     pub(in crate::node) fn check_pull(&mut self, journal: &mut Journal) -> Result<()> {
         let Some(link) = self.pulled_link(journal.id) else { return self.pull_next(journal) };
-        let facts_ms = self.net.links.get(&link).map_or(0, |link| link.facts_ms);
+        // A peer can keep a pull alive with nothing new, so while another waits only news counts.
+        let mut channels = self.net.topics.get(&journal.id).into_iter().flat_map(|t| &t.channels);
+        let rival = channels.any(|c| c.link != link && !c.paused && !c.offered.is_empty());
+        let facts_ms = (self.net.links.get(&link))
+            .map_or(0, |link| if rival { link.stored_ms } else { link.facts_ms });
         if self.now.monotonic_ms < facts_ms + PULL_STALL_MS {
             self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
             return Ok(());
@@ -258,7 +263,7 @@ impl Node {
         self.config.limits.total_bytes_max.saturating_sub(self.totals.bytes)
     }
 
-    pub(super) fn admission(&self, journal: &Journal) -> Admission {
+    pub(super) fn admission(&self, journal: &Journal, link: LinkId) -> Admission {
         // Holders allow a little more than devices write, so that deletes always fit.
         let quota_bytes = self.config.limits.journal_bytes_max;
         let left = |most: u64| most.saturating_sub(journal.root.bytes);
@@ -267,9 +272,14 @@ impl Node {
         let reserve_bytes = left(quota_bytes.saturating_mul(HOLDERS_MAX as u64 + 2));
         // A phone that is catching up has to take back all that it held, whatever came in since.
         let behind = self.keeper.records().get(&journal.id).is_some_and(|record| record.behind);
+        let from_holder = self.net.links.get(&link).is_some_and(|link| {
+            let mut holders = journal.epoch.circle.seats().chain(&journal.epoch.leavers);
+            holders.any(|seat| seat.phone() == link.peer) || self.is_own_relay(link.peer)
+        });
         Admission {
-            room_bytes: if behind { reserve_bytes } else { room_bytes },
+            room_bytes: if behind && from_holder { reserve_bytes } else { room_bytes },
             reserve_bytes,
+            from_holder,
             wall_s: self.now.wall_s,
         }
     }

@@ -1,0 +1,149 @@
+//! What a stolen device or one guardian can sign, and what that must not achieve.
+
+use super::refusals::commit;
+use super::*;
+use crate::chain::Commit;
+use crate::limits::{EPOCH_PROPOSALS_MAX, SEAT_BRANCHES_MAX};
+use crate::proposal::{Compaction, Span};
+use crate::statement::Stance;
+use crate::{RecoveryLink, Request, agreement::Vote};
+
+#[test]
+fn naming_a_requests_key_as_a_phone_does_not_use_it_up() {
+    let people = People::new(1);
+    let (mut replica, [new, thief]) = (people.replica(), [8, 9].map(secret));
+    let link = RecoveryLink {
+        journal: people.id,
+        identity: people.genesis.identity(),
+        owner: String::new(),
+        generation: 0,
+        threshold: 3,
+        bytes: 0,
+        contacts: Vec::new(),
+    };
+    let requests = vec![(Request::new(&link, seat(&new), &new), Some(true))];
+    for guardian in 0..3 {
+        let stance = Stance { requests: requests.clone(), ..Stance::default() };
+        replica.statement(&people.say(DEVICES + guardian, 0, 1, Body::Stance(stance)));
+    }
+    let mut decoy = seat(&thief);
+    decoy.card.contact.key = PeerKey(new.public());
+    let consent = thief.sign(&decoy.consent(people.id));
+    for change in [Change::SeatDevice(decoy.clone(), consent), Change::RemoveDevice(decoy.key)] {
+        commit(&people, &mut replica, change, &[]);
+        let poll = replica.journal.poll(&mut replica.rows).unwrap();
+        assert_eq!(poll.eligible(&replica.journal).len(), 1);
+    }
+}
+
+#[test]
+fn a_yes_is_spent_once_its_proposal_has_won() {
+    let people = People::new(1);
+    let Genesis { circle, deal, .. } = people.genesis.clone();
+    let compaction = Compaction { after_s: 0, logs: Vec::new() };
+    for change in [Change::Deal { circle, deal, heads: Vec::new() }, Change::Compact(compaction)] {
+        let mut replica = people.replica();
+        commit(&people, &mut replica, change.clone(), &[]);
+        let (_, again) = people.propose(&replica.journal.epoch, change);
+        assert_eq!(replica.statement(&again), Verdict::Refused);
+    }
+}
+
+#[test]
+fn a_compaction_cannot_name_the_logs_of_a_device_that_is_still_to_come() {
+    let people = People::new(1);
+    let (mut replica, (_, head)) = (people.replica(), people.run(0, None, &[], &[1]));
+    let head = Head { log: LogId { seat: DEVICES as u32, ..head.log }, seq: u64::MAX, ..head };
+    let logs = vec![(head, vec![Span { first: 1, count: u64::MAX }])];
+    let change = Change::Compact(Compaction { after_s: 0, logs });
+    let (_, proposal) = people.propose(&replica.journal.epoch, change);
+    assert_eq!(replica.statement(&proposal), Verdict::Refused);
+}
+
+#[test]
+fn a_guardian_that_was_replaced_cannot_stop_the_journal_but_a_second_commit_does() {
+    let people = People::new(1);
+    let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
+    let Genesis { mut circle, deal, .. } = people.genesis.clone();
+    circle.guardians[2] = seat(&secret(9));
+    commit(&people, &mut replica, Change::Deal { circle, deal, heads: Vec::new() }, &[]);
+
+    let (rival, statement) = people.propose(&epoch, Change::Rotate);
+    let closings = [2, 3, 4].map(|guardian| people.closing(guardian, &epoch, &rival, &[]));
+    replica.statement(&closings[0]);
+    assert!(!replica.journal.root.halted);
+
+    let mut other = people.replica();
+    for statement in [&statement].into_iter().chain(&closings) {
+        other.statement(statement);
+    }
+    let second = other.journal.beginning(&mut other.rows, 1).unwrap();
+    let verdict = replica.journal.offer_beginning(&mut replica.rows, 1, &second, || 1);
+    assert!(verdict == Ok(Verdict::Refused) && replica.journal.root.halted);
+}
+
+#[test]
+fn a_false_commit_carries_no_statements_past_the_access_check() {
+    let people = People::new(1);
+    let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
+    commit(&people, &mut replica, Change::Rotate, &[]);
+    let Ok(Beginning::Commit(won)) = replica.journal.beginning(&mut replica.rows, 1) else {
+        panic!()
+    };
+    let (proposal, _) = people.propose(&epoch, Change::RemoveDevice(epoch.devices[1].seat.key));
+    let false_commit = Commit { proposal, closings: vec![people.receipt(4, 0, 1, &[])], ..won };
+    let (before, false_commit) = (replica.digests(), Beginning::Commit(false_commit));
+    let verdict = replica.journal.offer_beginning(&mut replica.rows, 1, &false_commit, || 1);
+    assert_eq!((verdict, replica.digests()), (Ok(Verdict::Refused), before));
+}
+
+#[test]
+fn a_closing_that_is_signed_again_leaves_no_awaited_heads_behind() {
+    let people = People::new(1);
+    let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
+    let (proposal, _) = people.propose(&epoch, Change::Rotate);
+    for version in 1..20 {
+        let (_, head) = people.run(0, None, &[], &[version]);
+        let body = people.closing(0, &epoch, &proposal, &[head]).body;
+        assert_eq!(
+            replica.statement(&people.say(DEVICES, 0, version.into(), body)),
+            Verdict::Stored
+        );
+    }
+    assert_eq!(replica.journal.root.waiting, 1);
+}
+
+#[test]
+fn a_guardian_that_keeps_changing_its_approvals_lets_in_a_bounded_number_of_proposals() {
+    let people = People::new(1);
+    let (mut replica, proposer) = (people.replica(), people.genesis.devices[0].key);
+    let mut stored = 0;
+    for nonce in 0..EPOCH_PROPOSALS_MAX as u64 + 4 {
+        let motion = Motion::Change { proposer, nonce, change: Change::Rotate };
+        let proposal = Proposal { prior: replica.journal.epoch.state, motion };
+        let vote = Body::Vote { approved: vec![proposal.id()], vote: Vote::NONE };
+        replica.statement(&people.say(DEVICES, 0, nonce, vote));
+        let proposal = people.say(0, 0, nonce, Body::Proposal(Box::new(proposal)));
+        stored += usize::from(replica.statement(&proposal) == Verdict::Stored);
+    }
+    assert_eq!(stored, EPOCH_PROPOSALS_MAX);
+}
+
+#[test]
+fn a_device_cannot_pour_forks_into_the_reserve_while_a_closing_waits_for_one() {
+    let people = People::new(1);
+    let (mut replica, (named, head)) = (people.replica(), people.run(1, None, &[], &[255]));
+    commit(&people, &mut replica, Change::Rotate, &[head]);
+    let terms = Admission { from_holder: false, ..Admission::UNLIMITED };
+    for fork in 0..100 {
+        let (run, _) = people.run(1, None, &[], &[fork]);
+        let ids = run.ids(people.id);
+        replica.journal.offer_run(&mut replica.rows, run, ids, terms).unwrap();
+    }
+    assert_eq!(replica.journal.root.branches.len(), SEAT_BRANCHES_MAX);
+    assert_eq!(replica.run(&named), Verdict::Stored);
+}
+
+fn secret(byte: u8) -> SigningSecret {
+    SigningSecret::from_bytes([byte; 32])
+}
