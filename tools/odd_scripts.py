@@ -16,6 +16,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -131,19 +132,17 @@ def unfinished(script: Script, history: list[Line]) -> Iterator[str]:
         if "line" in event:
             heard[event["line"]][event["event"]] = event
     last = {(s["identity"], s["phone"]): heard[n] for n, s in steps.items() if s["do"] == "read"}
+    done = [step for number, step in steps.items() if "done" in heard[number]]
+    seats = Counter(device for identity in script.identities for device in identity["devices"])
+    seats.update(step["device"] for step in done if step["do"] == "add_device")
+    seats.update(step["phone"] for step in done if step["do"] == "recover")
     for number, step in steps.items():
         if "identity" not in step or step["phone"] in harmed:
             continue
         events, where = heard[number], f"line {number}: the {step['do']} on {step['phone']}"
         is_device = "values" in last[step["identity"], step["phone"]].get("view", {})
         # A device that was removed and added again may have left orphans behind (R5).
-        is_device &= not any(
-            s["do"] == "add_device"
-            and s["device"] == step["phone"]
-            and "done" in heard[n]
-            and heard[n]["done"]["t"] > step["at"]
-            for n, s in steps.items()
-        )
+        is_device &= seats[step["phone"]] == 1
         if "saved" in events and is_device and not events.keys() & {"acked", "refused"}:
             yield f"{where} was never acknowledged"
         if step["do"] in OPERATIONS and not events.keys() & ENDS:

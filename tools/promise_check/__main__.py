@@ -27,6 +27,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="how long the faults last")
     parser.add_argument("--identities", type=int, default=3)
+    parser.add_argument("--large-mib", type=int, default=8, help="the size of the first value")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     arguments = parser.parse_args()
     if arguments.record:
@@ -39,7 +40,8 @@ def main() -> int:
     print(f"running in {folder}", flush=True)
     world = World(str(arguments.binary.resolve()), folder)
     try:
-        Story(world, arguments.seed, arguments.identities).play(arguments.seconds)
+        story = Story(world, arguments.seed, arguments.identities)
+        story.play(arguments.seconds, max(1, arguments.large_mib << 20))
     finally:
         world.close()
     code = report(folder / "record.jsonl")

@@ -53,8 +53,10 @@ class Story:
         self.pool = [world.add_phone(f"guardian-{index}") for index in range(6)]
         self.owners = [Owner(world, f"owner{n}", self.pool, seed) for n in range(identities)]
 
-    def play(self, seconds: float) -> None:
+    def play(self, seconds: float, large_bytes: int) -> None:
         self._each(Owner.found)
+        value = random.Random(self.seed).randbytes(large_bytes)
+        self.owners[0].lead.call("put", "once/large", value=value)
         self._storm(seconds)
         self._each(self._calm)
         self._disaster()
