@@ -97,6 +97,11 @@ impl Chain {
         })
     }
 
+    /// The threshold that the identity was founded with.
+    pub fn first_threshold(&self) -> u8 {
+        self.genesis.circle.threshold
+    }
+
     pub(crate) fn new(genesis: Genesis, commits: Vec<Commit>) -> Self {
         Self { version: CHAIN_VERSION, genesis, commits }
     }

@@ -51,7 +51,8 @@ pub enum SaveState {
     Pending,
     /// Durable on a quorum of guardians.
     Acknowledged,
-    /// Readable, but its author was removed before it was acknowledged.
+    /// Readable, but its author was removed before it was acknowledged. It may still settle, as
+    /// an ancestor of another device's fact (R11), and its author is not told.
     Orphaned,
     /// It was pending in a data folder that was lost, and no peer has supplied it.
     Lost,

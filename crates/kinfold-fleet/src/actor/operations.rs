@@ -206,7 +206,9 @@ impl Job {
                 let guardians = self.admit(turn, Role::Guardian, guardians, replies)?;
                 let mut holders = turn.node.holders()?;
                 holders.friends.retain(|friend| !guardians.contains(friend));
-                holders.threshold = holders.threshold.max((guardians.len() / 2 + 1) as u8);
+                let declared =
+                    turn.node.export_chain(turn.own_journal(&self.identity)?)?.first_threshold();
+                holders.threshold = declared.max((guardians.len() / 2 + 1) as u8);
                 Operation::SetHolders(Holders { guardians, ..holders })
             }
             Task::Call(..) => Operation::Rotate,

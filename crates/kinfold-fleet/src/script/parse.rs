@@ -157,8 +157,8 @@ impl Parser {
 fn windows(online: Vec<(f64, f64)>) -> Checked<Vec<Window>> {
     let mut earliest = 0.0;
     for &(start, end) in &online {
-        if end <= start {
-            return Err(format!("`online`: the window [{start}, {end}] must end after it starts"));
+        if end < start {
+            return Err(format!("`online`: the window [{start}, {end}] ends before it starts"));
         }
         if start < earliest {
             return Err(format!(
@@ -168,7 +168,8 @@ fn windows(online: Vec<(f64, f64)>) -> Checked<Vec<Window>> {
         }
         earliest = end;
     }
-    Ok(online.into_iter().map(|(start, end)| Window { start, end }).collect())
+    let windows = online.into_iter().map(|(start, end)| Window { start, end });
+    Ok(windows.filter(|window| window.start < window.end).collect())
 }
 
 fn check_sizes(identity: &Identity) -> Checked<()> {

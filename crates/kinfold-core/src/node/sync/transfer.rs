@@ -220,7 +220,7 @@ impl Node {
         let facts_ms = (self.net.links.get(&link))
             .map_or(0, |link| if rival { link.stored_ms } else { link.facts_ms });
         if self.now.monotonic_ms < facts_ms + PULL_STALL_MS {
-            self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
+            self.timers.arm(Timer::Pull(journal.id), facts_ms + PULL_STALL_MS);
             return Ok(());
         }
         self.arm(Timer::Reopen(journal.id, link), PULL_STALL_MS);
