@@ -48,3 +48,5 @@ is the vault's file alone, deleted and copied back onto the same inode.
 
 What does keep both rules is batching: a node takes all waiting calls and frames, then commits and
 writes the vault once, and not at all if nothing that binds it has changed.
+A guardian in a long fetch also holds its receipt back for up to 250 ms, which took its vault's syncs
+from 114 to 16 over 100,000 facts ([catch-up.md](catch-up.md)).

@@ -18,12 +18,11 @@ const APPEND_BLOCKS = 1000;
 const ROUNDS = 3;
 
 type Source = { key: string; port: number };
-type Setting = { name: string; linear: boolean; inflightRange?: [number, number] };
+type Setting = { name: string; inflightRange?: [number, number] };
 
 const SETTINGS: Setting[] = [
-  { name: "defaults", linear: false },
-  { name: "in order", linear: true },
-  { name: "512 in flight", linear: false, inflightRange: [512, 512] },
+  { name: "defaults" },
+  { name: "512 in flight", inflightRange: [512, 512] },
 ];
 
 function block(index: number): Buffer {
@@ -47,13 +46,13 @@ async function serve(dir: string): Promise<void> {
 }
 
 async function catchUpSeconds(dir: string, source: Source, setting: Setting): Promise<number> {
-  const { linear, inflightRange } = setting;
+  const { inflightRange } = setting;
   const core = new Hypercore(dir, Buffer.from(source.key, "hex"), { inflightRange });
   await core.ready();
   const start = performance.now();
   const socket = connect(source.port, "127.0.0.1");
   link(core, socket, true);
-  await core.download({ start: 0, end: BLOCKS, linear }).done();
+  await core.download({ start: 0, end: BLOCKS }).done();
   const seconds = (performance.now() - start) / 1000;
   assert.equal(core.contiguousLength, BLOCKS);
   assert.deepEqual(await core.get(BLOCKS - 1), block(BLOCKS - 1));

@@ -9,7 +9,7 @@ declare module "hypercore" {
     ready(): Promise<void>;
     append(blocks: Buffer[]): Promise<unknown>;
     get(index: number): Promise<Buffer>;
-    download(range: { start: number; end: number; linear: boolean }): { done(): Promise<void> };
+    download(range: { start: number; end: number }): { done(): Promise<void> };
     replicate(isInitiator: boolean): Duplex;
     close(): Promise<void>;
   }
