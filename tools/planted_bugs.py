@@ -104,6 +104,11 @@ BUGS: dict[str, list[Edit]] = {
             "false",
         )
     ],
+    # R13: a copy from between the store's sync and the vault's releases what the vault never held.
+    "release-unremembered-words": [
+        Edit("node/open.rs", "self.unsay(journal)?;", ""),
+        Edit("node/open.rs", "record.skip_versions();", ""),
+    ],
     # R15: a vault that was put back from a file copy keeps its seats.
     "trust-a-copied-vault": [
         Edit(

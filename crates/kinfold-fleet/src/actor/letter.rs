@@ -17,7 +17,7 @@ impl Letter {
     /// The answer that the sender gets when the receiver is lost, if the sender waits for one.
     pub fn bounce(self) -> Option<Self> {
         let waits = matches!(self.body, Body::Ask(_, Ask::Join { .. } | Ask::Link));
-        let body = Body::Reply(Reply::Unable("the phone is lost".into()));
+        let body = Body::Reply(Reply::Unable(super::LOST.into()));
         waits.then_some(Self { from: self.to, to: self.from, body })
     }
 }

@@ -21,6 +21,9 @@ use self::operations::Operations;
 use crate::history::Event;
 use crate::script::{Action, Call, Identity, Line, Step};
 
+/// Why a lost phone does nothing that is asked of it.
+pub(crate) const LOST: &str = "the phone is lost";
+
 /// The app on one phone. The phone's [`core::Config::name`] must be its name in the script.
 #[derive(Clone, Debug, Default)]
 pub struct Actor {
@@ -124,6 +127,8 @@ impl Actor {
         if std::mem::take(&mut self.held_unsure) {
             data::report_held(&mut turn)?;
         }
+        // A recovery that ended unreported, just before a crash, came before these calls.
+        self.operations.advance(&mut turn)?;
         while let Some(input) = self.inbox.pop_front() {
             match input {
                 Input::Found(identity) => self.operations.found(identity),

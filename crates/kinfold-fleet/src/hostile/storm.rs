@@ -241,6 +241,7 @@ fn tear(trial: &mut Trial<'_>) -> Result<()> {
     let error = DiskError::Failed("the power failed".into());
     let fault = memory::Fault { point: Point::Sync, after, error, lands: false };
     trial.world.disk(phone).set_fault(Some(fault));
+    save(trial)?;
     for _ in 0..30 {
         if trial.world.node(phone).is_some() {
             trial.run_for(100 * MILLISECOND_US, 0)?;
@@ -251,6 +252,15 @@ fn tear(trial: &mut Trial<'_>) -> Result<()> {
     }
     if trial.dice.percent(70) && trial.permit(phone, Harm::Behind) {
         befall(trial, "wipe", phone, Fault::Wipe);
+    }
+    // It goes on from there, and is then put back to the torn copy.
+    if trial.dice.percent(50) {
+        save(trial)?;
+        let gap_us = trial.dice.within(0..=3_000) * MILLISECOND_US;
+        trial.run_for(gap_us, 0)?;
+        if trial.permit(phone, Harm::Behind) {
+            befall(trial, "restore", phone, Fault::Restore { everything: false });
+        }
     }
     Ok(())
 }

@@ -16,13 +16,12 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::folder;
-use crate::actor::{Actor, Input, Letter};
+use crate::actor::{Actor, Input, LOST, Letter};
 use crate::history::Event;
 use crate::script::{Action, Fault, Identity, Step};
 
 /// How often a phone looks at whether its set-up is over.
 const READY_POLL: Duration = Duration::from_millis(100);
-const LOST: &str = "the phone is lost";
 
 /// What the phones of one process share.
 pub struct Site {

@@ -12,7 +12,7 @@ use kinfold_core::{Config, Contact, DiskError, Error, Hash, Node, Output, PeerKe
 use super::agenda::{MILLISECOND_US, SECOND_US};
 use super::host::{Host, HostId};
 use super::network::{Arrival, Network, Weather, address};
-use crate::actor::{Actor, Input, Letter};
+use crate::actor::{Actor, Input, LOST, Letter};
 use crate::history::Event;
 use crate::script::{Action, Fault, Identity, PhoneSpec, RelayState, Step};
 
@@ -134,6 +134,10 @@ impl<W: Weather> World<W> {
     /// Does what a script's step says, now.
     pub(crate) fn perform(&mut self, step: &Step) {
         match &step.action {
+            Action::Call { phone, .. } if self.is_lost(self.phones[phone]) => {
+                let refused = Event::Refused { line: step.line, why: LOST.into() };
+                self.reports.push((self.phones[phone], Report::History(refused)));
+            }
             Action::Call { phone, .. } => self.give(self.phones[phone], Input::Step(step.clone())),
             Action::Fault { phone, fault } => self.befall(self.phones[phone], *fault),
             Action::Relays { state, index } => self.set_relays(*state, *index),
@@ -284,11 +288,9 @@ impl<W: Weather> World<W> {
     }
 
     fn give(&mut self, id: HostId, input: Input) {
-        if !self.hosts[id].lost {
-            self.hosts[id].actor.push(input);
-            self.turn(id);
-            self.deliver_letters();
-        }
+        self.hosts[id].actor.push(input);
+        self.turn(id);
+        self.deliver_letters();
     }
 
     fn deliver_letters(&mut self) {

@@ -1,0 +1,94 @@
+# The hostile simulator, and what it found
+
+## Problem
+
+The node's own tests try one fault at a time on links that deliver at once. The promises are about
+faults in combination, on links that die without a word. The manual page is `docs/simulator.md`.
+
+## Decisions
+
+**Ground truth is a second node opened on a copy of the disk.** Asking the running node would believe
+a receipt that left before its sync. Reading rows would tie the checker to the store's layout, which
+changed while the checker was being written. Opening is cheap beside the signatures.
+
+**Watch the wire as well as the answers.** A forgotten vote makes a second commit only with a rival,
+a split, a wipe and the right order of wakes, and a trial has 1.5 commits. So a sixth checker reads
+each guardian's statements as they first leave. It catches five of the eleven planted bugs, all within
+about 200 seeds. I did not measure how long the five promise checkers would need alone.
+
+**Real cryptography, at a price.** The aim was 0.1 CPU seconds a seed. It is 0.14 to 0.19 on a busy
+machine, and the profile is 71% Ed25519 and BLS. Remembering which signatures had been
+verified would have met the aim. It would also put a bypass in the core, so it was not built.
+
+**A fault budget that moves.** Choosing two frail guardians at the start is simple, but then a third
+is never wiped. Instead a phone counts as failed until its disk shows that it has caught up.
+
+**Require progress too.** Every bug below but one broke no promise: the system
+only stopped. They were found by requiring that everything finishes.
+
+## Bugs found
+
+Each has a test in `crates/kinfold-core/tests/node` that fails without its fix, except the two marked *.
+
+| Bug | Needed | Fix |
+| --- | --- | --- |
+| A mailbox pulled from its oldest offer. That was on a dead link, each cost 10 s, and new dead links came faster. Nothing was ever acknowledged again. | Links that end without notice, short wakes. 2 seeds in 6,000. | Pull from the peer that spoke last. |
+| The same for the refill of a pruned mailbox, which also never asked twice. | A relay short of disk. Found in the first 2,000 seeds after pruning was added. | The same, and a timer. |
+| Dead links took turns at a relay's window and held it for up to 30 s each. | A small window. | A link that waited 10 s in silence loses its turn. |
+| Idle links kept a full node's places for good, so a late phone was answered `busy` for ever. | More peers than `links_max`. | A link idle for 5 s gives way. |
+| A wiped device that had been removed stayed "catching up", and its operations never ended. | A wipe, then a removal. 1 seed in 6,000. | A phone that is behind still notices that it has no seat. |
+| A guardian that lacked a fact which existed nowhere could not confirm a fresh seat, the only cure that R14 offers. | Found by reading the code for the bug above. | A fresh seat has vouched for nothing, so it may confirm. |
+| A wiped device whose new saves filled its quota could not take back what it had shown. | A quota, a roll-back, saves before the sync. | Catching up may use the reserve. |
+| * A full mailbox that waited for a base never said `Full`, so phones did not go round it. | A full relay and a removal. | Say it at the end of the pull. |
+| * A phone with an open recovery request could accept a device seat, and then showed nothing. | A recovery that is given up for pairing. | The invitation is refused, with the reason. |
+| **A device that a recovery had removed adopted its old saves when it was added again.** They were then acknowledged, though the recovery had not restored them. No data was lost, but promise 4 was false as stated. | A recovery, saves on the old device, then adding it back. 1 seed in 4,000. | Only a seat that was replaced directly is adopted. |
+
+Three of these are one mistake: serving peers in order of arrival when the oldest are the likeliest
+to be dead. The node's own tests told both ends of every cut at once, so they could not show it.
+
+## What it missed
+
+A backup taken between the store's sync and the vault's, and put back after a wipe, could release a
+vote that the phone no longer remembered. That was found and fixed (`eb5a3ee`) outside the simulator,
+which by then had run about 9,000 seeds. Faults were spread evenly over ten phones, so four in a row
+on one disk hardly happened. It is now a planted bug. Giving seeds a victim, and a move that kills a
+phone between two syncs and copies its disk, still missed it in 5,000 seeds. Letting that move go on
+to wipe, wait and restore catches it. The simulator finds long sequences only if it is led to them,
+so a clean run says little about sequences that nobody thought of.
+
+The planted `lock-leavers-out` went unnoticed in 1,500 seeds, because newcomers were nearly always
+awake to copy the last saves. A move that lets them confirm and then sleep catches it.
+
+## Planted bugs
+
+`tools/planted_bugs.py --seeds 0..1500`. Seeds run in parallel, so this is the first to be reported.
+
+| Bug | Seed | Caught by |
+| --- | --- | --- |
+| `receipt-before-fsync` | 2 | `words`: it vouches for a fact that is not durable |
+| `acknowledge-at-two` | 3 | `durable` |
+| `base-without-receipts` | 32 | `durable` |
+| `skip-take-over` | 59 | `words` |
+| `trust-a-copied-vault` | 105 | `forward`: a log went back |
+| `sign-while-behind` | 167 | `words`: a closing names less than a receipt did |
+| `count-later-receipts` | 196 | `forward`: the same holdings show two states |
+| `forgotten-vote` | 202 | `words`: a vote fell |
+| `release-unremembered-words` | 207 | `words`: two statements with one version |
+| `one-receipt-a-guardian` | 584 | `forward`: the same holdings show two states |
+| `lock-leavers-out` | 825 | the calm: a recovery never ends |
+
+The script's first run "caught" several bugs with a seed that failed without them too. It now runs
+each failing seed on the sound build.
+
+## Wrong guesses
+
+- I expected safety bugs in agreement, and none turned up. The bugs were in sync and in what a phone
+  may do while it is behind.
+- The first failures were the checker's. It read disks with repair, so one rotten row hid every later
+  fact, and honest receipts looked false. Unnoticed rot now counts against the budget instead.
+- Other requirements were too strong, and were narrowed to the list under "What is not required": a
+  save made on top of hidden rot, an orphan of a device that came back, a newcomer lost before it
+  confirmed, and a save that the app would have forgotten in a block-level roll-back. Nodes at their
+  link limit are excused from falling silent, since their peers take turns.
+- I expected tampering relays and failed syncs to find the most. They found nothing. Small limits and
+  silent cuts found nearly everything.
