@@ -39,8 +39,8 @@ BUGS: dict[str, list[Edit]] = {
     "receipt-before-fsync": [
         Edit(
             "node/mod.rs",
-            "let mut commit = !self.is_relay();",
-            "let mut commit = self.own_journal().is_some();",
+            "if commit || !(waits || self.is_relay()) {",
+            "if commit || self.own_journal().is_some() {",
         )
     ],
     "acknowledge-at-two": [

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::slice::from_ref;
 
 use kinfold_core::{
-    DiskError, Error, Hash, Holders, Member, Operation, OperationId, OperationState, PeerKey,
+    Busy, DiskError, Error, Hash, Holders, Member, Operation, OperationId, OperationState, PeerKey,
     Result, Role,
 };
 
@@ -271,6 +271,9 @@ impl Job {
 
     fn members(&self, turn: &mut Turn<'_>, role: Role) -> Result<Vec<Member>> {
         let mut members = turn.node.status(turn.own_journal(&self.identity)?)?.members;
+        if members.is_empty() {
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
         members.retain(|member| member.role == role);
         Ok(members)
     }
