@@ -12,15 +12,15 @@ receipt. A device has decrypted and indexed every fact, under names in no order,
 `npm ci && npm run bench` in `benches/hypercore`, with Node 24, times Hypercore 11.39, which neither
 syncs nor indexes. At commit `27cd176`, ours ran before and after Hypercore, all at `nice -n -10`:
 
-| | Facts a second | Times Hypercore's best |
-| --- | --- | --- |
-| Hypercore, defaults | 4,800 | |
-| Hypercore, 512 blocks in flight | 6,400 | |
-| Guardian | 181,000 and 140,000 | 28 and 22 |
-| Device | 86,000 and 73,000 | 13 and 11 |
+| | Facts a second, load about 110 | Times Hypercore's best | At a load of about 60 | Times Hypercore's best |
+| --- | --- | --- | --- | --- |
+| Hypercore, defaults | 4,800 | | 5,600 | |
+| Hypercore, 512 blocks in flight | 6,400 | | 8,700 | |
+| Guardian | 181,000 and 140,000 | 28 and 22 | 184,000 and 192,000 | 21 and 22 |
+| Device | 86,000 and 73,000 | 13 and 11 | 78,000 and 118,000 | 9 and 14 |
 
-**The target is missed:** narrowly by a guardian, and by more than half by a device. Against
-Hypercore's defaults the guardian is at 29 to 38 times. With less load Hypercore's defaults did
+**The target is missed:** a guardian is at about 22 times a tuned Hypercore, and a device at about
+12. Against Hypercore's defaults the guardian is at 29 to 38 times. With less load those defaults did
 10,400 a second; ours has not been run beside it on a quiet machine.
 
 | What the profile showed | Change | Effect |
