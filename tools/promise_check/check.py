@@ -13,7 +13,7 @@ RELAY_BYTES_MAX = 256 << 20
 HARMS = ("wipe", "flip", "restore_data", "restore_home")
 # These codes say that nothing was saved. After any other failure, a save may have happened.
 NOT_SAVED = (2, 3, 4, 6)
-ORPHANED = "its device was removed"
+NEVER = "never be acknowledged"
 
 
 @dataclass(eq=False)
@@ -51,7 +51,7 @@ class Checker:
         self.writes: dict[tuple[str, str], list[Write]] = defaultdict(list)
         self.facts: dict[str, Write] = {}
         for call in self.calls["put"] + self.calls["delete"]:
-            if call["code"] not in NOT_SAVED or ORPHANED in call["error"]:
+            if call["code"] not in NOT_SAVED or NEVER in call["error"]:
                 write = Write(call, call["out"] and call["out"]["fact"])
                 self.writes[call["owner"], write.key].append(write)
                 if write.fact:
@@ -64,7 +64,7 @@ class Checker:
 
     def durable(self) -> Iterator[str]:
         for write in self.acknowledged:
-            if write.call["code"] in NOT_SAVED and "never" in write.call["error"]:
+            if NEVER in write.call["error"]:
                 yield f"{write} was acknowledged, after its client was told that it never would be"
             for span in self.events["no_quorum"]:
                 if span["start"] < write.call["start"] and write.acknowledged_s < span["end"]:
@@ -161,6 +161,10 @@ class Checker:
         for call in self.events["call"]:
             if call["code"] not in range(7):
                 yield f"{_where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
+        for event in self.events["untold"]:
+            # R14 lets a guardian whose facts exist nowhere catch up for ever.
+            if event["phase"] != "catching_up":
+                yield f"{_where(event)} is {event['phase']}, yet {event['owner']} counts on it"
         restored = {event["owner"] for event in self.events["restored"]}
         for owner in {event["owner"] for event in self.events["founded"]} - restored:
             yield f"{owner} was not restored"
@@ -255,7 +259,7 @@ class Checker:
 
     def _operations(self) -> Iterator[tuple[Entry, Entry]]:
         for call in self.answers["operations"]:
-            yield from ((call, operation) for operation in call["out"]["operations"])
+            yield from ((call, operation) for operation in call["out"].get("operations", []))
 
 
 def _where(entry: Entry) -> str:

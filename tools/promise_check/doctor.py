@@ -47,7 +47,7 @@ def fork_the_chain(record: Checker, _: list[Entry]) -> None:
 
 def let_losers_win(record: Checker, _: list[Entry]) -> None:
     for call in record.answers["operations"]:
-        for operation in call["out"]["operations"]:
+        for operation in call["out"].get("operations", []):
             operation |= {"state": "done", "prior": operation["prior"] or "none"}
 
 

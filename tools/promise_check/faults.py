@@ -10,6 +10,8 @@ from .nodes import Node, Phone, World, until
 from .owner import Owner
 
 HARMS = ("wipe", "flip", "restore_data", "restore_home")
+# A guardian that is still not active by then phones its owners, to be seated afresh.
+COMPLAIN_AFTER_S = 40
 
 
 class Faults:
@@ -44,9 +46,16 @@ class Faults:
         guardian = draw.choice(self.pool[half::2])
         self._harm(guardian, draw.choice(HARMS), draw)
 
+        harmed_s = self.world.record.now()
+
         def has_healed() -> bool:
-            phases = {held["phase"] for held in guardian.insist("status")["held"]}
-            return not phases & {"catching_up", "seat_lost", "halted"}
+            phases = {held["owner"]: held["phase"] for held in guardian.insist("status")["held"]}
+            failed = [o for o in self.owners if guardian.name in o.members]
+            failed = [owner for owner in failed if phases.get(owner.name) != "active"]
+            if self.world.record.now() > harmed_s + COMPLAIN_AFTER_S:
+                for owner in failed:
+                    owner.complaints[guardian.name] = phases.get(owner.name, "absent")
+            return not failed
 
         until(f"{guardian.name} heals", has_healed)
 
@@ -85,6 +94,7 @@ class Faults:
                 shutil.rmtree(node.home / "data", ignore_errors=True)
             if kind == "restore_home":
                 shutil.rmtree(node.home / "vault")
+                node.vault_restored_s = self.world.record.now()
             if kind.startswith("restore"):
                 for part in ("data", "vault") if kind == "restore_home" else ("data",):
                     if (backup / part).exists():

@@ -85,6 +85,7 @@ class Node:
     def __init__(self, world: "World", name: str, command: list[str]) -> None:
         self.world, self.name, self.home = world, name, world.folder / name
         self.is_gone = False
+        self.vault_restored_s = -1.0
         self.faulting = threading.RLock()
         self._command = [world.binary, *command]
         self._process: subprocess.Popen[bytes] | None = None

@@ -3,6 +3,7 @@
 import itertools
 import random
 import time
+from collections.abc import Callable
 from typing import Any
 
 from .nodes import Phone, World, until
@@ -17,6 +18,8 @@ class Owner:
         self.random = random.Random(f"{seed} {name}")
         self.devices: list[Phone] = []
         self.outsiders: list[Phone] = []
+        self.members: dict[str, Any] = {}
+        self.complaints: dict[str, str] = {}
         self._numbers = itertools.count()
 
     @property
@@ -68,9 +71,14 @@ class Owner:
         """Does what the manual asks for when a seat is lost."""
         members = self._members()
         for guardian in self.pool:
-            if members.get(guardian.name, {}).get("needs_seat"):
-                self._admit(guardian)
-                self._operate("guardians", "change", "--add", guardian.name)
+            phase = self.complaints.get(guardian.name)
+            if guardian.name in members and (phase or members[guardian.name]["needs_seat"]):
+                if phase and not members[guardian.name]["needs_seat"]:
+                    self.world.record.add(
+                        "untold", owner=self.name, node=guardian.name, phase=phase
+                    )
+                self._seat(guardian)
+            self.complaints.pop(guardian.name, None)
         for device in self.devices[1:]:
             if members.get(device.name, {}).get("needs_seat"):
                 self._remove(device)
@@ -103,8 +111,7 @@ class Owner:
         members = self._members()
         leaver = self.random.choice([one for one in self.pool[2:] if one.name in members])
         newcomer = next(one for one in self.pool if one.name not in members)
-        self._admit(newcomer)
-        self._operate("guardians", "change", "--add", newcomer.name, "--remove", leaver.name)
+        self._seat(newcomer, "--remove", leaver.name)
 
     def recover(self) -> None:
         """While the old devices go on saving, as a thief's would."""
@@ -163,11 +170,22 @@ class Owner:
         while len(self.outsiders) > 4:
             self.outsiders.pop(0).destroy()
 
-    def _operate(self, *words: str) -> None:
+    def _seat(self, guardian: Phone, *words: str) -> None:
+        """A newcomer that lost its vault after accepting never comes, so the owner cancels."""
+        asked_s = self.world.record.now()
+        self._admit(guardian)
+        change = ("guardians", "change", "--add", guardian.name, *words)
+        self._operate(*change, is_hopeless=lambda: guardian.vault_restored_s > asked_s)
+
+    def _operate(self, *words: str, is_hopeless: Callable[[], bool] = lambda: False) -> None:
         """Proposes, and phones the guardians until nothing is open."""
         self.lead.call(*words)
 
         def is_finished() -> bool:
+            if is_hopeless():
+                for one in self.lead.insist("operations")["operations"]:
+                    if one["state"] in ("queued", "proposed"):
+                        self.lead.call("operations", "cancel", str(one["operation"]))
             for request in (self.lead.call("requests") or {}).get("requests", []):
                 if request["subject"] != "recovery":
                     for guardian in self.pool:
@@ -190,6 +208,7 @@ class Owner:
             return bool(own["phase"] == "active")
 
         until(f"{self.lead.name} is active", is_active)
+        self.members = members
         return members
 
     def _new_phone(self, name: str = "") -> Phone:
