@@ -30,7 +30,8 @@ use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Config, Counters, Error, Event, Head, JournalId, LinkId, Output, Result, Time};
 
 /// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
-const RELAY_COMMIT_MS: u64 = 50;
+/// It does nothing else during a sync, so this must be long against a slow disk's.
+const RELAY_COMMIT_MS: u64 = 1_000;
 /// A phone syncs other phones' statements with its next real change, at the end of its wake, or
 /// after this long.
 const HEARSAY_COMMIT_MS: u64 = 10_000;

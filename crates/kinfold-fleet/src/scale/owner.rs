@@ -178,18 +178,18 @@ impl Host {
             let line = ledger.changes.get(&ward.person);
             line.is_some_and(|&line| ledger.operations[&(ward.person.seat(0), line)].fate.is_none())
         };
-        let mut answered = false;
         if self.layout.wards(place).iter().any(changing) {
-            for question in phone.questions().await? {
-                if matches!(
-                    (question.subject, question.answer),
-                    (Subject::Holders { .. }, Answer::Open)
-                ) {
-                    phone.answer(question.journal, question.id, true).await?;
-                    answered = true;
-                }
-            }
+            // A phone also sees the questions about its own identity, which are not for it.
+            let own = self.journal(place.person)?;
+            let approve = move |node: &mut kinfold::Node| {
+                let mut open = node.questions()?;
+                open.retain(|it| it.journal != own && it.answer == Answer::Open);
+                open.retain(|it| matches!(it.subject, Subject::Holders { .. }));
+                open.iter().try_for_each(|it| node.answer(it.journal, it.id, true))?;
+                Ok(!open.is_empty())
+            };
+            return Ok(phone.call(approve).await?);
         }
-        Ok(answered)
+        Ok(false)
     }
 }
