@@ -4,7 +4,7 @@
 
 A phone opens its store for each wake, reads about 60 rows, and often writes nothing. A test machine
 runs thousands of phones, so an idle wake must cost little CPU and no sync. A relay keeps one large
-store and commits every 50 ms. An import writes 100,000 small rows, or 50 MB of large ones.
+store and commits on a timer. An import writes 100,000 small rows, or 50 MB of large ones.
 
 ## Options
 

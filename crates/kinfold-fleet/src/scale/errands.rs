@@ -109,7 +109,13 @@ async fn help(
 ) -> anyhow::Result<()> {
     let journal = host.journal(place.person)?;
     if !host.post.ledger().links.contains_key(&place) {
-        let work = |phone: Phone| async move { unless_refused(phone.recovery_link(journal).await) };
+        let work = |phone: Phone| async move {
+            match phone.recovery_link(journal).await {
+                // It may have been invited by an owner who was lost before proposing the change.
+                Err(Error::Busy(_)) if place.seat == NEWCOMER => Ok(None),
+                result => unless_refused(result),
+            }
+        };
         let link = host.with(place, Need::Offline, work).await.context("giving a recovery link")?;
         host.post.publish(Note::Link(place, link)).await?;
     }
