@@ -4,7 +4,7 @@ use kinfold_fleet::hostile;
 
 #[test]
 fn the_promises_hold() {
-    let summary = hostile::run(0..120, |_, _| {});
+    let summary = hostile::run(0..200, |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     for kind in ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything"] {
         assert!(summary.counts.contains_key(kind), "no seed reached {kind}: {summary}");

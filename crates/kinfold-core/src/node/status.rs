@@ -130,9 +130,13 @@ impl Node {
 
     pub(super) fn phase(&self, journal: &Journal) -> Result<Phase> {
         let record = self.keeper.record(journal.id)?;
-        let recovering =
-            self.keeper.own().request().is_some_and(|request| request.journal() == journal.id);
-        Ok(match record.seat_in(&journal.epoch) {
+        let seat = record.seat_in(&journal.epoch);
+        // An invitation that it accepted earlier may seat it while its request is still open.
+        let recovering = self.keeper.own().request().is_some_and(|request| {
+            let added = record.device.ready && seat.is_some_and(|(_, key)| key != request.seat.key);
+            request.journal() == journal.id && !added
+        });
+        Ok(match seat {
             _ if record.retired => Phase::Removed,
             _ if recovering => Phase::Recovering,
             None if !record.lost.is_empty() && record.unseated.is_none() => Phase::SeatLost,

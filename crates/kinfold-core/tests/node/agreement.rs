@@ -297,3 +297,48 @@ fn a_device_that_comes_back_after_a_recovery_leaves_its_old_saves_orphans() {
     assert!(world.acked(OWNER, next));
     assert_eq!(world.call(OWNER, |node| node.save_state(&save)), Ok(SaveState::Orphaned));
 }
+
+#[test]
+fn a_phone_that_is_added_while_its_request_is_open_works_and_the_request_can_still_win() {
+    for wins in [false, true] {
+        let mut world = World::new(1);
+        world.put(OWNER, "note", b"hello");
+        let phone = world.enlist(OWNER, Role::Device, &[NEW])[0];
+        let recovery = world.recover(NEW, &[2, 3]);
+        world.propose(OWNER, Operation::AddDevice(phone));
+        world.run();
+        let save = world.put(NEW, "more", b"mine");
+        world.run();
+        assert!(world.acked(NEW, save) && !world.done(NEW, recovery));
+        if wins {
+            world.approve_all(&[4]);
+        } else {
+            world.call(NEW, |node| node.cancel(recovery)).unwrap();
+        }
+        let rotation = world.propose(NEW, Operation::Rotate);
+        world.run();
+        assert!(world.done(NEW, rotation) && world.done(NEW, recovery) == wins);
+        assert_eq!(world.settled(NEW, "note"), [b"hello"]);
+        assert_eq!(world.settled(NEW, "more"), [b"mine"]);
+    }
+}
+
+#[test]
+fn a_device_that_does_not_know_of_its_seat_is_not_locked_out_by_asking_to_recover() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.put(OWNER, "note", b"hello");
+    world.only(&[OWNER, 2, 3, 4]);
+    world.recover(SECOND, &[2]);
+    world.only(&[]);
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    let journal = world.journal;
+    let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+    let asked = world.call(OWNER, |node| node.recover(&link));
+    assert_eq!(asked.err(), Some(Error::Busy(Busy::CatchingUp)));
+    world.only(&ROSTER);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(world.settled(phone, "note"), [b"hello"]);
+    }
+}

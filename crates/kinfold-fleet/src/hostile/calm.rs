@@ -168,7 +168,7 @@ fn quiet(trial: &mut Trial<'_>) -> Result<()> {
     let (frames, most) = (trial.frames - before, IDLE_FRAMES_MAX * hosts(trial).len() as u64);
     // More phones than a node has room for keep taking turns.
     ensure!(
-        frames <= most || busy(trial) > busy_before,
+        frames <= most || (trial.plan.cramped && busy(trial) > busy_before),
         "{frames} frames were sent with nothing left to do"
     );
     Ok(())
@@ -205,9 +205,7 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
     let mut states = Vec::new();
     for (phone, sight) in sights {
         let name = trial.name(phone);
-        // A phone shows nothing while a request of its own is open, whatever seat it has.
-        let asks = trial.status(phone).is_some_and(|status| status.phase == Phase::Recovering);
-        if sound(phone) && !asks && members.iter().any(|member| member.name == name) {
+        if sound(phone) && members.iter().any(|member| member.name == name) {
             let Some(sight) = sight else { return Ok(Some(format!("{name} shows no view"))) };
             states.push((name, sight.view.epoch, sight.view.state));
         }

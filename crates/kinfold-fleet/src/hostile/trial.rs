@@ -149,15 +149,16 @@ impl<'a> Trial<'a> {
         let sight = self.world.call(phone, |node| {
             let view = node.view(journal)?;
             let values = view.device.then(|| actor::values(node)).transpose()?;
-            Ok((Sight { view, values }, node.status(journal)?.bytes))
+            let asks = node.recovery_progress().is_ok();
+            Ok((Sight { view, values }, asks, node.status(journal)?.bytes))
         });
         self.check()?;
-        let Some(Ok((sight, bytes))) = sight else { return Ok(None) };
+        let Some(Ok((sight, asks, bytes))) = sight else { return Ok(None) };
         self.record("view", phone, format_args!("{sight:?}"));
         let name = self.name(phone);
         self.bounded.holds(bytes).context(name.clone())?;
         if sight.values.is_some() && !self.forward.deceived.contains(&phone) {
-            Recovery::shown(phone, &self.plan, &self.ledger).context(name.clone())?;
+            Recovery::shown(phone, asks, &self.plan, &self.ledger).context(name.clone())?;
         }
         self.forward.shown(phone, &sight, &self.ledger).context(name)?;
         Ok(Some(sight))

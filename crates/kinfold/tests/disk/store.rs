@@ -127,12 +127,15 @@ fn reading_changes_no_file() {
 
 #[test]
 fn rewriting_rows_does_not_grow_the_files() {
-    let dir = tempdir().unwrap();
-    let mut store = open(dir.path());
-    for round in 0..200 {
-        store.put(&[round % 4], &pattern(round.into(), 128 << 10)).unwrap();
-        store.commit().unwrap();
-        assert!(length(&dir.path().join("store")) < 1 << 20);
-        assert!(length(&dir.path().join("store-wal")) < 17 << 20);
+    // Only a log of a few large commits may grow past 4 MiB.
+    for (row_bytes, log_bytes_max) in [(40 << 10, 5 << 20), (128 << 10, 17 << 20)] {
+        let dir = tempdir().unwrap();
+        let mut store = open(dir.path());
+        for round in 0..200 {
+            store.put(&[round % 4], &pattern(round.into(), row_bytes)).unwrap();
+            store.commit().unwrap();
+            assert!(length(&dir.path().join("store")) < 1 << 20);
+            assert!(length(&dir.path().join("store-wal")) < log_bytes_max);
+        }
     }
 }

@@ -50,6 +50,8 @@ impl Node {
 
     /// Stops waiting for an operation that has not won. Guardians who hold it may still commit it.
     pub fn cancel(&mut self, id: OperationId) -> Result<()> {
+        let phase = self.own_journal().map(|own| self.with(own, |node, held| node.phase(held)));
+        let recovering = phase.transpose()? == Some(Phase::Recovering);
         let operation = self.keeper.own().open.iter().find(|operation| operation.id == id);
         let operation =
             operation.ok_or_else(|| Error::NotFound(format!("operation {} is not open", id.0)))?;
@@ -57,7 +59,7 @@ impl Node {
             (OperationState::Committed(_), _) => {
                 return Err(Error::Refused("it has already won".into()));
             }
-            (_, Intent::Recover { .. }) => {
+            (_, Intent::Recover { .. }) if recovering => {
                 return Err(Error::Refused("only guardians can end a request".into()));
             }
             (OperationState::Queued, _) => "it was cancelled",
@@ -141,6 +143,11 @@ impl Node {
             self.set_state(id, OperationState::Proposed(last.state));
         }
         if epoch.device(request.seat.key).is_some() {
+            if !committed {
+                // It may have been ready in a seat that it was invited to.
+                let device = &mut self.keeper.record_mut(journal.id)?.device;
+                (device.ready, device.needs_base) = (false, true);
+            }
             self.set_state(id, OperationState::Committed(last.state));
             if self.keeper.record(journal.id)?.device.ready {
                 self.set_state(id, OperationState::Done(last.state));

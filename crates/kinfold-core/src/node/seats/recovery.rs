@@ -1,7 +1,7 @@
 //! Asking for a recovery (R12).
 
 use crate::node::Node;
-use crate::node::record::Intent;
+use crate::node::record::{Intent, Record};
 use crate::{Busy, Error, JournalId, OperationId, RecoveryLink, Request, Result, Role};
 
 impl Node {
@@ -40,6 +40,11 @@ impl Node {
         {
             return Err(Error::Refused("this phone is already a device of that identity".into()));
         }
+        // A device that lost only its data folder gets everything back without a recovery.
+        let refetches = |r: &Record| r.behind && r.device.ready && !r.seats.is_empty();
+        if self.keeper.record(link.journal).is_ok_and(refetches) {
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
         self.expect_seat(
             link.journal,
             Role::Device,
@@ -50,8 +55,10 @@ impl Node {
         self.refuse_all("a newer request replaced it");
         let seat = self.new_seat(link.journal)?;
         let request = Request::new(link, seat.clone(), self.keeper.secret(seat.key)?);
-        let record = &mut self.keeper.record_mut(link.journal)?.device;
-        (record.ready, record.needs_base, record.written) = (false, true, Vec::new());
+        let Record { device, invited, .. } = self.keeper.record_mut(link.journal)?;
+        (device.ready, device.written) = (false, Vec::new());
+        // A seat in the genesis, which an invitation may yet bring, can have no base.
+        device.needs_base |= invited.is_none();
         let intent = Intent::Recover {
             request: request.clone(),
             threshold: link.threshold,

@@ -61,14 +61,22 @@ impl Recovery {
         Ok(())
     }
 
-    /// A phone that was never added shows nothing until a recovery of its own is done.
-    pub(in crate::hostile) fn shown(phone: HostId, plan: &Plan, ledger: &Ledger) -> Result<()> {
+    /// A phone that was never added shows nothing until a recovery of its own is done, nor while
+    /// it `asks` for another.
+    pub(in crate::hostile) fn shown(
+        phone: HostId,
+        asks: bool,
+        plan: &Plan,
+        ledger: &Ledger,
+    ) -> Result<()> {
         let seats = |entry: &Entry| match &entry.call {
             Call::AddDevice { device } => *device == plan.names[phone],
-            Call::Recover { .. } => entry.phone == phone && entry.outcome == Some(Outcome::Done),
+            Call::Recover { .. } => {
+                !asks && entry.phone == phone && entry.outcome == Some(Outcome::Done)
+            }
             _ => false,
         };
-        let seated = plan.devices.contains(&phone) || ledger.0.values().any(seats);
+        let seated = (!asks && plan.devices.contains(&phone)) || ledger.0.values().any(seats);
         ensure!(seated, "promise 4: it shows data, but its recovery is not done");
         Ok(())
     }
