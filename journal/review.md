@@ -1,0 +1,70 @@
+# An independent review of the core
+
+The simulators crash, cut and corrupt, but every phone in them runs honest software. So
+`kinfold-core` was read from end to end by someone who had not written it, asking what a stolen
+device, one guardian or a relay can *sign or send*, and whether the manual's claims survive that.
+
+## What was looked for
+
+Lost acknowledged data, a wrong or backward view, a second commit, a blocked recovery, a leaked key,
+a panic or a `Disk` error from a peer's input, and growth without a bound. The reading found no
+second commit, backward view, key leak, panic or `Disk` error. That is an argument, not a proof.
+
+## What was found
+
+Each row has a test that failed before its fix, in `src/journal/tests/liars.rs` or `tests/node`.
+
+| Who | Could | Because | Now |
+| --- | --- | --- | --- |
+| Thief | **Void every recovery request**, with one automatic commit each. | Used seat keys and phone keys shared one table. A seat's own key must consent, but its phone key is any 32 bytes: so name the request's key. | Two tables. |
+| Thief | **Deal again and again with no new yes**, on the device that made the last guardian change. Each deal voids all requests, and can wrap junk in place of the data keys. The same for compactions. | A yes outlasts the prior state, and also outlasted its own win. | Replicas refuse a question that has won. |
+| Thief | Fill all 768 branches at once, so that a recovered device could never write its base. | While a closing waited for one head of a log, any fork of that log could use the reserve. | Only holders and a phone's own relays may use it for that. |
+| Thief with a yes | Name the logs of a device still to come in a compaction, so that a lying peer could strip its later saves. | Nothing checked the seats. | Refused. |
+| Replaced guardian | **Stop the journal for good**, years later. | It still has its key, and two closings for any old epoch stopped a replica. | Only a current guardian, or a real second commit, does. |
+| Anyone | Hand in statements with no access. That was the replaced guardian's way in. | The closings of a rival commit were stored before the commit was checked. | It is checked first. |
+| Any member or relay | Keep a phone from fetching from anyone else. | An empty `Facts` message counted as progress, and a phone pulls from one peer at a time. | While another peer has an offer, only new facts count. |
+| Guardian | Add 768 rows a message, outside every quota. | A closing that was signed again left its awaited heads behind. | They go with it. |
+| Guardian and device, or a stranger on a relay | Store any number of proposals, which are all read into memory together. | An approval lifts a device's quota, and approvals can be changed. | 176 in an epoch. |
+| Nobody | Make a device's flush fail, before it could replace its key. | It owed a base and had used up its logs. | It leaves the base to its next key. |
+
+The first two are one mistake: a check was added for the case in mind, and its neighbour was not
+tried. Consent was added so that a thief could not seat a request's key, and the phone key was left.
+
+## Were failing checks loosened?
+
+Every change that removed a line from an existing test or checker, up to `69bb98c`, was read.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `fbfa1b1` | A seated phone with an open request need not show a view. | **Hid a real fault. Restored.** An invited phone that also asked to recover was locked out of its data. With the check back, seed 3427 found a wiped device locked out in the same way. The first now works while its request is open, and the second is answered `busy`. |
+| `cfc4095` | The fixed seeds went from 200 to 120, with no reason given. | **Restored.** They pass. |
+| `b6b3789` | A phone that had ever been a device could show data during its recovery. | **Restored**, except for a phone that is also being added. |
+| `b6b3789` | One `busy` anywhere excused endless chatter. | **Narrowed** to the seeds with cramped limits. |
+| `381bd68` | The bound on SQLite's log went from 5 to 17 MiB. | The store's rule changed on purpose, but its 4 MiB half lost its test. **Both are tested now.** |
+| `b6b3789` | Saves may wait and views differ under a small quota. A device put back at block level is not checked. | Only in newly added kinds of seed. Kept. |
+| `b6b3789` | Bytes are checked against 11 quotas, and no longer against `total_bytes_max`. | The old limit was never neared, and the reserve may pass it. Kept, and the manual says so. Nothing checks a relay's bytes there. |
+| `b6b3789` | Which recoveries and guardian changes may wait. | Stricter, except that a guardian harmed twice counts as unseated. Kept. |
+| `b6b3789`, `fbfa1b1` | Saves of a device that was seated twice may stay pending. | They are orphans by R11, and a fresh save must still be acknowledged. Kept. |
+| `b6b3789`, `cfc4095` | Phones do not wake in turn with a pruning relay or a queue of 20 rotations. | New kinds of seed. Kept. A refill with no two phones awake is not covered there. |
+| `52adc19` | Ground truth ignores unnoticed rot. | Looser, but right: the fact was durable when the receipt was given. Kept. |
+| `bc57343`, `319b9bc` | The full search with one liar moved to the wide runs, and six ballots became five. | For time, and stated in [agreement-model-check.md](agreement-model-check.md). CI only samples the liars. |
+| `6884ff2` | A file past the quota, in place of a stream. | Asserts more, on another path. |
+| `3803e78`, `6a11c16`, `5ac7de2`, `a3350f9`, `18cbd70` | Set-up and sharper assertions. | As strict. |
+| `e14b7b0`, `eb5a3ee`, `3b61a55`, `ed6a3fd`, `e01d6b5` | Signatures, layout and new moves. | No check changed. |
+
+After the fixes, seeds 0 to 4,999 pass under the restored checks.
+
+## What is left
+
+These were argued and not reproduced. [guarantees.md](../docs/guarantees.md) states each.
+
+- A thief with altered software and a hundred commits or more can use up the branches or the reserve.
+  With one lying guardian it is quick. The cure is to let a recovery discard branches that no quorum
+  of closings names, which changes R2 and needs a model check.
+- A yes names a guardian set, not its deal, so it can be misused once before it has won.
+- A cancelled compaction still lets a peer pass its bodies as dropped. Replicas share no clock by
+  which to tell whether it was cancelled in time.
+- A stopped journal has no way on, and a replaced guardian can stop a replica that is far behind.
+- Statements do not count toward a relay's disk bounds. One made-up identity can hold 66 MiB of proposals.
+- A guardian that signs a smaller receipt than its last makes old and new replicas differ.
+- No simulated phone lies. Both of the worst faults needed one that does.
