@@ -1,0 +1,111 @@
+# Checking the promises from outside
+
+The hostile simulator and `tools/check_history.py` were the only judges of the promises. The first
+was written beside the code and never starts the program. The second sees only what the fleet's
+actor reports. So this check was written from the manual, and sees only what a user sees.
+
+```sh
+cargo build --release -p kinfold-cli
+python3 -m tools.promise_check --seed 1 --seconds 60    # 2 to 3 minutes, about 2 GB in $TMPDIR
+python3 tools/odd_scripts.py --seeds 1 200              # add --real for `fleet run`
+```
+
+## What is promised, and what would refute it
+
+| Promise | A violation in the record |
+| --- | --- |
+| Acknowledged means durable | A save begun and acknowledged while two guardians were in reach, or after its device's removal was done. An acknowledged value that cannot be read after the disaster. |
+| One state, never backward | A settled list that lacks what that phone had shown or reported, unless a later write may have replaced it. A replaced value that returns. Bytes that nobody saved. A falling epoch. Devices that still differ once it is calm. |
+| One commit for each prior state | Two proposals on one prior state in any phones' chains. Two operations done on one. One both done and refused. |
+| Recovery is whole or refused | A recovered phone's first or last list lacks an acknowledged save. A read before it is done. Two winners from one link. A phone with two yeses that holds one fact. |
+| Bounded memory | A peak of over 64 MiB in a phone, or 256 MiB in a relay. |
+| Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, or a failed guardian that its owner still counts on. |
+
+## Method
+
+Two relays, six guardians and three owners with two devices each run as `kinfold relay` and
+`kinfold serve`. Each phone reaches each relay through a wire of its own, which can swallow bytes.
+Twelve threads put, delete, list and get through the client, and one call in ten comes from a
+removed device or an unfinished recovery. Each owner meanwhile races rotations, swaps devices and
+guardians, and is recovered while its old devices go on saving. Every recovery has two rivals, and
+a third phone with only two yeses.
+
+Any node may be killed, paused or cut off at any time. At most two guardians at once, and any
+device or relay, are wiped, bit-flipped or put back from a backup of the data folder or the home.
+
+The disaster comes mid-save and mid-rotation, with two other guardians cut off so that the newest
+saves have as few holders as possible. It destroys every device and two guardians, and wipes both
+relays. The owners then recover, and read back every value.
+
+`odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
+5 up to 5 of 9, clocks 30 years out, and 0 to 3 relays. After `check_history.py` it asks what that
+does not: has everything ended that can? There were also 70 scripts made by hand, half malformed.
+
+## Can it fail?
+
+- A run that passes then has eight lies told in its own record, and fails unless each is caught.
+- A build that acknowledges at two guardians gave 85 violations of the first promise in 30 s. Its
+  two final recoveries also never ended, which was not looked into.
+
+## Runs
+
+On one 32-core Linux VM, shared and often at a load of 100 to 700. Faults last 60 s, with three
+identities, unless noted. Memory is the largest phone's and relay's peak.
+
+| Build | Seed | Calls | Acknowledged | Commits | Recoveries | MiB | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a825a8e | 1, 40 s | 5,468 | 950 | 39 | 9 | 23, 82 | 7 (no violation) |
+| a825a8e | 2, 40 s | 4,234 | 891 | 38 | 6 | 26, 90 | 1 |
+| a825a8e | 3 | 5,608 | 1,257 | 66 | 5 | 24, 93 | 1 |
+| a825a8e | 4 | 4,517 | 868 | 40 | 6 | 23, 72 | |
+| a825a8e | 5 | 6,514 | 1,350 | 49 | 8 | 24, 89 | 7 (no violation) |
+| 0301665 | 6, a 100 MiB value | stopped at the stall | | | | | 9 |
+| 0301665 | 7, 150 s | stopped at the stall | | | | | 10 |
+| 0301665 | 8, two identities | 4,681 | 745 | 40 | 7 | 26, 74 | |
+| 4faf5ec | 2 | 10,649 | 2,506 | 76 | 12 | 26, 95 | |
+| 4faf5ec | 3 | 23,735 | 5,343 | 215 | 21 | 26, 100 | 10, 12 |
+| 4faf5ec | 6, a 100 MiB value | stopped at the stall | | | | | 10, 11 |
+| 4faf5ec | 9 | 10,833 | 2,332 | 79 | 13 | 26, 100 | |
+| cfbc93c | 12, a 100 MiB value | 11,004 | 2,400 | 86 | 9 | 39, 94 | 10, 12 |
+| cfbc93c | 13 | 11,739 | 2,676 | 102 | 12 | 25, 94 | 10 |
+
+Fleet scripts: 1,900 random ones in `sim` and 12 in `run`. Five met finding 8, and the rest were
+clean. The well-formed hand-made ones ran in both, with 2 relays and with none, and got the same
+answers in both.
+
+## Findings
+
+No acknowledged value was lost, no view went backward and no prior state had two commits. What
+broke was what owners are told, and what they wait for.
+
+| | Finding | State |
+| --- | --- | --- |
+| 1 | A removed device was told that its save would "never be acknowledged", and the recovered phone then showed it as acknowledged. | Fixed: it says that it cannot know. |
+| 2 | A script that went from 5 guardians to 7 could never go back to 5. | Fixed. |
+| 3 | A second `recover` on a phone, with enough approvers, waits behind a first with too few. | Left: operations queue. |
+| 4 | Steps on a lost phone get no event, not `refused`. | Left: no client is there to answer. |
+| 5 | Scripts were refused for an empty window, an identity before its phones, `10.0` bytes or a repeated approver. | The first is fixed. The rest stay errors. |
+| 6 | R14 let a wiped device save while catching up, but it answers `busy`. | The manual is fixed. |
+| 7 | Two of 15 final recoveries stood still for about 20 s, with every needed phone online. | Cut to 10 s at most. |
+| 8 | A device that is removed and added again while offline saves under its old seat, and those saves stay orphans. | Documented. |
+| 9 | A guardian change waits for ever, without saying for whom, if a newcomer loses its vault after accepting. | Open. Cancel it, as the check now does. |
+| 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Open. |
+| 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | Open. |
+| 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Open. |
+
+## Where the checks were wrong
+
+- An operation behind a recovery that has too few approvers never ends. That is the queue of the
+  script format, so `odd_scripts.py` allows it. It also allows the orphans of finding 8.
+- `check_history.py` takes guardian changes to win in line order, but two devices' changes need
+  not (once in 400 scripts). `odd_scripts.py` counts those holders again. It also takes any read on
+  a phone whose recovery was refused for an early one, so such phones are not added later.
+- At first a guardian that said `removed` counted as healed. That hid finding 10 and let three
+  guardians fail at once, and the stall that followed is what showed it.
+
+## Not covered
+
+A power loss, since `kill -9` keeps what the kernel has. Lying peers, compaction, full disks and
+waiting periods. Phones that dial each other, except in fleet scripts. Memory is checked against a
+fixed bound for minutes, which shows no slow growth. A seed fixes the draws but not the timing, so
+a failed run keeps its folder, and `--record FILE` checks it again.
