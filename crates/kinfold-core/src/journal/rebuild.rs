@@ -20,6 +20,14 @@ pub(crate) struct Kept<'a> {
 impl Kept<'_> {
     pub const ALL: Self = Self { chain: u64::MAX, rest: Some(&|_| true) };
     pub const COMMITS: Self = Self { chain: u64::MAX, rest: None };
+
+    /// A commit carries its closings, so one that must not be kept takes the commit with it.
+    fn has_all_closings(&self, beginning: &Beginning) -> bool {
+        match (beginning, self.rest) {
+            (Beginning::Commit(commit), Some(keeps)) => commit.closings.iter().all(keeps),
+            _ => true,
+        }
+    }
 }
 
 impl Journal {
@@ -32,6 +40,7 @@ impl Journal {
             while let number = journal.root.chain
                 && number < kept.chain
                 && let Some(next) = rows.get(&beginning(number))?
+                && kept.has_all_closings(&next)
                 && journal.offer_beginning(rows, number, &next, || new)? == Verdict::Stored
             {
                 journal.news.clear();

@@ -8,6 +8,7 @@ use super::{Node, Totals};
 use crate::crypto::Rng;
 use crate::journal::{Journal, Kept};
 use crate::rows::{RowKey, Rows, STORE_VERSION, Table, missing};
+use crate::statement::Section;
 use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
 
 impl Node {
@@ -143,8 +144,11 @@ impl Node {
     /// never left. The phone has since said other things, so they must never leave.
     fn unsay(&mut self, journal: &mut Journal) -> Result<()> {
         let (record, mut forgot) = (self.keeper.record(journal.id)?, false);
-        for item in &journal.root.recent {
-            forgot |= record.forgot(&self.rows.need(&journal.slot_key(item.slot))?);
+        // A late closing may be of any epoch.
+        for section in (0..=Section::of(journal.root.chain).0).map(Section) {
+            for item in journal.items(&mut self.rows, section)? {
+                forgot |= record.forgot(&self.rows.need(&journal.slot_key(item.slot))?);
+            }
         }
         if forgot {
             // A later commit may rest on one of them. Peers supply it again if it does not.
@@ -166,10 +170,9 @@ impl Node {
         let device = &mut record.device;
         let current: Vec<_> =
             device.written.iter().filter(|h| h.log.stream == device.stream).copied().collect();
-        if journal.find_all(&mut self.rows, &current)?.is_none() {
-            device.stream = device.stream.wrapping_add(1);
-            device.unsure = true;
-        }
+        device.unsure |= journal.find_all(&mut self.rows, &current)?.is_none();
+        // Even if nothing seems to be missing: a lost folder may hold facts that the vault never knew.
+        device.stream = device.stream.wrapping_add(1);
         self.redraft(journal)?;
         self.catch_up(journal)
     }

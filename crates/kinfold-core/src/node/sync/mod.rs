@@ -89,7 +89,7 @@ struct Channel {
     paused: bool,
     /// Statements may have been missed, so compare again once the facts are in.
     incomplete: bool,
-    /// The peer has said `Full`.
+    /// The peer cannot serve as a mailbox: it has said `Full`, or denied a request.
     full: bool,
 }
 
@@ -197,6 +197,16 @@ impl Node {
             }
             Message::Denied => {
                 channel.declined = true;
+                // A requester whose mailbox lacks the journal can learn its fate only from the guardians.
+                if self
+                    .keeper
+                    .own()
+                    .request()
+                    .is_some_and(|request| request.journal() == journal.id)
+                {
+                    channel.full = true;
+                    self.due.insert(journal.id);
+                }
                 self.abandon_pull(journal, link)
             }
             Message::Busy { retry_ms } => {
