@@ -14,17 +14,17 @@ changed while the checker was being written. Opening is cheap beside the signatu
 **Watch the wire as well as the answers.** A forgotten vote makes a second commit only with a rival,
 a split, a wipe and the right order of wakes, and a trial has 1.5 commits. So a sixth checker reads
 each guardian's statements as they first leave. It catches five of the eleven planted bugs, all within
-about 200 seeds. I did not measure how long the five promise checkers would need alone.
+1,000 seeds. I did not measure how long the five promise checkers would need alone.
 
-**Real cryptography, at a price.** The aim was 0.1 CPU seconds a seed. It is 0.14 to 0.19 on a busy
+**Real cryptography, at a price.** The aim was 0.1 CPU seconds a seed. It is 0.12 to 0.19 on a busy
 machine, and the profile is 71% Ed25519 and BLS. Remembering which signatures had been
 verified would have met the aim. It would also put a bypass in the core, so it was not built.
 
 **A fault budget that moves.** Choosing two frail guardians at the start is simple, but then a third
 is never wiped. Instead a phone counts as failed until its disk shows that it has caught up.
 
-**Require progress too.** Every bug below but one broke no promise: the system
-only stopped. They were found by requiring that everything finishes.
+**Require progress too.** All but two of the bugs below broke no rule of safety:
+the system only stopped. They were found by requiring that everything finishes.
 
 ## Bugs found
 
@@ -42,9 +42,21 @@ Each has a test in `crates/kinfold-core/tests/node` that fails without its fix, 
 | * A full mailbox that waited for a base never said `Full`, so phones did not go round it. | A full relay and a removal. | Say it at the end of the pull. |
 | * A phone with an open recovery request could accept a device seat, and then showed nothing. | A recovery that is given up for pairing. | The invitation is refused, with the reason. |
 | **A device that a recovery had removed adopted its old saves when it was added again.** They were then acknowledged, though the recovery had not restored them. No data was lost, but promise 4 was false as stated. | A recovery, saves on the old device, then adding it back. 1 seed in 4,000. | Only a seat that was replaced directly is adopted. |
+| **A guardian sent two different closings for one epoch (R9, R13).** A copy from between the store's sync and the vault's held a commit made with a closing that the vault never saw. Restoring it dropped that closing but kept the commit, which carries it. Both named the same proposal, but not necessarily the same facts. | A crash between two syncs, a copy, a wipe, a second closing, a restore. 1 seed in 70,000. | A commit that carries a forgotten closing is dropped and fetched again. |
+| Such a copy could hold a device's fact that the vault never saw. Fetched again later, it looked like proof of a stale vault, and cost the seat. | The same, then a second wipe. | A device starts a fresh log whenever its folder went back. |
+| The loser of a recovery never heard of it if its mailbox lacked the journal. | A full relay. 1 seed in 70,000. | A requester that is denied dials the guardians. |
 
 Three of these are one mistake: serving peers in order of arrival when the oldest are the likeliest
 to be dead. The node's own tests told both ends of every cut at once, so they could not show it.
+
+## The long runs
+
+Each was of `kinfold fleet hostile --seeds 0..100000`, in ten parts, and was started again after a fix.
+
+| Commit | Seeds run | Failures |
+| --- | --- | --- |
+| `e01d6b5` | over 70,000 | 2, both in the actor: it reported a save before a finished recovery, and it took every guardian for a newcomer on a wiped device |
+| `66385df` | 70,000 | 4, after the move that leads through a torn copy was added: the last three bugs above, one of them probably twice |
 
 ## What it missed
 
@@ -61,34 +73,37 @@ awake to copy the last saves. A move that lets them confirm and then sleep catch
 
 ## Planted bugs
 
-`tools/planted_bugs.py --seeds 0..1500`. Seeds run in parallel, so this is the first to be reported.
+`tools/planted_bugs.py --seeds 0..2500` at `66385df`. Seeds run in parallel, so each is the first to
+be reported, and not always the lowest.
 
 | Bug | Seed | Caught by |
 | --- | --- | --- |
-| `receipt-before-fsync` | 2 | `words`: it vouches for a fact that is not durable |
-| `acknowledge-at-two` | 3 | `durable` |
-| `base-without-receipts` | 32 | `durable` |
-| `skip-take-over` | 59 | `words` |
-| `trust-a-copied-vault` | 105 | `forward`: a log went back |
-| `sign-while-behind` | 167 | `words`: a closing names less than a receipt did |
-| `count-later-receipts` | 196 | `forward`: the same holdings show two states |
-| `forgotten-vote` | 202 | `words`: a vote fell |
+| `receipt-before-fsync` | 0 | `words`: it vouches for a fact that is not durable |
+| `acknowledge-at-two` | 2 | `durable` |
+| `trust-a-copied-vault` | 2 | `forward`: a log went back |
+| `sign-while-behind` | 32 | `words`: a closing names less than a receipt did |
+| `base-without-receipts` | 50 | `forward`: the same holdings show two states |
+| `skip-take-over` | 148 | `words` |
 | `release-unremembered-words` | 207 | `words`: two statements with one version |
-| `one-receipt-a-guardian` | 584 | `forward`: the same holdings show two states |
-| `lock-leavers-out` | 825 | the calm: a recovery never ends |
+| `forgotten-vote` | 854 | `words`: a vote fell |
+| `one-receipt-a-guardian` | 1183 | `forward`: the same holdings show two states |
+| `count-later-receipts` | 1358 | `forward`: the same holdings show two states |
+| `lock-leavers-out` | 1677 | the calm: a recovery never ends |
+
+Six need more than the 120 seeds that the test suite runs.
 
 The script's first run "caught" several bugs with a seed that failed without them too. It now runs
 each failing seed on the sound build.
 
 ## Wrong guesses
 
-- I expected safety bugs in agreement, and none turned up. The bugs were in sync and in what a phone
-  may do while it is behind.
+- I expected safety bugs in the ballots, and none turned up. The bugs were in sync, and in what a
+  phone may do when its data folder has gone back.
 - The first failures were the checker's. It read disks with repair, so one rotten row hid every later
   fact, and honest receipts looked false. Unnoticed rot now counts against the budget instead.
 - Other requirements were too strong, and were narrowed to the list under "What is not required": a
   save made on top of hidden rot, an orphan of a device that came back, a newcomer lost before it
   confirmed, and a save that the app would have forgotten in a block-level roll-back. Nodes at their
   link limit are excused from falling silent, since their peers take turns.
-- I expected tampering relays and failed syncs to find the most. They found nothing. Small limits and
-  silent cuts found nearly everything.
+- I expected tampering relays to find the most. Tampering found nothing. Small
+  limits, silent cuts and torn copies found nearly everything.

@@ -325,3 +325,63 @@ fn a_device_that_has_used_up_its_logs_outlives_a_removal_and_replaces_its_key() 
     world.run();
     assert!(world.acked(OWNER, save));
 }
+
+#[test]
+fn a_closing_that_a_crash_kept_from_the_vault_does_not_leave_inside_a_commit() {
+    let mut failures = 0;
+    for after in 0..12 {
+        let mut world = World::new(1);
+        world.only(&[OWNER]);
+        world.propose(OWNER, Operation::Rotate);
+        world.wake(&[OWNER, 2, 3, 4, 2, 3, 4]);
+        world.only(&[]);
+        let (journal, error) = (world.journal, DiskError::Failed("power".into()));
+        let fault = Fault { point: Point::Sync, after, error, lands: false };
+        world.peers[2].disk.set_fault(Some(fault));
+        world.peers[2].backs_off = true;
+        world.wake(&[2]);
+        world.only(&[]);
+        world.peers[2].disk.set_fault(None);
+        let backup = world.peers[2].disk.snapshot();
+        failures += usize::from(!world.peers[2].failures.is_empty());
+        world.peers[2].disk.wipe();
+        world.restart(2);
+        world.wake(&[2]);
+        assert_eq!(world.view(2).unwrap().epoch, 1);
+        world.only(&[]);
+        world.peers[2].disk.restore_data(&backup);
+        world.restart(2);
+        world.peers[PHONES].disk.wipe();
+        world.restart(PHONES);
+        world.wake(&[2]);
+
+        let said = world.frames.iter().flat_map(|(.., frame)| tap::said(frame, journal));
+        let closings = said.filter(|said| matches!(said.word, tap::Word::Closing(..)));
+        let closings: std::collections::BTreeSet<_> =
+            closings.map(|s| (s.author, s.version)).collect();
+        assert_eq!(closings.len(), 3, "after {after}: {closings:?}");
+    }
+    assert!(failures >= 2);
+}
+
+#[test]
+fn a_fact_that_a_crash_kept_from_the_vault_does_not_cost_the_seat() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let error = DiskError::Failed("power".into());
+    let fault = Fault { point: Point::Sync, after: 1, error, lands: false };
+    world.peers[SECOND].disk.set_fault(Some(fault));
+    world.peers[SECOND].backs_off = true;
+    assert!(world.call(SECOND, |node| node.put(&"note".into(), b"hello")).is_err());
+    let backup = world.peers[SECOND].disk.snapshot();
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.peers[SECOND].disk.restore_data(&backup);
+    world.restart(SECOND);
+    world.wake(&[SECOND]);
+    world.only(&[]);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.only(&ROSTER);
+    assert_eq!(world.status(SECOND).phase, Phase::Active);
+}

@@ -97,3 +97,18 @@ fn a_member_that_vanished_does_not_hold_up_a_refill() {
     world.run_for(10_000);
     assert_whole(&mut world, SECOND);
 }
+
+#[test]
+fn the_loser_of_a_recovery_hears_of_it_though_its_mailbox_is_full() {
+    let mut world = World::new(1);
+    world.only(&GUARDIANS);
+    let loser = world.recover(SPARE[0], &[2]);
+    world.recover(SPARE[1], &[2, 3, 4]);
+    world.run();
+    world.only(&[]);
+    world.peers[RELAY].config.limits.total_bytes_max = 0;
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    assert!(matches!(world.operation(SPARE[0], loser), kinfold_core::OperationState::Refused(_)));
+}
