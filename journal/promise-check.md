@@ -66,11 +66,17 @@ identities, unless noted. Memory is the largest phone's and relay's peak.
 | 4faf5ec | 3 | 23,735 | 5,343 | 215 | 21 | 26, 100 | 10, 12 |
 | 4faf5ec | 6, a 100 MiB value | stopped at the stall | | | | | 10, 11 |
 | 4faf5ec | 9 | 10,833 | 2,332 | 79 | 13 | 26, 100 | |
+| cfbc93c | 10 | 9,565 | 2,299 | 76 | 10 | 25, 96 | |
+| cfbc93c | 11 | stopped at the stall | | | | | 10, 13 |
 | cfbc93c | 12, a 100 MiB value | 11,004 | 2,400 | 86 | 9 | 39, 94 | 10, 12 |
 | cfbc93c | 13 | 11,739 | 2,676 | 102 | 12 | 25, 94 | 10 |
+| 82b1850 | 1 | 9,643 | 2,236 | 70 | 13 | 26, 96 | 10 |
+| 82b1850 | 14 | 8,455 | 1,996 | 71 | 8 | 26, 95 | |
+| 82b1850 | 15 | 13,963 | 3,400 | 120 | 14 | 27, 96 | 10 |
+| 82b1850 | 16 | 13,869 | 3,215 | 119 | 13 | 27, 100 | 10 |
 
-Fleet scripts: 1,900 random ones in `sim` and 12 in `run`. Five met finding 8, and the rest were
-clean. The well-formed hand-made ones ran in both, with 2 relays and with none, and got the same
+Fleet scripts: 2,100 random ones in `sim` and 12 in `run`. Five left the orphans of finding 8, and
+the rest were clean. The well-formed hand-made ones ran in both, with 2 relays and with none, and got the same
 answers in both.
 
 ## Findings
@@ -92,6 +98,9 @@ broke was what owners are told, and what they wait for.
 | 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Open. |
 | 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | Open. |
 | 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Open. |
+| 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Open. |
+
+While finding 10 is open, about half of all seeds fail on it.
 
 ## Where the checks were wrong
 
