@@ -39,5 +39,6 @@ the page cache. The runs use both, and say which.
 - The copies of partners' logs were never synced, on the argument that they can be copied again.
   After a real power loss, hosts needed them before the copying had begun, and exited. `kill -9` on
   one machine had not shown this, because it keeps the page cache.
-- An identity that was recovered on a host that is then destroyed is not recovered a second time.
-  Its facts are audited on its guardians only.
+- An identity that had been recovered on a host that was then destroyed was not recovered again, and
+  a recovery waited for ever for the link of a guardian who had been invited but never seated. Both
+  showed as a few facts audited but not restored, which is why the report prints both counts.

@@ -8,7 +8,7 @@ use kinfold::{Error, Phone, Scope};
 
 use super::host::{Host, Stage};
 use super::layout::{
-    ALL_GUARDIANS, DEVICES, GUARDIANS, NEW_GUARDIANS, NEWCOMER, Person, Place, RESCUERS, THRESHOLD,
+    ALL_GUARDIANS, DEVICES, GUARDIANS, NEW_GUARDIANS, NEWCOMER, Person, Place, RIVALS, THRESHOLD,
 };
 use super::ledger::{Batch, FactPrefix, Fate, Kind, Ledger, Mark, Note, lines_from, prefix};
 use super::phones::Need;
@@ -60,7 +60,7 @@ pub fn total(host: &Host) {
         }
     }
     for ((place, _), operation) in &ledger.operations {
-        if host_of(host, &ledger, *place) != Some(me) {
+        if ledger.rescuers.get(place).map_or_else(|| host.layout.host(*place), |&at| at) != me {
             continue;
         }
         let figures = phases.entry(operation.phase).or_default();
@@ -114,13 +114,6 @@ fn total_batch(figures: &mut PhaseFigures, batch: &Batch, keeps_roster: bool) {
     ] {
         figures.waits.entry(wait).or_default().record(wait_ms, facts);
     }
-}
-
-fn host_of(host: &Host, ledger: &Ledger, place: Place) -> Option<u8> {
-    let Some(rival) = place.seat.checked_sub(RESCUERS.start) else {
-        return Some(host.layout.host(place));
-    };
-    ledger.recoveries.get(&place.person)?.get(usize::from(rival)).copied()
 }
 
 fn acknowledged(ledger: &Ledger, person: Person) -> impl Iterator<Item = &Batch> {
@@ -197,9 +190,10 @@ fn check_agreement(host: &Host, stage: Stage, ledger: &Ledger) {
             meter.violation(format!("{} has two commits on {prior}", host.layout.name(*person)));
         }
     }
-    for (&person, _) in ledger.recoveries.iter().filter(|&(&it, _)| checks(host, ledger, it)) {
+    let firsts = ledger.rescuers.keys().filter(|place| place.seat == RIVALS[0]);
+    for person in firsts.map(|place| place.person).filter(|&it| checks(host, ledger, it)) {
         let fates: Option<Vec<_>> =
-            RESCUERS.map(|it| ledger.recovery_fate(person.seat(it))).collect();
+            RIVALS.iter().map(|&seat| ledger.recovery_fate(person.seat(seat))).collect();
         let Some(fates) = fates else { continue };
         meter.count(stage.number, Count::RivalriesAudited, 1);
         let won = fates.iter().filter(|&&fate| fate != Fate::Refused).count();
@@ -217,9 +211,8 @@ fn checks(host: &Host, ledger: &Ledger, person: Person) -> bool {
 /// The rescuers on this host whose recovery is done.
 fn winners(host: &Host) -> Vec<Place> {
     let ledger = host.post.ledger();
-    let rescuers = ledger.recoveries.keys().flat_map(|it| RESCUERS.map(|seat| it.seat(seat)));
-    rescuers
-        .filter(|&place| host_of(host, &ledger, place) == Some(host.layout.me))
+    let here = ledger.rescuers.iter().filter(|&(_, &at)| at == host.layout.me);
+    here.map(|(&place, _)| place)
         .filter(|&place| matches!(ledger.recovery_fate(place), Some(Fate::Done(_))))
         .collect()
 }

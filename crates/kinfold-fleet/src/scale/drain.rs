@@ -64,11 +64,8 @@ fn waiting(host: &Host, ledger: &Ledger) -> BTreeSet<Place> {
     let devices = saving.map(|(&place, _)| place).chain(proposing.map(|(key, _)| key.0));
     let devices = devices.filter(|it| it.seat < RESCUERS.start && !replaced(it));
     let mut waiting: BTreeSet<_> = devices.filter(|&it| living(host.layout.host(it))).collect();
-    for (person, hosts) in &ledger.recoveries {
-        let rescuers = RESCUERS.zip(hosts).filter(|&(_, &at)| living(at));
-        let rescuers = rescuers.map(|(seat, _)| person.seat(seat));
-        waiting.extend(rescuers.filter(|&place| ledger.recovery_fate(place).is_none()));
-    }
+    let rescuers = ledger.rescuers.iter().filter(|&(_, &at)| living(at)).map(|(&place, _)| place);
+    waiting.extend(rescuers.filter(|&place| ledger.recovery_fate(place).is_none()));
     waiting
 }
 

@@ -5,12 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Context;
-use futures_util::future::try_join_all;
 use kinfold::{Error, Phone, RecoveryLink};
 
 use super::host::Host;
 use super::layout::{
-    ALL_GUARDIANS, NEW_GUARDIANS, NEWCOMER, Person, Place, Position, RESCUERS, Seat,
+    ALL_GUARDIANS, NEW_GUARDIANS, NEWCOMER, Person, Place, RESTORER, RIVALS, Seat,
 };
 use super::ledger::{Fate, Kind, Ledger, Mark, Note};
 use super::phones::Need;
@@ -19,27 +18,24 @@ use crate::script::Line;
 
 /// Starts the errands of each guardian change and recovery that becomes known.
 pub async fn run(host: Arc<Host>) {
-    let (mut changes, mut recoveries) = (BTreeSet::new(), BTreeSet::new());
+    let (mut changes, mut rescuers) = (BTreeSet::new(), BTreeSet::new());
     loop {
-        let known = (changes.len(), recoveries.len());
-        host.post.until(|ledger| (ledger.changes.len(), ledger.recoveries.len()) != known).await;
+        let known = (changes.len(), rescuers.len());
+        host.post.until(|ledger| (ledger.changes.len(), ledger.rescuers.len()) != known).await;
         let ledger = host.post.ledger();
         for (&person, &line) in ledger.changes.iter().filter(|&(&it, _)| changes.insert(it)) {
             let host = host.clone();
             tokio::spawn(async move { host.insist(|| change(&host, person, line)).await });
         }
-        for (&person, hosts) in ledger.recoveries.iter().filter(|&(&it, _)| recoveries.insert(it)) {
-            let rescuers = RESCUERS.start..RESCUERS.start + hosts.len() as Seat;
-            let places = ALL_GUARDIANS.map(|seat| person.seat(seat));
+        for (&rescuer, &at) in ledger.rescuers.iter().filter(|&(&it, _)| rescuers.insert(it)) {
+            let places = ALL_GUARDIANS.map(|seat| rescuer.person.seat(seat));
             for place in places.filter(|&place| host.layout.host(place) == host.layout.me) {
-                let (host, rescuers) = (host.clone(), rescuers.clone());
-                tokio::spawn(
-                    async move { host.insist(|| help(&host, place, rescuers.clone())).await },
-                );
-            }
-            for (seat, _) in rescuers.zip(hosts).filter(|&(_, &at)| at == host.layout.me) {
                 let host = host.clone();
-                tokio::spawn(async move { host.insist(|| rescue(&host, person.seat(seat))).await });
+                tokio::spawn(async move { host.insist(|| help(&host, place, rescuer.seat)).await });
+            }
+            if at == host.layout.me {
+                let host = host.clone();
+                tokio::spawn(async move { host.insist(|| rescue(&host, rescuer)).await });
             }
         }
     }
@@ -48,10 +44,12 @@ pub async fn run(host: Arc<Host>) {
 /// Two new phones on different hosts each ask to recover a person. Every guardian approves both.
 pub async fn start_rivals(host: &Host, person: Person) -> anyhow::Result<()> {
     let living = |step| host.post.ledger().living_from(&host.layout, person.home + step);
-    host.post.publish(Note::Lost(person, vec![living(NEWCOMER), living(1)])).await
+    let rivals = RIVALS.map(|seat| person.seat(seat)).into_iter().zip([NEWCOMER, 1].map(living));
+    host.post.publish(Note::Lost(rivals.collect())).await
 }
 
-/// Starts one recovery for each sampled and full person, and for `more` people of each host.
+/// Starts one recovery for each sampled and full person, and for `more` people of each host,
+/// unless a living host has recovered that person or is about to.
 pub async fn lose_devices(host: &Host, more: u32) -> anyhow::Result<()> {
     let identities = host.scenario().identities;
     let spacing = identities.checked_div(more.min(identities));
@@ -59,18 +57,26 @@ pub async fn lose_devices(host: &Host, more: u32) -> anyhow::Result<()> {
         if host.post.ledger().living_from(&host.layout, home) != host.layout.me {
             continue;
         }
-        let rescuer: Position = host.post.ledger().living_from(&host.layout, home + NEWCOMER);
+        let at = host.post.ledger().living_from(&host.layout, home + NEWCOMER);
         for person in (0..identities).map(|index| Person { home, index }) {
             let from_end = identities - 1 - person.index;
             let chosen =
                 spacing.is_some_and(|gap| from_end % gap == gap / 2 && from_end / gap < more);
             let due = chosen || host.samples.has(person) || host.is_full(person);
-            if due && !host.post.ledger().recoveries.contains_key(&person) {
-                host.post.write(Note::Lost(person, vec![rescuer]))?;
+            if due && !is_in_good_hands(&host.post.ledger(), person) {
+                host.post.write(Note::Lost(vec![(person.seat(RESTORER), at)]))?;
             }
         }
     }
     host.post.sync().await
+}
+
+fn is_in_good_hands(ledger: &Ledger, person: Person) -> bool {
+    ledger.rescuers_of(person).any(|(&place, at)| {
+        let hopeful =
+            !ledger.gone.contains(at) && ledger.recovery_fate(place) != Some(Fate::Refused);
+        hopeful || place.seat == RESTORER
+    })
 }
 
 async fn change(host: &Arc<Host>, person: Person, line: Line) -> anyhow::Result<()> {
@@ -101,14 +107,10 @@ async fn change(host: &Arc<Host>, person: Person, line: Line) -> anyhow::Result<
     host.with(owner, Need::Offline, work).await.context("changing guardians")
 }
 
-/// A guardian gives its link, and approves each request that it is handed. Neither needs a wake.
-async fn help(
-    host: &Arc<Host>,
-    place: Place,
-    rescuers: std::ops::Range<Seat>,
-) -> anyhow::Result<()> {
-    let journal = host.journal(place.person)?;
-    if !host.post.ledger().links.contains_key(&place) {
+/// A guardian gives a rescuer its link, and approves the request. Neither needs a wake.
+async fn help(host: &Arc<Host>, place: Place, seat: Seat) -> anyhow::Result<()> {
+    let (journal, answered) = (host.journal(place.person)?, Mark::Answered(place, seat));
+    if !host.post.ledger().links.contains_key(&(place, seat)) {
         let work = |phone: Phone| async move {
             match phone.recovery_link(journal).await {
                 // It may have been invited by an owner who was lost before proposing the change.
@@ -117,29 +119,20 @@ async fn help(
             }
         };
         let link = host.with(place, Need::Offline, work).await.context("giving a recovery link")?;
-        host.post.publish(Note::Link(place, link)).await?;
+        host.post.publish(Note::Link(place, seat, link)).await?;
     }
-    let approve = |seat| async move {
-        let answered = Mark::Answered(place, seat);
-        if host.has_reached(answered) || host.post.ledger().links[&place].is_none() {
-            return Ok(None);
-        }
-        let rescuer = place.person.seat(seat);
-        let request = host.post.wait(|ledger| Some(ledger.requests.get(&rescuer)?.0.clone())).await;
-        let work = |phone: Phone| async move {
-            let approve = move |node: &mut kinfold::Node| {
-                let question = node.hand_request(&request)?;
-                node.answer(journal, question, true)
-            };
-            unless_refused(phone.call(approve).await)
-        };
-        let outcome = host.with(place, Need::Offline, work).await.context("approving a recovery");
-        Ok::<_, anyhow::Error>(Some(outcome.map(|_| answered)))
+    if host.has_reached(answered) || host.post.ledger().links[&(place, seat)].is_none() {
+        return Ok(());
+    }
+    let rescuer = place.person.seat(seat);
+    let request = host.post.wait(|ledger| Some(ledger.requests.get(&rescuer)?.0.clone())).await;
+    let approve = move |node: &mut kinfold::Node| {
+        let question = node.hand_request(&request)?;
+        node.answer(journal, question, true)
     };
-    for outcome in try_join_all(rescuers.map(approve)).await?.into_iter().flatten() {
-        host.reach(outcome?).await?;
-    }
-    Ok(())
+    let work = |phone: Phone| async move { unless_refused(phone.call(approve).await) };
+    host.with(place, Need::Offline, work).await.context("approving a recovery")?;
+    host.reach(answered).await
 }
 
 /// A new phone makes its request, and stays online until its recovery is done or refused.
@@ -164,13 +157,17 @@ async fn rescue(host: &Arc<Host>, place: Place) -> anyhow::Result<()> {
 /// The newest of the living guardians' links. A rival uses the same one as the first rescuer: with
 /// a link made after the first had won, it would be a later recovery and no rival.
 fn link_for(host: &Host, ledger: &Ledger, place: Place) -> Option<RecoveryLink> {
-    let used = ledger.requests.get(&place.person.seat(RESCUERS.start));
-    if used.is_some() || place.seat != RESCUERS.start {
-        return Some(used?.1.clone());
+    let first = if place.seat == RIVALS[1] { place.person.seat(RIVALS[0]) } else { place };
+    if let Some((_, link)) = ledger.requests.get(&place).or(ledger.requests.get(&first)) {
+        return Some(link.clone());
+    }
+    if first != place && !ledger.gone.contains(ledger.rescuers.get(&first)?) {
+        return None;
     }
     let guardians = ALL_GUARDIANS.map(|seat| place.person.seat(seat));
     let living = guardians.filter(|&it| !ledger.gone.contains(&host.layout.host(it)));
-    let links: Vec<_> = living.map(|it| ledger.links.get(&it)).collect::<Option<_>>()?;
+    let links: Vec<_> =
+        living.map(|it| ledger.links.get(&(it, place.seat))).collect::<Option<_>>()?;
     links.into_iter().flatten().max_by_key(|link| link.generation).cloned()
 }
 

@@ -17,7 +17,11 @@ pub const NEW_GUARDIANS: Range<Seat> = 4..9;
 /// The seats of all who are or may become guardians.
 pub const ALL_GUARDIANS: Range<Seat> = 3..9;
 /// The seats of the new phones that ask to recover an identity.
-pub const RESCUERS: Range<Seat> = 9..11;
+pub const RESCUERS: Range<Seat> = 9..12;
+/// The two of them that race each other.
+pub const RIVALS: [Seat; 2] = [9, 10];
+/// The one that recovers an identity alone, in a `restore` phase.
+pub const RESTORER: Seat = 11;
 /// The size of a quorum.
 pub const THRESHOLD: usize = 3;
 /// The device that doubles as a guardian of others, for the first people of each band.

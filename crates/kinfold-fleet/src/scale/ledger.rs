@@ -40,9 +40,9 @@ pub enum Note {
     /// It is done or refused.
     Ended(Place, Line, Fate),
     /// A person has new phones on these hosts, and asks the guardians for help.
-    Lost(Person, Vec<Position>),
-    /// A guardian's recovery link, if it has one to give.
-    Link(Place, Option<RecoveryLink>),
+    Lost(Vec<(Place, Position)>),
+    /// A guardian's recovery link for a rescuer, if it has one to give.
+    Link(Place, Seat, Option<RecoveryLink>),
     /// A new phone's request, and the link from which it was made.
     Requested(Place, Box<(Request, RecoveryLink)>),
     /// A phone applied a commit that led from one state to another.
@@ -150,9 +150,9 @@ pub struct Ledger {
     pub operations: BTreeMap<(Place, Line), Operation>,
     /// The line of each person's guardian change.
     pub changes: BTreeMap<Person, Line>,
-    /// The hosts of each person's rescuers.
-    pub recoveries: BTreeMap<Person, Vec<Position>>,
-    pub links: HashMap<Place, Option<RecoveryLink>>,
+    /// The host of each rescuer.
+    pub rescuers: BTreeMap<Place, Position>,
+    pub links: HashMap<(Place, Seat), Option<RecoveryLink>>,
     pub requests: HashMap<Place, (Request, RecoveryLink)>,
     pub commits: BTreeMap<(Person, Hash), BTreeSet<Hash>>,
     pub lacking: HashMap<(usize, Position), HashMap<Place, HashSet<FactPrefix>>>,
@@ -218,8 +218,8 @@ impl Ledger {
                 let end = |known: &mut Operation| known.fate = known.fate.or(Some(fate));
                 self.operations.entry((place, line)).and_modify(end);
             }
-            Note::Lost(person, hosts) => drop(self.recoveries.entry(person).or_insert(hosts)),
-            Note::Link(place, link) => drop(self.links.insert(place, link)),
+            Note::Lost(rescuers) => self.rescuers.extend(rescuers),
+            Note::Link(place, seat, link) => drop(self.links.insert((place, seat), link)),
             Note::Requested(place, request) => drop(self.requests.insert(place, *request)),
             Note::Committed(person, prior, state) => {
                 self.commits.entry((person, prior)).or_default().insert(state);
@@ -260,6 +260,16 @@ impl Ledger {
         self.operations.range((place, 0)..=(place, Line::MAX)).map(|(key, known)| (key.1, known))
     }
 
+    /// A person's rescuers, with their hosts.
+    pub fn rescuers_of(&self, person: Person) -> impl Iterator<Item = (&Place, &Position)> {
+        self.rescuers.range(person.seat(0)..=person.seat(Seat::MAX))
+    }
+
+    /// Whether a person has asked to be recovered.
+    pub fn is_lost(&self, person: Person) -> bool {
+        self.rescuers_of(person).next().is_some()
+    }
+
     /// What became of a rescuer's recovery.
     pub fn recovery_fate(&self, rescuer: Place) -> Option<Fate> {
         self.operations_of(rescuer).next()?.1.fate
@@ -267,7 +277,7 @@ impl Ledger {
 
     /// Whether a person's devices and guardians are still those of set-up, and none is to change.
     pub fn keeps_roster(&self, person: Person) -> bool {
-        !self.changes.contains_key(&person) && !self.recoveries.contains_key(&person)
+        !self.changes.contains_key(&person) && !self.is_lost(person)
     }
 
     fn use_line(&mut self, place: Place, line: Line) {

@@ -96,7 +96,7 @@ async fn pile_up(
             }
             // A device whose owner has been recovered may be turned away.
             let synced = sync(&phone).await;
-            if host.post.ledger().recoveries.contains_key(&place.person) {
+            if host.post.ledger().is_lost(place.person) {
                 return Ok(0);
             }
             synced?;
