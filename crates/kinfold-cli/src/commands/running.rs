@@ -58,6 +58,9 @@ impl Daemon {
     }
 }
 
+/// Longer than a phone waits before it starts a repair. Calls then wait for the repair to end.
+const REPAIR_PAUSE: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 pub struct Serve {
     /// The link is metered, so let large values wait
@@ -72,9 +75,19 @@ impl Serve {
         self.daemon.log(globals.output);
         let host = Host::serve(&globals.home()?, globals.timeout)?;
         host.runtime.block_on(async {
-            host.phone.set_metered(self.metered).await?;
-            host.phone.connect().await?;
-            let card = host.phone.card().await?;
+            let start = async || {
+                host.phone.set_metered(self.metered).await?;
+                host.phone.connect().await?;
+                host.phone.card().await
+            };
+            let card = match start().await {
+                // The phone repairs what this start found, and opens again by itself.
+                Err(kinfold::Error::Disk(kinfold::DiskError::Damaged(_))) => {
+                    tokio::time::sleep(REPAIR_PAUSE).await;
+                    start().await?
+                }
+                card => card?,
+            };
             let json = json!({ "name": card.name, "phone": card.contact.key });
             let ready = Report::new(json).line(format!("Serving {}.", card.name));
             let mut events = host.phone.events();

@@ -14,6 +14,7 @@ impl Node {
             return Ok(());
         }
         self.follow_roster(journal)?;
+        self.notice_forgotten_seat(journal)?;
         self.plan(journal)?;
         if self.own_journal() == Some(journal.id) {
             self.gather_keys(journal)?;
@@ -43,8 +44,11 @@ impl Node {
             return Ok(());
         }
         let seated = record.seat_in(&journal.epoch).is_some();
-        if record.unseated.is_some() && self.net.has_fetched(journal.id) && !journal.root.halted {
-            self.confirm_deals(journal)?;
+        if self.net.has_fetched(journal.id) && !journal.root.halted {
+            if record.unseated.is_some() {
+                self.confirm_deals(journal)?;
+            }
+            self.report_lost_seat(journal)?;
         }
         if !seated && self.own_journal() == Some(journal.id) {
             self.serve_owner(journal, false)?;
@@ -115,6 +119,22 @@ impl Node {
         }
         if self.own_journal() == Some(id) {
             self.refuse_all("this phone's vault was stale, so it lost its seat");
+        }
+        Ok(())
+    }
+
+    /// A seat that this phone took after its vault was copied is lost too.
+    fn notice_forgotten_seat(&mut self, journal: &Journal) -> Result<()> {
+        let (record, phone) = (self.keeper.record(journal.id)?, self.keeper.phone().public());
+        let mut seats = journal.epoch.seats().map(|(_, seat)| seat);
+        if let Some(seat) = seats.find(|seat| seat.phone().0 == phone)
+            && journal.root.chain >= record.chain
+            && !record.retired
+            && !record.seats.contains(&seat.key)
+            && !record.lost.contains(&seat.key)
+        {
+            self.keeper.record_mut(journal.id)?.lost = vec![seat.key];
+            self.emit(Event::SeatLost(journal.id));
         }
         Ok(())
     }

@@ -385,3 +385,23 @@ fn a_fact_that_a_crash_kept_from_the_vault_does_not_cost_the_seat() {
     world.only(&ROSTER);
     assert_eq!(world.status(SECOND).phase, Phase::Active);
 }
+
+#[test]
+fn a_guardian_whose_vault_is_from_before_its_new_seat_keeps_the_data_and_tells_the_owner() {
+    let mut world = World::new(2);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    let backup = world.peers[2].disk.snapshot();
+    crate::agreement::change_guardians(&mut world, &[3, 4, 5, 6], &[2]);
+    world.run();
+    world.approve_all(&[3, 4, 5]);
+    world.run();
+    world.peers[2].disk.restore_everything(&backup);
+    world.restart(2);
+    world.run();
+    assert_eq!(
+        (world.status(2).phase, world.status(2).epoch, world.status(2).facts),
+        (Phase::SeatLost, 1, 1)
+    );
+    assert!(world.call(OWNER, Node::health).unwrap().guardians[4].needs_seat);
+}

@@ -249,3 +249,37 @@ fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
     }
     assert!(world.acked(OWNER, save));
 }
+
+#[test]
+fn a_cancelled_change_leaves_no_acceptance_to_hold_up_the_next() {
+    let mut world = World::new(2);
+    world.set_online(2, false);
+    let stuck = change_guardians(&mut world, &[3, 4, 5, 6], &[2]);
+    world.run();
+    world.call(OWNER, |node| node.cancel(stuck)).unwrap();
+    let change = change_guardians(&mut world, &[2, 3, 4, 5], &[NEW]);
+    world.run();
+    world.approve_all(&[3, 4, 5]);
+    world.run();
+    assert!(world.done(OWNER, change));
+}
+
+#[test]
+fn a_former_guardian_that_is_invited_again_dials_again() {
+    let mut world = World::new(1);
+    for phone in 0..PHONES {
+        world.peers[phone].config.direct = Direct::Never;
+        world.restart(phone);
+    }
+    for (newcomer, relay_restarts) in [(NEW, true), (6, false)] {
+        let change = change_guardians(&mut world, &[2, 3, 4, 5], &[newcomer]);
+        world.run();
+        world.approve_all(&[2, 3, 4]);
+        world.run();
+        assert!(world.done(OWNER, change));
+        if relay_restarts {
+            world.restart(PHONES);
+            world.run();
+        }
+    }
+}

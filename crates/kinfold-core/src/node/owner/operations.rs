@@ -65,6 +65,10 @@ impl Node {
             (OperationState::Queued, _) => "it was cancelled",
             _ => "it was cancelled, though guardians who already hold it may still commit it",
         };
+        // A phone that accepted and never came must not hold up the next change too.
+        if let Intent::Deal(circle) = operation.intent.clone() {
+            self.with(self.own()?, |node, journal| node.forget_acceptances(journal, &circle))?;
+        }
         self.set_state(id, OperationState::Refused(why.into()));
         self.due.extend(self.own_journal());
         Ok(())

@@ -112,6 +112,23 @@ impl Node {
         Ok(Circle { guardians, friends, threshold: holders.threshold, wait_s: holders.wait_s })
     }
 
+    /// Forgets the acceptances with which present holders would have got the seats of `circle`.
+    pub(in crate::node) fn forget_acceptances(
+        &mut self,
+        journal: &Journal,
+        circle: &Circle,
+    ) -> Result<()> {
+        for seat in circle.seats() {
+            let row = admitted_key(journal, seat.phone());
+            if journal.epoch.circle.seats().any(|present| present.phone() == seat.phone())
+                && self.rows.get::<Acceptance>(&row)?.is_some_and(|admitted| admitted.seat == *seat)
+            {
+                self.rows.delete(&row)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The acceptance of `phone` for `role` whose seat is still unused.
     pub(in crate::node) fn acceptance(
         &mut self,

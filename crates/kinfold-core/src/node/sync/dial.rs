@@ -87,7 +87,11 @@ impl Node {
             return Ok(());
         }
         let topic = self.net.topics.entry(id).or_default();
-        if topic.mailboxes.is_empty() {
+        // A relay is forgotten when its link ends while no journal wants it.
+        if topic.mailboxes.is_empty()
+            || topic.mailboxes.iter().any(|key| !self.net.peers.contains_key(key))
+        {
+            topic.mailboxes.clear();
             for relay in mailboxes(&id.0, &self.config.relays, self.config.mailboxes) {
                 topic.mailboxes.push(relay.key);
                 self.net.peers.entry(relay.key).or_default().address.clone_from(&relay.address);
