@@ -112,3 +112,18 @@ fn the_loser_of_a_recovery_hears_of_it_though_its_mailbox_is_full() {
     world.only(&[SPARE[0], 2, 3, 4]);
     assert!(matches!(world.operation(SPARE[0], loser), kinfold_core::OperationState::Refused(_)));
 }
+
+#[test]
+fn pending_facts_do_not_keep_an_acknowledged_one_out_of_a_mailbox() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 10_000);
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "acknowledged", &bytes(1, 9_000));
+    world.run();
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    world.put(SECOND, "pending", &bytes(2, 9_000));
+    world.wake(&[SECOND, 2, SECOND]);
+    assert_eq!(world.settled(SECOND, "acknowledged"), [bytes(1, 9_000)]);
+}

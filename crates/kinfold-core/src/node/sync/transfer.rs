@@ -1,6 +1,7 @@
 //! Pulling facts from one peer at a time, and serving the pulls of others.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use super::link::Serving;
 use super::{Access, Net, Topic};
@@ -10,6 +11,7 @@ use crate::journal::{Admission, Journal, Place, Verdict};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, HOLDERS_MAX, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
+use crate::statement::Body;
 use crate::wire::Message;
 use crate::{Head, JournalId, Lane, LinkId, Result};
 
@@ -81,7 +83,11 @@ impl Node {
         for run in runs {
             let ids = run.ids(id);
             let last = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
-            let terms = self.admission(journal, link);
+            let mut terms = self.admission(journal, link);
+            if self.is_vouched_for(journal, &run) {
+                terms.room_bytes =
+                    terms.reserve_bytes.min(self.total_room_bytes()).max(terms.room_bytes);
+            }
             let verdict = journal.offer_run(&mut self.rows, run, ids, terms)?;
             match self.count(verdict) {
                 Verdict::Stored => progress = true,
@@ -282,6 +288,16 @@ impl Node {
             from_holder,
             wall_s: self.now.wall_s,
         }
+    }
+
+    /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that
+    /// came first would keep an acknowledged one out.
+    fn is_vouched_for(&self, journal: &Journal, run: &Run) -> bool {
+        let parked = self.net.topics.get(&journal.id).into_iter().flat_map(|topic| &topic.parked);
+        let names = |head: &Head| head.log == run.log && head.seq >= run.first;
+        let vouching = parked.filter(|receipt| matches!(&receipt.body, Body::Receipt { heads, .. } if heads.iter().any(names)));
+        vouching.map(|receipt| receipt.author).collect::<BTreeSet<_>>().len()
+            >= journal.epoch.quorum().max(1)
     }
 
     fn pull_next(&mut self, journal: &Journal) -> Result<()> {
