@@ -1,0 +1,37 @@
+# What a phone need not sync, and a mailbox need not hurry
+
+**Decision:** a phone syncs other phones' statements with its next real change, or at the end of its
+wake. A mailbox holds a receipt for a second before it passes it to another holder.
+
+## The problem
+
+The main benchmark's profile is flat. Under `perf`, 39% is the kernel (syncs, wake-ups and packets),
+18% Ed25519, and 6% the allocator. No function is worth tuning, so the gain has to come from doing
+fewer things. One save makes five receipts, and each went at once to every online member from both
+mailboxes. Each member woke, checked it and synced its store. Only the owner's devices wait for them.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| **Put off the sync of hearsay, and batch receipts for holders** (`e63336b`) | 96.8, 97.1 and 99.1 acknowledged facts per CPU second before. 106.8, 109.5 and 113.5 after: 13% more. |
+| Fewer network threads | 131 with 32 or 4, and 136 with 2 or 1. One run each, side by side on a busy machine, so within the noise. Not kept. |
+| A relay does not check a signature that comes from its author's own connection | Not built. A gateway vouches for that connection, and a bad statement in a slot would hide the good one from everyone. |
+| Upload to the second mailbox a second later | Not built. It gains only when saves are under a second apart, which is the benchmark and not a person's day. It loses saves' first window when a relay has just died. |
+| No vault write for a save | Not built. R13 needs the log's tip there. |
+
+The first row is `fleet bench`, three alternating runs of each commit on an idle 32-core machine. Its
+on-time share went from 98.7-99.0% to 98.9-99.2%.
+
+It is safe because a statement by someone else binds nobody here. Whatever does bind, a fact, a
+commit, an own statement or a view, still forces the sync, and takes the hearsay with it. After a
+crash, peers send the rest again.
+
+## What went wrong
+
+The first version left hearsay unsynced when the wake ended. A test that kills a phone after a wake
+and expects the next to be idle caught it. A mobile system does exactly that, so a phone now syncs as
+it goes offline.
+
+The benchmark also reads higher on a busy machine than on an idle one: 150 against 97 for the same
+code. Nodes that wait for a core find more work in each batch. So only alternating runs compare.
