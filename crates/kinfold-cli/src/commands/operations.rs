@@ -136,6 +136,16 @@ impl Guardians {
                 waiting
             }
         };
+        for acceptance in phone.admitted()? {
+            if acceptance.role() == Role::Guardian
+                && holders.guardians.contains(&acceptance.phone())
+            {
+                let name = acceptance.name();
+                globals.output.hint(&format!(
+                    "{name:?} gets a new seat, so the change waits for their phone."
+                ));
+            }
+        }
         waiting.propose(phone, globals, Operation::SetHolders(holders))
     }
 }
