@@ -71,9 +71,16 @@ with `--slack 0.1`, on a shared 32-core machine whose load average was above 50.
 All 23 late saves with relays needed a contact of under half a second, and 21 of them under 0.1 s.
 The share without relays is flattered by the short gaps, in which phones meet 12 times as often.
 
-At the true 20 minutes a day, 3,000 phones for 6 wall minutes gave 87 due saves with 4 wakes
-(`--speed 30`) and 19 with 20 (`--speed 6`). All were on time, but those are too few to show 99%. A
-run long enough, about 25 minutes, has not been made, and none at all with 1 wake.
+At the true 20 minutes a day, 6 wall minutes gave under 100 due saves, too few to show 99%. Three runs
+of 29 minutes followed, with 300 identities, real relays and wakes of 10 wall seconds. They ran
+together, on a build from before `e63336b`, at a load average of 50 to 250.
+
+| | 1 wake | 4 wakes | 20 wakes |
+| --- | --- | --- | --- |
+| `--speed`, `--slack` | 120, 12 | 30, 3 | 6, 0.6 |
+| `days`, `quiet_days` | 1, 1.4 | 0.25, 0.35 | 0.05, 0.07 |
+| Saves due | 14,359 | 3,545 | 206 |
+| On time | 99.89% | 99.80% | 100% |
 
 ## What the runner got wrong
 
