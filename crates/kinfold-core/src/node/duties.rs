@@ -59,7 +59,10 @@ impl Node {
     /// Ends "catching up" once the store holds all that the vault remembers (R14).
     pub(super) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.keeper.record(journal.id)?;
-        if !record.behind || journal.root.chain < record.chain {
+        let keyless = record.device.ready
+            && journal.root.local.newest_key.is_none()
+            && self.device(journal).is_some();
+        if !record.behind || journal.root.chain < record.chain || keyless {
             return Ok(());
         }
         let shown = journal.find_all(&mut self.rows, &record.shown)?;

@@ -38,7 +38,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     }
     if !sudden {
         calm.until(trial, finished)?;
-        probe(trial, &mut calm)?;
+        probe(trial)?;
         calm.until(trial, finished)?;
         quiet(trial)?;
         lose_devices(trial);
@@ -142,22 +142,15 @@ fn lose_guardians(trial: &mut Trial<'_>) {
     }
 }
 
-/// Has each device that still can make a save, which then has to be acknowledged. One that is
-/// still waiting for its keys is asked again after each wake.
-fn probe(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
+/// Has each device that still can make a save, which then has to be acknowledged.
+fn probe(trial: &mut Trial<'_>) -> Result<()> {
     for device in trial.devices.clone() {
-        for round in 1.. {
-            if !is_active_device(trial, device) {
-                break;
-            }
+        if is_active_device(trial, device) {
             let put = Call::Put { key: format!("{PROBE}-{device}"), bytes: 32 };
             let line = trial.call(OWNER, device, put)?;
             let declined = trial.ledger.0[&line].outcome == Some(Outcome::Declined);
-            if !declined || trial.plan.small_quota || trial.failed.contains_key(&device) {
-                break;
-            }
-            ensure!(round < ROUNDS_MAX, "stuck: {} takes no save", trial.name(device));
-            calm.round(trial)?;
+            let excused = trial.plan.small_quota || trial.failed.contains_key(&device);
+            ensure!(!declined || excused, "line {line} was not taken");
         }
     }
     Ok(())
