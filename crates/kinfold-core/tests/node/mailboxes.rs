@@ -127,3 +127,23 @@ fn pending_facts_do_not_keep_an_acknowledged_one_out_of_a_mailbox() {
     world.wake(&[SECOND, 2, SECOND]);
     assert_eq!(world.settled(SECOND, "acknowledged"), [bytes(1, 9_000)]);
 }
+
+#[test]
+fn a_recovery_goes_round_a_mailbox_that_compacted_early() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"old");
+    world.put(OWNER, "note", b"new");
+    world.run();
+    world.propose(OWNER, kinfold_core::Operation::Compact);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    world.peers[RELAY].clock_s = 365 * 24 * 3600;
+    world.put(OWNER, "other", b"wakes the mailbox");
+    world.run();
+    world.only(&[2, 3, 4]);
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    assert!(world.done(SPARE[0], recovery));
+    assert_eq!(world.settled(SPARE[0], "note"), [b"new"]);
+}

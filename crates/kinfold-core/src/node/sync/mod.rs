@@ -89,7 +89,7 @@ struct Channel {
     paused: bool,
     /// Statements may have been missed, so compare again once the facts are in.
     incomplete: bool,
-    /// The peer cannot serve as a mailbox: it has said `Full`, or denied a request.
+    /// The peer cannot serve as a mailbox: it said `Full`, denied a request or sent a bad run.
     full: bool,
 }
 

@@ -104,7 +104,12 @@ impl Node {
                     self.abandon_pull(journal, link)?;
                     break;
                 }
-                Verdict::Known | Verdict::Refused => {}
+                Verdict::Known => {}
+                // A mailbox that forges runs, or whose clock made it compact early, cannot serve.
+                Verdict::Refused => {
+                    self.net.channel(id, link).into_iter().for_each(|channel| channel.full = true);
+                    self.due.insert(id);
+                }
             }
         }
         if progress {
