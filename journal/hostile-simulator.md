@@ -45,6 +45,8 @@ Each has a test in `crates/kinfold-core/tests/node` that fails without its fix, 
 | **A guardian sent two different closings for one epoch (R9, R13).** A copy from between the store's sync and the vault's held a commit made with a closing that the vault never saw. Restoring it dropped that closing but kept the commit, which carries it. Both named the same proposal, but not necessarily the same facts. | A crash between two syncs, a copy, a wipe, a second closing, a restore. 1 seed in 70,000. | A commit that carries a forgotten closing is dropped and fetched again. |
 | Such a copy could hold a device's fact that the vault never saw. Fetched again later, it looked like proof of a stale vault, and cost the seat. | The same, then a second wipe. | A device starts a fresh log whenever its folder went back. |
 | The loser of a recovery never heard of it if its mailbox lacked the journal. | A full relay. 1 seed in 70,000. | A requester that is denied dials the guardians. |
+| A mailbox that pending facts had filled refused an acknowledged one, so a device could not catch up through it. | A quota, a wipe, and phones that never meet. 1 seed in 40,000. | A run that a quorum's receipts name may use the reserve. |
+| A relay whose clock ran ahead dropped compacted bodies early. A recovering phone rightly refused those runs, and never asked anyone else. | A compaction and a wrong clock. 1 seed in 50,000. | A phone goes round a mailbox whose run it refuses. |
 
 Three of these are one mistake: serving peers in order of arrival when the oldest are the likeliest
 to be dead. The node's own tests told both ends of every cut at once, so they could not show it.
@@ -56,7 +58,12 @@ Each was of `kinfold fleet hostile --seeds 0..100000`, in ten parts, and was sta
 | Commit | Seeds run | Failures |
 | --- | --- | --- |
 | `e01d6b5` | over 70,000 | 2, both in the actor: it reported a save before a finished recovery, and it took every guardian for a newcomer on a wiped device |
-| `66385df` | 70,000 | 4, after the move that leads through a torn copy was added: the last three bugs above, one of them probably twice |
+| `66385df` | 70,000 | 4, after the move that leads through a torn copy was added: the forgotten closing, the forgotten fact and the loser that never heard. The fourth passed after those fixes and was not traced |
+| `2600f67` | 40,000 | 1: the mailbox that pending facts had filled |
+| `7fa5368` | 50,000 | 3: the relay that compacted early, and two in which the trial asked a wiped device to save before its keys were back |
+
+Each long run found something that the one before had not, at about one failure in 25,000 seeds. A
+clean run of 100,000 therefore does not mean that no such stall is left.
 
 ## What it missed
 
@@ -103,7 +110,7 @@ each failing seed on the sound build.
   fact, and honest receipts looked false. Unnoticed rot now counts against the budget instead.
 - Other requirements were too strong, and were narrowed to the list under "What is not required": a
   save made on top of hidden rot, an orphan of a device that came back, a newcomer lost before it
-  confirmed, and a save that the app would have forgotten in a block-level roll-back. Nodes at their
-  link limit are excused from falling silent, since their peers take turns.
+  confirmed, and a save that the app would have forgotten in a block-level roll-back. A last save that is answered
+  `busy` is now made again. Nodes at their link limit are excused from falling silent, since their peers take turns.
 - I expected tampering relays to find the most. Tampering found nothing. Small
   limits, silent cuts and torn copies found nearly everything.
