@@ -20,8 +20,10 @@ syncs nor indexes. At commit `27cd176`, ours ran before and after Hypercore, all
 | Device | 86,000 and 73,000 | 13 and 11 | 78,000 and 118,000 | 9 and 14 |
 
 **The target is missed:** a guardian is at about 22 times a tuned Hypercore, and a device at about
-12. Against Hypercore's defaults the guardian is at 29 to 38 times. With less load those defaults did
-10,400 a second; ours has not been run beside it on a quiet machine.
+12. Against Hypercore's defaults the guardian is at 29 to 38 times. On an idle machine, at `e5edf1b`, a guardian did
+274,000 to 331,000 and a device 123,000 to 136,000, beside 8,000 for Hypercore's defaults and 10,400
+tuned. So the guardian passes 30 times the defaults and just misses it against the best setting. The
+baseline did 239,000 to 296,000 in alternate runs, so the later changes gained little when idle.
 
 | What the profile showed | Change | Effect |
 | --- | --- | --- |
