@@ -83,7 +83,12 @@ class Story:
 
         def devices_agree() -> bool:
             views = [device.call("list", "--settled") for device in owner.devices]
-            return views[0] is not None and all(view == views[0] for view in views)
+            if views[0] is not None and all(view == views[0] for view in views):
+                return True
+            # A device that was put back just now may tell its owner only after the first repair.
+            if any(device.vault_restored_s >= 0 for device in owner.devices):
+                owner.repair()
+            return False
 
         until(f"the devices of {owner.name} show the same values", devices_agree)
 
