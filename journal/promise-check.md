@@ -74,15 +74,43 @@ identities, unless noted. Memory is the largest phone's and relay's peak.
 | 82b1850 | 14 | 8,455 | 1,996 | 71 | 8 | 26, 95 | |
 | 82b1850 | 15 | 13,963 | 3,400 | 120 | 14 | 27, 96 | 10 |
 | 82b1850 | 16 | 13,869 | 3,215 | 119 | 13 | 27, 100 | 10 |
+| a58fc2f | 1 | 9,356 | 2,195 | 72 | 13 | 26, 94 | |
+| a58fc2f | 2 | 10,421 | 2,451 | 67 | 12 | 26, 94 | |
+| a58fc2f | 3 | 9,556 | 2,449 | 88 | 7 | 26, 95 | |
+| a58fc2f | 4 | 9,837 | 2,243 | 71 | 9 | 26, 96 | |
+| a58fc2f | 21 | 10,268 | 2,580 | 78 | 10 | 26, 97 | |
+| a58fc2f | 22 | 10,604 | 2,733 | 77 | 8 | 28, 97 | |
+| a58fc2f | 23 | 10,080 | 2,333 | 77 | 13 | 27, 94 | |
+| a58fc2f | 24 | 9,526 | 2,132 | 73 | 11 | 26, 96 | |
+| a58fc2f | 25 | 9,504 | 2,298 | 71 | 9 | 27, 98 | |
+| a58fc2f | 26 | 9,806 | 1,962 | 62 | 13 | 27, 94 | 14 |
+| a58fc2f | 27 | 12,282 | 3,059 | 109 | 9 | 26, 98 | 14 |
+| a58fc2f | 28 | 9,426 | 2,071 | 78 | 12 | 26, 99 | |
+| e5edf1b | 1 | 9,927 | 2,376 | 79 | 13 | 27, 95 | |
+| e5edf1b | 2 | 12,029 | 2,877 | 78 | 14 | 27, 95 | |
+| e5edf1b | 3 | 10,853 | 2,948 | 93 | 6 | 26, 97 | |
+| e5edf1b | 4 | 10,893 | 2,378 | 84 | 9 | 26, 94 | The check was wrong (see below) |
+| e5edf1b | 29 | 12,818 | 3,283 | 90 | 12 | 27, 98 | |
+| e5edf1b | 30 | 12,876 | 2,867 | 95 | 8 | 26, 99 | 14, and one owner not restored |
+| e5edf1b | 31 | 10,904 | 2,752 | 87 | 9 | 26, 95 | |
+| e5edf1b | 32 | 11,867 | 2,986 | 83 | 8 | 27, 96 | |
+| e5edf1b | 1, corrected check | 13,796 | 3,334 | 96 | 16 | 26, 96 | |
+| e5edf1b | 2, corrected check | 12,302 | 3,117 | 76 | 13 | 27, 97 | |
+| e5edf1b | 3, corrected check | 13,761 | 3,701 | 109 | 8 | 27, 97 | |
+| e5edf1b | 4, corrected check | 11,826 | 3,113 | 87 | 9 | 26, 98 | |
+
+After the fixes for findings 9 to 13, 10 of 12 runs passed on a58fc2f and 10 of 12 on e5edf1b, at a
+load of 35 to 50. Three of the four failures are finding 14, and one was the check's own.
 
 Fleet scripts: 2,100 random ones in `sim` and 12 in `run`. Five left the orphans of finding 8, and
 the rest were clean. The well-formed hand-made ones ran in both, with 2 relays and with none, and got the same
-answers in both.
+answers in both. Seeds 1 to 200 were clean again in `sim` on a58fc2f, and 1 to 400 on e5edf1b.
 
 ## Findings
 
 No acknowledged value was lost, no view went backward and no prior state had two commits. What
-broke was what owners are told, and what they wait for.
+broke was what owners are told, and what they wait for. Once that cost an identity, whose owner had
+three failed guardians and knew of two (finding 14).
 
 | | Finding | State |
 | --- | --- | --- |
@@ -94,13 +122,19 @@ broke was what owners are told, and what they wait for.
 | 6 | R14 let a wiped device save while catching up, but it answers `busy`. | The manual is fixed. |
 | 7 | Two of 15 final recoveries stood still for about 20 s, with every needed phone online. | Cut to 10 s at most. |
 | 8 | A device that is removed and added again while offline saves under its old seat, and those saves stay orphans. | Documented. |
-| 9 | A guardian change waits for ever, without saying for whom, if a newcomer loses its vault after accepting. | Open. Cancel it, as the check now does. |
-| 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Open. |
-| 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | Open. |
-| 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Open. |
-| 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Open. |
+| 9 | A guardian change waits for ever, without saying for whom, if a newcomer loses its vault after accepting. | The wait stays (R10). The command names whom it waits for, and the manual says to cancel, as the check does. |
+| 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Fixed if the copy is from a time when it had a seat: it says `seat lost`, and the owner sees that. The rest is finding 14. One that catches up for ever is still not shown. |
+| 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | The first such change still waits, but names that guardian. Cancelling now clears it, and the next change is done. |
+| 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Changed to try again, but not confirmed. It has not recurred, yet 226 starts with one damaged page did not provoke it before the change either. |
+| 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Fixed: the steps that always stalled now finish. |
+| 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Open, and stated in the manual. `health --check` shows the guardian as unproved, and a new seat mends it. |
 
-While finding 10 is open, about half of all seeds fail on it.
+The check still fails on finding 14, in 3 of the last 24 runs. To see it every time, copy a phone's
+home, seat it as a guardian, and put the copy back. In seed 30 the disaster then took two more
+guardians, and the recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that
+are promised, but nothing had warned the owner. A phone that never held the journal has nobody to
+ask. One that was removed could ask once when it notices that its vault is a copy, which would cover
+three of the four cases seen. That is not built.
 
 ## Where the checks were wrong
 
@@ -111,6 +145,12 @@ While finding 10 is open, about half of all seeds fail on it.
   a phone whose recovery was refused for an early one, so such phones are not added later.
 - At first a guardian that said `removed` counted as healed. That hid finding 10 and let three
   guardians fail at once, and the stall that followed is what showed it.
+- It can still count a guardian as healed if it was seated a moment ago, since it goes by the roster
+  that the owner last read. That is how seed 30 came to have three failed guardians.
+- In the calm, an owner looked for lost seats only once. In seed 4 on e5edf1b a device was put back
+  0.4 s before that look, and the check then waited for values from a phone that rightly asked for
+  a new seat. Since 5b0ede3 the owner looks again, but only if a device's vault really was put back.
+  With that fault made on purpose, the old check stalls and the new one ends in 0.8 s.
 
 ## Not covered
 
