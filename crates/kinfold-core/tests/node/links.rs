@@ -283,3 +283,23 @@ fn a_former_guardian_that_is_invited_again_dials_again() {
         }
     }
 }
+
+#[test]
+fn a_phone_whose_pull_was_cut_off_does_not_say_that_it_has_caught_up() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "archive", &bytes(1, 8_000_000));
+    world.run();
+    world.only(&[]);
+    world.set_online(2, true);
+    world.run_frames(20);
+    world.set_online(PHONES, false);
+    world.run();
+    assert!((1..8_000_000).contains(&world.status(2).bytes));
+    assert!(!world.call(2, |node| Ok(node.is_caught_up())).unwrap());
+    world.set_online(PHONES, true);
+    world.run_for(20_000);
+    assert!(
+        world.status(2).bytes > 8_000_000 && world.call(2, |node| Ok(node.is_caught_up())).unwrap()
+    );
+}

@@ -191,6 +191,7 @@ impl Node {
     }
 
     pub(super) fn mark_fetched(&mut self, id: JournalId) {
+        self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = false);
         if let Some(topic) = self.net.topics.get_mut(&id)
             && !std::mem::replace(&mut topic.fetched, true)
         {

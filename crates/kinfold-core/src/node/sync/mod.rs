@@ -69,6 +69,8 @@ struct Topic {
     parked: Vec<Statement>,
     /// Whether a peer has sent the statements that this node lacked, in this wake.
     fetched: bool,
+    /// A pull was cut off, and no comparison or other pull has ended since.
+    cut_short: bool,
     /// On a phone: the journal's mailboxes, and all the peers that it wants links to.
     mailboxes: Vec<PeerKey>,
     wanted: Vec<PeerKey>,
@@ -149,7 +151,12 @@ impl Node {
     /// Whether each journal has been compared with a peer in this wake, with nothing left to fetch.
     pub fn is_caught_up(&self) -> bool {
         let mut followed = self.keeper.records().iter().filter(|(id, _)| self.follows(**id));
-        self.net.online && followed.all(|(id, record)| !record.behind && self.net.has_drained(*id))
+        self.net.online
+            && followed.all(|(id, record)| {
+                !record.behind
+                    && self.net.has_drained(*id)
+                    && self.net.topics.get(id).is_some_and(|topic| !topic.cut_short)
+            })
     }
 
     /// Whether this phone syncs the journal when it wakes.

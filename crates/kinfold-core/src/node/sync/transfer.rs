@@ -130,6 +130,7 @@ impl Node {
             return self.on_have(journal, link, &offered);
         }
         self.end_pull(id);
+        self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = false);
         if !self.wants(journal, link)? || progress {
             self.pull_next(journal)
         } else if exact {
@@ -205,6 +206,7 @@ impl Node {
         let pulled = self.pulled_link(id) == Some(link);
         if pulled {
             self.end_pull(id);
+            self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = true);
         }
         pulled
     }
