@@ -60,7 +60,8 @@ Each was of `kinfold fleet hostile --seeds 0..100000`, in ten parts, and was sta
 | `e01d6b5` | over 70,000 | 2, both in the actor: it reported a save before a finished recovery, and it took every guardian for a newcomer on a wiped device |
 | `66385df` | 70,000 | 4, after the move that leads through a torn copy was added: the forgotten closing, the forgotten fact and the loser that never heard. The fourth passed after those fixes and was not traced |
 | `2600f67` | 40,000 | 1: the mailbox that pending facts had filled |
-| `7fa5368` | 50,000 | 3: the relay that compacted early, and two in which the trial asked a wiped device to save before its keys were back |
+| `7fa5368` | 50,000 | 3: the relay that compacted early, and two in which the trial asked a wiped device to save before its keys were back. Those two were a fault of the system: it called itself active (`2108e34`) |
+| `e5edf1b` | 100,000 | None |
 
 Each long run found something that the one before had not, at about one failure in 25,000 seeds. A
 clean run of 100,000 therefore does not mean that no such stall is left.

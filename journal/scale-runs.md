@@ -68,7 +68,8 @@ byte. 71% of saves were on time meanwhile.
    facts a second, where the calm storm had 330,000. They used only a quarter of a core each, so the
    limit is elsewhere: the tunnels, or transfers that time out and start again. It was not profiled.
    Machines were being added to the network at the time, which may have played a part. 99 guardians
-   were told that they had caught up while facts were missing. The loads that followed, at 40, 80 and
+   were told that they had caught up while facts were missing: a cut pull counted as a finished one,
+   which `9d2998f` fixes, though the storm was not run again. The loads that followed, at 40, 80 and
    160 times the peak, met relays that still owed that backlog: 12% on time, then none. A drain of
    175 s did not clear it. The likely cure is to admit few phones and finish them, where relays now
    take up to 16,384 transfers and share out their time.
