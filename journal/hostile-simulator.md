@@ -98,7 +98,7 @@ be reported, and not always the lowest.
 | `count-later-receipts` | 1358 | `forward`: the same holdings show two states |
 | `lock-leavers-out` | 1677 | the calm: a recovery never ends |
 
-Six need more than the 120 seeds that the test suite runs.
+Six need more than 120 seeds, and the test suite runs 200.
 
 The script's first run "caught" several bugs with a seed that failed without them too. It now runs
 each failing seed on the sound build.

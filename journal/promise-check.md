@@ -158,3 +158,8 @@ A power loss, since `kill -9` keeps what the kernel has. Lying peers, compaction
 waiting periods. Phones that dial each other, except in fleet scripts. Memory is checked against a
 fixed bound for minutes, which shows no slow growth. A seed fixes the draws but not the timing, so
 a failed run keeps its folder, and `--record FILE` checks it again.
+
+## After the last fix
+
+At `5c19c85`, seeds 1 to 4 ran once each for 60 s, and all passed: 36,805 calls, 8,497 acknowledged
+saves, 286 commits and 37 recoveries. Finding 14 is still open; these four did not meet it.
