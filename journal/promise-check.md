@@ -125,7 +125,7 @@ three failed guardians and knew of two (finding 14).
 | 9 | A guardian change waits for ever, without saying for whom, if a newcomer loses its vault after accepting. | The wait stays (R10). The command names whom it waits for, and the manual says to cancel, as the check does. |
 | 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Fixed if the copy is from a time when it had a seat: it says `seat lost`, and the owner sees that. The rest is finding 14. One that catches up for ever is still not shown. |
 | 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | The first such change still waits, but names that guardian. Cancelling now clears it, and the next change is done. |
-| 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Changed to try again, but not confirmed. It has not recurred, yet 226 starts with one damaged page did not provoke it before the change either. |
+| 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Fixed, and confirmed by `tests/cli/damage.rs`, which flips a bit in each page in turn. It also found that `sync` and an online `Phone::open` failed in the same way. All three now carry on through the repair. |
 | 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Fixed: the steps that always stalled now finish. |
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Open, and stated in the manual. `health --check` shows the guardian as unproved, and a new seat mends it. |
 
@@ -138,6 +138,9 @@ three of the four cases seen. That is not built.
 
 ## Where the checks were wrong
 
+- Finding 12 was first tried with 226 starts on one damaged page, and none provoked it. Only one page
+  of a small store does: one that a wake reads and opening does not. The test puts back the same
+  inodes for each try, because a phone that notices a copy reads every journal while it opens.
 - An operation behind a recovery that has too few approvers never ends. That is the queue of the
   script format, so `odd_scripts.py` allows it. It also allows the orphans of finding 8.
 - `check_history.py` takes guardian changes to win in line order, but two devices' changes need

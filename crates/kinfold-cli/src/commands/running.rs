@@ -58,9 +58,6 @@ impl Daemon {
     }
 }
 
-/// Longer than a phone waits before it starts a repair. Calls then wait for the repair to end.
-const REPAIR_PAUSE: Duration = Duration::from_secs(1);
-
 #[derive(clap::Args)]
 pub struct Serve {
     /// The link is metered, so let large values wait
@@ -75,19 +72,10 @@ impl Serve {
         self.daemon.log(globals.output);
         let host = Host::serve(&globals.home()?, globals.timeout)?;
         host.runtime.block_on(async {
-            let start = async || {
-                host.phone.set_metered(self.metered).await?;
-                host.phone.connect().await?;
-                host.phone.card().await
-            };
-            let card = match start().await {
-                // The phone repairs what this start found, and opens again by itself.
-                Err(kinfold::Error::Disk(kinfold::DiskError::Damaged(_))) => {
-                    tokio::time::sleep(REPAIR_PAUSE).await;
-                    start().await?
-                }
-                card => card?,
-            };
+            // First, because a call that shares its flush with a wake can meet the wake's damage.
+            let card = host.phone.card().await?;
+            host.phone.set_metered(self.metered).await?;
+            host.phone.connect().await?;
             let json = json!({ "name": card.name, "phone": card.contact.key });
             let ready = Report::new(json).line(format!("Serving {}.", card.name));
             let mut events = host.phone.events();

@@ -4,6 +4,7 @@
 
 mod care;
 mod changes;
+mod damage;
 mod fleet;
 mod fleet_runner;
 mod local;

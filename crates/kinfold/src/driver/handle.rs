@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::waiters::{Waiters, answer};
-use super::{Clock, Driver, Input, Owner, open};
+use super::{Clock, Driver, Input, Owner, is_repairable, open};
 use crate::net::{Directory, Meter, Settings};
 use crate::{Error, Result};
 
@@ -61,8 +61,9 @@ impl Handle {
         let run = move || {
             let clock = Clock { start: Instant::now(), offset_s: clock_offset_s };
             let live = open(&mut *owner, &settings, &clock, false)?;
+            let opened = answer(opened, Ok(live.credentials.key));
             let driver = Driver {
-                answers: vec![answer(opened, Ok(live.credentials.key))],
+                answers: vec![Box::new(|failure| opened(failure.filter(|it| !is_repairable(it))))],
                 owner,
                 settings,
                 inbox,
@@ -123,14 +124,31 @@ impl Handle {
         result.await.unwrap_or(Err(Error::Closed))
     }
 
+    /// Changes a setting that outlasts the node, so that it holds through a repair too.
+    pub async fn set(&self, change: impl FnOnce(&mut Driver) + Send + 'static) -> Result<()> {
+        let set = self.call(None, |driver| {
+            change(driver);
+            Ok(())
+        });
+        match set.await {
+            Err(Error::Disk(error)) if is_repairable(&error) => Ok(()),
+            result => result,
+        }
+    }
+
     /// Runs `register` on the node's thread, and waits for the reply that it files.
     pub async fn wait<T: Send + 'static>(
         &self,
         register: impl FnOnce(&mut Driver, oneshot::Sender<Result<T>>) -> Result<()> + Send + 'static,
     ) -> Result<T> {
         let (reply, result) = oneshot::channel();
-        self.call(None, move |driver| register(driver, reply)).await?;
-        result.await.unwrap_or(Err(Error::Closed))
+        let unanswered = match self.call(None, move |driver| register(driver, reply)).await {
+            Ok(()) => Error::Closed,
+            // A reply that was filed outlasts the repair.
+            Err(Error::Disk(error)) if is_repairable(&error) => error.into(),
+            Err(error) => return Err(error),
+        };
+        result.await.unwrap_or(Err(unanswered))
     }
 
     /// What the next [`Self::cut`] cancels.

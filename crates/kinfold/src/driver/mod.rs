@@ -77,7 +77,7 @@ pub struct Driver {
     pub connected: bool,
     /// Cancelled the moment that the app disconnects.
     switch: CancellationToken,
-    pub metered: bool,
+    metered: bool,
 }
 
 /// A node that failed, until it is opened again.
@@ -99,6 +99,11 @@ impl Driver {
     pub fn allow_online(&mut self, switch: CancellationToken) {
         self.update_online();
         self.switch = switch;
+    }
+
+    pub fn set_metered(&mut self, metered: bool) {
+        self.metered = metered;
+        self.node.iter_mut().for_each(|live| live.node.set_metered(metered));
     }
 
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
@@ -255,7 +260,7 @@ impl Driver {
         if Instant::now() < down.retry {
             return;
         }
-        let repair = matches!(down.error, DiskError::Damaged(_));
+        let repair = is_repairable(&down.error);
         match open(&mut *self.owner, &self.settings, &self.clock, repair) {
             Ok(mut live) => {
                 live.node.set_metered(self.metered);
@@ -281,6 +286,11 @@ fn open(owner: &mut dyn Owner, settings: &Settings, clock: &Clock, repair: bool)
         }
         Err(error) => Err(error.into()),
     }
+}
+
+/// Whether the node's next opening mends `error`.
+fn is_repairable(error: &DiskError) -> bool {
+    matches!(error, DiskError::Damaged(_))
 }
 
 struct Clock {

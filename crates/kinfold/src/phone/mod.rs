@@ -90,10 +90,9 @@ impl Phone {
     /// Goes online and stays so. It does not wait for any peer.
     pub async fn connect(&self) -> Result<()> {
         let switch = self.handle.switch();
-        let connect = self.handle.call(None, |driver| {
+        let connect = self.handle.set(|driver| {
             driver.allow_online(switch);
             driver.connected = true;
-            Ok(())
         });
         connect.await
     }
@@ -102,7 +101,7 @@ impl Phone {
     /// first polled, even if the phone is busy.
     pub async fn disconnect(&self) -> Result<()> {
         self.handle.cut();
-        self.handle.call(None, |_| Ok(())).await
+        self.handle.set(|_| {}).await
     }
 
     /// One wake: goes online, does all that it can, and returns when nothing is left to do or
@@ -135,20 +134,12 @@ impl Phone {
     /// Uses these relays until the phone is closed or a newer signed list arrives.
     pub async fn set_relays(&self, relays: Vec<Contact>) -> Result<()> {
         check_relays(&relays)?;
-        let set = self.handle.call(None, |driver| {
-            driver.set_relays(relays);
-            Ok(())
-        });
-        set.await
+        self.handle.set(|driver| driver.set_relays(relays)).await
     }
 
     /// On a metered link, values in chunks wait. Small facts, votes and receipts still flow.
     pub async fn set_metered(&self, metered: bool) -> Result<()> {
-        let set = self.handle.call(None, move |driver| {
-            driver.metered = metered;
-            driver.node().map(|node| node.set_metered(metered))
-        });
-        set.await
+        self.handle.set(move |driver| driver.set_metered(metered)).await
     }
 
     /// Makes several of the node's calls as one step, with one flush. `call` must leave the

@@ -1,0 +1,89 @@
+//! A phone that starts on a damaged store repairs it and carries on.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use kinfold::{Phone, PhoneOptions};
+use kinfold_cli::cluster::OWNER;
+
+use crate::support::World;
+
+const PAGE_BYTES: usize = 4096;
+const GUARDIAN: &str = "bob";
+
+#[test]
+fn serve_starts_whichever_page_is_damaged() {
+    damage_each_page(|world| world.start(GUARDIAN).and_then(|()| world.kill(GUARDIAN)).is_ok());
+}
+
+#[test]
+fn an_app_opens_online_whichever_page_is_damaged() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    damage_each_page(|world| {
+        let open =
+            async { Phone::open(PhoneOptions::new(world.home(GUARDIAN))).await?.close().await };
+        runtime.block_on(open).is_ok()
+    });
+}
+
+#[test]
+fn a_wake_goes_on_whichever_page_is_damaged() {
+    damage_each_page(|world| world.run(GUARDIAN, &["sync"]).is_ok());
+}
+
+/// Runs `starts` on a guardian once for each page of its store, with a bit flipped in that page.
+fn damage_each_page(starts: impl Fn(&mut World) -> bool) {
+    let mut world = World::founded(1);
+    // Enough that the journal's rows lie on other pages than those that opening reads.
+    world.ok(OWNER, &["put", "note", &"x".repeat(3 * PAGE_BYTES), "--wait"]);
+    world.ok(OWNER, &["rotate", "--wait"]);
+    world.until(GUARDIAN, &["status", OWNER], |status| status["epoch"] == 1).unwrap();
+    world.kill(GUARDIAN).unwrap();
+    // After a kill, opening moves the log into the store.
+    world.ok(GUARDIAN, &["status"]);
+    let snapshot = Snapshot::take(&world.home(GUARDIAN), world.dir.path());
+
+    let store = world.home(GUARDIAN).join("data/store");
+    let whole = fs::read(&store).unwrap();
+    let fails = |page: &usize| {
+        snapshot.put_back();
+        let mut bytes = whole.clone();
+        bytes[page * PAGE_BYTES + 2000] ^= 1;
+        fs::write(&store, bytes).unwrap();
+        !starts(&mut world)
+    };
+    let failed: Vec<_> = (0..whole.len() / PAGE_BYTES).filter(fails).collect();
+    assert!(failed.is_empty(), "damage in pages {failed:?} stopped the phone");
+}
+
+/// A home's files with their inodes, as a snapshot of the disk would keep them. A phone notices a
+/// mere copy, and then reads all its journals while it opens, which is another path.
+struct Snapshot {
+    folders: [PathBuf; 2],
+    /// Each file's path, a hard link to it, and its bytes.
+    files: Vec<(PathBuf, PathBuf, Vec<u8>)>,
+}
+
+impl Snapshot {
+    fn take(home: &Path, links: &Path) -> Self {
+        let folders = ["data", "vault"].map(|name| home.join(name));
+        let keep = |(number, path): (usize, PathBuf)| {
+            let (link, bytes) = (links.join(format!("link-{number}")), fs::read(&path).unwrap());
+            fs::hard_link(&path, &link).unwrap();
+            (path, link, bytes)
+        };
+        Self { files: files_in(&folders).enumerate().map(keep).collect(), folders }
+    }
+
+    fn put_back(&self) {
+        files_in(&self.folders).for_each(|path| fs::remove_file(path).unwrap());
+        for (path, link, bytes) in &self.files {
+            fs::hard_link(link, path).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}
+
+fn files_in(folders: &[PathBuf]) -> impl Iterator<Item = PathBuf> {
+    folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap()).map(|it| it.unwrap().path())
+}
