@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::DiskError;
 
-/// The result of a call on a node.
+/// The result of a call on a node, or on the phone or relay around it.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call did nothing.
+/// Why a call failed. Only after `Disk` and `Closed` may it have taken effect all the same.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
     /// The caller's input is malformed or past a limit.
@@ -30,9 +30,16 @@ pub enum Error {
         /// Bytes allowed.
         quota_bytes: u64,
     },
-    /// The disk failed. Drop the node and open it again.
+    /// The store or vault failed. A node must be dropped and opened again, which an open phone or
+    /// relay does by itself.
     #[error(transparent)]
     Disk(#[from] DiskError),
+    /// A socket, a settings file or the caller's own reader or writer failed. A node has none.
+    #[error("{0}")]
+    Io(String),
+    /// The phone or relay around the node was closed or killed.
+    #[error("the phone or relay is closed")]
+    Closed,
 }
 
 /// What a phone is waiting for.

@@ -1,5 +1,6 @@
 //! The small text files around a node: key files, relay lists and settings.
 
+use std::fmt::Display;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -22,7 +23,7 @@ pub fn open_key_file(path: &Path) -> Result<SigningSecret> {
         let text = Zeroizing::new(hex::encode(*Zeroizing::new(entropy()?)) + "\n");
         match write(path, &text, 0o600, |file| file.persist_noclobber(path)) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            written => written.map_err(Error::io(format!("write {}", path.display())))?,
+            written => written.map_err(cannot(format!("write {}", path.display())))?,
         }
     }
     let text = Zeroizing::new(read_text(path)?);
@@ -54,17 +55,22 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     })
 }
 
+/// Wraps an I/O error, saying what could not be done.
+pub(crate) fn cannot(action: impl Display) -> impl FnOnce(io::Error) -> Error {
+    move |error| Error::Io(format!("cannot {action}: {error}"))
+}
+
 /// Replaces a public file atomically and durably.
 pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
     write(path, text, 0o644, |file| file.persist(path))
-        .map_err(Error::io(format!("write {}", path.display())))
+        .map_err(cannot(format!("write {}", path.display())))
 }
 
 fn read_text(path: &Path) -> Result<String> {
     let mut text = String::new();
     File::open(path)
         .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_string(&mut text))
-        .map_err(Error::io(format!("read {}", path.display())))?;
+        .map_err(cannot(format!("read {}", path.display())))?;
     if text.len() as u64 > FILE_BYTES_MAX {
         return Err(Error::Invalid(format!("{} is over {FILE_BYTES_MAX} bytes", path.display())));
     }

@@ -20,7 +20,6 @@
 //! ```
 
 mod driver;
-mod error;
 mod files;
 mod folder;
 mod hook;
@@ -32,7 +31,6 @@ pub mod store;
 pub mod vault;
 
 pub use driver::SyncReport;
-pub use error::{Error, Result};
 pub use files::{open_key_file, read_toml};
 pub use hook::Hook;
 pub use kinfold_core::*;

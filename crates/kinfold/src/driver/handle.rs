@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::waiters::{Waiters, answer};
 use super::{Clock, Driver, Input, Owner, is_repairable, open};
+use crate::files::cannot;
 use crate::net::{Directory, Meter, Settings};
 use crate::{Error, Result};
 
@@ -81,7 +82,7 @@ impl Handle {
         std::thread::Builder::new()
             .name("kinfold-node".into())
             .spawn(move || end.send_replace(Some(run())))
-            .map_err(Error::io("start a thread"))?;
+            .map_err(cannot("start a thread"))?;
         match key.await {
             Ok(Ok(key)) => handle.key = key,
             Ok(Err(error)) => {

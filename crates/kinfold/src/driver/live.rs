@@ -62,6 +62,6 @@ impl Live {
 
     pub fn close(self) -> Result<()> {
         drop(self.network);
-        Ok(self.node.close()?)
+        self.node.close()
     }
 }

@@ -31,7 +31,7 @@ const REOPEN_MAX: Duration = Duration::from_secs(5);
 /// What differs between a phone and a relay.
 pub trait Owner: Send + 'static {
     /// Opens the disks and the node on them.
-    fn open(&mut self, start: Start) -> kinfold_core::Result<(Node, Credentials)>;
+    fn open(&mut self, start: Start) -> Result<(Node, Credentials)>;
     /// An event is durable. The frames of its flush have not left.
     fn event(&mut self, _event: Event) {}
     /// The node was opened again after a disk error.
@@ -174,7 +174,7 @@ impl Driver {
         } else if let Ok(Live { node, network: Some(network), .. }) = &mut self.node
             && let Err(error) = network.receive(node, delivery)
         {
-            self.check(&error.into());
+            self.check(&error);
         }
     }
 
@@ -186,7 +186,7 @@ impl Driver {
             let settled = self.waiters.settle(&mut live.node, &mut self.answers);
             let outputs = match settled.map_err(Into::into).and_then(|()| live.node.flush()) {
                 Ok(outputs) => outputs,
-                Err(kinfold_core::Error::Disk(error)) => return self.fail(error),
+                Err(Error::Disk(error)) => return self.fail(error),
                 Err(error) => return self.fail(DiskError::Failed(error.to_string())),
             };
             self.answers.drain(..).for_each(|answer| answer(None));
@@ -280,11 +280,11 @@ fn open(owner: &mut dyn Owner, settings: &Settings, clock: &Clock, repair: bool)
     let relays = settings.directory.relays().to_vec();
     match owner.open(Start { relays, seed: files::entropy()?, now: clock.now(), repair }) {
         Ok((node, credentials)) => Ok(Live::new(node, credentials)),
-        Err(kinfold_core::Error::Disk(DiskError::Damaged(why))) if !repair => {
+        Err(Error::Disk(DiskError::Damaged(why))) if !repair => {
             tracing::warn!(why, "repairing the store");
             open(owner, settings, clock, true)
         }
-        Err(error) => Err(error.into()),
+        Err(error) => Err(error),
     }
 }
 

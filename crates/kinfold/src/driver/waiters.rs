@@ -135,9 +135,9 @@ impl Waiters {
         for saves in self.saves.values_mut() {
             while let Some(first) = saves.first_entry() {
                 let state = match node.save_state(first.key()) {
-                    Ok(SaveState::Pending) | Err(kinfold_core::Error::Busy(_)) => break,
-                    Err(kinfold_core::Error::Disk(error)) => return Err(error),
-                    state => state.map_err(Error::from),
+                    Ok(SaveState::Pending) | Err(Error::Busy(_)) => break,
+                    Err(Error::Disk(error)) => return Err(error),
+                    state => state,
                 };
                 answers
                     .extend(first.remove().into_iter().map(|reply| answer(reply, state.clone())));

@@ -22,7 +22,8 @@ use super::connection::{Connection, Side};
 use super::host::Host;
 use super::traffic::Metered;
 use super::{pump, tls};
-use crate::{Error, Result};
+use crate::Result;
+use crate::files::cannot;
 
 /// How long accepting pauses when it has no descriptor or no place for a handshake.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -41,7 +42,7 @@ impl Listener {
     /// Listens on `address`, where port 0 picks a free one. Call it inside a tokio runtime.
     pub fn bind(address: SocketAddr) -> Result<Self> {
         let hosts = Arc::new(Hosts::default());
-        let acceptor = tls::acceptor(hosts.clone()).map_err(Error::io("set up TLS"))?;
+        let acceptor = tls::acceptor(hosts.clone()).map_err(cannot("set up TLS"))?;
         let door = Arc::new(Door { hosts: hosts.clone(), acceptor, crowded: Notify::new() });
         let port = Port::open(address, |socket| door.run(socket))?;
         Ok(Self { hosts, port: Arc::new(port) })
@@ -94,7 +95,7 @@ impl Port {
             socket.bind(address)?;
             Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
         };
-        let (address, socket) = listen().map_err(Error::io(format!("listen on {address}")))?;
+        let (address, socket) = listen().map_err(cannot(format!("listen on {address}")))?;
         let incoming = Incoming(Arc::new(Mutex::new(Some(socket))));
         let task = AbortOnDropHandle::new(tokio::spawn(serve(incoming.clone())));
         Ok(Self { address, incoming, _task: task })

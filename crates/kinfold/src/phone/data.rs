@@ -6,6 +6,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{Phone, forward};
 use crate::driver::Driver;
+use crate::files::cannot;
 use crate::{Error, Result};
 
 /// How much of a streamed value goes to the node's thread at a time. Each block costs a flush.
@@ -37,7 +38,7 @@ impl Phone {
         }
         let place = self.handle.place(value.len())?;
         let (key, value) = (key.clone(), value.to_vec());
-        self.handle.call(Some(place), move |driver| Ok(driver.node()?.put(&key, &value)?)).await
+        self.handle.call(Some(place), move |driver| driver.node()?.put(&key, &value)).await
     }
 
     /// Saves values in order with one flush, and gives a result for each.
@@ -46,8 +47,8 @@ impl Phone {
         let put = move |driver: &mut Driver| {
             let node = driver.node()?;
             let put = |(key, value): (Key, Vec<u8>)| match node.put(&key, &value) {
-                Err(kinfold_core::Error::Disk(error)) => Err(error.into()),
-                result => Ok(result.map_err(Error::from)),
+                Err(Error::Disk(error)) => Err(error.into()),
+                result => Ok(result),
             };
             items.into_iter().map(put).collect()
         };
@@ -68,7 +69,7 @@ impl Phone {
         let mut put = self.begin_put(key).await?;
         loop {
             let mut block = (&mut reader).take(BLOCK_BYTES as u64);
-            block.read_to_end(&mut put.block).await.map_err(Error::io("read the value"))?;
+            block.read_to_end(&mut put.block).await.map_err(cannot("read the value"))?;
             if put.block.len() < BLOCK_BYTES {
                 return put.finish().await;
             }
@@ -89,11 +90,11 @@ impl Phone {
             let read = move |driver: &mut Driver| read_block(driver.node()?, &wanted, index);
             let chunks = self.handle.call(Some(place), read).await?;
             for chunk in &chunks {
-                writer.write_all(chunk).await.map_err(Error::io("write the value"))?;
+                writer.write_all(chunk).await.map_err(cannot("write the value"))?;
                 bytes += chunk.len() as u64;
             }
             if chunks.len() < READ_CHUNKS {
-                writer.flush().await.map_err(Error::io("write the value"))?;
+                writer.flush().await.map_err(cannot("write the value"))?;
                 return Ok(bytes);
             }
             index += chunks.len() as u64;
@@ -122,7 +123,7 @@ impl Phone {
         let save = *save;
         let (reply, later) = tokio::sync::oneshot::channel();
         let now = self.handle.call(None, move |driver| match driver.node()?.save_state(&save) {
-            Ok(SaveState::Pending) | Err(kinfold_core::Error::Busy(_)) => {
+            Ok(SaveState::Pending) | Err(Error::Busy(_)) => {
                 driver.waiters.add_save(save, reply);
                 Ok(SaveState::Pending)
             }
@@ -170,7 +171,7 @@ impl Put {
     /// Writes the block, and hands the upload to `then`.
     async fn step<T: Send + 'static>(
         &mut self,
-        then: fn(&mut Node, Upload) -> kinfold_core::Result<T>,
+        then: fn(&mut Node, Upload) -> Result<T>,
     ) -> Result<T> {
         let interrupted = || Error::Refused("this put was interrupted; start it again".into());
         let (block, opening) = (std::mem::take(&mut self.block), self.opening);
@@ -182,7 +183,7 @@ impl Put {
             }
             let node = driver.node()?;
             node.write(&mut upload, &block)?;
-            Ok(then(node, upload)?)
+            then(node, upload)
         };
         self.phone.handle.call(Some(place), step).await
     }
@@ -191,5 +192,5 @@ impl Put {
 fn read_block(node: &mut Node, version: &Version, first: u64) -> Result<Vec<Vec<u8>>> {
     let indexes = (first..).take(READ_CHUNKS);
     let chunks = indexes.map_while(|index| node.read_chunk(version, index).transpose());
-    Ok(chunks.collect::<kinfold_core::Result<_>>()?)
+    chunks.collect::<Result<_>>()
 }

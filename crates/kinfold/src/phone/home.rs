@@ -12,7 +12,7 @@ use crate::driver::{Owner, Start};
 use crate::net::Credentials;
 use crate::store::SqliteStore;
 use crate::vault::FileVault;
-use crate::{Hook, RelayList};
+use crate::{Hook, RelayList, Result};
 
 /// The newest signed relay list, in the home folder.
 pub const LIST_FILE: &str = "relays.toml";
@@ -27,7 +27,7 @@ pub struct Home {
 }
 
 impl Owner for Home {
-    fn open(&mut self, start: Start) -> kinfold_core::Result<(Node, Credentials)> {
+    fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
         let store = SqliteStore::open(&self.folder.join("data"), self.cache_bytes)?;
         let vault: Box<dyn Vault> = match &self.vault {
             Some(vault) => Box::new(vault.clone()),

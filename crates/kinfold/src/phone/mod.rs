@@ -146,10 +146,10 @@ impl Phone {
     /// node's time, links and flushing alone, and must pass on any `Disk` error.
     pub async fn call<T: Send + 'static>(
         &self,
-        call: impl FnOnce(&mut Node) -> kinfold_core::Result<T> + Send + 'static,
+        call: impl FnOnce(&mut Node) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let place = self.handle.place(0)?;
-        self.handle.call(Some(place), |driver| Ok(call(driver.node()?)?)).await
+        self.handle.call(Some(place), |driver| call(driver.node()?)).await
     }
 
     /// Finishes the calls that wait, and returns once the home folder is free.

@@ -125,7 +125,7 @@ struct Mailboxes {
 }
 
 impl Owner for Mailboxes {
-    fn open(&mut self, start: Start) -> kinfold_core::Result<(Node, Credentials)> {
+    fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
         let store = SqliteStore::open(&self.options.data, self.options.cache_bytes)?;
         let config = Config { limits: self.options.limits.clone(), ..Config::default() };
         let node = Node::open_relay(Box::new(store), config, start.seed, start.now, start.repair)?;
