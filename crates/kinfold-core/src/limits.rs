@@ -64,6 +64,10 @@ pub const EPOCH_PROPOSALS_MAX: usize =
 pub const REQUESTS_MAX: usize = 16;
 /// The most operations that wait on one device. A further one is answered `busy`.
 pub const OPERATIONS_MAX: usize = 16;
+/// The operations that need no yes which each generation may have, however full its chain is.
+pub const GENERATION_OPERATIONS_MIN: u64 = 16;
+/// How many times `journal_bytes_max` the rows of a journal's facts may take, with the reserve.
+pub const FACT_QUOTAS_MAX: u64 = HOLDERS_MAX as u64 + 3;
 /// How long leavers keep data, and compacted bodies stay: 30 days.
 pub const GRACE_S: u64 = 30 * 24 * 3600;
 
@@ -73,7 +77,11 @@ pub const GRACE_S: u64 = 30 * 24 * 3600;
 pub struct Limits {
     /// Facts held for one journal: 256 MiB. Past it, saves and peers are answered `full`.
     pub journal_bytes_max: u64,
-    /// Facts held for all journals: 16 GiB on a phone, 1 TiB on a relay. Past it, `full`.
+    /// Commits and statements held for one journal: 256 MiB. Past half of it, a guardian approves
+    /// next to nothing without a yes, which keeps the rest for recoveries. Past all of it, `full`.
+    pub chain_bytes_max: u64,
+    /// The rows of all journals: 16 GiB on a phone, 1 TiB on a relay. Past it, new facts are
+    /// answered `full`, and past a quarter more so is everything else.
     /// Past half of it, a relay drops the bodies of facts that every member holds.
     pub total_bytes_max: u64,
     /// Journals that a phone holds: 256. A further invitation is refused. Unused by relays.
@@ -100,6 +108,7 @@ impl Limits {
     pub fn phone() -> Self {
         Self {
             journal_bytes_max: 256 << 20,
+            chain_bytes_max: 256 << 20,
             total_bytes_max: 16 << 30,
             journals_max: 256,
             cached_journals_max: 64,
@@ -122,6 +131,11 @@ impl Limits {
             transfers_max: 16_384,
             ..Self::phone()
         }
+    }
+
+    /// `total_bytes_max`, and the reserve beyond it.
+    pub fn reserved_bytes_max(&self) -> u64 {
+        self.total_bytes_max.saturating_add(self.total_bytes_max / 4)
     }
 }
 

@@ -3,6 +3,8 @@
 //! A key is a journal's local number, a table and that table's parts, all big-endian. Number 0
 //! holds what belongs to the node.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -10,7 +12,7 @@ use crate::ids::{decode, encode};
 use crate::{DiskError, Error, Result, Store};
 
 /// The version of this layout.
-pub(crate) const STORE_VERSION: u32 = 1;
+pub(crate) const STORE_VERSION: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Table {
@@ -65,6 +67,23 @@ pub(crate) struct RowKey(Vec<u8>);
 pub(crate) struct Rows {
     store: Box<dyn Store>,
     pub dirty: Dirty,
+    /// By local number: what journals have written that their summaries do not count yet.
+    growth: BTreeMap<u64, Growth>,
+}
+
+/// The keys and values of one journal's rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Size {
+    pub fact_bytes: u64,
+    /// Commits, rosters, statements, and all else that a holder keeps.
+    pub chain_bytes: u64,
+}
+
+/// A change to a [`Size`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Growth {
+    fact_bytes: i64,
+    chain_bytes: i64,
 }
 
 /// What waits for a commit.
@@ -74,6 +93,28 @@ pub(crate) enum Dirty {
     /// Only statements of other phones. They bind nobody here, and peers would send them again.
     Hearsay,
     Yes,
+}
+
+impl Growth {
+    pub fn apply(self, size: Size) -> Size {
+        Size {
+            fact_bytes: size.fact_bytes.saturating_add_signed(self.fact_bytes),
+            chain_bytes: size.chain_bytes.saturating_add_signed(self.chain_bytes),
+        }
+    }
+
+    /// Where the row under `key` counts. A device's keys and index are its own, and do not.
+    fn share(&mut self, key: &[u8]) -> Option<&mut i64> {
+        use Table::*;
+        let is_in =
+            |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
+        let chain =
+            [Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent];
+        match is_in(&[Segment, Refill]) {
+            true => Some(&mut self.fact_bytes),
+            false => is_in(&chain).then_some(&mut self.chain_bytes),
+        }
+    }
 }
 
 impl RowKey {
@@ -119,6 +160,11 @@ impl RowKey {
         self.0.get(prefix.0.len()..).unwrap_or_default()
     }
 
+    /// The size of a row with this key and `value`.
+    pub fn row_bytes(&self, value: &impl Serialize) -> u64 {
+        (self.0.len() + postcard::experimental::serialized_size(value).unwrap_or(0)) as u64
+    }
+
     /// The local number that this key starts with.
     pub fn journal_number(&self) -> u64 {
         self.0.iter().take(5).fold(0, |number, byte| number << 8 | u64::from(*byte))
@@ -127,7 +173,7 @@ impl RowKey {
 
 impl Rows {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, dirty: Dirty::No }
+        Self { store, dirty: Dirty::No, growth: BTreeMap::new() }
     }
 
     pub fn get<T: DeserializeOwned>(&mut self, key: &RowKey) -> Result<Option<T>> {
@@ -186,14 +232,25 @@ impl Rows {
     }
 
     pub fn put(&mut self, key: &RowKey, value: &impl Serialize) -> Result<()> {
+        let value = encode(value);
+        self.count(key, key.0.len() + value.len())?;
         self.dirty = Dirty::Yes;
-        Ok(self.store.put(&key.0, &encode(value))?)
+        Ok(self.store.put(&key.0, &value)?)
+    }
+
+    /// Adds a last field to a row, for a migration.
+    pub fn append(&mut self, key: &RowKey, field: &impl Serialize) -> Result<()> {
+        let value = [self.store.get(&key.0)?.ok_or_else(missing)?, encode(field)].concat();
+        self.dirty = Dirty::Yes;
+        Ok(self.store.put(&key.0, &value)?)
     }
 
     pub fn delete(&mut self, key: &RowKey) -> Result<()> {
+        self.count(key, 0)?;
         self.delete_range(key, &key.clone().next())
     }
 
+    /// Deletes rows without counting them: those that no size includes, or a whole journal.
     pub fn delete_range(&mut self, from: &RowKey, to: &RowKey) -> Result<()> {
         self.dirty = Dirty::Yes;
         Ok(self.store.delete(&from.0, &to.0)?)
@@ -207,6 +264,46 @@ impl Rows {
 
     pub fn salvage(&mut self) -> Result<()> {
         Ok(self.store.salvage()?)
+    }
+
+    pub fn growth(&self, number: u64) -> Growth {
+        self.growth.get(&number).copied().unwrap_or_default()
+    }
+
+    pub fn take_growth(&mut self, number: u64) -> Growth {
+        self.growth.remove(&number).unwrap_or_default()
+    }
+
+    /// The growth of all journals together.
+    pub fn growth_bytes(&self) -> i64 {
+        self.growth.values().map(|growth| growth.fact_bytes + growth.chain_bytes).sum()
+    }
+
+    /// Reads all rows of the journal with this local number.
+    pub fn measure(&mut self, number: u64) -> Result<Size> {
+        let (mut from, mut size) = (RowKey::journal(number), Growth::default());
+        let to = from.clone().end();
+        while let rows = self.store.scan(&from.0, &to.0, 8)?
+            && !rows.is_empty()
+        {
+            for (key, value) in rows {
+                let bytes = (key.len() + value.len()) as i64;
+                size.share(&key).into_iter().for_each(|share| *share += bytes);
+                from = RowKey(key).next();
+            }
+        }
+        Ok(size.apply(Size::default()))
+    }
+
+    /// Notes that the row under `key` is about to take `bytes`.
+    fn count(&mut self, key: &RowKey, bytes: usize) -> Result<()> {
+        let mut growth = self.growth(key.journal_number());
+        if let Some(share) = growth.share(&key.0) {
+            let before = self.store.get(&key.0)?.map_or(0, |value| key.0.len() + value.len());
+            *share += bytes as i64 - before as i64;
+            self.growth.insert(key.journal_number(), growth);
+        }
+        Ok(())
     }
 }
 

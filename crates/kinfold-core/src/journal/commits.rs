@@ -4,15 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cut, Journal, News, Verdict};
 use crate::chain::{Beginning, COMMIT_NAMESPACE, Commit};
-use crate::ids::encode;
 use crate::proposal::{Change, Proposal};
 use crate::roster::{Epoch, Seat};
 use crate::rows::{Rows, Table, missing};
 use crate::statement::{Kind, Section};
 use crate::{JournalId, PeerKey, Result, SeatKey};
-
-/// About what the roster and statements of one epoch take.
-const EPOCH_BYTES: u64 = 8 << 10;
 
 /// The epochs in which a seat was a device.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -213,7 +209,6 @@ impl Journal {
         let covers: Vec<Cut> = covers.collect();
         let covers = std::mem::replace(&mut self.root.covers, covers);
         self.root.chain = number + 1;
-        self.root.chain_bytes += encode(beginning).len() as u64 + EPOCH_BYTES;
         self.dirty = true;
         self.news.push(News::Epoch { number, prior: old.state, state: self.epoch.state });
         if self.epoch.dealt == number {

@@ -12,6 +12,7 @@ mod poll;
 mod rebuild;
 mod runs;
 mod settle;
+mod size;
 mod statements;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,8 @@ pub(crate) struct Journal {
     pub news: Vec<News>,
     /// Whether `root` differs from its row.
     pub dirty: bool,
+    /// What that row takes.
+    summary_bytes: u64,
 }
 
 /// The part of a journal that changes in place.
@@ -59,7 +62,7 @@ pub(crate) struct Root {
     pub waiting: u64,
     /// What the facts held cost against a quota.
     pub bytes: u64,
-    /// What the commits cost, each with an allowance for its epoch's statements.
+    /// What the rows of the commits, rosters and statements take.
     pub chain_bytes: u64,
     /// Whether every current guardian has taken over from the last deal's leavers.
     pub leavers_free: bool,
@@ -72,6 +75,8 @@ pub(crate) struct Root {
     pub owner_active_s: Option<u64>,
     pub local: Local,
     pub mailbox: mailbox::Mailbox,
+    /// What the rows of the facts take.
+    pub fact_bytes: u64,
 }
 
 /// How far a phone has come with work that it can do again after losing its data folder.
@@ -122,6 +127,7 @@ impl Journal {
         let mut journal = Self::empty(id);
         if let Some(root) = rows.get::<Root>(&Self::root_key(id))? {
             journal.root = root;
+            journal.weigh_summary();
             let number = journal.root.chain.saturating_sub(1);
             journal.epoch = rows.need(&journal.key(Table::Epoch).number(number))?;
             if !journal.is_sound() {
@@ -134,7 +140,8 @@ impl Journal {
     }
 
     pub fn empty(id: JournalId) -> Self {
-        Self { id, root: Root::default(), epoch: Epoch::default(), news: Vec::new(), dirty: false }
+        let (root, epoch, news) = Default::default();
+        Self { id, root, epoch, news, dirty: false, summary_bytes: 0 }
     }
 
     pub fn save(&mut self, rows: &mut Rows) -> Result<()> {
@@ -142,10 +149,6 @@ impl Journal {
             rows.put(&Self::root_key(self.id), &self.root)?;
         }
         Ok(())
-    }
-
-    pub fn total_bytes(&self) -> u64 {
-        self.root.bytes + self.root.chain_bytes
     }
 
     pub fn key(&self, table: Table) -> RowKey {
@@ -182,7 +185,7 @@ impl Journal {
         let (root, epoch) = (&self.root, &self.epoch);
         let lineages = root.branches.iter().map(|branch| &branch.lineage.ancestors);
         let mut cuts = lineages.chain(&root.covers).chain([&root.settled, &root.local.indexed]);
-        let counts = [root.bytes, root.chain_bytes, root.waiting, root.local.keys];
+        let counts = [root.bytes, root.fact_bytes, root.chain_bytes, root.waiting, root.local.keys];
         cuts.all(|cut| self.contains(cut))
             && self.branches().all(|(tip, branch)| {
                 (branch.start.saturating_add(1)..u64::MAX / 2).contains(&tip.seq)

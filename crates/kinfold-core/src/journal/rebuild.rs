@@ -50,9 +50,11 @@ impl Journal {
                 journal.replay_statements(rows, old, keeps)?;
             }
             journal.news.clear();
+            journal.tally(rows);
             journal.save(rows)?;
             rebuilt = Some(journal);
         }
+        rows.take_growth(old);
         rows.delete_range(&RowKey::journal(old), &RowKey::journal(old + 1))?;
         Ok(rebuilt)
     }

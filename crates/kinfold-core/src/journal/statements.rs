@@ -7,7 +7,7 @@ use crate::limits::{
     KEY_SHARES_PAGE_MAX, REQUESTS_MAX, STATEMENT_BYTES_MAX,
 };
 use crate::proposal::{Change, Motion, ProposalId};
-use crate::roster::Epoch;
+use crate::roster::{Device, Epoch};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Kind, Section, Slot, Statement};
 use crate::{Result, Role, SeatKey};
@@ -54,6 +54,10 @@ impl Journal {
         Section::of(self.epoch.number.saturating_sub(1))
     }
 
+    pub fn is_shelved(&self, section: Section) -> bool {
+        section != Section::STANDING && section < self.first_recent()
+    }
+
     pub fn slot_key(&self, slot: Slot) -> RowKey {
         self.key(Table::Statement).number(slot.section.0).bytes(&[slot.kind as u8]).bytes(&slot.tag)
     }
@@ -67,7 +71,8 @@ impl Journal {
             let mut kept = !slot.kind.is_passing();
             if current || slot.section == Section::STANDING {
                 let statement: Statement = rows.need(&key)?;
-                kept = signer(&self.epoch, &statement).is_some();
+                let fits = !current || self.is_allowed(rows, &self.epoch, &statement)?;
+                kept = fits && signer(&self.epoch, &statement).is_some();
                 early.extend((kept && current).then_some(statement));
             }
             match (kept, self.is_shelved(slot.section)) {
@@ -169,9 +174,15 @@ impl Journal {
                 closing.heads.len() <= HEADS_MAX && self.count_by(rows, statement, author)? < 2
             }
             Body::KeyShares { page, .. } => {
-                let page_bytes_max = 1024 * (KEY_SHARES_PAGE_MAX + 1);
-                *page <= (statement.epoch - epoch.dealt + 1) / KEY_SHARES_PAGE_MAX as u64
-                    && encode(statement).len() <= page_bytes_max
+                // Of an epoch that is still to begin, any device may be new.
+                let ahead = statement.epoch > epoch.number;
+                let fresh = |device: &Device| [device.joined, epoch.dealt].contains(&epoch.number);
+                let all = ahead || epoch.devices.iter().any(fresh);
+                let shares = if all { statement.epoch - epoch.dealt + 2 } else { 1 };
+                let before = page.saturating_mul(KEY_SHARES_PAGE_MAX as u64);
+                let shares = shares.saturating_sub(before).min(KEY_SHARES_PAGE_MAX as u64) as usize;
+                let devices = epoch.devices.len() + usize::from(ahead);
+                shares > 0 && encode(&statement.body).len() <= devices * (128 + 64 * shares)
             }
             Body::Receipt { heads, .. } => heads.len() <= HEADS_MAX,
             Body::Stance(stance) => {
@@ -225,10 +236,6 @@ impl Journal {
     fn count_by(&self, rows: &mut Rows, statement: &Statement, author: SeatKey) -> Result<usize> {
         let Slot { section, kind, .. } = statement.slot();
         Ok(self.statements(rows, section, kind)?.iter().filter(|s| s.author == author).count())
-    }
-
-    fn is_shelved(&self, section: Section) -> bool {
-        section != Section::STANDING && section < self.first_recent()
     }
 
     fn shelf_key(&self, section: Section) -> RowKey {

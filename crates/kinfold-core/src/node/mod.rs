@@ -6,10 +6,12 @@ mod duties;
 pub mod fuzzing;
 mod health;
 mod holder;
+mod migrate;
 mod open;
 mod owner;
 mod questions;
 mod record;
+mod room;
 mod seats;
 mod shares;
 mod status;
@@ -190,6 +192,7 @@ impl Node {
             return result;
         }
         self.announce(&mut journal, None)?;
+        journal.tally(&mut self.rows);
         self.totals.bytes =
             self.totals.bytes.saturating_add(journal.total_bytes()).saturating_sub(bytes_before);
         if self.is_relay() && journal.root.branches.len() > CACHED_BRANCHES_MAX {

@@ -99,12 +99,13 @@ impl Node {
             self.rows.salvage()?;
         }
         let key = RowKey::new(0, Table::Version);
-        match self.rows.get::<u32>(&key)? {
+        let version = self.rows.get::<u32>(&key)?;
+        match version {
             Some(STORE_VERSION) => {}
+            None | Some(1) => self.rows.put(&key, &STORE_VERSION)?,
             Some(other) => {
                 return Err(Error::Invalid(format!("store format {other} needs a newer Kinfold")));
             }
-            None => self.rows.put(&key, &STORE_VERSION)?,
         }
         self.totals = Totals { scrubbed_s: self.now.wall_s, ..Totals::default() };
         if repair {
@@ -112,6 +113,9 @@ impl Node {
         }
         if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
             (self.totals, self.totals_stored) = (totals.clone(), totals);
+        }
+        if version == Some(1) {
+            self.migrate_from_1()?;
         }
         Ok(())
     }

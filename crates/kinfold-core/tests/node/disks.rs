@@ -124,7 +124,12 @@ fn a_wiped_phone_or_relay_is_refilled_and_then_falls_silent() {
         world.run();
         world.assert_equal(&ROSTER);
         assert_eq!(world.settled(OWNER, "key-9"), [bytes(9, 81_000)]);
-        assert_eq!(world.counters(victim).held_bytes, world.counters(3).held_bytes);
+        let journal = world.journal;
+        let facts = [victim, 3].map(|host| {
+            let facts = world.call(host, |node| node.fact_ids(journal)).unwrap();
+            (std::collections::BTreeSet::from_iter(facts), world.counters(host).commits_applied)
+        });
+        assert_eq!(facts[0], facts[1]);
         world.frames.clear();
         world.run_for(600_000);
         assert!(world.frames.is_empty());

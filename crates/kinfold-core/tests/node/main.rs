@@ -8,5 +8,6 @@ mod disks;
 mod index;
 mod links;
 mod mailboxes;
+mod room;
 mod saves;
 mod world;

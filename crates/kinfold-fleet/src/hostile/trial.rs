@@ -122,7 +122,10 @@ impl<'a> Trial<'a> {
                 break;
             }
         }
-        Ok(())
+        let mut relays = self.plan.relay_hosts();
+        relays.try_for_each(|relay| {
+            Bounded::counted(self.world.disk(relay)).context(self.name(relay))
+        })
     }
 
     /// Has `phone` make a call about `identity`, and returns its line.

@@ -18,6 +18,15 @@ pub(super) fn status(disk: &MemoryDisk, journal: JournalId) -> Option<Status> {
     read(disk, |node| node.status(journal))
 }
 
+/// The bytes that a relay on `disk` would say that it holds, and those that it does.
+pub(super) fn relay_bytes(disk: &MemoryDisk) -> Result<(u64, u64)> {
+    let snapshot = disk.snapshot().without_rot();
+    let store = snapshot.to_disk().store();
+    let relay = Node::open_relay(store, Config::default(), [0; 32], Time::default(), false)?;
+    let stored = snapshot.rows().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+    Ok((relay.counters().held_bytes, stored))
+}
+
 fn read<T>(disk: &MemoryDisk, read: impl Fn(&mut Node) -> Result<T>) -> Option<T> {
     let (copy, config, now) =
         (disk.snapshot().without_rot().to_disk(), Config::default(), Time::default());

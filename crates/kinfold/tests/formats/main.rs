@@ -12,7 +12,8 @@ mod write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kinfold_core::{Key, Node, Phase, Scope};
+use kinfold::store::SqliteStore;
+use kinfold_core::{Key, Node, Phase, Scope, Store};
 use serde_json::{Value, json};
 
 use self::nodes::{Opening, exchange, open};
@@ -83,6 +84,23 @@ fn phones_show_what_they_showed() {
             let mut phone = open(&folder.path().join(name), Opening::InPlace);
             assert_eq!(shown(&mut phone), expected[name], "{name}");
             assert_eq!(phone.scrub(u64::MAX), Ok(true));
+        }
+    }
+}
+
+#[test]
+fn they_count_what_their_rows_take() {
+    for (folder, _) in releases() {
+        for (name, opening) in [("guardian", Opening::InPlace), ("relay", Opening::Relay)] {
+            let home = folder.path().join(name);
+            let node = open(&home, opening);
+            let counted = node.counters().held_bytes;
+            node.close().unwrap();
+            let mut store = SqliteStore::open(&home.join("data"), 1 << 20).unwrap();
+            // The node's own rows are the first three.
+            let rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
+            let stored: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+            assert_eq!(counted, stored as u64, "{name}");
         }
     }
 }

@@ -3,10 +3,12 @@
 use super::refusals::commit;
 use super::*;
 use crate::chain::Commit;
-use crate::limits::{EPOCH_PROPOSALS_MAX, SEAT_BRANCHES_MAX};
+use crate::ids::encode;
+use crate::limits::{EPOCH_PROPOSALS_MAX, Limits, SEAT_BRANCHES_MAX};
 use crate::proposal::{Compaction, Span};
 use crate::statement::Stance;
-use crate::{RecoveryLink, Request, agreement::Vote};
+use crate::wire::{Header, Message, WIRE_VERSION};
+use crate::{Config, LinkId, Node, RecoveryLink, Request, Time, agreement::Vote};
 
 #[test]
 fn naming_a_requests_key_as_a_phone_does_not_use_it_up() {
@@ -142,6 +144,56 @@ fn a_device_cannot_pour_forks_into_the_reserve_while_a_closing_waits_for_one() {
     }
     assert_eq!(replica.journal.root.branches.len(), SEAT_BRANCHES_MAX);
     assert_eq!(replica.run(&named), Verdict::Stored);
+}
+
+#[test]
+fn a_guardian_cannot_pad_its_key_shares() {
+    let people = People::new(1);
+    let (mut replica, seat) = (people.replica(), &people.genesis.devices[0]);
+    let shares = |epoch, version, bytes: usize| {
+        let sealed = seat.seal.seal(&mut Rng::new([0; 32]), b"", &vec![0; bytes]).unwrap();
+        let body = Body::KeyShares { page: 0, sealed: vec![(seat.key, sealed)] };
+        people.say(DEVICES, epoch, version, body)
+    };
+    assert_eq!(replica.statement(&shares(0, 0, 100)), Verdict::Stored);
+    assert_eq!(replica.statement(&shares(0, 1, 100_000)), Verdict::Refused);
+    // What would fit an epoch that seats a device goes when the epoch turns out not to.
+    let early = shares(1, 0, 900);
+    assert_eq!(replica.statement(&early), Verdict::Stored);
+    commit(&people, &mut replica, Change::Rotate, &[]);
+    assert_eq!(replica.journal.item(&mut replica.rows, early.slot()), Ok(None));
+}
+
+#[test]
+fn large_proposals_of_a_made_up_identity_stay_within_a_relays_bound() {
+    let people = People::new(1);
+    let (disk, epoch) = (MemoryDisk::default(), people.genesis.begin().unwrap());
+    let limits = Limits { chain_bytes_max: 1 << 20, ..Limits::relay() };
+    let (config, now) = (Config { limits, ..Config::default() }, Time::default());
+    let mut relay = Node::open_relay(disk.store(), config, [0; 32], now, false).unwrap();
+    let device = &people.genesis.devices[0];
+    relay.link_up(LinkId(0), device.phone());
+    let mut send = |message: Message| {
+        let header =
+            Header { version: WIRE_VERSION, received_bytes: 0, answered: false, awaits: false };
+        relay.handle_frame(LinkId(0), &encode(&(header, people.id, message))).unwrap();
+    };
+    send(Message::Open { chain: 1, holds: [0; 8], claim: None });
+    let beginnings = vec![Beginning::Genesis(people.genesis.clone())];
+    send(Message::Commits { first: 0, beginnings });
+    for nonce in 0..12 {
+        let Genesis { circle, mut deal, .. } = people.genesis.clone();
+        deal.wrapped = vec![0; 300_000];
+        let change = Change::Deal { circle, deal, heads: Vec::new() };
+        let motion = Motion::Change { proposer: device.key, nonce, change };
+        let proposal = Proposal { prior: epoch.state, motion };
+        let vote = Body::Vote { approved: vec![proposal.id()], vote: Vote::NONE };
+        send(Message::Statement(people.say(DEVICES, 0, nonce, vote)));
+        send(Message::Statement(people.say(0, 0, nonce, Body::Proposal(Box::new(proposal)))));
+    }
+    relay.close().unwrap();
+    let stored: usize = disk.snapshot().rows().map(|(_, value)| value.len()).sum();
+    assert!((1 << 20..(1 << 20) + 310_000).contains(&stored), "{stored}");
 }
 
 fn secret(byte: u8) -> SigningSecret {

@@ -32,7 +32,8 @@ impl Node {
             _ => (Vec::new(), Vote::NONE),
         };
         let (mut approved, mut vote) = before.clone();
-        approve(journal, &poll, &record.guardian.answers, &mut approved);
+        let unasked = self.may_approve_unasked(journal);
+        approve(journal, &poll, &record.guardian.answers, unasked, &mut approved);
         poll.approvers.extend(approved.iter().map(|id| (*id, seat)));
 
         let others: Vec<_> =
@@ -135,6 +136,7 @@ fn approve(
     journal: &Journal,
     poll: &Poll,
     answers: &[(crate::Hash, bool)],
+    unasked: bool,
     approved: &mut Vec<ProposalId>,
 ) {
     let eligible = poll.eligible(journal);
@@ -145,7 +147,7 @@ fn approve(
         let wanted = match proposal.question() {
             Some(question) => answers.contains(&(question, true)),
             // Half of the quota is kept for what people approve.
-            None => eligible.is_empty() && approved.len() < APPROVALS_MAX / 2,
+            None => unasked && eligible.is_empty() && approved.len() < APPROVALS_MAX / 2,
         };
         if wanted && approved.len() < APPROVALS_MAX && !approved.contains(id) {
             approved.push(*id);

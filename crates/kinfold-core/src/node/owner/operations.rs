@@ -26,6 +26,13 @@ impl Node {
             if queued >= OPERATIONS_MAX {
                 return Err(Error::Busy(Busy::Overloaded));
             }
+            if !matches!(operation, Operation::Compact | Operation::SetHolders(_))
+                && !node.may_approve_unasked(journal)
+            {
+                let why = "the identity's commits have used their room: a guardian change, even to \
+                           the same guardians, allows a few more operations";
+                return Err(Error::Refused(why.into()));
+            }
             let intent = match operation {
                 Operation::Rotate => Intent::Rotate,
                 Operation::Compact => Intent::Compact,

@@ -52,6 +52,10 @@ impl Node {
             self.review_access(journal)?;
         }
         let access = self.net.channel(id, link).map_or(Access::None, |channel| channel.access);
+        // A mailbox that takes no more statements may be out of date, so its readers must go round it.
+        if self.is_relay() && journal.root.chain > 0 && !self.has_room_for_commit(journal) {
+            self.answer_full(link, id);
+        }
         if chain > journal.root.chain {
             self.reopen(journal, link)?;
         } else if access == Access::None {
@@ -170,6 +174,10 @@ impl Node {
         link: LinkId,
         statement: Statement,
     ) -> Result<()> {
+        if !self.has_room_for_statement(journal, &statement)? {
+            self.answer_full(link, journal.id);
+            return Ok(());
+        }
         let before = self.rows.dirty;
         let verdict = journal.offer_statement(&mut self.rows, &statement)?;
         if self.rows.dirty > before && !journal.root.halted {

@@ -8,7 +8,7 @@ use super::{Access, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
 use crate::journal::{Admission, Journal, Place, Verdict};
-use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, HOLDERS_MAX, OFFERED_HEADS_MAX};
+use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::statement::Body;
@@ -20,8 +20,6 @@ pub(super) const PULL_STALL_MS: u64 = 10_000;
 /// While a pull has more of a lane to bring, that lane's receipts wait this long at most.
 const RECEIPT_WAIT_MS: u64 = 250;
 
-/// A relay keeps this much of commits for a journal, however small its quota for facts.
-const CHAIN_BYTES_MIN: u64 = 64 << 20;
 /// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
 const CLOSING_PATIENCE_MS: u64 = 1_000;
 
@@ -263,26 +261,9 @@ impl Node {
         }
     }
 
-    /// A phone takes every commit of its journals. Anyone can make commits for a relay.
-    pub(super) fn has_room_for_commit(&self, journal: &Journal) -> bool {
-        let new = journal.root.chain == 0;
-        !self.is_relay()
-            || (journal.root.chain_bytes
-                < self.config.limits.journal_bytes_max.max(CHAIN_BYTES_MIN)
-                && (!new || self.total_room_bytes() > 0))
-    }
-
-    fn total_room_bytes(&self) -> u64 {
-        self.config.limits.total_bytes_max.saturating_sub(self.totals.bytes)
-    }
-
     pub(super) fn admission(&self, journal: &Journal, link: LinkId) -> Admission {
-        // Holders allow a little more than devices write, so that deletes always fit.
-        let quota_bytes = self.config.limits.journal_bytes_max;
-        let left = |most: u64| most.saturating_sub(journal.root.bytes);
-        let room_bytes =
-            left(quota_bytes.saturating_add(quota_bytes / 8)).min(self.total_room_bytes());
-        let reserve_bytes = left(quota_bytes.saturating_mul(HOLDERS_MAX as u64 + 2));
+        let (room_bytes, reserve_bytes) =
+            (self.fact_room_bytes(journal), self.reserve_bytes(journal));
         // A phone that is catching up has to take back all that it held, whatever came in since.
         let behind = self.keeper.records().get(&journal.id).is_some_and(|record| record.behind);
         let from_holder = self.net.links.get(&link).is_some_and(|link| {

@@ -4,9 +4,17 @@
 use anyhow::{Result, ensure};
 use kinfold_core::Counters;
 use kinfold_core::limits::{FRAME_BYTES_MAX, HOLDERS_MAX, Limits};
+use kinfold_core::memory::MemoryDisk;
+
+use crate::hostile::truth;
 
 /// How many quotas a journal may take, with the reserve for what closings name (R16).
 const RESERVE_QUOTAS: u64 = HOLDERS_MAX as u64 + 2;
+
+/// The largest commit or statement of a trial, by which a node may pass its bound.
+const OVERSHOOT_BYTES: u64 = 16 << 10;
+/// A relay's own rows, which belong to no journal.
+const NODE_ROWS_BYTES: u64 = 128;
 
 /// The limits of phones and of relays.
 pub(in crate::hostile) struct Bounded {
@@ -20,9 +28,20 @@ impl Bounded {
         for (what, used, most) in [
             ("links", counters.links, limits.links_max as u64),
             ("channels", counters.channels, limits.channels_max as u64),
+            ("bytes", counters.held_bytes, limits.reserved_bytes_max() + OVERSHOOT_BYTES),
         ] {
             ensure!(used <= most, "promise 5: it has {used} {what}, and its limit is {most}");
         }
+        Ok(())
+    }
+
+    /// A relay counts every byte that is on its disk, so the bound on its count bounds the disk.
+    pub(in crate::hostile) fn counted(disk: &MemoryDisk) -> Result<()> {
+        let (counted, stored) = truth::relay_bytes(disk)?;
+        ensure!(
+            (counted..=counted + NODE_ROWS_BYTES).contains(&stored),
+            "promise 5: it counts {counted} bytes, and its disk holds {stored}"
+        );
         Ok(())
     }
 

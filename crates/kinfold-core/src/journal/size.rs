@@ -1,0 +1,48 @@
+//! What a journal's rows take in the store, to the byte (R16).
+
+use super::Journal;
+use crate::Result;
+use crate::rows::{Rows, Size};
+
+impl Journal {
+    /// All of its rows, as of the last [`tally`](Self::tally).
+    pub fn total_bytes(&self) -> u64 {
+        self.root.fact_bytes + self.root.chain_bytes + self.summary_bytes
+    }
+
+    /// Its rows now. The summary counts with the chain.
+    pub fn size(&self, rows: &Rows) -> Size {
+        let size = rows.growth(self.root.number).apply(self.counted());
+        Size { chain_bytes: size.chain_bytes + self.summary_bytes, ..size }
+    }
+
+    /// Counts the rows that were written and deleted since the last time.
+    pub fn tally(&mut self, rows: &mut Rows) {
+        self.set_size(rows.take_growth(self.root.number).apply(self.counted()));
+    }
+
+    /// Counts all rows afresh, and saves the summary.
+    pub fn recount(&mut self, rows: &mut Rows) -> Result<()> {
+        rows.take_growth(self.root.number);
+        self.dirty = true;
+        self.set_size(rows.measure(self.root.number)?);
+        self.save(rows)
+    }
+
+    pub(super) fn weigh_summary(&mut self) {
+        let key = Self::root_key(self.id);
+        self.summary_bytes = if self.root.number == 0 { 0 } else { key.row_bytes(&self.root) };
+    }
+
+    fn counted(&self) -> Size {
+        Size { fact_bytes: self.root.fact_bytes, chain_bytes: self.root.chain_bytes }
+    }
+
+    fn set_size(&mut self, size: Size) {
+        self.dirty |= size != self.counted();
+        (self.root.fact_bytes, self.root.chain_bytes) = (size.fact_bytes, size.chain_bytes);
+        if self.dirty {
+            self.weigh_summary();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What a node has disk for (R16).
+//!
+//! Each bound has steps, so that what a thief can make without end stops first, and what a
+//! recovery needs stops last. A node stores nothing more from a peer once it is at the step, so it
+//! passes one by a single run, statement or commit at most.
+//!
+//! | Up to | Facts of a journal | Its chain | All journals |
+//! | --- | --- | --- | --- |
+//! | First step | New facts | Approvals that need no yes | New facts and new journals |
+//! | Second step | | Old statements, unapproved proposals | Facts that closings name |
+//! | The bound | Facts that closings name | The rest | Commits and statements |
+
+use super::Node;
+use crate::Result;
+use crate::journal::Journal;
+use crate::limits::{FACT_QUOTAS_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX};
+use crate::statement::{Body, Statement};
+
+/// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
+const ROW_QUOTAS: u64 = 4;
+
+impl Node {
+    /// The weight of new facts that the journal can take.
+    pub(super) fn fact_room_bytes(&self, journal: &Journal) -> u64 {
+        // Holders allow a little more than devices write, so that deletes always fit.
+        let quota_bytes = self.config.limits.journal_bytes_max;
+        let weight_bytes = quota_bytes.saturating_add(quota_bytes / 8);
+        self.facts_left(journal, weight_bytes, ROW_QUOTAS).min(self.total_room_bytes())
+    }
+
+    /// The weight that it can take of bases, and of facts that closings name. Each holder may have
+    /// a different branch.
+    pub(super) fn reserve_bytes(&self, journal: &Journal) -> u64 {
+        let limits = &self.config.limits;
+        let weight_bytes = limits.journal_bytes_max.saturating_mul(HOLDERS_MAX as u64 + 2);
+        let total_bytes = limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8);
+        self.facts_left(journal, weight_bytes, FACT_QUOTAS_MAX).min(self.total_left(total_bytes))
+    }
+
+    pub(super) fn total_room_bytes(&self) -> u64 {
+        self.total_left(self.config.limits.total_bytes_max)
+    }
+
+    /// Whether the journal can take a commit, or a statement that an agreement may need.
+    pub(super) fn has_room_for_commit(&self, journal: &Journal) -> bool {
+        // A phone chose its journals, while anyone can found one on a relay.
+        if self.is_relay() && journal.root.chain == 0 {
+            return self.total_room_bytes() > 0;
+        }
+        self.total_left(self.config.limits.reserved_bytes_max()) > 0
+            && self.is_chain_under(journal, 4)
+    }
+
+    pub(super) fn has_room_for_statement(
+        &mut self,
+        journal: &Journal,
+        statement: &Statement,
+    ) -> Result<bool> {
+        // One of its own that a phone has forgotten must be checked: it proves a stale vault (R15).
+        if self.keeper.records().get(&journal.id).is_some_and(|record| record.forgot(statement)) {
+            return Ok(true);
+        }
+        Ok(self.has_room_for_commit(journal)
+            && (self.is_chain_under(journal, 3)
+                || match &statement.body {
+                    Body::Proposal(proposal) => {
+                        proposal.question().is_none() && self.may_approve_unasked(journal)
+                            || journal.poll(&mut self.rows)?.approvals(proposal.id()) > 0
+                    }
+                    _ => !journal.is_shelved(statement.slot().section),
+                }))
+    }
+
+    /// Whether a proposal that needs no yes may still be approved. A generation takes a yes to
+    /// begin, so each may have a few however long the chain is, and an owner can clear up.
+    pub(super) fn may_approve_unasked(&self, journal: &Journal) -> bool {
+        self.is_chain_under(journal, 2)
+            || journal.epoch.number - journal.epoch.generation < GENERATION_OPERATIONS_MIN
+    }
+
+    fn is_chain_under(&self, journal: &Journal, quarters: u64) -> bool {
+        journal.size(&self.rows).chain_bytes < self.config.limits.chain_bytes_max / 4 * quarters
+    }
+
+    fn facts_left(&self, journal: &Journal, weight_bytes: u64, row_quotas: u64) -> u64 {
+        let row_bytes = self.config.limits.journal_bytes_max.saturating_mul(row_quotas);
+        let rows_left = row_bytes.saturating_sub(journal.size(&self.rows).fact_bytes);
+        weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
+    }
+
+    fn total_left(&self, most_bytes: u64) -> u64 {
+        most_bytes.saturating_sub(self.totals.bytes.saturating_add_signed(self.rows.growth_bytes()))
+    }
+}

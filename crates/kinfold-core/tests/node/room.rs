@@ -1,0 +1,85 @@
+//! Commits and statements count toward a node's disk, and still leave room for a recovery (R16).
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+const RELAY: usize = PHONES;
+const CHAIN_BYTES_MAX: u64 = 512 << 10;
+/// One commit or statement, by which a node may pass a bound.
+const OVERSHOOT_BYTES: u64 = 4 << 10;
+
+/// What the journals on a disk take, having checked that the node counts just that.
+#[track_caller]
+fn stored_bytes(world: &mut World, host: usize) -> u64 {
+    world.run_for(11_000);
+    let snapshot = world.peers[host].disk.snapshot();
+    // The node's own rows are the first three.
+    let stored = snapshot.rows().filter(|(key, _)| **key >= [0, 0, 0, 0, 0, 3][..]);
+    let stored = stored.map(|(key, value)| (key.len() + value.len()) as u64).sum();
+    assert_eq!(world.counters(host).held_bytes, stored);
+    stored
+}
+
+/// Rotates until that stops working, and returns how often it did.
+fn spin(world: &mut World, phone: usize, most: usize) -> usize {
+    let rotate = |_: &usize| {
+        let rotation = world.call(phone, |node| node.propose(Operation::Rotate));
+        world.run();
+        rotation.is_ok_and(|id| world.done(phone, id))
+    };
+    (0..most).take_while(rotate).count()
+}
+
+#[test]
+fn a_thief_who_rotates_without_end_is_stopped_and_the_owner_still_recovers() {
+    let mut world = World::with_limits(1, |limits| limits.chain_bytes_max = CHAIN_BYTES_MAX);
+    world.put(OWNER, "diary", b"mine");
+    world.peers[SECOND].config.limits.chain_bytes_max = u64::MAX;
+    world.restart(SECOND);
+    assert!((17..100).contains(&spin(&mut world, SECOND, 100)));
+    let refusal = world.call(OWNER, |node| node.propose(Operation::Rotate));
+    assert!(matches!(refusal, Err(Error::Refused(why)) if why.contains("guardian change")));
+    for host in [2, RELAY] {
+        assert!(stored_bytes(&mut world, host) < CHAIN_BYTES_MAX * 3 / 4);
+    }
+
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    (0..5).for_each(|_| world.wake(&[2, 3, 4, SPARE[0]]));
+    assert!(world.done(SPARE[0], recovery));
+    assert_eq!(world.settled(SPARE[0], "diary"), [b"mine"]);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    assert_eq!(spin(&mut world, SPARE[0], 20), 16);
+}
+
+#[test]
+fn an_identity_whose_guardians_approve_everything_stays_within_a_relays_bounds() {
+    for (chain_bytes_max, total_bytes_max) in [(50_000, u64::MAX), (u64::MAX, 40_000)] {
+        let mut world = World::new(1);
+        let limits = &mut world.peers[RELAY].config.limits;
+        (limits.chain_bytes_max, limits.total_bytes_max) = (chain_bytes_max, total_bytes_max);
+        world.restart(RELAY);
+        world.run_for(60_000);
+        assert_eq!(spin(&mut world, OWNER, 20), 20, "the phones go round the relay");
+        assert!((45_000..50_000 + OVERSHOOT_BYTES).contains(&stored_bytes(&mut world, RELAY)));
+    }
+}
+
+#[test]
+fn the_count_survives_a_repair_and_a_leavers_clearing_up() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    spin(&mut world, OWNER, 3);
+    for host in [3, RELAY] {
+        world.peers[host].disk.rot(11).unwrap();
+        while world.call(host, |node| node.scrub(u64::MAX)) != Ok(true) {}
+        assert!(stored_bytes(&mut world, host) > 100_000);
+    }
+    let mut guardians = world.enlist(OWNER, Role::Guardian, &SPARE[..1]);
+    guardians.extend(GUARDIANS[1..].iter().map(|guardian| world.peers[*guardian].key));
+    let holders = Holders { guardians, threshold: 3, friends: Vec::new(), wait_s: 0 };
+    world.propose(OWNER, Operation::SetHolders(holders));
+    world.run();
+    world.approve_all(&GUARDIANS);
+    assert!(stored_bytes(&mut world, 2) < 50_000);
+}
