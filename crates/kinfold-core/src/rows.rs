@@ -58,6 +58,10 @@ pub(crate) enum Table {
     Departed = 19,
     /// By question: a proposal that needed a yes and has won.
     Spent = 20,
+    /// Number 0, on a relay, by phone and journal: the journal names that phone, or once did.
+    Seats = 21,
+    /// Number 0, on a device: since when each guardian has left its challenges unanswered.
+    Unanswered = 22,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

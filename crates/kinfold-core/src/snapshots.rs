@@ -17,7 +17,7 @@ use crate::ids::{decode, encode};
 use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
 use crate::statement::{Body, Closing, Item, Section, Stance, Statement};
-use crate::wire::{Header, Message, Shelves, Summary, WIRE_VERSION};
+use crate::wire::{Header, Message, Seating, Shelves, Summary, WIRE_VERSION};
 use crate::{
     Acceptance, Card, Contact, FactId, Hash, Head, IdentityId, Invitation, JournalId, Lane, LogId,
     PeerKey, RecoveryLink, Request, Role, SeatKey,
@@ -59,6 +59,12 @@ fn messages() {
         Message::Full,
         Message::Refill { top: HEAD, first: 2 },
         Message::Refilled(vec![run()]),
+        Message::Seek,
+        Message::Found {
+            seatings: vec![Seating { journal: JOURNAL, seat: AUTHOR, change: Some((3, PROPOSAL)) }],
+            next: Some(JOURNAL),
+        },
+        Message::Disown(statement(Body::SeatLost)),
     ];
     insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
 }
@@ -87,6 +93,8 @@ fn statements() {
         Body::SeatLost,
         Body::Challenge { nonce: HASH, facts: vec![HEAD] },
         Body::Proof { device: AUTHOR, nonce: HASH, digest: Hash([7; 32]), share: dealt().1 },
+        Body::Behind(Some(vec![HEAD])),
+        Body::Unready(PROPOSAL),
     ];
     insta::assert_snapshot!(listing(&bodies));
 }

@@ -46,6 +46,10 @@ pub(crate) enum Body {
     Challenge { nonce: Hash, facts: Vec<Head> },
     /// Standing: a guardian's answer to the challenge of one device.
     Proof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial },
+    /// Standing: a guardian is catching up and needs these heads, or has caught up since (R14).
+    Behind(Option<Vec<Head>>),
+    /// A newcomer of a proposed set has lost that seat's key. Its phone's key signs.
+    Unready(ProposalId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +85,8 @@ pub(crate) enum Kind {
     Closing,
     KeyShares,
     Receipt,
+    Behind,
+    Unready,
 }
 
 /// The standing statements, or those of one epoch.
@@ -114,12 +120,12 @@ impl Section {
 
 impl Kind {
     pub fn is_standing(self) -> bool {
-        self < Self::Vote
+        self < Self::Vote || self == Self::Behind
     }
 
     /// Whether it matters only until the epoch's commit.
     pub fn is_passing(self) -> bool {
-        matches!(self, Self::Vote | Self::Proposal | Self::Ready)
+        matches!(self, Self::Vote | Self::Proposal | Self::Ready | Self::Unready)
     }
 
     /// Whether it can move an agreement on.
@@ -166,6 +172,8 @@ impl Statement {
             Body::SeatLost => (Kind::SeatLost, 0),
             Body::Challenge { .. } => (Kind::Challenge, 0),
             Body::Proof { device, .. } => (Kind::Proof, Hash(device.0).short()),
+            Body::Behind(_) => (Kind::Behind, 0),
+            Body::Unready(proposal) => (Kind::Unready, proposal.hash.short()),
         };
         Slot::new(self.epoch, kind, self.author, detail)
     }

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::chain::Beginning;
 use crate::fact::Run;
 use crate::limits::HEADS_MAX;
+use crate::proposal::ProposalId;
 use crate::statement::{Item, Section, Statement};
-use crate::{Head, JournalId, Request};
+use crate::{Head, JournalId, Request, SeatKey};
 
 /// The version of this format. It starts every frame.
 pub const WIRE_VERSION: u8 = 1;
@@ -70,6 +71,23 @@ pub(crate) enum Message {
     },
     /// Some of those facts, or none.
     Refilled(Vec<Run>),
+    /// Asks which seats name the sender's key, in the journals from the addressed one on.
+    Seek,
+    /// Some of those seats, and where to go on.
+    Found {
+        seatings: Vec<Seating>,
+        next: Option<JournalId>,
+    },
+    /// The sender's word that it does not have the key of one of them.
+    Disown(Statement),
+}
+
+/// A seat in a roster, or in the guardian change that is proposed in an epoch.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Seating {
+    pub journal: JournalId,
+    pub seat: SeatKey,
+    pub change: Option<(u64, ProposalId)>,
 }
 
 /// What a replica holds, in a size that does not depend on its history.

@@ -1,6 +1,6 @@
 //! Keeping an identity recoverable: proofs, resignations and lost seats.
 
-use kinfold::{GuardianHealth, Health, JournalId, PeerKey};
+use kinfold::{GuardianHealth, Health, JournalId, PeerKey, Trouble};
 
 use crate::error::Result;
 use crate::names::Count;
@@ -10,7 +10,7 @@ use crate::roster::Invitation;
 /// Whether the owner could recover today.
 #[uniffi::remote(Record)]
 pub struct Health {
-    /// Whether a quorum of guardians has met a challenge in the last 30 days and still has a seat.
+    /// Whether a quorum of guardians has met a challenge in the last 30 days and not failed since.
     pub recoverable: bool,
     pub threshold: Count,
     pub guardians: Vec<GuardianHealth>,
@@ -23,10 +23,29 @@ pub struct GuardianHealth {
     pub name: String,
     /// When it last met a challenge, on random stored bytes and on its share.
     pub proved_s: Option<u64>,
-    /// Whether it reported a stale vault or a bad share.
+    /// Whether its trouble is one that a new seat mends.
     pub needs_seat: bool,
+    /// Why it should not be counted on, if anything is known against it.
+    pub trouble: Option<Trouble>,
     /// If it has resigned, until when it keeps the data.
     pub resigned_until_s: Option<u64>,
+}
+
+/// Why a seat should not be counted on.
+#[uniffi::remote(Enum)]
+pub enum Trouble {
+    /// Its phone no longer has the seat's key. It needs a new seat.
+    SeatLost,
+    /// Its share does not check. It needs a new seat.
+    BadShare,
+    /// It lost facts that neither its peers nor this phone have. It needs a new seat.
+    DataLost,
+    /// It lost facts that its peers lacked, and that this phone can give back.
+    CatchingUp,
+    /// It has left this device's challenges unanswered for 7 days, or met none for 30.
+    Silent,
+    /// It has given notice.
+    Resigned,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

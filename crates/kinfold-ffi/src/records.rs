@@ -2,7 +2,7 @@
 
 use kinfold::{
     Entry, Holders, IdentityId, JournalId, Key, Member, PeerKey, Phase, RecoveryProgress, Role,
-    SaveState, Scope, Status, SyncReport, Traffic, Version,
+    SaveState, Scope, Status, SyncReport, Traffic, Trouble, Version,
 };
 
 use crate::names::{Count, SaveId};
@@ -170,6 +170,10 @@ pub struct Member {
     pub role: Role,
     /// For a guardian, how many of the facts held here its receipts cover.
     pub receipted_facts: Option<u64>,
-    /// Whether it reported a stale vault or a bad share.
+    /// Whether its trouble is one that a new seat mends.
     pub needs_seat: bool,
+    /// Why it should not be counted on, if anything is known against it.
+    pub trouble: Option<Trouble>,
+    /// On a device: when this guardian last met a challenge, in seconds since 1970.
+    pub proved_s: Option<u64>,
 }

@@ -1,9 +1,9 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
 
-use kinfold::{GuardianHealth, Health, Invitation};
+use kinfold::{GuardianHealth, Health, Invitation, Trouble};
 use serde_json::json;
 
-use super::{SYNC_HINT, journal_of, statuses};
+use super::{SYNC_HINT, journal_of, status, statuses};
 use crate::arguments::Globals;
 use crate::control::{PIECE_BYTES, Scrubbed};
 use crate::failure::Result;
@@ -44,10 +44,12 @@ impl ShowHealth {
         health.guardians.sort_by(|one, other| one.name.cmp(&other.name));
         let open = self.check && !self.wait;
         let row = |guardian: &GuardianHealth| {
-            let note = match guardian.resigned_until_s {
-                _ if guardian.needs_seat => "needs a new seat".into(),
+            let note = match guardian.trouble {
                 None => String::new(),
-                until_s => format!("resigned; its notice ends {}", when(until_s)),
+                Some(Trouble::Resigned) => {
+                    format!("resigned; its notice ends {}", when(guardian.resigned_until_s))
+                }
+                Some(trouble) => status::trouble(trouble).into(),
             };
             [
                 guardian.name.clone(),

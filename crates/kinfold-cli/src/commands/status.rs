@@ -1,13 +1,13 @@
 //! `status`.
 
 use indicatif::HumanBytes;
-use kinfold::{Answer, Member, Phase, Role, Status};
+use kinfold::{Answer, Member, Phase, Role, Status, Trouble};
 use serde_json::json;
 
 use super::{id, journal_of, operations, statuses};
 use crate::arguments::Globals;
 use crate::failure::Result;
-use crate::output::{Report, counted, span, table, word};
+use crate::output::{Report, counted, span, table, when, word};
 
 #[derive(clap::Args)]
 pub struct ShowStatus {
@@ -64,14 +64,29 @@ impl ShowStatus {
 /// The roster as a table.
 pub fn members(status: &Status) -> Vec<String> {
     let holds = |member: &Member| match member.receipted_facts {
-        _ if member.needs_seat => "needs a new seat".into(),
+        _ if let Some(wrong) = member.trouble => trouble(wrong).into(),
         Some(facts) => format!("{facts} of {}", counted(status.facts, "fact")),
         None => String::new(),
     };
-    let row = |m: &Member| [m.name.clone(), word(m.role), format!("{:.12}", m.phone), holds(m)];
+    let row = |m: &Member| {
+        let proved = m.proved_s.map(|_| when(m.proved_s)).unwrap_or_default();
+        [m.name.clone(), word(m.role), format!("{:.12}", m.phone), holds(m), proved]
+    };
     let mut members: Vec<_> = status.members.iter().collect();
     members.sort_by_key(|member| (member.role, &member.name));
-    table(["NAME", "ROLE", "PHONE", "HOLDS"], members.into_iter().map(row))
+    table(["NAME", "ROLE", "PHONE", "HOLDS", "PROVED"], members.into_iter().map(row))
+}
+
+/// What is wrong with a seat, and what mends it.
+pub fn trouble(trouble: Trouble) -> &'static str {
+    match trouble {
+        Trouble::SeatLost => "needs a new seat: its phone lost the key",
+        Trouble::BadShare => "needs a new seat: its share is bad",
+        Trouble::DataLost => "needs a new seat: it lost facts that it cannot fetch",
+        Trouble::CatchingUp => "catching up, and gives no receipt or vote yet",
+        Trouble::Silent => "silent: call them, or replace them",
+        Trouble::Resigned => "resigned: replace them",
+    }
 }
 
 fn journal(status: &Status) -> Vec<String> {
@@ -91,6 +106,10 @@ fn journal(status: &Status) -> Vec<String> {
     }
     if guardians > 0 {
         lines.push(format!("quorum    {} of {guardians} guardians", status.threshold));
+    }
+    let failed = status.members.iter().filter(|m| m.role == Role::Guardian && m.trouble.is_some());
+    if let failed @ 1.. = failed.count() {
+        lines.push(format!("WARNING   do not count on {failed} of the {guardians}: see below"));
     }
     if status.wait_s > 0 {
         lines.push(format!("recovery  waits {} after each yes", span(status.wait_s)));

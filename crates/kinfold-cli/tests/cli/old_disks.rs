@@ -77,3 +77,39 @@ fn an_older_home_folder_loses_its_seat_until_it_is_seated_afresh() {
     assert_eq!(text(&world.ok("first", &["operations", "wait", &id])["state"]), "done");
     world.until("di", &["status", OWNER], |now| now["phase"] == "active").unwrap();
 }
+
+/// With three relays, so that the phone asks one of them through a gateway.
+#[test]
+fn a_home_from_before_its_first_seat_is_shown_to_need_a_new_one() {
+    let mut world = World::founded(3);
+    world.add_phone("gus").unwrap();
+    let (live, old) = (world.home("gus"), world.home("old"));
+    copy(&live, &old);
+    let put_back = || {
+        fs::remove_dir_all(&live).unwrap();
+        copy(&old, &live);
+    };
+    let propose = |world: &World| {
+        world.ok(OWNER, &["admit", &world.accept(OWNER, "gus", "guardian").unwrap().0]);
+        let change = world.ok(OWNER, &["guardians", "change", "--add", "gus", "--remove", "flo"]);
+        change["operation"].to_string()
+    };
+
+    let id = propose(&world);
+    put_back();
+    world.start("gus").unwrap();
+    let why = world.fails(Kind::Refused, OWNER, &["operations", "wait", &id]);
+    assert!(why.contains("\"gus\" lost the key"), "{why}");
+
+    world.until("bob", &["requests"], |now| now["requests"][0].is_null()).unwrap();
+    let id = propose(&world);
+    crate::changes::approve_open(&world, &["bob", "cy", "ed"]);
+    world.ok(OWNER, &["operations", "wait", &id]);
+    world.kill("gus").unwrap();
+    put_back();
+    assert_eq!(member(&world.ok(OWNER, &["guardians"]), "gus")["needs_seat"], false);
+    world.start("gus").unwrap();
+    world.until(OWNER, &["guardians"], |now| member(now, "gus")["needs_seat"] == true).unwrap();
+    let status = String::from_utf8(world.plain(OWNER, &["status"], b"").stdout).unwrap();
+    assert!(status.contains("do not count on 1 of the 5"), "{status}");
+}

@@ -227,14 +227,36 @@ pub struct Member {
     pub role: Role,
     /// For a guardian, how many of the facts held here its receipts cover.
     pub receipted_facts: Option<u64>,
-    /// Whether it reported a stale vault or a bad share, and so needs a new seat.
+    /// Whether its trouble is one that a new seat mends.
     pub needs_seat: bool,
+    /// Why it should not be counted on, if anything is known against it.
+    pub trouble: Option<Trouble>,
+    /// On a device: the wall time of the last challenge that this guardian met.
+    pub proved_s: Option<u64>,
+}
+
+/// Why a seat should not be counted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    /// Its phone no longer has the seat's key (R15). It needs a new seat.
+    SeatLost,
+    /// Its share does not check. It needs a new seat.
+    BadShare,
+    /// It lost facts that neither its peers nor this phone have (R14). It needs a new seat.
+    DataLost,
+    /// It lost facts that its peers lacked, and that this phone can give back.
+    CatchingUp,
+    /// It has left this device's challenges unanswered for 7 days, or met none for 30.
+    Silent,
+    /// It has given notice.
+    Resigned,
 }
 
 /// Whether the owner could recover today.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
-    /// Whether a quorum of guardians has met a challenge in the last 30 days and still has a seat.
+    /// Whether a quorum of guardians has met a challenge in the last 30 days and not failed since.
     pub recoverable: bool,
     /// The size of a quorum.
     pub threshold: usize,
@@ -251,8 +273,10 @@ pub struct GuardianHealth {
     pub name: String,
     /// The wall time of the last challenge that it met, on random stored bytes and on its share.
     pub proved_s: Option<u64>,
-    /// Whether it reported a stale vault or a bad share.
+    /// Whether its trouble is one that a new seat mends.
     pub needs_seat: bool,
+    /// Why it should not be counted on, if anything is known against it.
+    pub trouble: Option<Trouble>,
     /// If it has resigned, the wall time until which it keeps the data.
     pub resigned_until_s: Option<u64>,
 }

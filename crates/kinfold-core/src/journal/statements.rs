@@ -10,7 +10,7 @@ use crate::proposal::{Change, Motion, ProposalId};
 use crate::roster::{Device, Epoch};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Kind, Section, Slot, Statement};
-use crate::{Result, Role, SeatKey};
+use crate::{PeerKey, Result, Role, SeatKey};
 
 impl Journal {
     /// Checks and stores a statement from a peer.
@@ -113,6 +113,9 @@ impl Journal {
         let epoch = past.as_ref().unwrap_or(&self.epoch);
         let key = match &statement.body {
             Body::Ready(_) => Some(statement.author.0),
+            Body::Unready(id) => {
+                self.proposed_guardian(rows, *id, statement.author)?.map(|phone| phone.0)
+            }
             _ => signer(epoch, statement),
         };
         let genuine = |key| checked || statement.signature.verify(&key, &digest);
@@ -166,10 +169,7 @@ impl Journal {
                     && encode(proposal).len() <= STATEMENT_BYTES_MAX / 2
                     && self.admit(rows, proposal)?.is_ok()
             }
-            Body::Ready(id) => matches!(
-                self.poll(rows)?.proposal(*id).and_then(|proposal| proposal.change()),
-                Some(Change::Deal { circle, .. }) if circle.guardian(author).is_some()
-            ),
+            Body::Ready(id) => self.proposed_guardian(rows, *id, author)?.is_some(),
             Body::Closing(closing) => {
                 closing.heads.len() <= HEADS_MAX && self.count_by(rows, statement, author)? < 2
             }
@@ -192,7 +192,23 @@ impl Journal {
             }
             Body::Objections(requests) => requests.len() <= REQUESTS_MAX,
             Body::Challenge { facts, .. } => facts.len() <= CHALLENGE_FACTS_MAX,
-            Body::SeatLost | Body::Proof { .. } => true,
+            Body::Behind(needs) => needs.iter().flatten().count() <= 2 * HEADS_MAX,
+            Body::SeatLost | Body::Unready(_) | Body::Proof { .. } => true,
+        })
+    }
+
+    /// The phone to which the open guardian change `id` gives `seat`.
+    fn proposed_guardian(
+        &self,
+        rows: &mut Rows,
+        id: ProposalId,
+        seat: SeatKey,
+    ) -> Result<Option<PeerKey>> {
+        Ok(match self.poll(rows)?.proposal(id).and_then(|proposal| proposal.change()) {
+            Some(Change::Deal { circle, .. }) => {
+                circle.guardian(seat).map(|index| circle.guardians[index].phone())
+            }
+            _ => None,
         })
     }
 

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::DAY_S;
 use super::record::{Own, Record};
 use crate::crypto::{DataKey, Rng, SigningSecret};
 use crate::ids::{decode, encode};
@@ -16,18 +17,29 @@ use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
 /// The version of the vault's contents.
-const VAULT_VERSION: u32 = 1;
+const VAULT_VERSION: u32 = 2;
+/// On how many days a phone with a stale vault asks for the seats that it has forgotten.
+const SEARCH_DAYS: u8 = 30;
 
 /// The vault in memory. A relay has an empty one that is never stored.
 pub(super) struct Keeper {
     vault: Option<Box<dyn Vault>>,
+    search: Search,
     secrets: Secrets,
     bound: Bound,
     /// `bound` as the vault holds it.
     stored: Vec<u8>,
     changed: BTreeSet<JournalId>,
     own_changed: bool,
-    new_secret: bool,
+    /// `secrets` or `search` waits to be stored.
+    unbound_changed: bool,
+}
+
+/// What is left of a search. It counts days with an answer, so no sleep or wrong clock ends it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Search {
+    days_left: u8,
+    answered_day: u64,
 }
 
 /// How the store and the vault stand to each other.
@@ -80,11 +92,21 @@ impl Keeper {
         };
         let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
         let (version, rest) = postcard::take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
-        if version != VAULT_VERSION {
-            return Err(Error::Invalid(format!("vault format {version} needs a newer Kinfold")));
+        let contents = match version {
+            1 => decode(rest).map(|(secrets, bound)| (Search::default(), secrets, bound)),
+            VAULT_VERSION => decode(rest),
+            _ => {
+                return Err(Error::Invalid(format!(
+                    "vault format {version} needs a newer Kinfold"
+                )));
+            }
+        };
+        let (search, secrets, bound) = contents.ok_or_else(unreadable)?;
+        let mut keeper = Self { search, ..Self::with(Some(vault), secrets, bound) };
+        if copied {
+            keeper.begin_search();
         }
-        let (secrets, bound) = decode(rest).ok_or_else(unreadable)?;
-        Ok((Self::with(Some(vault), secrets, bound), copied))
+        Ok((keeper, copied))
     }
 
     /// Compares the store with the vault, and completes a change that a crash cut in two.
@@ -114,7 +136,7 @@ impl Keeper {
         counters: &mut Counters,
     ) -> Result<()> {
         // A secret is never in the store, so it must be in the vault before the store names it.
-        if std::mem::take(&mut self.new_secret) {
+        if std::mem::take(&mut self.unbound_changed) {
             counters.vault_writes += 1;
             self.store_vault()?;
         }
@@ -148,7 +170,7 @@ impl Keeper {
 
     /// Whether the vault waits for a commit.
     pub fn is_changed(&self) -> bool {
-        self.new_secret || self.own_changed || !self.changed.is_empty()
+        self.unbound_changed || self.own_changed || !self.changed.is_empty()
     }
 
     pub fn is_relay(&self) -> bool {
@@ -170,6 +192,26 @@ impl Keeper {
         self.secrets.repairing = false;
     }
 
+    /// Whether this vault was lately found stale, so that seats may exist which it does not name.
+    pub fn is_searching(&self) -> bool {
+        self.search.days_left > 0
+    }
+
+    pub fn begin_search(&mut self) {
+        self.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
+        self.unbound_changed = true;
+    }
+
+    /// Notes that a peer has answered in full.
+    pub fn count_search(&mut self, wall_s: u64) {
+        let Search { days_left, answered_day } = self.search;
+        if answered_day != wall_s / DAY_S {
+            self.search =
+                Search { days_left: days_left.saturating_sub(1), answered_day: wall_s / DAY_S };
+            self.unbound_changed = true;
+        }
+    }
+
     pub fn phone(&self) -> &SigningSecret {
         &self.secrets.phone
     }
@@ -188,7 +230,7 @@ impl Keeper {
         let secret = SigningSecret::generate(rng);
         let key = SeatKey(secret.public());
         self.secrets.seats.insert(key, secret);
-        self.new_secret = true;
+        self.unbound_changed = true;
         key
     }
 
@@ -222,7 +264,16 @@ impl Keeper {
 
     fn with(vault: Option<Box<dyn Vault>>, secrets: Secrets, bound: Bound) -> Self {
         let (stored, changed) = (encode(&bound), BTreeSet::new());
-        Self { vault, secrets, bound, stored, changed, own_changed: false, new_secret: false }
+        Self {
+            vault,
+            secrets,
+            bound,
+            stored,
+            changed,
+            own_changed: false,
+            search: Search::default(),
+            unbound_changed: false,
+        }
     }
 
     fn store_bound(&mut self) -> Result<()> {
@@ -235,7 +286,7 @@ impl Keeper {
 
     fn store_vault(&mut self) -> Result<()> {
         let Some(vault) = &mut self.vault else { return Ok(()) };
-        let secrets = Zeroizing::new(encode(&(VAULT_VERSION, &self.secrets)));
+        let secrets = Zeroizing::new(encode(&(VAULT_VERSION, self.search, &self.secrets)));
         Ok(vault.store(&Zeroizing::new([&secrets[..], &self.stored].concat()))?)
     }
 }

@@ -2,6 +2,7 @@
 
 use super::Node;
 use super::record::Record;
+use super::timers::Timer;
 use crate::journal::Journal;
 use crate::statement::{Body, Kind, Slot, Statement};
 use crate::{Event, JournalId, Result, Role, SeatKey};
@@ -28,6 +29,7 @@ impl Node {
         let may_sign = self.net.has_fetched(journal.id) && !journal.root.halted;
         if may_sign {
             self.report_lost_seat(journal)?;
+            self.report_behind(journal)?;
             self.guard(journal)?;
         }
         if self.own_journal() == Some(journal.id) {
@@ -49,6 +51,7 @@ impl Node {
                 self.confirm_deals(journal)?;
             }
             self.report_lost_seat(journal)?;
+            self.report_behind(journal)?;
         }
         if !seated && self.own_journal() == Some(journal.id) {
             self.serve_owner(journal, false)?;
@@ -117,6 +120,8 @@ impl Node {
     pub(super) fn lose_seats(&mut self, id: JournalId) -> Result<()> {
         if !self.keeper.record(id)?.seats.is_empty() {
             self.keeper.record_mut(id)?.lose_seats();
+            self.keeper.begin_search();
+            self.arm(Timer::Search, 0);
             self.emit(Event::SeatLost(id));
             self.due.insert(id);
         }

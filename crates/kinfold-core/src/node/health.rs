@@ -2,9 +2,9 @@
 
 use super::{DAY_S, Node};
 use crate::journal::{Journal, Place};
-use crate::limits::{CHALLENGE_FACTS_MAX, GRACE_S};
+use crate::limits::CHALLENGE_FACTS_MAX;
 use crate::statement::{Body, Kind, Section, Slot};
-use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey};
+use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey, Trouble};
 
 const NAMESPACE: &[u8] = b"kinfold 1 health";
 /// A device challenges its guardians this often by itself.
@@ -28,21 +28,16 @@ impl Node {
     /// When each guardian last proved that it holds the data and its share.
     pub fn health(&mut self) -> Result<Health> {
         self.with(self.own()?, |node, journal| {
-            node.note_proofs(journal)?;
             let members =
                 node.members(journal)?.into_iter().filter(|member| member.role == Role::Guardian);
-            let (stances, record) =
-                (journal.stances(&mut node.rows)?, &node.keeper.record(journal.id)?.device);
+            let stances = journal.stances(&mut node.rows)?;
             let guardians =
                 members.zip(&journal.epoch.circle.guardians).map(|(member, seat)| GuardianHealth {
                     phone: member.phone,
                     name: member.name,
-                    proved_s: record
-                        .proved
-                        .iter()
-                        .find(|(by, _)| *by == seat.key)
-                        .map(|(_, at_s)| *at_s),
+                    proved_s: member.proved_s,
                     needs_seat: member.needs_seat,
+                    trouble: member.trouble,
                     resigned_until_s: stances
                         .iter()
                         .find(|(by, _)| *by == seat.key)
@@ -50,9 +45,9 @@ impl Node {
                 });
             let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.now.wall_s);
             let sound = guardians.iter().filter(|guardian| {
-                guardian.proved_s.is_some_and(|at_s| wall_s.abs_diff(at_s) <= GRACE_S)
+                guardian.proved_s.is_some()
                     && guardian.resigned_until_s.is_none_or(|until_s| wall_s < until_s)
-                    && !guardian.needs_seat
+                    && matches!(guardian.trouble, None | Some(Trouble::Resigned))
             });
             let threshold = journal.epoch.quorum();
             Ok(Health {
@@ -69,6 +64,7 @@ impl Node {
             record.wants_challenge || record.challenged_s.abs_diff(wall_s) >= CHALLENGE_EVERY_S;
         let Some(device) = self.device(journal).filter(|_| due) else { return Ok(()) };
         self.note_proofs(journal)?;
+        self.expect_answers(journal)?;
         let settled: Vec<Place> = journal.root.settled.places().collect();
         let mut facts = Vec::new();
         for _ in (0..CHALLENGE_FACTS_MAX).filter(|_| !settled.is_empty()) {
@@ -115,7 +111,7 @@ impl Node {
     }
 
     /// Checks the answers to this device's last challenge.
-    fn note_proofs(&mut self, journal: &Journal) -> Result<()> {
+    pub(super) fn note_proofs(&mut self, journal: &Journal) -> Result<()> {
         let (Some(device), Some(group)) = (self.device(journal), &journal.epoch.group) else {
             return Ok(());
         };

@@ -17,6 +17,7 @@ mod shares;
 mod status;
 mod sync;
 mod timers;
+mod trouble;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -238,6 +239,7 @@ impl Node {
                     self.arm(Timer::Scrub, 60_000);
                 }
             }
+            Timer::Search => self.search(),
             Timer::Due(id) => drop(self.due.insert(id)),
             Timer::Dial(peer) => self.redial(peer),
             Timer::Send(link) => self.wake_link(link),

@@ -38,6 +38,7 @@ impl Node {
         node.keeper.end_repair();
         let standing = node.keeper.compare(&mut node.rows)?;
         if standing == Standing::VaultStale {
+            node.keeper.begin_search();
             node.lose_all_seats()?;
         }
         if repair || standing != Standing::InStep {
@@ -62,6 +63,7 @@ impl Node {
         let keeper = Keeper::new(None, &mut rng);
         let mut node = Self::new(store, keeper, config, rng, now);
         node.open_store(repair)?;
+        node.index_all_seats(repair)?;
         node.commit()?;
         node.arm(Timer::Scrub, 60_000);
         Ok(node)

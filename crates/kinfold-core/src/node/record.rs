@@ -117,7 +117,13 @@ pub(super) enum Intent {
     RemoveDevice(PeerKey),
     Deal(Circle),
     Compact,
-    Recover { request: Request, threshold: u8, expected_bytes: u64 },
+    Recover {
+        request: Request,
+        threshold: u8,
+        expected_bytes: u64,
+    },
+    /// A guardian change that waits in vain, and why. It is open until its epoch has ended.
+    Withdraw(String),
 }
 
 impl Record {

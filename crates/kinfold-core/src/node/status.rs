@@ -6,10 +6,8 @@ use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
 use crate::proposal::Motion;
 use crate::rows::{Dirty, missing};
-use crate::statement::{Kind, Slot};
 use crate::{
-    Busy, Chain, Error, FactId, JournalId, Member, Phase, RecoveryProgress, Result, Role, Status,
-    View,
+    Busy, Chain, Error, FactId, JournalId, Phase, RecoveryProgress, Result, Role, Status, View,
 };
 
 impl Node {
@@ -164,24 +162,6 @@ impl Node {
             }
             Phase::Invited | Phase::CatchingUp | Phase::Active => Error::Busy(Busy::CatchingUp),
         })
-    }
-
-    pub(super) fn members(&mut self, journal: &Journal) -> Result<Vec<Member>> {
-        let (stances, mut members) = (journal.stances(&mut self.rows)?, Vec::new());
-        for (role, seat) in journal.epoch.seats() {
-            let lost =
-                journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat.key, 0))?.is_some();
-            let guardian = journal.epoch.circle.guardian(seat.key);
-            members.push(Member {
-                phone: seat.phone(),
-                name: seat.card.name.clone(),
-                role,
-                receipted_facts: guardian.map(|index| journal.count(&journal.root.covers[index])),
-                needs_seat: lost
-                    || stances.iter().any(|(by, stance)| *by == seat.key && stance.bad_share),
-            });
-        }
-        Ok(members)
     }
 
     fn with_held<T>(

@@ -8,6 +8,7 @@ use crate::{JournalId, LinkId, PeerKey};
 pub(super) enum Timer {
     Commit,
     Scrub,
+    Search,
     Due(JournalId),
     Dial(PeerKey),
     Stall(LinkId),

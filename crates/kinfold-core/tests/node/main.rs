@@ -10,4 +10,5 @@ mod links;
 mod mailboxes;
 mod room;
 mod saves;
+mod seats;
 mod world;

@@ -1,11 +1,11 @@
 //! A device's operations, from the queue to done or refused (R9, R12).
 
-use crate::journal::Journal;
+use crate::journal::{Journal, Poll};
 use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
-use crate::statement::Body;
+use crate::statement::{Body, Kind, Section};
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Request, Result, Role,
 };
@@ -192,7 +192,7 @@ impl Node {
             {
                 self.set_state(id, OperationState::Committed(winner.prior));
                 let done = match operation.intent {
-                    Intent::Deal(_) => {
+                    Intent::Deal(_) | Intent::Withdraw(_) => {
                         journal.epoch.number > number + 1
                             || journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
                     }
@@ -202,6 +202,10 @@ impl Node {
                     self.erase_old_seats(journal)?;
                     self.set_state(id, OperationState::Done(winner.prior));
                 }
+                return Ok(());
+            }
+            if let Intent::Withdraw(why) = &operation.intent {
+                self.set_state(id, OperationState::Refused(why.clone()));
                 return Ok(());
             }
             if device.is_none() || journal.epoch.generation > number {
@@ -218,25 +222,26 @@ impl Node {
         };
         let proposer = device.seat.key;
         let poll = journal.poll(&mut self.rows)?;
+        let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
+        // The rotation that withdraws a change must not be taken for it when it wins.
+        let nonce = operation.nonce ^ u64::from(matches!(intent, Intent::Withdraw(_)));
         let nonces = poll.proposals.values().filter_map(|proposal| match proposal.motion {
             Motion::Change { proposer: by, nonce, .. } if by == proposer => Some(nonce),
             _ => None,
         });
         let nonces: Vec<u64> = nonces.collect();
-        if !may_sign || nonces.contains(&operation.nonce) || nonces.len() >= DEVICE_PROPOSALS_MAX {
+        if !may_sign || nonces.contains(&nonce) || nonces.len() >= DEVICE_PROPOSALS_MAX {
             return Ok(());
         }
-        let change = match self.change(journal, &operation.intent) {
+        let change = match self.change(journal, &intent) {
             Ok(Some(change)) => Ok(change),
             Ok(None) => return Ok(()),
             Err(Error::Invalid(why)) => Err(why),
             Err(error) => return Err(error),
         };
         let prior = journal.epoch.state;
-        let mut proposal = change.map(|change| Proposal {
-            prior,
-            motion: Motion::Change { proposer, nonce: operation.nonce, change },
-        });
+        let mut proposal = change
+            .map(|change| Proposal { prior, motion: Motion::Change { proposer, nonce, change } });
         if let Ok(made) = &proposal {
             proposal = journal.admit(&mut self.rows, made)?.and(proposal);
         }
@@ -252,11 +257,50 @@ impl Node {
         Ok(())
     }
 
+    /// Withdraws the first operation if it is a guardian change with a newcomer that has lost its key.
+    ///
+    /// The newcomer may have confirmed before that, so the change could still win. It is refused
+    /// only once a rotation, or anything else, has won in its place.
+    fn withdraw_if_in_vain(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        intent: &Intent,
+    ) -> Result<Intent> {
+        let Intent::Deal(circle) = intent else { return Ok(intent.clone()) };
+        let section = Section::of(journal.epoch.number);
+        let mut names = Vec::new();
+        for said in journal.statements(&mut self.rows, section, Kind::Unready)? {
+            // It was signed by the phone that its own proposal names.
+            if let Body::Unready(id) = said.body
+                && let Some(Change::Deal { circle: named, .. }) =
+                    poll.proposal(id).and_then(Proposal::change)
+                && let Some(seat) = named.guardians.iter().find(|seat| seat.key == said.author)
+                && circle.guardians.contains(seat)
+                && journal.epoch.seat(seat.key).is_none()
+            {
+                self.forget_acceptance(journal, seat)?;
+                names.push(format!("{:?}", seat.card.name));
+            }
+        }
+        if names.is_empty() {
+            return Ok(intent.clone());
+        }
+        names.sort();
+        names.dedup();
+        let withdraw = Intent::Withdraw(format!(
+            "{} lost the key of the new seat after accepting, and must accept a new invitation",
+            names.join(" and ")
+        ));
+        self.keeper.own_mut().open[0].intent = withdraw.clone();
+        Ok(withdraw)
+    }
+
     /// The change that `intent` means on the current state, or `None` while a key is missing.
     fn change(&mut self, journal: &Journal, intent: &Intent) -> Result<Option<Change>> {
         check(journal, intent).map_err(Error::Invalid)?;
         Ok(match intent {
-            Intent::Rotate => Some(Change::Rotate),
+            Intent::Rotate | Intent::Withdraw(_) => Some(Change::Rotate),
             Intent::SeatDevice(seat, consent) => Some(Change::SeatDevice(seat.clone(), *consent)),
             Intent::RemoveDevice(phone) => {
                 let mut seats = journal.epoch.devices.iter().map(|device| &device.seat);
@@ -314,6 +358,6 @@ fn check(journal: &Journal, intent: &Intent) -> Result<(), String> {
             Err("that phone is not one of the devices".into())
         }
         Intent::RemoveDevice(phone) => epoch.circle.check(without(*phone)),
-        Intent::Rotate | Intent::Compact | Intent::Recover { .. } => Ok(()),
+        Intent::Rotate | Intent::Compact | Intent::Recover { .. } | Intent::Withdraw(_) => Ok(()),
     }
 }

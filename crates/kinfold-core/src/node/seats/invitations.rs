@@ -119,12 +119,22 @@ impl Node {
         circle: &Circle,
     ) -> Result<()> {
         for seat in circle.seats() {
-            let row = admitted_key(journal, seat.phone());
-            if journal.epoch.circle.seats().any(|present| present.phone() == seat.phone())
-                && self.rows.get::<Acceptance>(&row)?.is_some_and(|admitted| admitted.seat == *seat)
-            {
-                self.rows.delete(&row)?;
+            if journal.epoch.circle.seats().any(|present| present.phone() == seat.phone()) {
+                self.forget_acceptance(journal, seat)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Forgets the acceptance of `seat`, but not a later one by the same phone.
+    pub(in crate::node) fn forget_acceptance(
+        &mut self,
+        journal: &Journal,
+        seat: &Seat,
+    ) -> Result<()> {
+        let row = admitted_key(journal, seat.phone());
+        if self.rows.get::<Acceptance>(&row)?.is_some_and(|admitted| admitted.seat == *seat) {
+            self.rows.delete(&row)?;
         }
         Ok(())
     }

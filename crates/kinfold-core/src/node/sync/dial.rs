@@ -42,6 +42,9 @@ impl Node {
         self.outputs.clear();
         if online {
             self.due.extend(self.journals());
+            if self.keeper.is_searching() {
+                self.arm(Timer::Search, 0);
+            }
             if self.now.wall_s.abs_diff(self.totals.scrubbed_s) >= DAY_S {
                 self.arm(Timer::Scrub, SCRUB_AFTER_MS);
             }
@@ -158,6 +161,7 @@ impl Node {
             let state = self.net.peers.entry(peer).or_default();
             state.dialling = false;
             state.links.push(link);
+            self.seek(link, JournalId::default());
             self.due.extend(self.wanting(peer));
         }
     }
@@ -183,6 +187,14 @@ impl Node {
         if self.net.peers.contains_key(&peer) {
             self.timers.cancel(Timer::Dial(peer));
             self.arm(Timer::Dial(peer), retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX));
+        }
+    }
+
+    /// Dials a relay that no journal may want, unless it must be left alone for now.
+    pub(super) fn dial_once(&mut self, Contact { key, address }: Contact) {
+        self.net.peers.entry(key).or_default().address = address;
+        if !self.timers.is_armed(Timer::Dial(key)) {
+            self.dial(key);
         }
     }
 

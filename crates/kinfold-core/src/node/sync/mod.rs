@@ -10,6 +10,7 @@ mod compare;
 mod dial;
 mod link;
 mod refill;
+mod search;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -50,6 +51,8 @@ pub(super) struct Net {
     turned_away: VecDeque<(JournalId, LinkId)>,
     /// Where the next search for an idle link starts.
     swept: u64,
+    /// How long a phone that searches for forgotten seats waits before it asks again.
+    search_wait_ms: u64,
     channels: usize,
     transfers: usize,
     parked: usize,
@@ -172,6 +175,12 @@ impl Node {
                 return Ok(());
             }
         }
+        match message {
+            Message::Seek => return self.on_seek(link, id),
+            Message::Found { seatings, next } => return self.on_found(link, &seatings, next),
+            Message::Disown(statement) => return self.on_disown(link, id, statement),
+            _ => {}
+        }
         if self.net.channel(id, link).is_none() {
             if !matches!(message, Message::Open { .. }) {
                 return Ok(());
@@ -251,6 +260,7 @@ impl Node {
             Message::Have(heads) => self.on_have(journal, link, &heads),
             Message::Pull { have, exact, bulk } => self.on_pull(journal, link, &have, exact, bulk),
             Message::Facts { runs, done } => self.on_facts(journal, link, runs, done),
+            Message::Seek | Message::Found { .. } | Message::Disown(_) => Ok(()),
         }
     }
 

@@ -1,0 +1,190 @@
+//! Finding the seats that a stale vault has forgotten, and telling their owners (R15).
+//!
+//! A copy of a vault keeps the phone's key, but names no journal that the phone joined later. So
+//! the phone asks every relay, and each peer that it meets, which seats name that key. It disowns
+//! those that it cannot sign for. It stores nothing about them, because anyone can name its key.
+
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::node::timers::Timer;
+use crate::proposal::Change;
+use crate::roster::Seat;
+use crate::rows::{RowKey, Table};
+use crate::statement::{Body, Statement};
+use crate::wire::{Message, Seating};
+use crate::{JournalId, LinkId, PeerKey, Result};
+
+/// How many journals one answer covers.
+const PAGE_JOURNALS: usize = 16;
+/// The most seats that an answer names in one journal: a roster's, and those of open changes.
+const JOURNAL_SEATINGS_MAX: usize = 8;
+/// The wait before a phone asks again in one wake. It grows by half each time.
+const SEARCH_AGAIN_MS: u64 = 1_000;
+const SEARCH_AGAIN_MS_MAX: u64 = 600_000;
+
+impl Node {
+    /// Asks every peer, and dials each relay that has no link. The first answer may come too early:
+    /// a relay may have been wiped, or an owner may have yet to use an acceptance.
+    pub(in crate::node) fn search(&mut self) {
+        if !self.keeper.is_searching() || !self.net.online {
+            return;
+        }
+        for link in self.net.links.keys().copied().collect::<Vec<_>>() {
+            self.seek(link, JournalId::default());
+        }
+        self.config.relays.clone().into_iter().for_each(|relay| self.dial_once(relay));
+        let wait_ms = self.net.search_wait_ms.clamp(SEARCH_AGAIN_MS, SEARCH_AGAIN_MS_MAX);
+        self.net.search_wait_ms = wait_ms + wait_ms / 2;
+        self.arm(Timer::Search, wait_ms);
+    }
+
+    /// Asks a peer for this phone's seats in the journals from `from` on.
+    pub(super) fn seek(&mut self, link: LinkId, from: JournalId) {
+        if self.keeper.is_searching() && !self.is_crowded(link) {
+            self.send(link, from, &Message::Seek);
+        }
+    }
+
+    pub(super) fn on_seek(&mut self, link: LinkId, from: JournalId) -> Result<()> {
+        let peer = self.net.links.get(&link).map(|link| link.peer);
+        let Some(phone) = peer.filter(|_| !self.is_crowded(link)) else { return Ok(()) };
+        let mut journals = self.journals_naming(phone, from)?;
+        let next = (journals.len() > PAGE_JOURNALS).then(|| journals.pop()).flatten();
+        let mut seatings = Vec::new();
+        for id in journals {
+            seatings.extend(self.with(id, |node, journal| node.seatings_of(journal, phone))?);
+        }
+        self.send(link, from, &Message::Found { seatings, next });
+        Ok(())
+    }
+
+    /// It is always true that a key outside the vault will never sign, so the peer needs no trust.
+    pub(super) fn on_found(
+        &mut self,
+        link: LinkId,
+        seatings: &[Seating],
+        next: Option<JournalId>,
+    ) -> Result<()> {
+        if !self.keeper.is_searching() || self.is_crowded(link) {
+            return Ok(());
+        }
+        for seating in seatings.iter().take(PAGE_JOURNALS * JOURNAL_SEATINGS_MAX) {
+            let record = self.keeper.records().get(&seating.journal);
+            if record.is_none_or(|record| !record.seats.contains(&seating.seat)) {
+                let statement = disowning(seating).sign(seating.journal, self.keeper.phone());
+                self.send(link, seating.journal, &Message::Disown(statement));
+            }
+        }
+        match next {
+            Some(next) => self.seek(link, next),
+            None => self.keeper.count_search(self.now.wall_s),
+        }
+        Ok(())
+    }
+
+    /// The phone may not read the journal, so this needs no channel. The signature is the check.
+    pub(super) fn on_disown(
+        &mut self,
+        link: LinkId,
+        id: JournalId,
+        statement: Statement,
+    ) -> Result<()> {
+        if !matches!(statement.body, Body::SeatLost | Body::Unready(_))
+            || !(self.is_relay() || self.follows(id))
+        {
+            self.counters.refused += 1;
+            return Ok(());
+        }
+        self.with(id, |node, journal| node.on_statement(journal, link, statement))
+    }
+
+    /// On a relay: lists the journal under each phone that it seats or may be about to.
+    pub(super) fn index_seats(&mut self, journal: &Journal) -> Result<()> {
+        for (seat, _) in self.seatings(journal)? {
+            let key = index_key(seat.phone()).bytes(&journal.id.0);
+            if self.rows.get::<()>(&key)?.is_none() {
+                self.rows.put(&key, &())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists every journal, if this relay's store is from before that list or has just lost rows.
+    pub(in crate::node) fn index_all_seats(&mut self, repair: bool) -> Result<()> {
+        let whole = RowKey::new(0, Table::Seats);
+        if !repair && self.rows.get::<()>(&whole)?.is_some() {
+            return Ok(());
+        }
+        let roots = RowKey::new(0, Table::Root);
+        let (mut from, to) = (roots.clone(), roots.clone().end());
+        while let Some((key, ())) = self.rows.scan(&from, &to, 1)?.pop() {
+            if let Some(id) = journal_in(&key, &roots) {
+                let journal = Journal::load(&mut self.rows, id)?;
+                self.index_seats(&journal)?;
+            }
+            from = key.next();
+        }
+        self.rows.put(&whole, &())
+    }
+
+    /// One more than a page of the journals that may name `phone`.
+    fn journals_naming(&mut self, phone: PeerKey, from: JournalId) -> Result<Vec<JournalId>> {
+        if !self.is_relay() {
+            let held = self.keeper.records().range(from..).map(|(id, _)| *id);
+            return Ok(held.filter(|id| self.follows(*id)).take(PAGE_JOURNALS + 1).collect());
+        }
+        let list = index_key(phone);
+        let (from, to) = (list.clone().bytes(&from.0), list.clone().end());
+        let rows = self.rows.scan::<()>(&from, &to, PAGE_JOURNALS + 1)?;
+        Ok(rows.iter().filter_map(|(key, ())| journal_in(key, &list)).collect())
+    }
+
+    /// The seats of `phone` that it has not disowned.
+    fn seatings_of(&mut self, journal: &Journal, phone: PeerKey) -> Result<Vec<Seating>> {
+        let mut named = self.seatings(journal)?;
+        named.retain(|(seat, _)| seat.phone() == phone);
+        if named.is_empty() && self.is_relay() {
+            self.rows.delete(&index_key(phone).bytes(&journal.id.0))?;
+        }
+        let mut seatings = Vec::new();
+        for (_, seating) in named {
+            if journal.item(&mut self.rows, disowning(&seating).slot())?.is_none() {
+                seatings.push(seating);
+            }
+        }
+        seatings.truncate(JOURNAL_SEATINGS_MAX);
+        Ok(seatings)
+    }
+
+    /// The roster's seats, and those of the newcomers that a guardian change waits for.
+    fn seatings(&mut self, journal: &Journal) -> Result<Vec<(Seat, Seating)>> {
+        let epoch = &journal.epoch;
+        let seating = |seat: &Seat, change| {
+            (seat.clone(), Seating { journal: journal.id, seat: seat.key, change })
+        };
+        let mut seatings: Vec<_> = epoch.seats().map(|(_, seat)| seating(seat, None)).collect();
+        for (id, proposal) in journal.poll(&mut self.rows)?.proposals {
+            if let Some(Change::Deal { circle, .. }) = proposal.change() {
+                let new = circle.guardians.iter().filter(|seat| epoch.seat(seat.key).is_none());
+                seatings.extend(new.map(|seat| seating(seat, Some((epoch.number, id)))));
+            }
+        }
+        Ok(seatings)
+    }
+}
+
+/// What a phone signs to say that it does not have the key of a seat.
+fn disowning(seating: &Seating) -> Statement {
+    match seating.change {
+        None => Statement::new(seating.seat, 0, 0, Body::SeatLost),
+        Some((epoch, proposal)) => Statement::new(seating.seat, epoch, 0, Body::Unready(proposal)),
+    }
+}
+
+fn index_key(phone: PeerKey) -> RowKey {
+    RowKey::new(0, Table::Seats).bytes(&phone.0)
+}
+
+fn journal_in(key: &RowKey, prefix: &RowKey) -> Option<JournalId> {
+    key.after(prefix).try_into().ok().map(JournalId)
+}
