@@ -63,7 +63,6 @@ impl Node {
         let keeper = Keeper::new(None, &mut rng);
         let mut node = Self::new(store, keeper, config, rng, now);
         node.open_store(repair)?;
-        node.index_all_seats(repair)?;
         node.commit()?;
         node.arm(Timer::Scrub, 60_000);
         Ok(node)
@@ -111,13 +110,15 @@ impl Node {
         }
         self.totals = Totals { scrubbed_s: self.now.wall_s, ..Totals::default() };
         if repair {
-            return self.rebuild_all();
+            self.rebuild_all()?;
+            return self.index_all_seats();
         }
         if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
             (self.totals, self.totals_stored) = (totals.clone(), totals);
         }
         if version == Some(1) {
             self.migrate_from_1()?;
+            self.index_all_seats()?;
         }
         Ok(())
     }

@@ -104,17 +104,19 @@ impl Node {
             let key = index_key(seat.phone()).bytes(&journal.id.0);
             if self.rows.get::<()>(&key)?.is_none() {
                 self.rows.put(&key, &())?;
+                self.totals.bytes += key.row_bytes(&());
             }
         }
         Ok(())
     }
 
-    /// Lists every journal, if this relay's store is from before that list or has just lost rows.
-    pub(in crate::node) fn index_all_seats(&mut self, repair: bool) -> Result<()> {
-        let whole = RowKey::new(0, Table::Seats);
-        if !repair && self.rows.get::<()>(&whole)?.is_some() {
+    /// Makes a relay's lists afresh, after its journals were rebuilt or migrated and counted.
+    pub(in crate::node) fn index_all_seats(&mut self) -> Result<()> {
+        if !self.is_relay() {
             return Ok(());
         }
+        let lists = RowKey::new(0, Table::Seats);
+        self.rows.delete_range(&lists, &lists.clone().end())?;
         let roots = RowKey::new(0, Table::Root);
         let (mut from, to) = (roots.clone(), roots.clone().end());
         while let Some((key, ())) = self.rows.scan(&from, &to, 1)?.pop() {
@@ -124,7 +126,7 @@ impl Node {
             }
             from = key.next();
         }
-        self.rows.put(&whole, &())
+        Ok(())
     }
 
     /// One more than a page of the journals that may name `phone`.
@@ -144,7 +146,9 @@ impl Node {
         let mut named = self.seatings(journal)?;
         named.retain(|(seat, _)| seat.phone() == phone);
         if named.is_empty() && self.is_relay() {
-            self.rows.delete(&index_key(phone).bytes(&journal.id.0))?;
+            let key = index_key(phone).bytes(&journal.id.0);
+            self.rows.delete(&key)?;
+            self.totals.bytes = self.totals.bytes.saturating_sub(key.row_bytes(&()));
         }
         let mut seatings = Vec::new();
         for (_, seating) in named {
