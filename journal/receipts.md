@@ -41,8 +41,35 @@ one, the replica can no longer show that this guardian holds anything: 100 may b
 
 The wait is why there is a receipt for each lane: a note's acknowledgement must not need another
 device's photo. Closings are different. They are needed for the commit even if their heads exist
-nowhere, so they are stored at once and each head counts when it arrives. They never replace
-anything, so nothing goes backward.
+nowhere, so they are stored at once and each head counts when it arrives. An honest one never
+replaces anything.
+
+## A guardian that takes a receipt back
+
+"Keep the newest" trusted the author to name more each time. If it named less, a replica that had
+counted the first kept its settled facts, and a new replica with the very same statements showed
+fewer. So did the old one after a repair, and a wiped device then waited for a view that nothing
+supported any more. Both are reproduced in `journal/tests/liars.rs`, for closings too.
+
+| Rule | Same holdings, same state | Never backward | Replicas converge | Bounded |
+| --- | --- | --- | --- | --- |
+| Keep the newest | No | Not across a repair | Holdings only | Yes |
+| Keep the newest, and count again | Yes | No | Yes | Yes |
+| Keep all | Yes | Yes | Yes | No |
+| Keep the furthest in each branch | Yes | Yes | For receipts | 768 times as many |
+| **Replace only with one that counts for as much** | Yes | Yes | Unless neither covers the other | Yes |
+
+The last rule ignores versions in both directions: an older statement that counts for more replaces
+a newer one, and a replica that refuses the newer answers with the older. Two that each name
+something else leave replicas with different holdings, which the promise allows, until the other
+guardians vouch for the facts. No bounded rule does better for closings. Their heads may exist
+nowhere yet, so a replica cannot tell which of many will count, and must drop some that might.
+
+The first draft refused honest receipts. One that is given early, in the next epoch, names a device
+that the commit then removes, and its successor does not. That was a fault already: through that
+head, an old replica could count a fact that a new one did not. Such a head now counts for nothing.
+Counting less cannot acknowledge too much, and the guardian names the live device's own tip anyway.
+The property test's reading of R4 has the same clause.
 
 ## Taking over
 

@@ -65,5 +65,4 @@ These were argued and not reproduced. [guarantees.md](../docs/guarantees.md) sta
 - A cancelled compaction still lets a peer pass its bodies as dropped. Replicas share no clock by
   which to tell whether it was cancelled in time.
 - A stopped journal has no way on, and a replaced guardian can stop a replica that is far behind.
-- A guardian that signs a smaller receipt than its last makes old and new replicas differ.
 - No simulated phone lies. Both of the worst faults needed one that does.

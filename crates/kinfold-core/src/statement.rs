@@ -101,7 +101,8 @@ pub(crate) struct Slot {
     pub tag: [u8; 8],
 }
 
-/// A statement as an inventory lists it. Of two in one slot, the greater is kept.
+/// A statement as an inventory lists it. Of two in one slot, the greater is kept, unless it
+/// vouches for less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Item {
     pub slot: Slot,
@@ -126,6 +127,11 @@ impl Kind {
     /// Whether it matters only until the epoch's commit.
     pub fn is_passing(self) -> bool {
         matches!(self, Self::Vote | Self::Proposal | Self::Ready | Self::Unready)
+    }
+
+    /// Whether it says that facts are held.
+    pub fn vouches(self) -> bool {
+        matches!(self, Self::Closing | Self::Receipt)
     }
 
     /// Whether it can move an agreement on.

@@ -16,6 +16,7 @@ mod size;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod vouching;
 
 use serde::{Deserialize, Serialize};
 

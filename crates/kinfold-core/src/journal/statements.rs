@@ -104,13 +104,29 @@ impl Journal {
         let digest = statement.digest(self.id);
         let item = Item { slot, version: statement.version, id: digest.short() };
         let replaced = self.item(rows, slot)?;
-        if replaced >= Some(item) || (slot.kind.is_passing() && statement.epoch < current) {
+        let (older, vouches) = (replaced > Some(item), slot.kind.vouches());
+        if replaced == Some(item)
+            || (older && !vouches)
+            || (slot.kind.is_passing() && statement.epoch < current)
+        {
             return Ok(Verdict::Known);
         }
 
         let past = statement.epoch < current && !slot.kind.is_standing();
         let past = past.then(|| self.epoch_at(rows, statement.epoch)).transpose()?;
         let epoch = past.as_ref().unwrap_or(&self.epoch);
+        let held = replaced.filter(|_| vouches).map(|_| rows.need(&self.slot_key(slot)));
+        let held: Option<Statement> = held.transpose()?;
+        if let Some(held) = &held {
+            let covers = self.vouches_for_all(rows, epoch, statement, held)?;
+            if older && (!covers || self.vouches_for_all(rows, epoch, held, statement)?) {
+                return Ok(Verdict::Known);
+            }
+            // Whether a receipt covers the last one shows only once its facts are here.
+            if !covers && !self.lacks_receipted(rows, statement)? {
+                return Ok(Verdict::Refused);
+            }
+        }
         let key = match &statement.body {
             Body::Ready(_) => Some(statement.author.0),
             Body::Unready(id) => {
@@ -122,17 +138,11 @@ impl Journal {
         if !key.is_some_and(genuine) || !self.is_allowed(rows, epoch, statement)? {
             return Ok(Verdict::Refused);
         }
-        // A receipt replaces an older one, so it must count for at least as much from the start.
-        if let Body::Receipt { heads, .. } = &statement.body
-            && self.find_all(rows, heads)?.is_none()
-        {
+        if self.lacks_receipted(rows, statement)? {
             return Ok(Verdict::NeedsFacts);
         }
 
-        if replaced.is_some()
-            && slot.kind == Kind::Closing
-            && let Body::Closing(old) = rows.need::<Statement>(&self.slot_key(slot))?.body
-        {
+        if let Some(old) = held.as_ref().and_then(Statement::closing) {
             self.stop_awaiting(rows, statement.epoch, statement.author, &old.heads)?;
         }
         rows.put(&self.slot_key(slot), statement)?;
@@ -149,6 +159,12 @@ impl Journal {
         self.news.push(News::Statement(statement.clone()));
         self.count_statement(rows, statement)?;
         Ok(Verdict::Stored)
+    }
+
+    /// A receipt replaces an older one, so it must count for at least as much from the start.
+    fn lacks_receipted(&self, rows: &mut Rows, statement: &Statement) -> Result<bool> {
+        let Body::Receipt { heads, .. } = &statement.body else { return Ok(false) };
+        Ok(self.find_all(rows, heads)?.is_none())
     }
 
     /// Whether a genuine statement is well formed and within its author's quota.
@@ -216,9 +232,11 @@ impl Journal {
     fn count_statement(&mut self, rows: &mut Rows, statement: &Statement) -> Result<()> {
         let Statement { author, epoch, .. } = *statement;
         match &statement.body {
-            Body::Receipt { heads, .. } => {
-                let held = self.find_all(rows, heads)?.unwrap_or_default();
-                self.credit(rows, epoch, author, &held.ancestors)
+            Body::Receipt { .. } => {
+                let past = (epoch < self.epoch.number).then(|| self.epoch_at(rows, epoch));
+                let past = past.transpose()?;
+                let held = self.vouched(rows, past.as_ref().unwrap_or(&self.epoch), statement)?;
+                self.credit(rows, epoch, author, &held)
             }
             Body::Closing(closing) => {
                 // A guardian that was replaced keeps its key, so alone it must stop nothing.

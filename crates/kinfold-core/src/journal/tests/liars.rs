@@ -196,6 +196,59 @@ fn large_proposals_of_a_made_up_identity_stay_within_a_relays_bound() {
     assert!((1 << 20..(1 << 20) + 310_000).contains(&stored), "{stored}");
 }
 
+#[test]
+fn a_guardian_cannot_take_back_a_receipt_or_a_closing() {
+    let people = People::new(1);
+    let ((run, head), epoch) = (people.run(0, None, &[], &[1]), people.genesis.begin().unwrap());
+    let (other_run, other) = people.run(1, None, &[], &[2]);
+    let (proposal, _) = people.propose(&epoch, Change::Rotate);
+    let receipt = |version, heads: &[Head]| people.receipt(2, 0, version, heads);
+    let closing = |version, heads: &[Head]| {
+        people.say(DEVICES + 2, 0, version, people.closing(2, &epoch, &proposal, heads).body)
+    };
+    for say in [&receipt as &dyn Fn(u64, &[Head]) -> Statement, &closing] {
+        let replica = |heard: [Statement; 2]| {
+            let mut replica = people.replica();
+            assert_eq!([&run, &other_run].map(|run| replica.run(run)), [Verdict::Stored; 2]);
+            for statement in [0, 1].map(|by| people.receipt(by, 0, 1, &[head])).iter().chain(&heard)
+            {
+                replica.statement(statement);
+            }
+            replica
+        };
+        // Of a larger and a smaller one, every replica keeps the larger.
+        let (mut old, mut new) =
+            (replica([say(1, &[head]), say(2, &[])]), replica([say(2, &[]), say(1, &[head])]));
+        assert!(old.is_settled(&head));
+        assert_eq!(old.digests(), new.digests());
+
+        // Of two that each name something else it keeps the first, and shows what that counts for.
+        let mut old = replica([say(1, &[head]), say(2, &[other])]);
+        let rebuilt = Journal::rebuild(&mut old.rows, 1, 2, crate::journal::Kept::ALL).unwrap();
+        let mut rebuilt = Replica { journal: rebuilt.unwrap(), rows: old.rows };
+        assert!(rebuilt.is_settled(&head));
+    }
+}
+
+#[test]
+fn an_early_receipt_counts_for_nothing_through_a_device_that_its_epoch_lacks() {
+    let people = People::new(1);
+    let (run, head) = people.run(0, None, &[], &[1]);
+    let (leavers_run, leavers) = people.run(1, None, &[head], &[2]);
+    let [mut old, mut new] = [(); 2].map(|()| people.replica());
+    for (replica, early) in [(&mut old, true), (&mut new, false)] {
+        assert_eq!([&run, &leavers_run].map(|run| replica.run(run)), [Verdict::Stored; 2]);
+        if early {
+            replica.statement(&people.receipt(2, 1, 2, &[leavers]));
+        }
+        commit(&people, replica, Change::RemoveDevice(people.genesis.devices[1].key), &[]);
+        for (guardian, heads) in [(0, &[head][..]), (1, &[head]), (2, &[])] {
+            assert_eq!(replica.statement(&people.receipt(guardian, 1, 3, heads)), Verdict::Stored);
+        }
+    }
+    assert_eq!(old.digests(), new.digests());
+}
+
 fn secret(byte: u8) -> SigningSecret {
     SigningSecret::from_bytes([byte; 32])
 }

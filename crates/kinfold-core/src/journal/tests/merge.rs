@@ -80,7 +80,8 @@ fn history(people: &People, steps: &[Step]) -> History {
                     version,
                     heads,
                 )));
-                said.push((*guardian, epoch.number, heads.clone()));
+                let counted = heads.iter().filter(|head| epoch.has_device(head.log.seat));
+                said.push((*guardian, epoch.number, counted.copied().collect()));
             }
             Step::Receipt { .. } => {}
             Step::Commit { first, remove } => {

@@ -190,6 +190,12 @@ impl Node {
                 journal.try_commit(&mut self.rows)?
             }
             Verdict::NeedsCommits => self.reopen_soon(journal.id, link, super::REOPEN_MS),
+            // Its author took something back. The peer would never ask for the older version.
+            Verdict::Refused if statement.slot().kind.vouches() && !self.is_crowded(link) => {
+                if let Some(held) = journal.statement(&mut self.rows, statement.slot())? {
+                    self.send(link, journal.id, &Message::Statement(held));
+                }
+            }
             Verdict::NeedsFacts => {
                 self.check_own_statement(journal.id, &statement)?;
                 if let crate::statement::Body::Receipt { heads, .. } = &statement.body {

@@ -1,0 +1,56 @@
+//! What a receipt or closing counts for, and why its author cannot take that back (R3).
+//!
+//! The settled facts only grow, and follow from what a replica holds. Both can be true only if
+//! nothing replaces a statement that counts for more, whatever their versions say.
+
+use super::{Cut, Journal};
+use crate::roster::Epoch;
+use crate::rows::Rows;
+use crate::statement::{Body, Statement};
+use crate::{Head, Result};
+
+impl Journal {
+    /// The held facts that `statement` counts for. `epoch` is the one in which it was given.
+    pub(super) fn vouched(
+        &self,
+        rows: &mut Rows,
+        epoch: &Epoch,
+        statement: &Statement,
+    ) -> Result<Cut> {
+        self.cut_of(rows, &counted_heads(epoch, statement), true)
+    }
+
+    /// Whether `statement` counts here for all that `other` does.
+    pub(super) fn vouches_for_all(
+        &self,
+        rows: &mut Rows,
+        epoch: &Epoch,
+        statement: &Statement,
+        other: &Statement,
+    ) -> Result<bool> {
+        let vouched = self.vouched(rows, epoch, statement)?;
+        for head in counted_heads(epoch, other) {
+            // Where a log has not forked, the position says enough and no row need be read.
+            let mut branches = self.branches().filter(|(_, branch)| branch.tip.log == head.log);
+            if !branches.all(|(tip, _)| vouched.get(tip.branch) >= head.seq)
+                && self.find(rows, &head)?.is_some_and(|place| !vouched.has(place))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// A receipt that was given before its epoch began may name a device that the epoch lacks. Its
+/// successor will not, so that head must count for nothing.
+fn counted_heads(epoch: &Epoch, statement: &Statement) -> Vec<Head> {
+    match &statement.body {
+        _ if statement.epoch != epoch.number => Vec::new(),
+        Body::Receipt { heads, .. } => {
+            heads.iter().filter(|head| epoch.has_device(head.log.seat)).copied().collect()
+        }
+        Body::Closing(closing) => closing.heads.clone(),
+        _ => Vec::new(),
+    }
+}
