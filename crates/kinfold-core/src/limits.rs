@@ -96,7 +96,7 @@ pub struct Limits {
     pub channels_max: usize,
     /// Bytes sent on one link and not yet confirmed: 1 MiB. At it, the link's facts wait.
     pub link_window_bytes: usize,
-    /// The same over all links: 4 MiB on a phone, 64 MiB on a relay. At it, links take turns.
+    /// The same over all links: 4 MiB on a phone, 32 MiB on a relay. At it, links take turns.
     pub window_bytes: usize,
     /// Journals being sent to or fetched from peers at once: 512 on a phone, 16,384 on a relay.
     /// Past it, facts are answered `busy`, while votes and receipts still flow.
@@ -127,7 +127,7 @@ impl Limits {
             cached_journals_max: 8192,
             links_max: 200_000,
             channels_max: 1_000_000,
-            window_bytes: 64 << 20,
+            window_bytes: 32 << 20,
             transfers_max: 16_384,
             ..Self::phone()
         }

@@ -10,7 +10,7 @@ use crate::statement::{Item, Section, Statement};
 use crate::{Head, JournalId, Request, SeatKey};
 
 /// The version of this format. It starts every frame.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// The start of a frame. Addressed messages follow it to the frame's end.
 #[derive(Debug, Serialize, Deserialize)]

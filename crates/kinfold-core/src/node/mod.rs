@@ -240,6 +240,7 @@ impl Node {
                 }
             }
             Timer::Search => self.search(),
+            Timer::Pace => self.keep_pace(),
             Timer::Due(id) => drop(self.due.insert(id)),
             Timer::Dial(peer) => self.redial(peer),
             Timer::Send(link) => self.wake_link(link),

@@ -9,6 +9,7 @@ pub(super) enum Timer {
     Commit,
     Scrub,
     Search,
+    Pace,
     Due(JournalId),
     Dial(PeerKey),
     Stall(LinkId),

@@ -8,6 +8,7 @@ mod disks;
 mod index;
 mod links;
 mod mailboxes;
+mod overload;
 mod room;
 mod saves;
 mod seats;

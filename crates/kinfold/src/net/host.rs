@@ -4,6 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use std::time::Instant;
+
 use kinfold_core::{Contact, LinkId, PeerKey};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -57,6 +59,8 @@ pub struct Delivery {
     /// The [`Host::id`] that it came from.
     pub host: u64,
     pub arrival: Arrival,
+    /// When it began to wait for the node.
+    pub since: Instant,
     _share: Option<OwnedSemaphorePermit>,
 }
 
@@ -138,13 +142,14 @@ impl Host {
 
     /// Waits in turn for room for `bytes` in the node's queue. This is what slows a fast peer.
     pub async fn admit(&self, bytes: usize) -> impl FnOnce(Arrival) {
+        let since = Instant::now();
         let share = self.inbound.clone().acquire_many_owned((bytes + ITEM_BYTES) as u32).await.ok();
-        move |arrival| (self.deliver)(Delivery { host: self.id, arrival, _share: share })
+        move |arrival| (self.deliver)(Delivery { host: self.id, arrival, since, _share: share })
     }
 
     /// Tells the node at once. Only for arrivals that its own links and dials bound in number.
     pub fn tell(&self, arrival: Arrival) {
-        (self.deliver)(Delivery { host: self.id, arrival, _share: None });
+        (self.deliver)(Delivery { host: self.id, arrival, since: Instant::now(), _share: None });
     }
 
     /// Bytes that wait for the node.

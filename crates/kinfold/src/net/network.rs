@@ -76,6 +76,7 @@ impl Network {
                 node.dial_failed(peer);
             }
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
+                node.note_wait(delivery.since.elapsed().as_millis() as u64);
                 node.handle_frame(link, &frame)?;
             }
             Arrival::Down(link) => {

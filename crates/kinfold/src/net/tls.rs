@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::{Arc, LazyLock};
 
+use kinfold_core::WIRE_VERSION;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::{Contact, PeerKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -23,7 +24,7 @@ use zeroize::Zeroizing;
 use super::traffic::Metered;
 
 /// The version of the wire format, as an ALPN protocol.
-const WIRE_VERSION: &[u8] = b"kinfold/1";
+static PROTOCOL: LazyLock<String> = LazyLock::new(|| format!("kinfold/{WIRE_VERSION}"));
 /// What precedes an Ed25519 public key in DER (RFC 8410).
 const PUBLIC_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// What precedes an Ed25519 secret key in PKCS #8.
@@ -80,7 +81,7 @@ pub async fn connect(own: &Credentials, peer: &Contact) -> io::Result<Socket> {
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
             own.signer.clone(),
         )));
-    config.alpn_protocols = vec![WIRE_VERSION.into()];
+    config.alpn_protocols = vec![PROTOCOL.as_bytes().into()];
     config.resumption = Resumption::disabled();
     let name = ServerName::try_from(server_name(peer.key)).map_err(io::Error::other)?;
     // Boxed, so that a connection's task does not keep room for its handshake.
@@ -96,7 +97,7 @@ pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor
         .map_err(io::Error::other)?
         .with_client_cert_verifier(Arc::new(AnyKey))
         .with_cert_resolver(resolver);
-    config.alpn_protocols = vec![WIRE_VERSION.into()];
+    config.alpn_protocols = vec![PROTOCOL.as_bytes().into()];
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
@@ -105,7 +106,7 @@ pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor
 /// The peer's key. Fails if it named no wire version, which rustls lets pass.
 pub fn proved_key(socket: &Socket) -> io::Result<PeerKey> {
     let (_, session) = socket.get_ref();
-    if session.alpn_protocol() != Some(WIRE_VERSION) {
+    if session.alpn_protocol() != Some(PROTOCOL.as_bytes()) {
         return Err(io::Error::other("the peer does not speak this version of the wire format"));
     }
     let key = session.peer_certificates().and_then(|keys| parse_key(keys.first()?));

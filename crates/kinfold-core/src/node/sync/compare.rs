@@ -42,7 +42,7 @@ impl Node {
     ) -> Result<()> {
         let (id, peer) = (journal.id, self.net.links.get(&link).map(|link| link.peer));
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
-        (channel.declined, channel.paused) = (false, false);
+        (channel.declined, channel.paused, channel.deferred) = (false, false, false);
         if let Some(claim) = claim
             && channel.access == Access::None
             && (claim.journal(), Some(claim.seat.phone())) == (id, peer)

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use super::transfer::PULL_STALL_MS;
 use crate::ids::encode;
 use crate::journal::Cut;
 use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_QUEUE_BYTES_FULL};
@@ -29,6 +28,10 @@ pub(super) struct Link {
     pub journals: Vec<JournalId>,
     /// Transfers, which take turns after the queue is empty.
     pub serving: VecDeque<Serving>,
+    /// This node's pulls.
+    pub pulls: usize,
+    /// When the peer was last told to return.
+    pub retry_ms: u64,
     /// When facts last arrived.
     pub facts_ms: u64,
     /// When some of them were last new.
@@ -50,7 +53,7 @@ pub(super) struct Link {
     owes_answer: bool,
     heard_ms: u64,
     ready: bool,
-    starved: bool,
+    in_line: bool,
 }
 
 /// A peer's pull.
@@ -59,6 +62,8 @@ pub(super) struct Serving {
     /// What the peer holds or has been sent.
     pub theirs: Cut,
     pub bulk: bool,
+    /// Its next message may pass the line.
+    pub small: bool,
 }
 
 impl Link {
@@ -93,6 +98,7 @@ impl Node {
     /// Forgets a link that has ended.
     pub fn link_down(&mut self, link: LinkId) {
         let Some(state) = self.net.links.remove(&link) else { return };
+        self.net.pace.senders -= usize::from(state.pulls > 0);
         self.net.queued_bytes -= state.queued_bytes;
         self.net.in_flight_bytes -= state.in_flight_bytes();
         self.net.transfers -= state.serving.len();
@@ -191,7 +197,7 @@ impl Node {
     }
 
     pub(super) fn mark_fetched(&mut self, id: JournalId) {
-        self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = false);
+        self.net.set_cut_short(id, false);
         if let Some(topic) = self.net.topics.get_mut(&id)
             && !std::mem::replace(&mut topic.fetched, true)
         {
@@ -230,24 +236,29 @@ impl Node {
     }
 
     pub(in crate::node) fn can_write_frames(&self) -> bool {
-        !self.net.ready.is_empty() || (!self.net.starved.is_empty() && self.has_window())
+        !self.net.ready.is_empty() || (!self.net.line.is_empty() && self.has_window())
     }
 
-    /// Turns queues and transfers into frames, one for each link in turn.
+    /// Turns queues and transfers into frames. Links that waited for the window go first, and each
+    /// sends all that its own window takes, so that a few peers finish rather than all being slow.
     pub(in crate::node) fn write_frames(&mut self) -> Result<()> {
         loop {
-            // Links that waited for the window go before those that have just asked.
-            let starved = self.has_window().then(|| self.net.starved.pop_front()).flatten();
-            let Some(link) = starved.or_else(|| self.net.ready.pop_front()) else { return Ok(()) };
+            let has_window = self.has_window();
+            let waited = self.net.line.pop_front_if(|_| has_window).map(|(_, link)| link);
+            let Some(link) = waited.or_else(|| self.net.ready.pop_front()) else { return Ok(()) };
             if let Some(state) = self.net.links.get_mut(&link) {
-                *(if starved.is_some() { &mut state.starved } else { &mut state.ready }) = false;
-                // A peer that waited this long has given up or gone, and must not take the window.
-                if starved.is_some() && state.frame_ms + PULL_STALL_MS <= self.now.monotonic_ms {
-                    self.net.transfers -= std::mem::take(&mut state.serving).len();
-                }
-                self.write_frame(link)?;
+                *(if waited.is_some() { &mut state.in_line } else { &mut state.ready }) = false;
+                while self.write_frame(link, has_window)? {}
             }
         }
+    }
+
+    /// Ends the transfers of a link that has been taken from the line.
+    pub(super) fn leave_line(&mut self, link: LinkId) -> VecDeque<Serving> {
+        let Some(state) = self.net.links.get_mut(&link) else { return VecDeque::new() };
+        state.in_line = false;
+        self.net.transfers -= state.serving.len();
+        std::mem::take(&mut state.serving)
     }
 
     pub(in crate::node) fn check_link(&mut self, link: LinkId) {
@@ -260,36 +271,37 @@ impl Node {
         }
     }
 
-    fn write_frame(&mut self, link: LinkId) -> Result<()> {
+    /// Returns whether the frame was full, so that another may follow.
+    fn write_frame(&mut self, link: LinkId, has_turn: bool) -> Result<bool> {
         let (mut frame, open) = self.take_queue(link);
-        let mut serves = false;
+        let (now_ms, mut serves) = (self.now.monotonic_ms, false);
+        let window_bytes = self.config.limits.window_bytes;
+        let has_reserve = self.net.in_flight_bytes < window_bytes.saturating_add(window_bytes / 4);
         while open
             && frame.len() < FRAME_BYTES_FULL
-            && let has_window = self.has_window()
             && let Some(state) =
                 self.net.links.get_mut(&link).filter(|state| state.queue.is_empty())
-            && let Some(mut serving) = state.serving.pop_front()
+            && !state.serving.is_empty()
         {
-            if !has_window {
-                state.serving.push_front(serving);
-                if !std::mem::replace(&mut state.starved, true) {
-                    self.net.starved.push_back(link);
+            let may_go = |serving: &mut Serving| has_turn || (serving.small && has_reserve);
+            let Some(mut serving) = state.serving.pop_front_if(may_go) else {
+                if !std::mem::replace(&mut state.in_line, true) {
+                    self.net.line.push_back((now_ms, link));
+                    self.watch_line();
                 }
                 break;
-            }
+            };
             let (message, done) = self.serve(&mut serving)?;
             frame.extend(message);
-            serves = true;
+            (serves, serving.small) = (true, false);
             match self.net.links.get_mut(&link) {
                 Some(state) if !done => state.serving.push_back(serving),
-                _ => self.net.transfers -= 1,
+                _ => self.end_transfer(),
             }
         }
-        if frame.len() >= FRAME_BYTES_FULL {
-            self.wake_link(link);
-        }
+        let full = frame.len() >= FRAME_BYTES_FULL;
         self.finish_frame(link, frame, serves);
-        Ok(())
+        Ok(full)
     }
 
     /// A frame's worth of queued messages, and whether the link's window is open.

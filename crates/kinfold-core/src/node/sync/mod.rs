@@ -9,6 +9,7 @@ mod announce;
 mod compare;
 mod dial;
 mod link;
+mod pace;
 mod refill;
 mod search;
 mod transfer;
@@ -45,8 +46,9 @@ pub(super) struct Net {
     peers: BTreeMap<PeerKey, Peer>,
     /// Links that may have something to send, in turn.
     ready: VecDeque<LinkId>,
-    /// Links whose facts wait for the node's window.
-    starved: VecDeque<LinkId>,
+    /// Links whose facts wait for the node's window, each with the time at which it joined.
+    line: VecDeque<(u64, LinkId)>,
+    pace: pace::Pace,
     /// Offers that were answered `busy`, oldest first. They are pulled once there is room.
     turned_away: VecDeque<(JournalId, LinkId)>,
     /// Where the next search for an idle link starts.
@@ -92,10 +94,19 @@ struct Channel {
     declined: bool,
     /// One side said `Busy` or `Full`, so no facts are pulled until the next comparison.
     paused: bool,
+    /// It was `Busy`, so what the peer offered is still to come.
+    deferred: bool,
     /// Statements may have been missed, so compare again once the facts are in.
     incomplete: bool,
     /// The peer cannot serve as a mailbox: it said `Full`, denied a request or sent a bad run.
     full: bool,
+}
+
+impl Topic {
+    /// Whether a peer is known to have facts that no pull is bringing.
+    fn is_short(&self) -> bool {
+        self.cut_short || self.channels.iter().any(|c| c.deferred && !c.offered.is_empty())
+    }
 }
 
 impl Net {
@@ -114,6 +125,10 @@ impl Net {
     /// Whether a peer has sent all that it has of this journal.
     pub fn has_drained(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.fetched && topic.pull.is_none())
+    }
+
+    fn set_cut_short(&mut self, id: JournalId, cut_short: bool) {
+        self.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = cut_short);
     }
 
     fn channel(&mut self, id: JournalId, link: LinkId) -> Option<&mut Channel> {
@@ -158,7 +173,7 @@ impl Node {
             && followed.all(|(id, record)| {
                 !record.behind
                     && self.net.has_drained(*id)
-                    && self.net.topics.get(id).is_some_and(|topic| !topic.cut_short)
+                    && self.net.topics.get(id).is_some_and(|topic| !topic.is_short())
             })
     }
 
@@ -226,13 +241,14 @@ impl Node {
                 self.abandon_pull(journal, link)
             }
             Message::Busy { retry_ms } => {
-                (channel.declined, channel.paused) = (true, true);
+                (channel.declined, channel.paused, channel.deferred) = (true, true, true);
                 self.timers.cancel(Timer::Reopen(journal.id, link));
                 self.arm(
                     Timer::Reopen(journal.id, link),
                     u64::from(retry_ms).clamp(REOPEN_MS, 60_000),
                 );
-                self.abandon_pull(journal, link)
+                self.drop_pull(journal.id, link);
+                self.pull_next(journal)
             }
             Message::Full => {
                 channel.full = true;
@@ -290,6 +306,7 @@ impl Node {
             asking: 0,
             declined: false,
             paused: false,
+            deferred: false,
             incomplete: false,
             full: false,
         });

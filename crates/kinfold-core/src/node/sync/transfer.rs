@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::link::Serving;
-use super::{Access, Net, Topic};
+use super::pace::SMALL_FACTS_MAX;
+use super::{Access, BUSY_MS, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
 use crate::journal::{Admission, Journal, Place, Verdict};
@@ -16,7 +17,7 @@ use crate::wire::Message;
 use crate::{Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
-pub(super) const PULL_STALL_MS: u64 = 10_000;
+const PULL_STALL_MS: u64 = 10_000;
 /// While a pull has more of a lane to bring, that lane's receipts wait this long at most.
 const RECEIPT_WAIT_MS: u64 = 250;
 
@@ -128,7 +129,13 @@ impl Node {
             return self.on_have(journal, link, &offered);
         }
         self.end_pull(id);
-        self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = false);
+        self.net.set_cut_short(id, false);
+        self.net.pace.count_finished(self.now.monotonic_ms);
+        // What a busy peer offered may have come from this one.
+        let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
+        for busy in channels.filter(|c| c.deferred).map(|c| c.link).collect::<Vec<_>>() {
+            self.wants(journal, busy)?;
+        }
         if !self.wants(journal, link)? || progress {
             self.pull_next(journal)
         } else if exact {
@@ -152,14 +159,22 @@ impl Node {
         bulk: bool,
     ) -> Result<()> {
         self.stop_serving(link, journal.id);
-        if self.net.transfers >= self.config.limits.transfers_max {
-            self.answer_busy(link, journal.id);
-            return Ok(());
+        // A peer that said `busy` and now pulls has room again.
+        if self.net.channel(journal.id, link).is_some_and(|c| c.declined && c.deferred) {
+            self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         }
-        let theirs = journal.cut_of(&mut self.rows, have, exact)?;
-        let serving = Serving { id: journal.id, theirs, bulk: bulk && !self.net.metered };
-        if let Some(state) = self.net.links.get_mut(&link) {
-            state.serving.push_front(serving);
+        let (theirs, bulk) =
+            (journal.cut_of(&mut self.rows, have, exact)?, bulk && !self.net.metered);
+        let lacking = journal.branches().map(|(tip, branch)| {
+            let from = theirs.get(tip.branch).max(branch.start);
+            (branch.tip.log.lane, tip.seq.saturating_sub(from))
+        });
+        let small = is_small(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
+        if !self.may_serve(link, small) {
+            self.defer(link, journal.id);
+        } else if let Some(state) = self.net.links.get_mut(&link) {
+            let place = state.serving.iter().take_while(|serving| serving.small).count();
+            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, small });
             self.net.transfers += 1;
             self.wake_link(link);
         }
@@ -179,6 +194,11 @@ impl Node {
             node.ask_refill(journal)?;
             Ok((encode(&(journal.id, Message::Facts { runs, done })), done))
         })
+    }
+
+    pub(super) fn end_transfer(&mut self) {
+        self.net.transfers -= 1;
+        self.net.pace.count_finished(self.now.monotonic_ms);
     }
 
     pub(super) fn stop_serving(&mut self, link: LinkId, id: JournalId) {
@@ -204,7 +224,7 @@ impl Node {
         let pulled = self.pulled_link(id) == Some(link);
         if pulled {
             self.end_pull(id);
-            self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = true);
+            self.net.set_cut_short(id, true);
         }
         pulled
     }
@@ -288,7 +308,7 @@ impl Node {
             >= journal.epoch.quorum().max(1)
     }
 
-    fn pull_next(&mut self, journal: &Journal) -> Result<()> {
+    pub(super) fn pull_next(&mut self, journal: &Journal) -> Result<()> {
         let Some(topic) = self.net.topics.get(&journal.id).filter(|topic| topic.pull.is_none())
         else {
             return Ok(());
@@ -303,28 +323,35 @@ impl Node {
                 if self.net.channel(journal.id, link).is_some_and(|channel| channel.incomplete) {
                     self.reopen(journal, link)?;
                 }
-            } else if self.net.transfers < self.config.limits.transfers_max {
+            } else if let small = self.offers_little(journal, link)
+                && self.may_pull(link, small)
+            {
                 return self.start_pull(journal, link, false);
             } else if let Some(channel) = self.net.channel(journal.id, link) {
-                channel.paused = true;
-                self.answer_busy(link, journal.id);
+                (channel.paused, channel.deferred) = (true, true);
+                self.defer(link, journal.id);
                 if self.net.turned_away.len() < self.net.channels {
                     self.net.turned_away.push_back((journal.id, link));
                 }
+                self.arm(Timer::Pace, 0);
             }
         }
         Ok(())
     }
 
     pub(in crate::node) fn can_resume(&self) -> bool {
-        !self.net.turned_away.is_empty() && self.net.transfers < self.config.limits.transfers_max
+        !self.net.turned_away.is_empty()
+            && self.net.transfers < self.config.limits.transfers_max
+            && self.net.pace.has_room_for_sender()
     }
 
     /// Takes up the oldest offer that was answered `busy`, rather than idle until its peer retries.
     pub(in crate::node) fn resume(&mut self) -> Result<()> {
         let Some((id, link)) = self.net.turned_away.pop_front() else { return Ok(()) };
         match self.net.channel(id, link) {
-            Some(channel) if channel.paused && !channel.declined => channel.paused = false,
+            Some(channel) if channel.paused && !channel.declined => {
+                (channel.paused, channel.deferred) = (false, false);
+            }
             _ => return Ok(()),
         }
         self.with(id, |node, journal| node.pull_next(journal))
@@ -344,6 +371,17 @@ impl Node {
         Ok(!channel.offered.is_empty())
     }
 
+    fn offers_little(&mut self, journal: &Journal, link: LinkId) -> bool {
+        let offered = self.net.channel(journal.id, link).into_iter().flat_map(|c| &c.offered);
+        is_small(offered.map(|head| {
+            let held = journal.branches().filter(|(_, branch)| branch.tip.log == head.log);
+            (
+                head.log.lane,
+                head.seq.saturating_sub(held.map(|(tip, _)| tip.seq).max().unwrap_or(0)),
+            )
+        }))
+    }
+
     fn start_pull(&mut self, journal: &Journal, link: LinkId, exact: bool) -> Result<()> {
         let mut have = journal.tips();
         for (tip, branch) in journal.branches().filter(|_| exact) {
@@ -358,6 +396,10 @@ impl Node {
             topic.pull =
                 Some(Pull { link, exact, progress: false, full: false, receipt_ms: [None; 2] });
             self.net.transfers += 1;
+            if let Some(state) = self.net.links.get_mut(&link) {
+                self.net.pace.senders += usize::from(state.pulls == 0);
+                state.pulls += 1;
+            }
             self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
             self.send(link, journal.id, &Message::Pull { have, exact, bulk: !self.net.metered });
         }
@@ -365,8 +407,12 @@ impl Node {
     }
 
     fn end_pull(&mut self, id: JournalId) {
-        if self.net.topics.get_mut(&id).and_then(|topic| topic.pull.take()).is_some() {
+        if let Some(pull) = self.net.topics.get_mut(&id).and_then(|topic| topic.pull.take()) {
             self.net.transfers -= 1;
+            if let Some(state) = self.net.links.get_mut(&pull.link) {
+                state.pulls -= 1;
+                self.net.pace.senders -= usize::from(state.pulls == 0);
+            }
             self.timers.cancel(Timer::Pull(id));
             self.due.insert(id);
         }
@@ -375,4 +421,13 @@ impl Node {
     fn pulled_link(&self, id: JournalId) -> Option<LinkId> {
         Some(self.net.topics.get(&id)?.pull.as_ref()?.link)
     }
+}
+
+/// Whether a transfer of these counts of facts is small.
+fn is_small(counts: impl Iterator<Item = (Lane, u64)>) -> bool {
+    let weights = counts.map(|(lane, count)| match lane {
+        Lane::Bulk if count > 0 => u64::MAX,
+        _ => count,
+    });
+    weights.fold(0, u64::saturating_add) <= SMALL_FACTS_MAX
 }

@@ -1,0 +1,76 @@
+//! A node with more transfers than it can soon finish (R16).
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+const RELAY: usize = PHONES;
+
+/// A relay with a photo in one journal, whose window a guardian has filled and then vanished.
+fn clogged() -> World {
+    let mut world = World::with_limits(1, |limits| limits.window_bytes = 1 << 20);
+    world.found(SPARE[0], &[], &GUARDIANS, 0);
+    world.run();
+    world.only(&[OWNER]);
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.run();
+    world.frames.clear();
+    world.set_online(2, true);
+    let pulls =
+        |(from, _, frame): &(_, _, Vec<u8>)| *from == 2 && tap::describe(frame).contains("pull");
+    while !world.frames.iter().any(pulls) {
+        world.run_frames(1);
+    }
+    world.vanish(2);
+    world
+}
+
+fn is_caught_up(world: &mut World, phone: usize) -> bool {
+    world.call(phone, |node| Ok(node.is_caught_up())).unwrap()
+}
+
+#[test]
+fn a_backlog_that_cannot_be_served_soon_is_answered_busy_before_its_phone_gives_up() {
+    let mut world = clogged();
+    world.set_online(3, true);
+    world.run_for(4_000);
+    assert!(world.counters(3).busy_received > 0);
+    assert!(!is_caught_up(&mut world, 3));
+    world.run_for(60_000);
+    assert!(world.status(3).bytes > 3_000_000 && is_caught_up(&mut world, 3));
+    assert!(world.counters(3).bytes_received < 3_200_000);
+}
+
+#[test]
+fn a_small_save_is_acknowledged_while_backlogs_wait() {
+    let mut world = clogged();
+    world.set_online(SPARE[0], true);
+    let save = world.put(SPARE[0], "note", b"hello");
+    world.run_for(100);
+    [3, 4, 5].into_iter().for_each(|guardian| world.set_online(guardian, true));
+    world.run_for(100);
+    assert!(world.acked(SPARE[0], save));
+    assert!(world.status(3).bytes < 1_000_000);
+}
+
+#[test]
+fn a_phone_that_was_answered_busy_has_not_caught_up_when_an_empty_mailbox_agrees_with_it() {
+    let mut world = World::with_limits(2, |limits| limits.transfers_max = 1);
+    world.only(&[]);
+    world.set_online(RELAY + 1, false);
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    // The first guardian takes the relay's only transfer, and never ends it.
+    world.set_online(2, true);
+    while world.status(2).bytes == 0 {
+        world.run_frames(1);
+    }
+    world.vanish(2);
+    world.set_online(3, true);
+    world.run_for(50);
+    world.set_online(RELAY + 1, true);
+    world.run_for(400);
+    assert!(world.counters(3).busy_received > 0 && world.counters(3).links == 2);
+    assert!(!is_caught_up(&mut world, 3));
+}
