@@ -7,7 +7,7 @@ kinfold=${KINFOLD:-kinfold}
 last=$((hosts + relays - 1))
 
 mkdir -p "$dir"
-for index in $(seq 0 $last); do echo "127.0.0.1:$((port + 2 * index))"; done >"$dir/addresses"
+for index in $(seq 0 $last); do echo "127.0.0.1:$((port + 3 * index))"; done >"$dir/addresses"
 pids=
 trap 'kill $pids 2>/dev/null' INT TERM
 for index in $(seq 0 $last); do

@@ -9,15 +9,17 @@ use kinfold_fleet::scale::records::Count;
 use kinfold_fleet::scale::{self, Options};
 
 const HOSTS: usize = 8;
-const RELAYS: usize = 1;
 
-const STORM: &str = r#"
+const SIZES: &str = r#"
 identities = 6
 band = 6
 full_megabytes = 1
 tick_s = 1
 lead_s = 1
 patience_s = 300
+"#;
+
+const STORM: &str = r#"
 [[phase]]
 kind = "backlog"
 identities = 6
@@ -45,13 +47,9 @@ kind = "audit"
 fn a_storm_is_audited_after_every_machine_has_restarted() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let folder = folder.path();
-    // Below the ports that the kernel hands out, so that no outgoing connection takes one.
-    let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let ports = (12_000..16_000).step_by(2).filter(|&port| free(port) && free(port + 1));
-    let addresses = ports.take(RELAYS + HOSTS).map(|port| format!("127.0.0.1:{port}\r\n"));
-    fs::write(folder.join("addresses"), addresses.collect::<String>())?;
-    run_all(folder, STORM)?;
-    run_all(folder, &format!("{STORM}{RESTORE}"))?;
+    list(folder, 12_000, 1 + HOSTS)?;
+    run(folder, &format!("{SIZES}{STORM}"), 1, 0..=HOSTS, None)?;
+    run(folder, &format!("{SIZES}{STORM}{RESTORE}"), 1, 0..=HOSTS, None)?;
 
     let folders = vec![folder.join("out")];
     let run = Run::load(&folders)?;
@@ -69,7 +67,51 @@ fn a_storm_is_audited_after_every_machine_has_restarted() -> anyhow::Result<()> 
     Ok(())
 }
 
-fn run_all(folder: &Path, scenario: &str) -> anyhow::Result<()> {
+#[test]
+fn with_no_relays_and_a_phase_skipped_saves_are_acknowledged_and_restored() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let folder = folder.path();
+    list(folder, 14_000, HOSTS)?;
+    let endless = "[[phase]]\nkind = 'load'\nseconds = 100000\nspeed = 1\n";
+    let scenario = format!("{SIZES}{endless}[[phase]]\nkind = 'fill'\n{RESTORE}");
+    run(folder, &scenario, 0, 0..HOSTS, Some(2))?;
+
+    let run = Run::load(&[folder.join("out")])?;
+    assert!(!run.phases.contains_key(&1));
+    assert_eq!(run.count(5, Count::FactsAudited), 1);
+    assert_eq!(run.count(5, Count::BytesRestored), 1_000_000);
+    Ok(())
+}
+
+#[test]
+fn machines_that_never_start_are_left_out() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let folder = folder.path();
+    list(folder, 15_000, 2 + HOSTS + 1)?;
+    let scenario = SIZES.replace("patience_s = 300", "patience_s = 10");
+    run(folder, &scenario, 2, (0..=2 + HOSTS).filter(|index| ![1, 5].contains(index)), None)?;
+
+    let run = Run::load(&[folder.join("out")])?;
+    assert_eq!((run.relays, run.machines, run.absent), (1, 1 + HOSTS, 2));
+    assert_eq!(run.identities(), HOSTS as f64 * 6.0);
+    Ok(())
+}
+
+/// Ports are below those that the kernel hands out, so that no outgoing connection takes one.
+fn list(folder: &Path, first_port: u16, machines: usize) -> std::io::Result<()> {
+    let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    let ports = (first_port..first_port + 990).step_by(3).filter(|&it| (it..it + 3).all(free));
+    let addresses = ports.take(machines).map(|port| format!("127.0.0.1:{port}\r\n"));
+    fs::write(folder.join("addresses"), addresses.collect::<String>())
+}
+
+fn run(
+    folder: &Path,
+    scenario: &str,
+    relays: usize,
+    machines: impl Iterator<Item = usize>,
+    skip_to: Option<usize>,
+) -> anyhow::Result<()> {
     fs::write(folder.join("scenario.toml"), scenario)?;
     let start = |index: usize| {
         let options = Options {
@@ -78,13 +120,14 @@ fn run_all(folder: &Path, scenario: &str) -> anyhow::Result<()> {
             index,
             data: folder.join(format!("data/{index}")),
             out: folder.join(format!("out/{index}")),
-            relays: Some(RELAYS),
+            relays: Some(relays),
             listen: Ipv4Addr::LOCALHOST.into(),
+            skip_to,
         };
         move || scale::run(options)
     };
     let (sender, results) = std::sync::mpsc::channel();
-    for machine in (0..RELAYS + HOSTS).map(start) {
+    for machine in machines.map(start) {
         let sender = sender.clone();
         std::thread::spawn(move || sender.send(machine()));
     }

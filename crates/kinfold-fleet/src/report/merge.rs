@@ -16,10 +16,12 @@ const DEPTH_MAX: usize = 3;
 pub struct Run {
     /// The scenario.
     pub scenario: Scenario,
-    /// The number of addresses.
+    /// The number of machines that answered the roll call.
     pub machines: usize,
     /// How many of them are relays.
     pub relays: usize,
+    /// How many did not answer.
+    pub absent: usize,
     /// The output folder of each machine that has one, and how often it started.
     pub found: BTreeMap<usize, (PathBuf, u64)>,
     /// How many machines have each kind of processor.
@@ -53,9 +55,9 @@ impl Run {
         }
         let (_, first) =
             machines.values().next_back().context("no folder holds a machine's figures")?;
-        let Figures { scenario, machines: count, relays, .. } = first.clone();
+        let Figures { scenario, machines: count, relays, absent, .. } = first.clone();
         ensure!(relays < count && scenario.tick_s > 0, "the figures are damaged");
-        let mut run = Self { scenario, machines: count, relays, ..Self::default() };
+        let mut run = Self { scenario, machines: count, relays, absent, ..Self::default() };
         for (folder, figures) in machines.into_values() {
             let same = (figures.machines, figures.scenario.seed) == (count, run.scenario.seed);
             ensure!(same, "{folder:?} belongs to another run");
@@ -74,7 +76,9 @@ impl Run {
         let (figures, _) = &self.phases[&number];
         let latest_s = self.ticks.keys().next_back().map_or(figures.start_s, |&time_s| time_s);
         let end_s = match self.scenario.phase(number) {
-            Some(Phase::Load(load)) => latest_s.min(figures.start_s + load.seconds),
+            Some(Phase::Load(load)) if !figures.cut_short => {
+                latest_s.min(figures.start_s + load.seconds)
+            }
             _ => {
                 figures.end_s.map_or(latest_s, |end_s| end_s.next_multiple_of(self.scenario.tick_s))
             }
@@ -103,6 +107,12 @@ impl Run {
         self.phases.get(&number).and_then(|(it, _)| it.counts.get(&count)).map_or(0, |&it| it)
     }
 
+    /// The identities at home on the hosts whose records show that they finished set-up.
+    pub fn identities(&self) -> f64 {
+        let hosts = self.phases.get(&0).map_or(0, |(_, finished)| *finished);
+        hosts as f64 * f64::from(self.scenario.identities)
+    }
+
     /// How many violations there were.
     pub fn violation_count(&self) -> u64 {
         self.violations.values().sum()
@@ -125,7 +135,8 @@ impl Run {
             let (sum, finished) = self.phases.entry(number).or_default();
             sum.start_s = sum.start_s.max(phase.start_s);
             sum.end_s = sum.end_s.max(phase.end_s);
-            *finished += usize::from(phase.end_s.is_some());
+            sum.cut_short |= phase.cut_short;
+            *finished += usize::from(phase.end_s.is_some() && !phase.cut_short);
             add_counts(&mut sum.counts, phase.counts);
             phase
                 .waits

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use super::Run;
-use crate::scale::layout::{DEVICES, Layout};
+use crate::scale::layout::DEVICES;
 use crate::scale::records::{Column, Count, Histogram, Wait};
 use crate::scale::scenario::Phase;
 
@@ -60,15 +60,16 @@ impl fmt::Display for Section {
 fn overview(run: &Run) -> Section {
     let mut section = Section { phase: None, title: "Fleet".into(), lines: Vec::new() };
     let (scenario, hosts) = (&run.scenario, run.machines - run.relays);
-    let identities = hosts as f64 * f64::from(scenario.identities);
+    let identities = run.identities();
     let phones = number(identities * DEVICES.len() as f64);
     let restarts: u64 = run.found.values().map(|(_, starts)| starts.saturating_sub(1)).sum();
     let missing = run.machines.saturating_sub(run.found.len());
     section.line(
         "machines",
         format!(
-            "{hosts} hosts and {} relays; {missing} left no records; {restarts} restarts",
-            run.relays
+            "{hosts} hosts and {} relays; {} more never started; {missing} left no records; \
+             {restarts} restarts",
+            run.relays, run.absent
         ),
     );
     for (hardware, &count) in &run.hardware {
@@ -77,15 +78,16 @@ fn overview(run: &Run) -> Section {
     section.line(
         "population",
         format!(
-            "{} identities on {phones} phones, {} journals a guardian",
+            "{} identities set up, on {phones} phones, {} journals a guardian",
             number(identities),
             scenario.band
         ),
     );
-    if scenario.phases.contains(&Phase::Fill {}) {
-        let first =
-            |&host: &usize| Layout::new(host, hosts, scenario.band).is_ok_and(|it| it.me == 0);
-        let full = (0..hosts).filter(first).count() as f64 * f64::from(scenario.full);
+    if scenario.phases.contains(&Phase::Fill {}) && identities > 0.0 {
+        let megabytes =
+            run.phases.keys().filter(|&&it| scenario.phase(it) == Some(&Phase::Fill {}));
+        let megabytes = megabytes.map(|&it| run.count(it, Count::Saved)).max().unwrap_or(0);
+        let full = megabytes.checked_div(scenario.full_megabytes.into()).unwrap_or(0) as f64;
         let share = percent(full / identities);
         section.line(
             "with full data",
@@ -107,8 +109,11 @@ fn messages(title: &str, all: &BTreeMap<String, u64>) -> Option<Section> {
 fn phase(run: &Run, index: usize) -> Section {
     let ((figures, finished), (start_s, end_s)) = (&run.phases[&index], run.span(index));
     let (seconds, usage) = ((end_s - start_s) as f64, run.usage(index));
-    let title =
-        format!("Phase {index}: {}, {seconds} s, finished by {finished} hosts", run.name(index));
+    let cut = if figures.cut_short { ", cut short" } else { "" };
+    let title = format!(
+        "Phase {index}: {}{cut}, {seconds} s, finished by {finished} hosts",
+        run.name(index)
+    );
     let mut section = Section { phase: Some(index), title, lines: Vec::new() };
     let rate = |column| number(usage.of_hosts(column) / seconds);
     let both = |column, unit: f64| {
@@ -133,10 +138,7 @@ fn phase(run: &Run, index: usize) -> Section {
     );
     section.line("cores, whole machines", cores(Column::MachineCpuMs));
     let per = match run.scenario.phase(index) {
-        None => Some((
-            "identity",
-            (run.machines - run.relays) as f64 * f64::from(run.scenario.identities),
-        )),
+        None => Some(("identity", run.identities())),
         Some(Phase::Load(_) | Phase::Backlog(_)) => {
             Some(("fact saved", usage.of_hosts(Column::Saves)))
         }

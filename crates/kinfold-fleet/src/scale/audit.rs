@@ -30,7 +30,7 @@ pub async fn run(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
         }
     }
     host.post.write(Note::Lacking(stage.number, lacking))?;
-    host.meet(stage, Mark::Turn(stage.number, 0)).await?;
+    host.meet(stage, Mark::Listed(stage.number)).await?;
     check_quorums(host, stage, &host.post.ledger());
     check_agreement(host, stage, &host.post.ledger());
     for place in winners(host) {

@@ -8,12 +8,9 @@ use anyhow::Context;
 use kinfold::{Error, Phone, RecoveryLink};
 
 use super::host::Host;
-use super::layout::{
-    ALL_GUARDIANS, NEW_GUARDIANS, NEWCOMER, Person, Place, RESTORER, RIVALS, Seat,
-};
+use super::layout::{ALL_GUARDIANS, NEWCOMER, Person, Place, RESTORER, RIVALS, Seat};
 use super::ledger::{Fate, Kind, Ledger, Mark, Note};
 use super::phones::Need;
-use super::setup;
 use crate::script::Line;
 
 /// Starts the errands of each guardian change and recovery that becomes known.
@@ -81,27 +78,30 @@ fn is_in_good_hands(ledger: &Ledger, person: Person) -> bool {
 
 async fn change(host: &Arc<Host>, person: Person, line: Line) -> anyhow::Result<()> {
     let (owner, newcomer) = (person.seat(0), person.seat(NEWCOMER));
-    let accepted = Mark::Answered(newcomer, owner.seat);
-    if host.layout.host(newcomer) == host.layout.me && !host.has_reached(accepted) {
-        host.post.write(setup::accept(host, &[newcomer]).await?)?;
-        host.reach(accepted).await?;
+    let accepted = host.post.ledger().acceptances.contains_key(&person);
+    if host.layout.host(newcomer) == host.layout.me && !accepted {
+        let invited = |ledger: &Ledger| Some(ledger.invitations.get(&person)?.guardian.clone());
+        let invitation = host.post.wait(invited).await;
+        let accept = |phone: Phone| async move { Ok(phone.accept(&invitation).await?) };
+        let acceptance = host.with(newcomer, Need::Offline, accept).await.context("accepting")?;
+        host.post.publish(Note::Accepted(person, Box::new(acceptance))).await?;
     }
     let operation = host.post.ledger().operations[&(owner, line)].clone();
     if person.home != host.layout.me || operation.id.is_some() || operation.fate.is_some() {
         return Ok(());
     }
-    let gather = |ledger: &Ledger| {
-        let acceptance = ledger.acceptances.get(&newcomer)?.clone();
-        Some((acceptance, setup::holders(ledger, person, NEW_GUARDIANS)?))
+    let acceptance = host.post.wait(|ledger| ledger.acceptances.get(&person).cloned()).await;
+    let replace_first = move |node: &mut kinfold::Node| {
+        node.admit(&acceptance)?;
+        let mut holders = node.holders()?;
+        holders.guardians.remove(0);
+        holders.guardians.push(acceptance.phone());
+        Ok(holders)
     };
-    let (acceptance, holders) = host.post.wait(gather).await;
     let work = |phone: Phone| async move {
-        match phone.admit(&acceptance).await {
-            Err(Error::Refused(_)) => {
-                return host.post.write(Note::Ended(owner, line, Fate::Refused));
-            }
-            result => result?,
-        }
+        let Some(holders) = unless_refused(phone.call(replace_first).await)? else {
+            return host.post.write(Note::Ended(owner, line, Fate::Refused));
+        };
         host.propose(owner, line, &phone, kinfold::Operation::SetHolders(holders)).await
     };
     host.with(owner, Need::Offline, work).await.context("changing guardians")

@@ -1,34 +1,57 @@
-//! Starts each phase on all hosts together. Hosts tell the first machine that they are ready, and
-//! it answers with the time at which the phase starts. It remembers its answers, so a host that
-//! restarts rejoins the phase where the others are.
+//! Starts each phase on all hosts together. Hosts tell the first machine that their group is
+//! ready, and it answers with the time at which the phase starts. It remembers its answers, so a
+//! host that restarts rejoins the phase where the others are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::roll::Absent;
 use super::scenario::{Phase, Scenario};
 use super::{clock, records};
 
 const POLL: Duration = Duration::from_millis(250);
 /// A connection that has been silent for this long may be dead, and is made again.
 const WAIT_MAX: Duration = Duration::from_secs(20);
+const MESSAGE_BYTES_MAX: u64 = 1 << 20;
+
+/// What the first machine is asked.
+#[derive(Serialize, Deserialize)]
+pub enum Question {
+    /// The machine with this place in the list of addresses is running. Who is not?
+    Present(u64),
+    /// These hosts have come to this gate, or are lost. When does it open?
+    Ready(u64, Range<usize>),
+}
 
 /// The first machine's record of who is ready for what.
 pub struct Gates {
     scenario: Scenario,
-    /// The machines that are waited for.
-    hosts: std::ops::Range<u64>,
+    absent: Absent,
     file: PathBuf,
-    /// For each gate, who has come and when the last did.
-    ready: Mutex<BTreeMap<u64, (BTreeSet<u64>, Instant)>>,
+    progress: Mutex<Progress>,
     starts_s: watch::Sender<BTreeMap<u64, u64>>,
+}
+
+struct Progress {
+    /// For each host, the furthest gate that it has come to.
+    furthest: Vec<Option<u64>>,
+    /// The gates that someone has come to.
+    asked: BTreeSet<u64>,
+    /// Hosts that missed a gate. They are not waited for until they come to one again.
+    excused: BTreeSet<usize>,
+    /// When a host last came further.
+    latest: Instant,
 }
 
 /// The gate after the last phase. It differs from that of a phase which is added later.
@@ -36,32 +59,54 @@ pub fn last(scenario: &Scenario) -> u64 {
     u64::MAX - scenario.phases.len() as u64
 }
 
-/// Waits at a gate, and returns when it opens, in seconds since 1970.
-pub async fn pass(address: &str, gate: u64, machine: usize) -> u64 {
-    let ask = async || {
+/// Waits at a gate for `hosts`, and returns when it opens, in seconds since 1970.
+pub async fn pass(address: &str, gate: u64, hosts: Range<usize>) -> u64 {
+    ask(address, &Question::Ready(gate, hosts)).await
+}
+
+/// Asks the first machine until it answers.
+pub async fn ask<T: DeserializeOwned>(address: &str, question: &Question) -> T {
+    let attempt = async || {
         let mut stream = TcpStream::connect(address).await?;
-        stream.write_all([gate, machine as u64].map(u64::to_be_bytes).as_flattened()).await?;
-        stream.read_u64().await
+        write(&mut stream, question).await?;
+        read(&mut stream).await
     };
     loop {
-        match timeout(WAIT_MAX, ask()).await {
-            Ok(Ok(start_s)) => return start_s,
+        match timeout(WAIT_MAX, attempt()).await {
+            Ok(Ok(answer)) => return answer,
             Ok(Err(_)) => sleep(POLL * 4).await,
             Err(_) => {}
         }
     }
 }
 
+/// Reads a question.
+pub async fn hear(mut stream: TcpStream) -> anyhow::Result<(TcpStream, Question)> {
+    let question = timeout(WAIT_MAX, read(&mut stream)).await??;
+    Ok((stream, question))
+}
+
+/// Sends an answer, unless it takes so long that the question has been asked again.
+pub async fn reply(
+    mut stream: TcpStream,
+    answer: impl Future<Output = anyhow::Result<impl Serialize>>,
+) -> anyhow::Result<()> {
+    write(&mut stream, &timeout(WAIT_MAX, answer).await??).await
+}
+
 impl Gates {
-    /// Keeps the gates, with their record in `file`. It returns only on a failure.
+    /// Keeps the gates for this many hosts, with their record in `file`. It returns only on a
+    /// failure.
     pub async fn keep(
         scenario: Scenario,
-        hosts: std::ops::Range<u64>,
+        hosts: usize,
+        absent: Absent,
         file: PathBuf,
         listener: TcpListener,
     ) -> anyhow::Result<()> {
         let starts_s = watch::Sender::new(records::load(&file)?.unwrap_or_default());
-        let gates = Arc::new(Self { scenario, hosts, file, ready: Mutex::default(), starts_s });
+        let progress = Mutex::new(Progress::new(hosts));
+        let gates = Arc::new(Self { scenario, absent, file, progress, starts_s });
         let mut poll = tokio::time::interval(POLL);
         loop {
             tokio::select! {
@@ -71,43 +116,94 @@ impl Gates {
         }
     }
 
-    async fn answer(self: Arc<Self>, mut stream: TcpStream) -> anyhow::Result<()> {
-        let ask = async { anyhow::Ok((stream.read_u64().await?, stream.read_u64().await?)) };
-        let (gate, machine) = timeout(WAIT_MAX, ask).await??;
-        let known = gate <= self.scenario.phases.len() as u64 || gate == last(&self.scenario);
-        if known && self.hosts.contains(&machine) {
-            let mut ready = self.ready.lock();
-            let (hosts, latest) = ready.entry(gate).or_insert((BTreeSet::new(), Instant::now()));
-            if hosts.insert(machine) {
-                *latest = Instant::now();
-            }
+    async fn answer(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
+        let (stream, question) = hear(stream).await?;
+        let Question::Ready(gate, hosts) = question else {
+            return reply(stream, async { Ok(&self.absent) }).await;
+        };
+        if gate <= self.scenario.phases.len() as u64 || gate == last(&self.scenario) {
+            self.progress.lock().arrive(gate, hosts);
         }
         let mut starts_s = self.starts_s.subscribe();
-        let open = starts_s.wait_for(|starts_s| starts_s.contains_key(&gate));
-        let start_s = timeout(WAIT_MAX * 2, open).await??[&gate];
-        Ok(stream.write_u64(start_s).await?)
+        let open = async { Ok(starts_s.wait_for(|all| all.contains_key(&gate)).await?[&gate]) };
+        reply(stream, open).await
     }
 
-    /// A gate opens for the hosts that came to the last one, or once no more seem to be coming.
-    /// Either way it needs two in three.
     fn open_due(&self) -> anyhow::Result<()> {
-        let (all, ready) = ((self.hosts.end - self.hosts.start) as usize, self.ready.lock());
-        let mut expected = all;
-        for (&gate, (hosts, latest)) in ready.iter() {
-            let overdue = latest.elapsed().as_secs() >= self.scenario.patience_s;
-            let due = (hosts.len() >= expected || overdue) && 3 * hosts.len() >= 2 * all;
-            expected = if 3 * hosts.len() >= 2 * all { hosts.len() } else { all };
-            if due && !self.starts_s.borrow().contains_key(&gate) {
-                let timed = self.scenario.phase(gate as usize);
-                let timed = matches!(timed, Some(Phase::Load(_) | Phase::Storm(_)));
-                let earliest_s =
-                    clock::now_ms() / 1000 + if timed { self.scenario.lead_s } else { 1 };
-                let mut starts_s = self.starts_s.borrow().clone();
-                starts_s.insert(gate, earliest_s.next_multiple_of(self.scenario.tick_s));
-                records::store(&self.file, &starts_s)?;
-                self.starts_s.send_replace(starts_s);
+        let patience = Duration::from_secs(self.scenario.patience_s);
+        let mut starts_s = self.starts_s.borrow().clone();
+        let Some(gate) = self.progress.lock().open(|it| !starts_s.contains_key(&it), patience)
+        else {
+            return Ok(());
+        };
+        let timed = self.scenario.phase(gate as usize);
+        let timed = matches!(timed, Some(Phase::Load(_) | Phase::Storm(_)));
+        let earliest_s = clock::now_ms() / 1000 + if timed { self.scenario.lead_s } else { 1 };
+        starts_s.insert(gate, earliest_s.next_multiple_of(self.scenario.tick_s));
+        records::store(&self.file, &starts_s)?;
+        self.starts_s.send_replace(starts_s);
+        Ok(())
+    }
+}
+
+impl Progress {
+    fn new(hosts: usize) -> Self {
+        let (asked, excused) = Default::default();
+        Self { furthest: vec![None; hosts], asked, excused, latest: Instant::now() }
+    }
+
+    fn arrive(&mut self, gate: u64, hosts: Range<usize>) {
+        self.asked.insert(gate);
+        for (host, furthest) in self.furthest.iter_mut().enumerate() {
+            if hosts.contains(&host) && *furthest < Some(gate) {
+                (*furthest, self.latest) = (Some(gate), Instant::now());
+                self.excused.remove(&host);
             }
         }
-        Ok(())
+    }
+
+    /// The first closed gate, if it opens now: all who are waited for have come, or no more seem
+    /// to be coming. Either way it needs two in three.
+    fn open(&mut self, is_closed: impl Fn(u64) -> bool, patience: Duration) -> Option<u64> {
+        let gate = self.asked.iter().copied().find(|&gate| is_closed(gate))?;
+        let hosts = 0..self.furthest.len();
+        let missing: BTreeSet<_> = hosts.filter(|&it| self.furthest[it] < Some(gate)).collect();
+        let due = missing.is_subset(&self.excused) || self.latest.elapsed() >= patience;
+        (due && 3 * missing.len() <= self.furthest.len()).then(|| {
+            (self.excused, self.latest) = (missing, Instant::now());
+            gate
+        })
+    }
+}
+
+/// Each side sends one message, and then ends its half of the connection.
+async fn write(stream: &mut TcpStream, message: &impl Serialize) -> anyhow::Result<()> {
+    stream.write_all(&serde_json::to_vec(message)?).await?;
+    Ok(stream.shutdown().await?)
+}
+
+async fn read<T: DeserializeOwned>(stream: &mut TcpStream) -> anyhow::Result<T> {
+    let mut bytes = Vec::new();
+    stream.take(MESSAGE_BYTES_MAX).read_to_end(&mut bytes).await?;
+    Ok(serde_json::from_slice(&bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_group_is_waited_for_once_and_one_that_left_never() {
+        let (mut progress, long) = (Progress::new(40), Duration::MAX);
+        progress.arrive(1, 0..20);
+        assert_eq!(progress.open(|_| true, Duration::ZERO), None, "half are too few");
+        progress.arrive(u64::MAX, 20..30);
+        assert_eq!(progress.open(|_| true, long), None);
+        assert_eq!(progress.open(|_| true, Duration::ZERO), Some(1));
+        progress.arrive(2, 0..20);
+        assert_eq!(progress.open(|gate| gate > 1, long), Some(2));
+        progress.arrive(2, 30..40);
+        progress.arrive(3, 0..20);
+        assert_eq!(progress.open(|gate| gate > 2, long), None, "it is back");
     }
 }

@@ -1,21 +1,27 @@
 //! A machine that hosts phones: it takes them through set-up and then each phase.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use kinfold::{Hash, JournalId};
+use kinfold::{Hash, JournalId, Listener};
 
-use super::layout::{Layout, Person};
+use super::layout::{Layout, Person, Position};
 use super::ledger::{Ledger, Mark, Note};
 use super::meter::Meter;
 use super::phones::Phones;
 use super::post::Post;
 use super::sample::Samples;
 use super::scenario::{Phase, Scenario};
-use super::{Machine, audit, bind, clock, drain, errands, gate, load, setup, storm};
+use super::{
+    Machine, PHONES_PORT_STEP, address, audit, bind, clock, drain, errands, gate, load, setup,
+    storm,
+};
 
 const RETRY: Duration = Duration::from_secs(1);
+/// How long a host that leaves the run tries to say so.
+const FAREWELL: Duration = Duration::from_secs(5);
 
 /// Everything that a host's tasks share.
 pub struct Host {
@@ -45,11 +51,14 @@ pub async fn run(machine: Machine) -> anyhow::Result<()> {
     let (scenario, relays) = (&machine.scenario, machine.relays.len());
     let hosts = &machine.addresses[relays..];
     let layout = Layout::new(machine.index - relays, hosts.len(), scenario.band)?;
-    let (group, listener) = (&hosts[layout.hosts.clone()], bind(machine.listen).await?);
+    let group: Vec<_> = hosts[layout.hosts.clone()].iter().map(|it| address(it, 0)).collect();
+    let listener = bind(machine.listen).await?;
     let patience = Duration::from_secs(scenario.patience_s);
-    let post = Post::start(&machine.data, layout.me, group, listener, patience)?;
+    let post = Post::start(&machine.data, layout.me, &group, listener, patience)?;
+    let inbound = SocketAddr::new(machine.listen.ip(), machine.listen.port() + PHONES_PORT_STEP);
+    let phones = Phones::new((relays == 0).then(|| Listener::bind(inbound)).transpose()?);
     let samples = Samples::open(&machine.out, layout.clone(), scenario.sampled)?;
-    let host = Arc::new(Host { machine, layout, post, phones: Phones::default(), samples });
+    let host = Arc::new(Host { machine, layout, post, phones, samples });
     host.restate_holdings().await?;
     tokio::spawn(errands::run(host.clone()));
     let ticks = tokio::spawn(tick(host.clone()));
@@ -72,27 +81,54 @@ async fn tick(host: Arc<Host>) -> anyhow::Result<()> {
 }
 
 async fn phases(host: &Arc<Host>) -> anyhow::Result<()> {
-    let Machine { scenario, gates, index, meter, .. } = &host.machine;
+    let Machine { scenario, meter, skip_to, .. } = &host.machine;
     for number in 0..=scenario.phases.len() {
         if host.has_reached(Mark::Finished(number)) {
             continue;
         }
-        let start_s = gate::pass(gates, number as u64, *index).await;
-        meter.edit(number, |figures| figures.start_s = start_s);
-        let name = scenario.phase(number).map_or("set-up".into(), Phase::to_string);
-        eprintln!("phase {number} ({name}) starts at {start_s}");
-        let stage = Stage { number, start_ms: start_s * 1000 };
-        phase(host, stage).await.with_context(|| format!("phase {number} ({name})"))?;
+        if (1..*skip_to).contains(&number) {
+            meter.cut_short(number);
+        } else {
+            let start_s = pass_gate(host, number as u64, number.checked_sub(1)).await;
+            meter.edit(number, |figures| figures.start_s = start_s);
+            let name = scenario.phase(number).map_or("set-up".into(), Phase::to_string);
+            eprintln!("phase {number} ({name}) starts at {start_s}");
+            let result = phase(host, Stage { number, start_ms: start_s * 1000 }).await;
+            if let Err(error) = &result {
+                leave(host, number, error).await?;
+            }
+            result.with_context(|| format!("phase {number} ({name})"))?;
+            meter.edit(number, |figures| figures.end_s = Some(clock::now_ms().div_ceil(1000)));
+        }
         audit::total(host);
-        meter.edit(number, |figures| figures.end_s = Some(clock::now_ms().div_ceil(1000)));
         meter.store()?;
         host.post.sync_copies()?;
         host.reach(Mark::Finished(number)).await?;
     }
     Meter::next_tick(scenario.tick_s).await;
-    gate::pass(gates, gate::last(scenario), *index).await;
+    pass_gate(host, gate::last(scenario), Some(scenario.phases.len())).await;
     audit::total(host);
     meter.store()
+}
+
+/// Comes to a gate for the whole group, once each partner has finished the phase `before` or is
+/// gone. So a lost host holds up nobody but its partners, and those only once.
+async fn pass_gate(host: &Host, gate: u64, before: Option<usize>) -> u64 {
+    if let Some(number) = before {
+        host.gather(number, Mark::Finished(number)).await;
+    }
+    gate::pass(&host.machine.gates, gate, host.layout.hosts.clone()).await
+}
+
+/// Records why this host stops. If set-up failed, the whole group stops, and says so at the gates.
+async fn leave(host: &Host, phase: usize, why: &anyhow::Error) -> anyhow::Result<()> {
+    host.meter().trouble(why);
+    host.meter().store()?;
+    if phase == 0 {
+        let tell = pass_gate(host, gate::last(host.scenario()), None);
+        tokio::time::timeout(FAREWELL, tell).await.ok();
+    }
+    Ok(())
 }
 
 async fn phase(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
@@ -102,7 +138,7 @@ async fn phase(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
         clock::sleep_until(stage.start_ms).await;
     }
     match phase {
-        None => setup::run(host).await,
+        None => setup::run(host, stage).await,
         Some(Phase::Load(settings)) => load::run(host, stage, settings).await,
         Some(Phase::Backlog(settings)) => storm::backlog(host, stage, settings).await,
         Some(Phase::Storm(settings)) => storm::run(host, stage, settings).await,
@@ -125,6 +161,12 @@ impl Host {
     /// The figures.
     pub fn meter(&self) -> &Arc<Meter> {
         &self.machine.meter
+    }
+
+    /// The address of a host of the group.
+    pub fn partner(&self, at: Position) -> &(String, u16) {
+        &self.machine.addresses
+            [self.machine.relays.len() + self.layout.hosts.start + usize::from(at)]
     }
 
     /// The seed of one phase in this group.
@@ -163,12 +205,16 @@ impl Host {
     /// Comes to a mark of a phase, and waits for each partner that is still in that phase.
     pub async fn meet(&self, stage: Stage, mark: Mark) -> anyhow::Result<()> {
         self.reach(mark).await?;
+        self.gather(stage.number, mark).await;
+        Ok(())
+    }
+
+    async fn gather(&self, phase: usize, mark: Mark) {
         let there = |ledger: &Ledger, host| {
-            let marks = [mark, Mark::Finished(stage.number)];
+            let marks = [mark, Mark::Finished(phase)];
             ledger.gone.contains(&host) || marks.iter().any(|&mark| ledger.reached(host, mark))
         };
         self.post.until(|ledger| self.layout.positions().all(|host| there(ledger, host))).await;
-        Ok(())
     }
 
     /// Tries until it works, and records each failure.

@@ -22,10 +22,12 @@ pub const LINE_STRIDE: Line = 16;
 pub enum Note {
     /// The author has come this far.
     Reached(Mark),
+    /// The next band of set-up is for this host to found.
+    Dealt(Position),
     /// Owners' invitations.
     Invited(Vec<(Person, Invitations)>),
-    /// The answers to invitations.
-    Accepted(Vec<(Place, Acceptance)>),
+    /// The answer of a person's new guardian.
+    Accepted(Person, Box<Acceptance>),
     /// A device saved values.
     Saved(Place, Batch),
     /// A device learned the fate of its batches with these first lines: when they were
@@ -54,14 +56,20 @@ pub enum Note {
 /// A point in a host's work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Mark {
-    /// A step of set-up is done for a band.
-    SetUp(u8, u32),
+    /// It has founded a band, and keeps its parcels.
+    Raised(u32),
+    /// Its phones of a band are on its disk.
+    Installed(u32),
+    /// Its first guardian of a band has filled the mailboxes.
+    Mailed(u32),
     /// It has begun this phase.
     Began(usize),
     /// A guardian's phone has been through the storm of this phase.
     Returned(usize, Place),
-    /// It has taken this many turns of a drain.
-    Turn(usize, u32),
+    /// In this drain and this turn, it is ready for a band to be online together.
+    Looked(usize, u32, u32),
+    /// In this audit, it has noted what its guardians lack.
+    Listed(usize),
     /// It has finished this phase.
     Finished(usize),
     /// A guardian has answered the request of a rescuer.
@@ -143,8 +151,9 @@ pub struct Ledger {
     pub marks: HashSet<(Position, Mark)>,
     pub invitations: HashMap<Person, Invitations>,
     pub people: HashMap<JournalId, Person>,
-    /// Only those for this host's own people.
-    pub acceptances: HashMap<Place, Acceptance>,
+    pub acceptances: HashMap<Person, Acceptance>,
+    /// The host that founds each band.
+    pub dealt: Vec<Position>,
     pub batches: BTreeMap<Place, Vec<Batch>>,
     pub uploaded: HashMap<(usize, Person), u64>,
     pub operations: BTreeMap<(Place, Line), Operation>,
@@ -179,17 +188,16 @@ impl Batch {
 }
 
 impl Ledger {
-    /// Takes the next note of `author` on the host `me`.
-    pub fn apply(&mut self, author: Position, me: Position, note: Note) {
+    /// Takes the next note of `author`.
+    pub fn apply(&mut self, author: Position, note: Note) {
         match note {
             Note::Reached(mark) => drop(self.marks.insert((author, mark))),
             Note::Invited(all) => {
                 self.people.extend(all.iter().map(|(person, to)| (to.device.journal, *person)));
                 self.invitations.extend(all);
             }
-            Note::Accepted(all) => {
-                self.acceptances.extend(all.into_iter().filter(|(at, _)| at.person.home == me));
-            }
+            Note::Dealt(host) => self.dealt.push(host),
+            Note::Accepted(person, answer) => drop(self.acceptances.insert(person, *answer)),
             Note::Saved(place, batch) => {
                 self.use_line(place, batch.line + (batch.facts.len() as Line - 1) * LINE_STRIDE);
                 self.batches.entry(place).or_default().push(batch);

@@ -56,6 +56,15 @@ impl Meter {
         self.change(|figures| edit(figures.phases.entry(phase).or_default()))
     }
 
+    /// Ends a phase now, if it has begun.
+    pub fn cut_short(&self, phase: usize) {
+        self.change(|figures| {
+            if let Some(begun) = figures.phases.get_mut(&phase) {
+                (begun.cut_short, begun.end_s) = (true, Some(clock::now_ms() / 1000));
+            }
+        });
+    }
+
     /// Adds to a count.
     pub fn count(&self, phase: usize, count: Count, amount: u64) {
         self.edit(phase, |figures| *figures.counts.entry(count).or_default() += amount);

@@ -11,11 +11,14 @@ pub mod layout;
 mod ledger;
 mod load;
 mod meter;
+mod nursery;
 mod owner;
+mod parcel;
 mod phones;
 mod post;
 pub mod records;
 mod relay;
+mod roll;
 mod sample;
 pub mod scenario;
 mod schedule;
@@ -25,21 +28,32 @@ mod storm;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kinfold::crypto::SigningSecret;
 use kinfold::{Contact, Hash, PeerKey};
 
+use gate::Gates;
 use meter::Meter;
 use records::Figures;
+use roll::Absent;
 use scenario::Scenario;
+
+/// The first machine keeps the gates on its port plus this.
+const GATES_PORT_STEP: u16 = 1;
+/// With no relays, a host's phones listen on its port plus this.
+const PHONES_PORT_STEP: u16 = 2;
+/// How long the last gate stays open for machines that are just making their connection again.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// The arguments of `fleet machine`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// The scenario, in TOML. Every machine gets the same one
     pub scenario: PathBuf,
-    /// A file with each machine's HOST:PORT on a line, relays first. The first also uses PORT + 1
+    /// A file with each machine's HOST:PORT on a line, relays first. The next two ports
+    /// must be free as well
     #[arg(long)]
     pub addresses: PathBuf,
     /// This machine's place among the addresses, from 0
@@ -51,18 +65,22 @@ pub struct Options {
     /// The folder for this machine's figures, which `fleet report` reads
     #[arg(long)]
     pub out: PathBuf,
-    /// How many of the addresses are relays [default: a tenth]
+    /// How many of the addresses are relays. With 0, phones dial each other [default: a tenth]
     #[arg(long)]
     pub relays: Option<usize>,
     /// The interface to listen on. Hosts do not authenticate each other, so keep it private
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
     pub listen: IpAddr,
+    /// When starting every machine again: give up the phases before this one, counted from 1
+    #[arg(long, value_name = "PHASE")]
+    pub skip_to: Option<usize>,
 }
 
-/// What every part of a machine knows.
+/// What every part of a machine knows. Machines that missed the roll call are not in its lists.
 struct Machine {
     scenario: Scenario,
-    addresses: Vec<String>,
+    skip_to: usize,
+    addresses: Vec<(String, u16)>,
     index: usize,
     relays: Vec<Contact>,
     listen: SocketAddr,
@@ -75,45 +93,74 @@ struct Machine {
 
 /// Plays one machine's part to the end of the scenario, carrying on from any earlier start.
 pub fn run(options: Options) -> anyhow::Result<()> {
-    let machine = Machine::new(options)?;
     crate::run::raise_file_limit()?;
     let runtime = tokio::runtime::Runtime::new()?;
-    let result = runtime.block_on(async {
-        if machine.index < machine.relays.len() {
-            relay::run(machine).await
-        } else {
-            host::run(machine).await
-        }
-    });
+    let result = runtime.block_on(play(options));
     runtime.shutdown_background();
     result
 }
 
+async fn play(options: Options) -> anyhow::Result<()> {
+    let scenario = Scenario::load(&options.scenario)?;
+    let listed = read_addresses(&options.addresses)?;
+    let (index, machines, phases) = (options.index, listed.len(), scenario.phases.len());
+    ensure!(index < machines, "--index is {index}, but there are {machines} addresses");
+    ensure!(options.skip_to <= Some(phases), "--skip-to must be at most {phases}, the last phase");
+    let relays = options.relays.unwrap_or((machines / 10).max(1));
+    let storms = scenario.phases.iter().any(|it| matches!(it, scenario::Phase::Storm(_)));
+    ensure!(relays > 0 || !storms, "a storm needs relays, where its backlog waits");
+    layout::Layout::new(0, machines.saturating_sub(relays), scenario.band)?;
+    for folder in [&options.data, &options.out] {
+        std::fs::create_dir_all(folder).with_context(|| format!("cannot make {folder:?}"))?;
+    }
+    if index > 0 {
+        let gates = address(&listed[0], GATES_PORT_STEP);
+        let absent = roll::answer(&gates, index, &options.out).await?;
+        return Machine::new(options, scenario, listed, relays, &absent)?.run().await;
+    }
+    let gates = SocketAddr::new(options.listen, listed[0].1 + GATES_PORT_STEP);
+    let patience = Duration::from_secs(scenario.patience_s);
+    let (absent, listener) = roll::call(gates, machines as u64, patience, &options.out).await?;
+    let file = options.out.join("gates.json");
+    let machine = Machine::new(options, scenario.clone(), listed, relays, &absent)?;
+    let hosts = machine.addresses.len() - machine.relays.len();
+    let own_part = async {
+        let result = machine.run().await;
+        tokio::time::sleep(LINGER).await;
+        result
+    };
+    tokio::select! {
+        result = own_part => result,
+        failure = Gates::keep(scenario, hosts, absent, file, listener) => failure,
+    }
+}
+
 impl Machine {
-    fn new(options: Options) -> anyhow::Result<Self> {
+    fn new(
+        options: Options,
+        scenario: Scenario,
+        mut addresses: Vec<(String, u16)>,
+        relays: usize,
+        absent: &Absent,
+    ) -> anyhow::Result<Self> {
         let Options { index, data, out, .. } = options;
-        let scenario = Scenario::load(&options.scenario)?;
-        let parts = read_addresses(&options.addresses)?;
-        let addresses: Vec<_> = parts.iter().map(|(host, port)| format!("{host}:{port}")).collect();
-        let machines = addresses.len();
-        ensure!(index < machines, "--index is {index}, but there are {machines} addresses");
-        let relays = options.relays.unwrap_or((machines / 10).max(1));
-        ensure!(relays > 0, "--relays must be at least 1");
-        layout::Layout::new(0, machines.saturating_sub(relays), scenario.band)?;
-        for folder in [&data, &out] {
-            std::fs::create_dir_all(folder).with_context(|| format!("cannot make {folder:?}"))?;
-        }
-        let fresh =
-            Figures { index, machines, relays, scenario: scenario.clone(), ..Figures::default() };
+        ensure!(!absent.contains(&(index as u64)), "the run began before this machine answered");
+        let [index, relays] = [index, relays].map(|it| it - absent.range(..it as u64).count());
+        let mut places = 0..;
+        addresses.retain(|_| places.next().is_some_and(|place| !absent.contains(&place)));
+        let (machines, absent) = (addresses.len(), absent.len());
+        layout::Layout::new(0, machines - relays, scenario.band)?;
+        let fresh = Figures { index, machines, relays, absent, ..Figures::default() };
         let contact = |relay: usize| Contact {
             key: PeerKey(relay_secret(&scenario, relay).public()),
-            address: Some(addresses[relay].clone()),
+            address: Some(address(&addresses[relay], 0)),
         };
         Ok(Self {
             relays: (0..relays).map(contact).collect(),
-            listen: SocketAddr::new(options.listen, parts[index].1),
-            gates: format!("{}:{}", parts[0].0, parts[0].1 + 1),
-            meter: Meter::open(&out, fresh)?,
+            listen: SocketAddr::new(options.listen, addresses[index].1),
+            gates: address(&addresses[0], GATES_PORT_STEP),
+            meter: Meter::open(&out, Figures { scenario: scenario.clone(), ..fresh })?,
+            skip_to: options.skip_to.unwrap_or(0),
             scenario,
             addresses,
             index,
@@ -121,6 +168,14 @@ impl Machine {
             out,
         })
     }
+
+    async fn run(self) -> anyhow::Result<()> {
+        if self.index < self.relays.len() { relay::run(self).await } else { host::run(self).await }
+    }
+}
+
+fn address((host, port): &(String, u16), port_step: u16) -> String {
+    format!("{host}:{}", port + port_step)
 }
 
 /// A relay's key follows from the seed, so that a replaced machine is the same relay.
@@ -138,7 +193,10 @@ fn read_addresses(path: &Path) -> anyhow::Result<Vec<(String, u16)>> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
     let split = |address: &str| {
         let (host, port) = address.rsplit_once(':')?;
-        Some((host.to_owned(), port.parse().ok().filter(|port| (1..u16::MAX).contains(port))?))
+        Some((
+            host.to_owned(),
+            port.parse().ok().filter(|port| (1..=u16::MAX - PHONES_PORT_STEP).contains(port))?,
+        ))
     };
     let addresses = text.trim_start_matches('\u{feff}').split_whitespace();
     addresses

@@ -96,8 +96,8 @@ impl Host {
         }
     }
 
-    /// Looks at what this phone is waiting for. Returns whether it now has something to send.
-    pub async fn observe(&self, place: Place, phone: &Phone) -> anyhow::Result<bool> {
+    /// Looks at what this phone is waiting for, and answers what it is asked.
+    pub async fn observe(&self, place: Place, phone: &Phone) -> anyhow::Result<()> {
         self.observe_saves(place, phone).await.context("asking after saves")?;
         self.observe_operations(place, phone).await.context("asking after operations")?;
         self.approve_changes(place, phone).await.context("approving a guardian change")
@@ -172,7 +172,7 @@ impl Host {
         Ok(())
     }
 
-    async fn approve_changes(&self, place: Place, phone: &Phone) -> anyhow::Result<bool> {
+    async fn approve_changes(&self, place: Place, phone: &Phone) -> anyhow::Result<()> {
         let changing = |ward: &Place| {
             let ledger = self.post.ledger();
             let line = ledger.changes.get(&ward.person);
@@ -185,11 +185,10 @@ impl Host {
                 let mut open = node.questions()?;
                 open.retain(|it| it.journal != own && it.answer == Answer::Open);
                 open.retain(|it| matches!(it.subject, Subject::Holders { .. }));
-                open.iter().try_for_each(|it| node.answer(it.journal, it.id, true))?;
-                Ok(!open.is_empty())
+                open.iter().try_for_each(|it| node.answer(it.journal, it.id, true))
             };
-            return Ok(phone.call(approve).await?);
+            phone.call(approve).await?;
         }
-        Ok(false)
+        Ok(())
     }
 }

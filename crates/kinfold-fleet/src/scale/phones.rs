@@ -1,11 +1,12 @@
 //! Opens a phone while something needs it, and closes it after. A sleeping phone is only files.
 
 use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use kinfold::{Event, Hook, Notice, Phone, PhoneOptions};
+use kinfold::{Config, Event, Hook, Listener, Notice, Phone, PhoneOptions};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -13,6 +14,7 @@ use super::host::Host;
 use super::layout::Place;
 use super::ledger::Note;
 use super::records::{self, Column};
+use super::{PHONES_PORT_STEP, address};
 
 /// The most phones that are open at once. Further ones wait, which shows as lag.
 const OPEN_MAX: usize = 2048;
@@ -23,6 +25,8 @@ const SYNC_MAX: Duration = Duration::from_secs(60);
 pub struct Phones {
     slots: Mutex<HashMap<Place, Slot>>,
     room: Semaphore,
+    /// The port that they share, if there are no relays.
+    listener: Option<Listener>,
 }
 
 /// Whether a phone is needed with its network.
@@ -42,9 +46,10 @@ struct Open {
     online_users: usize,
 }
 
-impl Default for Phones {
-    fn default() -> Self {
-        Self { slots: Mutex::default(), room: Semaphore::new(OPEN_MAX) }
+impl Phones {
+    /// No phone is open yet.
+    pub fn new(listener: Option<Listener>) -> Self {
+        Self { slots: Mutex::default(), room: Semaphore::new(OPEN_MAX), listener }
     }
 }
 
@@ -84,6 +89,27 @@ impl Host {
         result.and_then(|result| given_back.map(|()| result))
     }
 
+    /// The folder of a phone on this host.
+    pub fn home(&self, phone: Place) -> PathBuf {
+        self.machine.data.join("phones").join(self.name(phone))
+    }
+
+    /// The settings of a phone of this group.
+    pub fn config(&self, phone: Place) -> Config {
+        let rescuing = self.post.ledger().rescuers.get(&phone).copied();
+        let at = self.partner(rescuing.unwrap_or(self.layout.host(phone)));
+        Config {
+            name: self.name(phone),
+            address: self.phones.listener.as_ref().map(|_| address(at, PHONES_PORT_STEP)),
+            relays: self.machine.relays.clone(),
+            ..Config::default()
+        }
+    }
+
+    fn name(&self, phone: Place) -> String {
+        records::phone_name(&self.layout.name(phone.person), phone.seat)
+    }
+
     async fn take(
         self: &Arc<Self>,
         place: Place,
@@ -116,7 +142,7 @@ impl Host {
         open.online_users -= usize::from(need == Need::Online);
         if need == Need::Online && open.online_users == 0 {
             self.tolerate(open.phone.disconnect().await.map_err(Into::into));
-            self.tolerate(self.observe(place, &open.phone).await.map(drop));
+            self.tolerate(self.observe(place, &open.phone).await);
         }
         if open.users > 0 {
             *slot = Some(open);
@@ -137,18 +163,15 @@ impl Host {
                 Notice::Event(_) => false,
             };
             if matters {
-                self.tolerate(self.observe(place, phone).await.map(drop));
+                self.tolerate(self.observe(place, phone).await);
             }
         }
         Ok(())
     }
 
     fn options(self: &Arc<Self>, place: Place) -> PhoneOptions {
-        let name = records::phone_name(&self.layout.name(place.person), place.seat);
-        let mut options = PhoneOptions::new(self.machine.data.join("phones").join(&name));
-        let wards = self.layout.wards(place);
-        options.config.name = name;
-        options.config.relays = self.machine.relays.clone();
+        let (mut options, wards) = (PhoneOptions::new(self.home(place)), self.layout.wards(place));
+        (options.config, options.listener) = (self.config(place), self.phones.listener.clone());
         options.config.report_held = wards.iter().any(|ward| self.samples.has(ward.person));
         options.online = false;
         let host = self.clone();

@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::layout::Position;
 use super::ledger::{Ledger, Note};
+use super::parcel;
+
+/// The first byte of a request for notes.
+const REQUEST: u8 = 0;
 
 const NOTE_BYTES_MAX: u32 = 64 << 20;
 const CHECKSUM_BYTES: usize = 8;
@@ -30,6 +34,7 @@ const COALESCE: Duration = Duration::from_millis(20);
 /// One host's log, its copies of the others, and the ledger that they add up to.
 pub struct Post {
     me: Position,
+    folder: PathBuf,
     patience: Duration,
     logs: Vec<File>,
     ledger: Mutex<Ledger>,
@@ -49,12 +54,12 @@ impl Post {
         let (mut ledger, mut logs) = (Ledger::default(), Vec::new());
         for author in 0..addresses.len() as Position {
             let path = folder.join(format!("notes-{author}"));
-            let log = replay(&path, |note| ledger.apply(author, me, note));
+            let log = replay(&path, |note| ledger.apply(author, note));
             logs.push(log.with_context(|| format!("cannot read {path:?}"))?);
         }
         let (changed, durable_bytes) = (watch::Sender::new(()), watch::Sender::new(0));
-        let ledger = Mutex::new(ledger);
-        let post = Arc::new(Self { me, patience, logs, ledger, changed, durable_bytes });
+        let (folder, ledger) = (folder.to_owned(), Mutex::new(ledger));
+        let post = Arc::new(Self { me, folder, patience, logs, ledger, changed, durable_bytes });
         post.sync_now()?;
         for (author, address) in (0..).zip(addresses).filter(|(author, _)| *author != me) {
             tokio::spawn(post.clone().follow(author, address.clone()));
@@ -119,7 +124,7 @@ impl Post {
     fn append(&self, author: Position, frame: &[u8], note: Note) -> io::Result<()> {
         let mut ledger = self.ledger();
         self.log(author).write_all(frame)?;
-        ledger.apply(author, self.me, note);
+        ledger.apply(author, note);
         self.changed.send_replace(());
         Ok(())
     }
@@ -146,6 +151,9 @@ impl Post {
     }
 
     async fn serve(self: Arc<Self>, mut stream: TcpStream) -> anyhow::Result<()> {
+        if timeout(self.patience, stream.read_u8()).await?? == parcel::REQUEST {
+            return parcel::serve(&self.folder, stream).await;
+        }
         stream.set_nodelay(true)?;
         let mut sent = timeout(self.patience, stream.read_u64()).await??;
         let mut durable = self.durable_bytes.subscribe();
@@ -179,7 +187,8 @@ impl Post {
 
     async fn copy(&self, author: Position, from: &str, heard: &mut Instant) -> anyhow::Result<()> {
         let mut stream = timeout(self.patience / 3, TcpStream::connect(from)).await??;
-        stream.write_u64(self.log(author).metadata()?.len()).await?;
+        let length = self.log(author).metadata()?.len().to_be_bytes();
+        stream.write_all(&[&[REQUEST][..], &length].concat()).await?;
         let mut stream = tokio::io::BufReader::with_capacity(64 << 10, stream);
         loop {
             let length = timeout(self.patience * 2 / 3, stream.read_u32()).await??;

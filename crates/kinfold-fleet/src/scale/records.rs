@@ -26,12 +26,14 @@ pub const SAMPLES_FILE: &str = "samples.jsonl";
 /// One machine's totals.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Figures {
-    /// Its line in the list of addresses, from 0.
+    /// Its place among the machines that answered the roll call, from 0.
     pub index: usize,
-    /// The number of addresses.
+    /// How many answered.
     pub machines: usize,
     /// How many of them, from the first, are relays.
     pub relays: usize,
+    /// How many did not answer.
+    pub absent: usize,
     /// The scenario.
     pub scenario: Scenario,
     /// Its processor, and how many cores it has.
@@ -53,6 +55,8 @@ pub struct PhaseFigures {
     pub start_s: u64,
     /// The same, once it has ended.
     pub end_s: Option<u64>,
+    /// Whether it was given up before its end.
+    pub cut_short: bool,
     /// Counts.
     pub counts: BTreeMap<Count, u64>,
     /// Waits.
@@ -199,10 +203,15 @@ pub fn phone_name(identity: &str, seat: Seat) -> String {
 
 /// Replaces a JSON file atomically and durably.
 pub fn store(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
+    store_bytes(path, &serde_json::to_vec(value)?)
+}
+
+/// Replaces any file in the same way.
+pub fn store_bytes(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let write = || {
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec(value)?)?;
+        file.write_all(bytes)?;
         file.sync_data()?;
         fs::rename(&draft, path)?;
         anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)

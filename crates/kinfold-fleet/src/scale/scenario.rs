@@ -60,7 +60,7 @@ pub enum Phase {
     Storm(Storm),
     /// The `full` identities save their full data.
     Fill {},
-    /// Guardians and owners wake in turn until every save and operation has ended.
+    /// Owners and their guardians wake together until every save and operation has ended.
     Drain {
         /// When to give up.
         seconds: u64,
@@ -110,6 +110,8 @@ pub struct Storm {
     pub seconds: u64,
     /// How long each stays online once it has caught up.
     pub linger_s: u64,
+    /// When one that has not caught up leaves. After a wake's 300 s, if absent.
+    pub window_s: Option<u64>,
 }
 
 impl Default for Scenario {

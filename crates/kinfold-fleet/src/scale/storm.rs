@@ -60,11 +60,11 @@ pub async fn run(host: &Arc<Host>, stage: Stage, storm: &Storm) -> anyhow::Resul
         bands.flat_map(|band| GUARDIANS.map(move |seat| host.layout.my_guardian(seat, band)));
     let returns = phones.map(|phone| {
         let at_ms = clock::after(stage.start_ms, rng.random::<f64>() * span.end);
-        let (host, linger) = (host.clone(), Duration::from_secs(storm.linger_s));
+        let (host, storm) = (host.clone(), storm.clone());
         tokio::spawn(async move {
             if !host.has_reached(Mark::Returned(stage.number, phone)) {
                 clock::sleep_until(at_ms).await;
-                host.insist(|| come_back(&host, stage, phase, phone, at_ms, linger)).await;
+                host.insist(|| come_back(&host, stage, phase, phone, at_ms, &storm)).await;
             }
         })
     });
@@ -95,7 +95,7 @@ async fn pile_up(
                 }
             }
             // A device whose owner has been recovered may be turned away.
-            let synced = sync(&phone).await;
+            let synced = if host.machine.relays.is_empty() { Ok(()) } else { sync(&phone).await };
             if host.post.ledger().is_lost(place.person) {
                 return Ok(0);
             }
@@ -121,7 +121,7 @@ async fn come_back(
     backlog_phase: usize,
     place: Place,
     at_ms: u64,
-    linger: Duration,
+    storm: &Storm,
 ) -> anyhow::Result<()> {
     let (meter, wards) = (host.meter(), host.layout.wards(place));
     let owners = wards[0].person.home;
@@ -141,7 +141,7 @@ async fn come_back(
     meter.add(Column::Returned, 1);
     let began = Instant::now();
     let work = |phone: Phone| async move {
-        let window = Duration::from_secs_f64(WINDOW_S);
+        let window = Duration::from_secs(storm.window_s.unwrap_or(WINDOW_S as u64));
         let outcome = timeout(window, catch_up(&phone, expected.into())).await.ok().transpose()?;
         let took_ms = outcome.map_or(Histogram::NEVER, |_| began.elapsed().as_millis() as u64);
         meter.time(stage.number, Wait::CatchUp, took_ms);
@@ -152,7 +152,7 @@ async fn come_back(
             meter.count(stage.number, Count::CaughtUpEarly, claimed_early.into());
         }
         host.post.write(Note::Reached(Mark::Returned(stage.number, place)))?;
-        sleep(linger).await;
+        sleep(Duration::from_secs(storm.linger_s)).await;
         Ok(())
     };
     host.with(place, Need::Online, work).await.context("returning in the storm")
