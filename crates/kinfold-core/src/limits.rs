@@ -86,7 +86,7 @@ pub struct Limits {
     pub total_bytes_max: u64,
     /// Journals that a phone holds: 256. A further invitation is refused. Unused by relays.
     pub journals_max: usize,
-    /// Journals kept decoded in memory, about 6 KiB each: 64 on a phone, 8,192 on a relay.
+    /// Journals kept decoded in memory, about 6 KiB each: 256 on a phone, 8,192 on a relay.
     pub cached_journals_max: usize,
     /// Open links: 512 on a phone, 200,000 on a relay. A further one takes the place of a link
     /// that has been idle for 5 s, or else is answered `busy`.
@@ -111,7 +111,7 @@ impl Limits {
             chain_bytes_max: 256 << 20,
             total_bytes_max: 16 << 30,
             journals_max: 256,
-            cached_journals_max: 64,
+            cached_journals_max: 256,
             links_max: 512,
             channels_max: 8192,
             link_window_bytes: 1 << 20,

@@ -22,9 +22,9 @@ pub(crate) enum Table {
     Totals = 1,
     /// Number 0: the last change to the vault, written before the vault is.
     Binding = 2,
-    /// Number 0, by journal id: the journal's changing summary.
+    /// Number 0, by journal id: the journal's changing summary, and then its current roster.
     Root = 3,
-    /// By epoch: its roster.
+    /// By past epoch: its roster.
     Epoch = 4,
     /// By epoch: the genesis or commit that began it.
     Beginning = 5,

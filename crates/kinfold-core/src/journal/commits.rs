@@ -120,7 +120,7 @@ impl Journal {
         self.epoch.owner.clone_from(&founder.card.name);
         self.epoch.seat_device(founder);
         self.dirty = true;
-        rows.put(&self.key(Table::Epoch).number(0), &self.epoch)
+        rows.put(&Self::roster_key(self.id), &self.epoch)
     }
 
     /// The epoch that `proposal` would begin, or why it may not be proposed.
@@ -200,7 +200,7 @@ impl Journal {
     fn begin(&mut self, rows: &mut Rows, beginning: &Beginning, next: Epoch) -> Result<()> {
         let number = next.number;
         rows.put(&self.key(Table::Beginning).number(number), beginning)?;
-        rows.put(&self.key(Table::Epoch).number(number), &next)?;
+        rows.put(&Self::roster_key(self.id), &next)?;
         let old = std::mem::replace(&mut self.epoch, next);
         let carried =
             |seat: &Seat| old.circle.guardian(seat.key).map(|i| self.root.covers[i].clone());
@@ -216,6 +216,7 @@ impl Journal {
         }
         let Some(proposal) = beginning.proposal() else { return Ok(()) };
 
+        rows.put(&self.key(Table::Epoch).number(old.number), &old)?;
         rows.put(&self.key(Table::Covers).number(old.number), &covers)?;
         for (_, seat) in old.seats().filter(|(_, seat)| self.epoch.seat(seat.key).is_none()) {
             rows.put(&self.key(Table::Seated).bytes(&seat.key.0), &())?;

@@ -128,9 +128,8 @@ impl Journal {
         let mut journal = Self::empty(id);
         if let Some(root) = rows.get::<Root>(&Self::root_key(id))? {
             journal.root = root;
+            journal.epoch = rows.need(&Self::roster_key(id))?;
             journal.weigh_summary();
-            let number = journal.root.chain.saturating_sub(1);
-            journal.epoch = rows.need(&journal.key(Table::Epoch).number(number))?;
             if !journal.is_sound() {
                 return Err(
                     DiskError::Damaged("a journal's summary contradicts itself".into()).into()
@@ -138,6 +137,15 @@ impl Journal {
             }
         }
         Ok(journal)
+    }
+
+    /// Layout 1 kept the current roster with the past ones.
+    pub fn move_roster(rows: &mut Rows, id: JournalId) -> Result<()> {
+        let root: Root = rows.need(&Self::root_key(id))?;
+        let key = RowKey::new(root.number, Table::Epoch).number(root.chain.saturating_sub(1));
+        let epoch: Epoch = rows.need(&key)?;
+        rows.delete(&key)?;
+        rows.put(&Self::roster_key(id), &epoch)
     }
 
     pub fn empty(id: JournalId) -> Self {
@@ -200,5 +208,11 @@ impl Journal {
 
     fn root_key(id: JournalId) -> RowKey {
         RowKey::new(0, Table::Root).bytes(&id.0)
+    }
+
+    /// The current roster changes in place beside the summary, so the two rows that load a journal
+    /// do not scatter as the store grows.
+    fn roster_key(id: JournalId) -> RowKey {
+        Self::root_key(id).next()
     }
 }

@@ -10,7 +10,7 @@ impl Journal {
         self.root.fact_bytes + self.root.chain_bytes + self.summary_bytes
     }
 
-    /// Its rows now. The summary counts with the chain.
+    /// Its rows now. The summary and the roster count with the chain.
     pub fn size(&self, rows: &Rows) -> Size {
         let size = rows.growth(self.root.number).apply(self.counted());
         Size { chain_bytes: size.chain_bytes + self.summary_bytes, ..size }
@@ -30,8 +30,9 @@ impl Journal {
     }
 
     pub(super) fn weigh_summary(&mut self) {
-        let key = Self::root_key(self.id);
-        self.summary_bytes = if self.root.number == 0 { 0 } else { key.row_bytes(&self.root) };
+        let bytes = Self::root_key(self.id).row_bytes(&self.root)
+            + Self::roster_key(self.id).row_bytes(&self.epoch);
+        self.summary_bytes = if self.root.number == 0 { 0 } else { bytes };
     }
 
     fn counted(&self) -> Size {

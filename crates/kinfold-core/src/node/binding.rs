@@ -6,8 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use postcard::take_from_bytes;
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, Zeroizing};
 
 use super::DAY_S;
 use super::record::{Own, Record};
@@ -80,29 +81,34 @@ impl Keeper {
     pub fn new(vault: Option<Box<dyn Vault>>, rng: &mut Rng) -> Self {
         let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
         let secrets = Secrets { phone, local, seats: BTreeMap::new(), repairing: false };
-        Self::with(vault, secrets, Bound::default())
+        Self::with(vault, secrets, Bound::default(), encode(&Bound::default()))
     }
 
     /// Reads the vault, and says whether it is a copy. An empty one makes a new phone.
     pub fn load(mut vault: Box<dyn Vault>, rng: &mut Rng) -> Result<(Self, bool)> {
-        let (blob, copied) = match vault.load()? {
+        let (mut blob, copied) = match vault.load()? {
             VaultContents::Current(blob) => (Zeroizing::new(blob), false),
             VaultContents::Copied(blob) => (Zeroizing::new(blob), true),
             VaultContents::Empty => return Ok((Self::new(Some(vault), rng), true)),
         };
         let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
-        let (version, rest) = postcard::take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
+        let (version, rest) = take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
         let contents = match version {
-            1 => decode(rest).map(|(secrets, bound)| (Search::default(), secrets, bound)),
-            VAULT_VERSION => decode(rest),
+            1 => take_from_bytes(rest).map(|(secrets, rest)| ((Search::default(), secrets), rest)),
+            VAULT_VERSION => take_from_bytes(rest),
             _ => {
                 return Err(Error::Invalid(format!(
                     "vault format {version} needs a newer Kinfold"
                 )));
             }
         };
-        let (search, secrets, bound) = contents.ok_or_else(unreadable)?;
-        let mut keeper = Self { search, ..Self::with(Some(vault), secrets, bound) };
+        let ((search, secrets), rest) = contents.map_err(|_| unreadable())?;
+        let (bound, start) = (decode(rest).ok_or_else(unreadable)?, blob.len() - rest.len());
+        // What is left of the blob is `bound` as it is stored, which spares a start a second copy.
+        blob[..start].zeroize();
+        blob.drain(..start);
+        let stored = std::mem::take(&mut *blob);
+        let mut keeper = Self { search, ..Self::with(Some(vault), secrets, bound, stored) };
         if copied {
             keeper.begin_search();
         }
@@ -262,8 +268,13 @@ impl Keeper {
         &mut self.bound.own
     }
 
-    fn with(vault: Option<Box<dyn Vault>>, secrets: Secrets, bound: Bound) -> Self {
-        let (stored, changed) = (encode(&bound), BTreeSet::new());
+    fn with(
+        vault: Option<Box<dyn Vault>>,
+        secrets: Secrets,
+        bound: Bound,
+        stored: Vec<u8>,
+    ) -> Self {
+        let changed = BTreeSet::new();
         Self {
             vault,
             secrets,

@@ -97,6 +97,8 @@ impl Node {
         } else {
             let record = self.keeper.record_mut(journal.id)?;
             record.chain = journal.root.chain;
+            // It will not act without the commits that it holds now, so their votes bind no more.
+            record.guardian.vote.take_if(|vote| vote.epoch < journal.epoch.number);
             record.version = record.version.saturating_add(1);
             record.version
         };

@@ -15,10 +15,11 @@ impl Node {
         while let Some((key, ())) = self.rows.scan(&from, &table.clone().end(), 1)?.pop() {
             let id = key.after(&table).try_into().map_err(|_| crate::rows::missing())?;
             self.rows.append(&key, &0u64)?;
+            Journal::move_roster(&mut self.rows, JournalId(id))?;
             let mut journal = Journal::load(&mut self.rows, JournalId(id))?;
             journal.recount(&mut self.rows)?;
             self.totals.bytes += journal.total_bytes();
-            from = key.next();
+            from = key.end();
         }
         self.rows.put(&RowKey::new(0, Table::Totals), &self.totals)
     }

@@ -5,6 +5,7 @@
 mod agreement;
 mod bounds;
 mod disks;
+mod history;
 mod index;
 mod links;
 mod mailboxes;

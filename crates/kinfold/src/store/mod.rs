@@ -36,6 +36,7 @@ const OPEN_LOG_BYTES_MAX: usize = 4 << 20;
 const BULK_LOG_BYTES_MAX: usize = 16 << 20;
 const BULK_TRANSACTIONS_MAX: u64 = 64;
 /// The log is emptied on closing if it is longer than this, because each open reads all of it.
+/// A store that wrote enough to empty it while open can afford to, whatever its length.
 const CLOSED_LOG_BYTES_MAX: usize = 256 << 10;
 
 /// A [`Store`] in one folder. A commit costs one sync. Opening, reading and closing cost none.
@@ -47,6 +48,8 @@ pub struct SqliteStore {
     marked: bool,
     /// How many were begun since the store was opened or its log emptied.
     transactions: u64,
+    /// Whether its log was emptied since it was opened.
+    moved_log: bool,
     folder: Folder,
 }
 
@@ -71,7 +74,7 @@ impl SqliteStore {
             Err(damage @ DiskError::Damaged(_)) => Err(damage),
             result => Ok(result?),
         };
-        Ok(Self { connection, cache_bytes, marked, transactions: 0, folder })
+        Ok(Self { connection, cache_bytes, marked, transactions: 0, moved_log: false, folder })
     }
 
     fn run<T>(
@@ -113,7 +116,7 @@ impl SqliteStore {
     fn move_log(&mut self, log_bytes_max: usize) -> Result<(), DiskError> {
         let log = log_in(&self.folder);
         if self.run(|connection| log.move_if_over(connection, log_bytes_max))? {
-            self.transactions = 0;
+            (self.transactions, self.moved_log) = (0, true);
         }
         Ok(())
     }
@@ -123,7 +126,7 @@ impl SqliteStore {
         if self.is_writing()? {
             return Ok(());
         }
-        self.move_log(CLOSED_LOG_BYTES_MAX)?;
+        self.move_log(if self.moved_log { 0 } else { CLOSED_LOG_BYTES_MAX })?;
         self.folder.lock_file().set_len(0).at(self.folder.path())
     }
 }

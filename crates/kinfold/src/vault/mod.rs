@@ -12,16 +12,13 @@
 mod slot;
 
 use std::fs::{self, File, Metadata};
-use std::io::Read;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use kinfold_core::{DiskError, Vault, VaultContents};
-use zeroize::Zeroizing;
-
 use self::slot::{Origin, Slot};
 use crate::folder::{At, Folder, open_private};
+use kinfold_core::{DiskError, Vault, VaultContents};
 
 const PREFIX: &str = "vault.";
 const UNFINISHED: &str = "unfinished";
@@ -76,7 +73,7 @@ impl FileVault {
     }
 
     fn write(&self, current: &Current, serial: u64, blob: &[u8]) -> Result<(), DiskError> {
-        let bytes = Slot { serial, origin: current.origin, blob }.encode()?;
+        let bytes = Slot::encode(serial, current.origin, blob)?;
         let offset = serial % 2 * current.half_bytes as u64;
         current.file.write_all_at(&bytes, offset).at(self.folder.path())
     }
@@ -93,24 +90,21 @@ impl Vault for FileVault {
         self.current = None;
         let Some(&serial) = self.serials.last() else { return Ok(VaultContents::Empty) };
         let path = self.folder.path().join(name_of(serial));
-        let mut file = open_private(&path).at(&path)?;
-        let mut bytes = Zeroizing::new(Vec::new());
-        file.read_to_end(&mut bytes).at(&path)?;
-        let half_bytes = bytes.len() / 2;
-        let halves = [Slot::decode(&bytes[..half_bytes])?, Slot::decode(&bytes[half_bytes..])?];
-        let Some(slot) = halves.into_iter().flatten().max_by_key(|slot| slot.serial) else {
+        let file = open_private(&path).at(&path)?;
+        let metadata = file.metadata().at(&path)?;
+        let (origin, half_bytes) = (self.origin(&metadata)?, metadata.len() as usize / 2);
+        let Some(mut slot) = Slot::read_newest(&file, &path, half_bytes)? else {
             return Err(DiskError::Damaged(format!("{} fails its checksum", path.display())));
         };
-        let origin = self.origin(&file.metadata().at(&path)?)?;
         if self.serials.len() > 1 || slot.serial < serial || slot.origin != origin {
-            return Ok(VaultContents::Copied(slot.blob.to_vec()));
+            return Ok(VaultContents::Copied(std::mem::take(&mut slot.blob)));
         }
         self.current = Some(Current { file, origin, half_bytes });
         if slot.serial > serial {
             // A store was cut short, maybe before its sync. Finish it before anyone relies on it.
-            self.store(slot.blob)?;
+            self.store(&slot.blob)?;
         }
-        Ok(VaultContents::Current(slot.blob.to_vec()))
+        Ok(VaultContents::Current(std::mem::take(&mut slot.blob)))
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {

@@ -3,9 +3,16 @@
 //! In order, with numbers in little-endian: [`MAGIC`], the format (4 bytes), the blob's length (4),
 //! its serial number (8), the file's [`Origin`] (24), the blob, and an XXH3 of all that (8).
 
+use std::cmp::Reverse;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64;
 use zeroize::Zeroizing;
+
+use crate::folder::At;
 
 const MAGIC: &[u8; 8] = b"KFVAULT\n";
 const FORMAT: u32 = 1;
@@ -15,52 +22,90 @@ const CHECKSUM_BYTES: usize = 8;
 /// What tells a file from its copies: its inode, and the seconds and nanoseconds of its birth.
 pub(super) type Origin = [u8; 24];
 
-pub(super) struct Slot<'a> {
+pub(super) struct Slot {
     pub(super) serial: u64,
     pub(super) origin: Origin,
-    pub(super) blob: &'a [u8],
+    pub(super) blob: Zeroizing<Vec<u8>>,
 }
 
-impl<'a> Slot<'a> {
+/// What a slot says of itself, before its checksum is checked.
+struct Header {
+    format: u32,
+    blob_bytes: usize,
+    serial: u64,
+    origin: Origin,
+}
+
+impl Slot {
     /// The bytes that `blob` takes on disk.
     pub(super) fn length(blob: &[u8]) -> usize {
         HEADER_BYTES + blob.len() + CHECKSUM_BYTES
     }
 
-    pub(super) fn encode(&self) -> Result<Zeroizing<Vec<u8>>, DiskError> {
-        let length = u32::try_from(self.blob.len()).map_err(|_| DiskError::Full)?;
-        let mut bytes = Zeroizing::new(Vec::with_capacity(Self::length(self.blob)));
+    pub(super) fn encode(
+        serial: u64,
+        origin: Origin,
+        blob: &[u8],
+    ) -> Result<Zeroizing<Vec<u8>>, DiskError> {
+        let length = u32::try_from(blob.len()).map_err(|_| DiskError::Full)?;
+        let mut bytes = Zeroizing::new(Vec::with_capacity(Self::length(blob)));
         bytes.extend_from_slice(MAGIC);
         bytes.extend_from_slice(&FORMAT.to_le_bytes());
         bytes.extend_from_slice(&length.to_le_bytes());
-        bytes.extend_from_slice(&self.serial.to_le_bytes());
-        bytes.extend_from_slice(&self.origin);
-        bytes.extend_from_slice(self.blob);
+        bytes.extend_from_slice(&serial.to_le_bytes());
+        bytes.extend_from_slice(&origin);
+        bytes.extend_from_slice(blob);
         let checksum = xxh3_64(&bytes);
         bytes.extend_from_slice(&checksum.to_le_bytes());
         Ok(bytes)
     }
 
-    /// `None` if the slot is unused, torn or damaged. An error if a later version wrote it.
-    pub(super) fn decode(bytes: &'a [u8]) -> Result<Option<Self>, DiskError> {
-        match Self::parse(bytes) {
-            None => Ok(None),
-            Some((FORMAT, slot)) => Ok(Some(slot)),
-            Some((other, _)) => Err(DiskError::Failed(format!(
-                "the vault has format {other}, and this version of Kinfold reads format {FORMAT}"
-            ))),
+    /// The newest slot in the two halves of `file` that is not torn or damaged. An error if a later
+    /// version wrote it. The other slot is not read, because each start-up would pay for that.
+    pub(super) fn read_newest(
+        file: &File,
+        path: &Path,
+        half_bytes: usize,
+    ) -> Result<Option<Self>, DiskError> {
+        let Some(room_bytes) = half_bytes.checked_sub(Self::length(&[])) else { return Ok(None) };
+        let mut headers = Vec::new();
+        for offset in [0, half_bytes as u64] {
+            let mut bytes = [0; HEADER_BYTES];
+            file.read_exact_at(&mut bytes, offset).at(path)?;
+            let header = Header::parse(&bytes).filter(|header| header.blob_bytes <= room_bytes);
+            headers.extend(header.map(|header| (header, offset)));
         }
+        headers.sort_by_key(|(header, _)| Reverse((header.format != FORMAT, header.serial)));
+        for (Header { format, blob_bytes, serial, origin }, offset) in headers {
+            let end = HEADER_BYTES + blob_bytes;
+            let mut blob = Zeroizing::new(vec![0; end + CHECKSUM_BYTES]);
+            file.read_exact_at(&mut blob, offset).at(path)?;
+            if blob[end..] != xxh3_64(&blob[..end]).to_le_bytes() {
+                continue;
+            }
+            if format != FORMAT {
+                return Err(DiskError::Failed(format!(
+                    "the vault has format {format}, and this version of Kinfold reads format {FORMAT}"
+                )));
+            }
+            blob.truncate(end);
+            blob.drain(..HEADER_BYTES);
+            return Ok(Some(Self { serial, origin, blob }));
+        }
+        Ok(None)
     }
+}
 
-    fn parse(bytes: &'a [u8]) -> Option<(u32, Self)> {
+impl Header {
+    fn parse(bytes: &[u8]) -> Option<Self> {
         let (format, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;
         let (serial, rest) = rest.split_first_chunk()?;
-        let (origin, rest) = rest.split_first_chunk()?;
-        let (blob, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        let checksum = u64::from_le_bytes(*rest.first_chunk()?);
-        let slot = Self { serial: u64::from_le_bytes(*serial), origin: *origin, blob };
-        (checksum == xxh3_64(&bytes[..HEADER_BYTES + blob.len()]))
-            .then_some((u32::from_le_bytes(*format), slot))
+        Some(Self {
+            format: u32::from_le_bytes(*format),
+            blob_bytes: u32::from_le_bytes(*length) as usize,
+            serial: u64::from_le_bytes(*serial),
+            origin: *rest.first_chunk()?,
+        })
     }
 }

@@ -124,7 +124,7 @@ impl Node {
                 let journal = Journal::load(&mut self.rows, id)?;
                 self.index_seats(&journal)?;
             }
-            from = key.next();
+            from = key.end();
         }
         Ok(())
     }
