@@ -95,6 +95,6 @@ to sign two closings. But liars can stop an agreement:
 - With **two eligible proposals**, one liar can use up the rounds, or split the honest guardians'
   closings 2 to 2. No protocol prevents the split with 3 of 5: two quorums may share only the liar.
 - A liar who sends a higher round before each wake delays the commit for as long as it keeps on.
-- Outside the step, two closings from one guardian halt the journal by design.
+- Outside the step, a guardian with two closings counts as not heard: see [two-closings.md](two-closings.md).
 
 The model covers one epoch's votes. Disks, take-over and keys are the simulator's to check.

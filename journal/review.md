@@ -56,13 +56,12 @@ After the fixes, seeds 0 to 4,999 pass under the restored checks.
 
 ## What is left
 
-These were argued and not reproduced. [guarantees.md](../docs/guarantees.md) states each.
+The review also argued for faults that it did not reproduce. These have since been reproduced and
+fixed: [a yes that fitted a thief's deal](one-yes-one-deal.md),
+[a cancelled compaction](release.md), and [a journal stopped by one liar](two-closings.md).
+[guarantees.md](../docs/guarantees.md) states each of the rest.
 
 - A thief with altered software and a hundred commits or more can use up the branches or the reserve.
   With one lying guardian it is quick. The cure is to let a recovery discard branches that no quorum
   of closings names, which changes R2 and needs a model check.
-- A yes names a guardian set, not its deal, so it can be misused once before it has won.
-- A cancelled compaction still lets a peer pass its bodies as dropped. Replicas share no clock by
-  which to tell whether it was cancelled in time.
-- A stopped journal has no way on, and a replaced guardian can stop a replica that is far behind.
 - No simulated phone lies. Both of the worst faults needed one that does.

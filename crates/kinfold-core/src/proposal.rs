@@ -38,11 +38,14 @@ pub(crate) enum Change {
         heads: Vec<Head>,
     },
     Compact(Compaction),
+    /// Lets go of the bodies that the compaction which began this epoch names.
+    Release(u64),
 }
 
-/// The bodies that may go (R17), and the wall time before which none does.
+/// The bodies that may go (R17).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Compaction {
+    /// [`Self::ON_RELEASE`]. In 0.1.0, the wall time from which they went with no further commit.
     pub after_s: u64,
     /// Each settled head, with the positions below it in its own log whose bodies may go.
     pub logs: Vec<(Head, Vec<Span>)>,
@@ -75,17 +78,17 @@ impl Proposal {
         }
     }
 
-    /// What a person says yes to, which outlasts the prior state. `None` if no yes is needed.
+    /// What a person says yes to, or `None` if no yes is needed. Only a request outlasts the prior
+    /// state. Nobody can check a deal or a compaction, so a yes must fit no other than the one
+    /// whose code the owner read out.
     pub fn question(&self) -> Option<Hash> {
-        let (proposer, nonce, circle) = match &self.motion {
-            Motion::Recover(request) => return Some(request.id()),
-            Motion::Change { proposer, nonce, change } => match change {
-                Change::Deal { circle, .. } => (proposer, nonce, Some(circle)),
-                Change::Compact(_) => (proposer, nonce, None),
-                _ => return None,
-            },
-        };
-        Some(Hash::of("kinfold 1 question", &(proposer, nonce, circle)))
+        match &self.motion {
+            Motion::Recover(request) => Some(request.id()),
+            Motion::Change { change: Change::Deal { .. } | Change::Compact(_), .. } => {
+                Some(self.id().hash)
+            }
+            Motion::Change { .. } => None,
+        }
     }
 
     /// Names this proposal to the proposer of one that lost to it.
@@ -100,9 +103,18 @@ impl Proposal {
                 Change::RemoveDevice(_) => "the removal of a device",
                 Change::Deal { .. } => "a guardian change",
                 Change::Compact(_) => "a compaction",
+                Change::Release(_) => "the release of a compaction",
             }),
         };
         format!("{what}, proposal {:.16}", self.id().hash)
+    }
+}
+
+impl Compaction {
+    pub const ON_RELEASE: u64 = u64::MAX;
+
+    pub fn needs_release(&self) -> bool {
+        self.after_s == Self::ON_RELEASE
     }
 }
 

@@ -56,12 +56,14 @@ pub(crate) enum Table {
     Refill = 18,
     /// By phone: a phone that has left the roster. Whoever proposes a seat chooses this key freely.
     Departed = 19,
-    /// By question: a proposal that needed a yes and has won.
+    /// Written by 0.1.0, and never read.
     Spent = 20,
     /// Number 0, on a relay, by phone and journal: the journal names that phone, or once did.
     Seats = 21,
     /// Number 0, on a device: since when each guardian has left its challenges unanswered.
     Unanswered = 22,
+    /// By seat key: a guardian that has closed one epoch for two proposals.
+    Liar = 23,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,8 +114,10 @@ impl Growth {
         use Table::*;
         let is_in =
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
-        let chain =
-            [Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent];
+        let chain = [
+            Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
+            Liar,
+        ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),
             false => is_in(&chain).then_some(&mut self.chain_bytes),

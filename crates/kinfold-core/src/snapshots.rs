@@ -110,6 +110,7 @@ fn commits() {
             after_s: 300,
             logs: vec![(HEAD, vec![Span { first: 1, count: 2 }])],
         }),
+        Change::Release(7),
     ];
     let commit = Commit { proposal: proposal(), signature: dealt().2, closings: vec![closing()] };
     let beginnings = [Beginning::Genesis(genesis()), Beginning::Commit(commit)];

@@ -27,7 +27,7 @@ pub enum Event {
     Asked { journal: JournalId },
     /// This phone may no longer sign for this journal, and needs a new seat.
     SeatLost { journal: JournalId },
-    /// A guardian signed two closings for one epoch. The journal has stopped.
+    /// A lying guardian has caused two commits on one prior state. The journal has stopped.
     Halted { journal: JournalId },
     /// More happened than can be listed, or the watcher fell behind. Read again all that you show.
     Missed,

@@ -46,6 +46,8 @@ pub enum Trouble {
     Silent,
     /// It has given notice.
     Resigned,
+    /// It has closed one epoch for two proposals, which no honest phone does.
+    Lied,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

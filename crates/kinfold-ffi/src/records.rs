@@ -158,7 +158,7 @@ pub enum Phase {
     SeatLost,
     /// It left the roster, or its recovery lost.
     Removed,
-    /// A guardian signed two closings for one epoch.
+    /// A lying guardian has caused two commits on one prior state. The data can still be read.
     Halted,
 }
 

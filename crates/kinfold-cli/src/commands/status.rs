@@ -86,6 +86,7 @@ pub fn trouble(trouble: Trouble) -> &'static str {
         Trouble::CatchingUp => "catching up, and gives no receipt or vote yet",
         Trouble::Silent => "silent: call them, or replace them",
         Trouble::Resigned => "resigned: replace them",
+        Trouble::Lied => "signed for two rival changes: replace them",
     }
 }
 
@@ -130,6 +131,6 @@ fn phase(phase: Phase) -> &'static str {
         Phase::Active => "active",
         Phase::SeatLost => "seat lost: the vault was put back from a copy",
         Phase::Removed => "removed",
-        Phase::Halted => "halted: a guardian signed two closings",
+        Phase::Halted => "halted: there are two commits on one state. Export the data",
     }
 }

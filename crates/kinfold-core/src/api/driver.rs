@@ -114,7 +114,7 @@ pub enum Event {
     Asked(JournalId),
     /// This phone may no longer sign for this journal, and needs a new seat (R15).
     SeatLost(JournalId),
-    /// A guardian signed two closings for one epoch. The journal has stopped.
+    /// A lying guardian has caused two commits on one prior state. The journal has stopped.
     Halted(JournalId),
 }
 

@@ -212,7 +212,7 @@ pub enum Phase {
     SeatLost,
     /// It left the roster, or its recovery lost.
     Removed,
-    /// A guardian signed two closings for one epoch.
+    /// A lying guardian has caused two commits on one prior state. The data can still be read.
     Halted,
 }
 
@@ -251,6 +251,8 @@ pub enum Trouble {
     Silent,
     /// It has given notice.
     Resigned,
+    /// It has closed one epoch for two proposals, which no honest phone does.
+    Lied,
 }
 
 /// Whether the owner could recover today.

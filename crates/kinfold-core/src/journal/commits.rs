@@ -41,6 +41,7 @@ impl Journal {
             // A second commit on one prior state shares a guardian with the first.
             if let Beginning::Commit(commit) = beginning
                 && number > 0
+                && !self.root.halted
                 && commit.proposal != self.winner(rows, number - 1)?
             {
                 if commit.verify(self.id, &self.epoch_at(rows, number - 1)?).is_ok() {
@@ -135,11 +136,10 @@ impl Journal {
         {
             return Ok(Err("the compaction names a device that has never had a seat".into()));
         }
-        // A yes outlasts the prior state, so a thief could otherwise use it again and again.
-        if let Some(question) = proposal.question()
-            && rows.get::<()>(&self.key(Table::Spent).bytes(&question.0))?.is_some()
+        if let Some(Change::Release(epoch)) = proposal.change()
+            && self.unreleased().all(|due| due.epoch != *epoch)
         {
-            return Ok(Err("that proposal has won already".into()));
+            return Ok(Err("that compaction was cancelled, or has been released".into()));
         }
         let next = self.epoch.follow(proposal);
         let Ok(epoch) = &next else { return Ok(next) };
@@ -190,13 +190,6 @@ impl Journal {
         Ok(rows.get::<()>(&self.key(Table::Departed).bytes(&phone.0))?.is_some())
     }
 
-    pub(super) fn halt(&mut self) {
-        if !std::mem::replace(&mut self.root.halted, true) {
-            self.news.push(News::Halted);
-            self.dirty = true;
-        }
-    }
-
     fn begin(&mut self, rows: &mut Rows, beginning: &Beginning, next: Epoch) -> Result<()> {
         let number = next.number;
         rows.put(&self.key(Table::Beginning).number(number), beginning)?;
@@ -221,9 +214,6 @@ impl Journal {
         for (_, seat) in old.seats().filter(|(_, seat)| self.epoch.seat(seat.key).is_none()) {
             rows.put(&self.key(Table::Seated).bytes(&seat.key.0), &())?;
             rows.put(&self.key(Table::Departed).bytes(&seat.phone().0), &())?;
-        }
-        if let Some(question) = proposal.question() {
-            rows.put(&self.key(Table::Spent).bytes(&question.0), &())?;
         }
         for device in old.devices.iter().filter(|device| !self.epoch.has_device(device.number)) {
             let tenure = Tenure { key: device.seat.key, joined: device.joined, left: Some(number) };

@@ -1,4 +1,7 @@
 //! Dropping the bodies that a committed compaction names (R17).
+//!
+//! Bodies go only after a second commit, the release. So the chain alone shows whether a recovery
+//! came in time to cancel a compaction, and no replica has to take a peer's word for it.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,25 +12,31 @@ use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::rows::{Rows, missing};
 use crate::{Head, LogId, Result};
 
+/// The time of a compaction that has been released, for which no clock matters.
+const RELEASED: Option<u64> = Some(0);
+
 /// A committed compaction whose bodies this replica still holds.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Due {
-    epoch: u64,
-    /// The wall time at which they may go, once this replica has started to count.
+    pub epoch: u64,
+    /// The wall time at which its 30 days are over, once this replica has started to count.
     at_s: Option<u64>,
 }
 
 impl Journal {
-    /// Drops the bodies of each compaction that was committed 30 days ago by this node's clock,
-    /// and whose heads are settled here.
+    /// Drops the bodies of each compaction that has been released, and whose heads are settled here.
     pub fn compact(&mut self, rows: &mut Rows, wall_s: u64) -> Result<()> {
         while let Some(index) = self.root.compactions.iter().position(|due| due.at_s.is_none()) {
-            let after_s = self.compaction(rows, self.root.compactions[index].epoch)?.after_s;
-            self.root.compactions[index].at_s = Some(after_s.max(wall_s.saturating_add(GRACE_S)));
-            self.dirty = true;
+            let compaction = self.compaction(rows, self.root.compactions[index].epoch)?;
+            let at_s = earliest_s(&compaction).max(wall_s.saturating_add(GRACE_S));
+            (self.root.compactions[index].at_s, self.dirty) = (Some(at_s), true);
         }
-        while let Some(due) = self.root.compactions.first().filter(|due| due.at_s <= Some(wall_s)) {
-            let logs = self.compaction(rows, due.epoch)?.logs;
+        while let Some(index) =
+            self.root.compactions.iter().position(|due| {
+                due.at_s <= Some(wall_s) && self.root.compacted.contains(&due.epoch)
+            })
+        {
+            let logs = self.compaction(rows, self.root.compactions[index].epoch)?.logs;
             let heads: Vec<Head> = logs.iter().map(|(head, _)| *head).collect();
             let named = self.find_all(rows, &heads)?;
             if !named.is_some_and(|named| self.root.settled.covers(&named.ancestors)) {
@@ -37,21 +46,38 @@ impl Journal {
                 let top = self.find(rows, &head)?.ok_or_else(missing)?;
                 self.drop_bodies(rows, top, &spans)?;
             }
-            self.root.compactions.remove(0);
+            self.root.compactions.remove(index);
             self.dirty = true;
         }
         Ok(())
     }
 
+    /// The compactions that have waited 30 days for their release by this node's clock.
+    pub fn releasable(&self, wall_s: u64) -> impl Iterator<Item = u64> {
+        let over = move |due: &&Due| due.at_s.is_some_and(|at_s| at_s <= wall_s);
+        self.unreleased().filter(over).map(|due| due.epoch)
+    }
+
+    pub(super) fn unreleased(&self) -> impl Iterator<Item = &Due> {
+        self.root.compactions.iter().filter(|due| !self.root.compacted.contains(&due.epoch))
+    }
+
     /// Notes a proposal that has just won. A recovery cancels the compactions that still wait.
     pub(super) fn note_compaction(&mut self, proposal: &Proposal) {
-        match &proposal.motion {
-            Motion::Recover(_) => self.root.compactions.clear(),
-            Motion::Change { change: Change::Compact(_), .. } => {
-                self.root.compactions.push(Due { epoch: self.epoch.number, at_s: None });
-                self.root.compacted.push(self.epoch.number);
+        let root = &mut self.root;
+        match proposal.change() {
+            None => root.compactions.retain(|due| due.at_s == RELEASED),
+            Some(Change::Compact(compaction)) => {
+                root.compactions.push(Due { epoch: self.epoch.number, at_s: None });
+                root.compacted.extend((!compaction.needs_release()).then_some(self.epoch.number));
             }
-            Motion::Change { .. } => {}
+            Some(Change::Release(epoch)) => {
+                for due in root.compactions.iter_mut().filter(|due| due.epoch == *epoch) {
+                    due.at_s = RELEASED;
+                    root.compacted.push(*epoch);
+                }
+            }
+            Some(_) => {}
         }
     }
 
@@ -80,7 +106,7 @@ impl Journal {
             }
             let compaction = self.compaction(rows, *epoch)?;
             for (head, spans) in &compaction.logs {
-                if head.log == log && compaction.after_s <= wall_s {
+                if head.log == log && earliest_s(&compaction) <= wall_s {
                     dropped.retain(|seq| *seq > head.seq || !includes(spans, *seq));
                 }
             }
@@ -117,6 +143,10 @@ impl Journal {
         }
         Ok(())
     }
+}
+
+fn earliest_s(compaction: &Compaction) -> u64 {
+    if compaction.needs_release() { 0 } else { compaction.after_s }
 }
 
 fn includes(spans: &[Span], seq: u64) -> bool {

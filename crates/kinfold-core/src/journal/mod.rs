@@ -6,6 +6,7 @@
 mod commits;
 mod compaction;
 mod cut;
+mod liars;
 mod logs;
 mod mailbox;
 mod poll;
@@ -70,7 +71,7 @@ pub(crate) struct Root {
     pub halted: bool,
     /// Compactions whose bodies are still held.
     pub compactions: Vec<compaction::Due>,
-    /// The epochs that began with a compaction.
+    /// The epochs that began with a compaction whose bodies may be gone.
     pub compacted: Vec<u64>,
     /// When something new last arrived from one of the owner's devices.
     pub owner_active_s: Option<u64>,

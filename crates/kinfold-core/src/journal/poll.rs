@@ -1,8 +1,10 @@
 //! The open agreement of the current epoch, as far as this replica knows it (R6, R12).
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Journal;
+use super::liars::{liars, proposals, support};
 use crate::agreement::Vote;
 use crate::proposal::{Change, Motion, Proposal, ProposalId};
 use crate::rows::Rows;
@@ -30,6 +32,13 @@ impl Poll {
 
     pub fn approvals(&self, id: ProposalId) -> usize {
         self.approvers.iter().filter(|(approved, _)| *approved == id).count()
+    }
+
+    /// The proposals that closings name. If a liar has split them, the one with the most is first.
+    pub fn closed(&self) -> Vec<ProposalId> {
+        let mut closed: Vec<_> = proposals(&self.closings).collect();
+        closed.sort_by_key(|id| Reverse((support(&self.closings, *id), *id)));
+        closed
     }
 
     /// The proposals that a quorum has approved, and whose new guardians are ready.
@@ -70,6 +79,10 @@ impl Journal {
                 _ => {}
             }
         }
+        // What a proven liar says counts as not delivered, which is always safe.
+        let liars = liars(&poll.closings);
+        poll.closings.retain(|closing| !liars.contains(&closing.author));
+        poll.votes.retain(|(author, _)| !liars.contains(author));
         Ok(poll)
     }
 

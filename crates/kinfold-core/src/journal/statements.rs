@@ -138,6 +138,9 @@ impl Journal {
         if !key.is_some_and(genuine) || !self.is_allowed(rows, epoch, statement)? {
             return Ok(Verdict::Refused);
         }
+        if slot.kind == Kind::Closing && !checked && !self.has_room_for_closing(rows, statement)? {
+            return Ok(Verdict::Refused);
+        }
         if self.lacks_receipted(rows, statement)? {
             return Ok(Verdict::NeedsFacts);
         }
@@ -186,9 +189,7 @@ impl Journal {
                     && self.admit(rows, proposal)?.is_ok()
             }
             Body::Ready(id) => self.proposed_guardian(rows, *id, author)?.is_some(),
-            Body::Closing(closing) => {
-                closing.heads.len() <= HEADS_MAX && self.count_by(rows, statement, author)? < 2
-            }
+            Body::Closing(closing) => closing.heads.len() <= HEADS_MAX,
             Body::KeyShares { page, .. } => {
                 // Of an epoch that is still to begin, any device may be new.
                 let ahead = statement.epoch > epoch.number;
@@ -239,13 +240,7 @@ impl Journal {
                 self.credit(rows, epoch, author, &held)
             }
             Body::Closing(closing) => {
-                // A guardian that was replaced keeps its key, so alone it must stop nothing.
-                let seated = self.epoch.circle.guardian(author).is_some();
-                if (seated && self.count_by(rows, statement, author)? > 1)
-                    || self.is_second_commit(rows, epoch, closing.proposal)?
-                {
-                    self.halt();
-                }
+                self.judge_closings(rows, epoch)?;
                 self.credit_closing(rows, epoch, author, &closing.heads)
             }
             Body::Stance(_) if !self.root.leavers_free => {
@@ -254,16 +249,6 @@ impl Journal {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Whether a quorum has closed epoch `number` for `proposal`, though another one ended it.
-    fn is_second_commit(&self, rows: &mut Rows, number: u64, proposal: ProposalId) -> Result<bool> {
-        if number >= self.epoch.number || self.winner(rows, number)?.id() == proposal {
-            return Ok(false);
-        }
-        let held = self.statements(rows, Section::of(number), Kind::Closing)?;
-        let rivals = held.iter().filter_map(Statement::closing).filter(|c| c.proposal == proposal);
-        Ok(rivals.count() >= self.epoch_at(rows, number)?.quorum())
     }
 
     /// How many statements like `statement`, in kind and section, `author` has here.

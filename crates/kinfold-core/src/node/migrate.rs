@@ -17,6 +17,7 @@ impl Node {
             self.rows.append(&key, &0u64)?;
             Journal::move_roster(&mut self.rows, JournalId(id))?;
             let mut journal = Journal::load(&mut self.rows, JournalId(id))?;
+            journal.review_halt(&mut self.rows)?;
             journal.recount(&mut self.rows)?;
             self.totals.bytes += journal.total_bytes();
             from = key.end();

@@ -154,9 +154,10 @@ impl Node {
             Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(journal)?)),
             Phase::SeatLost => Error::Busy(Busy::SeatLost),
             Phase::Removed => Error::Refused("this phone has no seat in that identity".into()),
-            Phase::Halted => {
-                Error::Refused("this journal has stopped: a guardian signed two closings".into())
-            }
+            Phase::Halted => Error::Refused(
+                "this journal has stopped: it has two commits on one state, so export its data"
+                    .into(),
+            ),
             Phase::Draft => {
                 Error::Refused("this identity has no guardians yet: found it first".into())
             }

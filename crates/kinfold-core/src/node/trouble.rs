@@ -76,6 +76,9 @@ impl Node {
         role: Role,
         stance: Option<&Stance>,
     ) -> Result<Option<Trouble>> {
+        if journal.is_liar(&mut self.rows, seat)? {
+            return Ok(Some(Trouble::Lied));
+        }
         if journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat, 0))?.is_some() {
             return Ok(Some(Trouble::SeatLost));
         }

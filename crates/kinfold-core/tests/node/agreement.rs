@@ -262,6 +262,25 @@ fn an_owner_can_read_out_the_code_of_their_own_change() {
 }
 
 #[test]
+fn a_guardian_change_that_is_dealt_again_is_asked_again() {
+    let mut world = World::new(2);
+    let change = change_guardians(&mut world, &[2, 3, 4, 5], &[NEW]);
+    world.run();
+    world.approve_all(&[2, 3]);
+    let first = world.call(OWNER, Node::questions).unwrap().remove(0);
+    world.propose(SECOND, Operation::Rotate);
+    world.run();
+    world.approve_all(&[4]);
+    world.run();
+    let second = world.call(2, Node::questions).unwrap().pop().expect("the change is still open");
+    assert_eq!((second.answer, second.approvals), (Answer::Open, 1));
+    assert_ne!(second.code, first.code);
+    world.approve_all(&[2, 3]);
+    world.run();
+    assert!(world.done(OWNER, change));
+}
+
+#[test]
 fn a_device_that_was_added_and_removed_in_its_sleep_can_be_added_again() {
     let mut world = World::new(2);
     world.put(OWNER, "note", b"hello");

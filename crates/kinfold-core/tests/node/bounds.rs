@@ -100,6 +100,30 @@ fn a_recovery_cancels_a_compaction_that_still_waits() {
 }
 
 #[test]
+fn a_new_replica_takes_no_body_as_dropped_that_a_recovery_saved() {
+    let mut world = World::new(0);
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    world.put(OWNER, "photo", b"overwritten by a thief");
+    world.run();
+    world.propose(OWNER, Operation::Compact);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    // Guardian 6 misses the recovery. Whatever it drops, it looks like a peer that lies.
+    world.only(&[2, 3, 4]);
+    world.recover(NEW, &[2, 3, 4]);
+    world.only(&[2, 3, 4, NEW]);
+    pass_days(&mut world, GRACE_S + 10, &[5, 6]);
+    world.only(&[2, 6]);
+    world.peers[NEW].disk.wipe();
+    world.restart(NEW);
+    world.only(&[NEW, 6]);
+    world.only(&[NEW, 2, 3, 4, 6]);
+    let history = world.get(NEW, "photo", Scope::History).unwrap();
+    assert!(history == [b"overwritten by a thief".to_vec(), bytes(1, 200_000)]);
+}
+
+#[test]
 fn a_guardian_that_resigns_keeps_the_data_through_its_notice() {
     let mut world = World::new(2);
     let journal = world.journal;

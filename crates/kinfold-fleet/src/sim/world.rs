@@ -390,7 +390,7 @@ impl<W: Weather> World<W> {
         for output in outputs {
             match output {
                 Output::Event(kinfold_core::Event::Halted(_)) => {
-                    let why = "it saw a guardian sign two closings for one epoch";
+                    let why = "it saw two commits on one prior state";
                     self.reports.push((id, Report::Broken(why.into())));
                 }
                 Output::Event(event) => {

@@ -39,15 +39,23 @@ fn naming_a_requests_key_as_a_phone_does_not_use_it_up() {
 }
 
 #[test]
-fn a_yes_is_spent_once_its_proposal_has_won() {
+fn a_yes_fits_no_other_deal_or_compaction_and_no_later_state() {
     let people = People::new(1);
     let Genesis { circle, deal, .. } = people.genesis.clone();
-    let compaction = Compaction { after_s: 0, logs: Vec::new() };
-    for change in [Change::Deal { circle, deal, heads: Vec::new() }, Change::Compact(compaction)] {
+    let dealing = |deal| Change::Deal { circle: circle.clone(), deal, heads: Vec::new() };
+    let junk = Deal { wrapped: vec![0; 64], ..deal.clone() };
+    let (_, head) = people.run(0, None, &[], &[1]);
+    for (honest, stolen) in
+        [(dealing(deal), dealing(junk)), (compaction(Vec::new()), compaction(vec![head]))]
+    {
         let mut replica = people.replica();
-        commit(&people, &mut replica, change.clone(), &[]);
-        let (_, again) = people.propose(&replica.journal.epoch, change);
-        assert_eq!(replica.statement(&again), Verdict::Refused);
+        let question = |replica: &Replica, change: &Change| {
+            people.propose(&replica.journal.epoch, change.clone()).0.question().unwrap()
+        };
+        let approved = question(&replica, &honest);
+        assert_ne!(question(&replica, &stolen), approved);
+        commit(&people, &mut replica, Change::Rotate, &[]);
+        assert_ne!(question(&replica, &honest), approved);
     }
 }
 
@@ -82,6 +90,65 @@ fn a_guardian_that_was_replaced_cannot_stop_the_journal_but_a_second_commit_does
     let second = other.journal.beginning(&mut other.rows, 1).unwrap();
     let verdict = replica.journal.offer_beginning(&mut replica.rows, 1, &second, || 1);
     assert!(verdict == Ok(Verdict::Refused) && replica.journal.root.halted);
+}
+
+#[test]
+fn a_replaced_guardian_cannot_stop_a_replica_that_is_far_behind() {
+    let people = People::new(1);
+    let (mut ahead, mut behind) = (people.replica(), people.replica());
+    let (epoch, Genesis { mut circle, deal, .. }) =
+        (ahead.journal.epoch.clone(), people.genesis.clone());
+    circle.guardians[2] = seat(&secret(9));
+    commit(&people, &mut ahead, Change::Deal { circle, deal, heads: Vec::new() }, &[]);
+    for change in [Change::Rotate, Change::RemoveDevice(epoch.devices[1].seat.key)] {
+        let (rival, _) = people.propose(&epoch, change);
+        assert_eq!(behind.statement(&people.closing(2, &epoch, &rival, &[])), Verdict::Stored);
+    }
+    let won = ahead.journal.beginning(&mut ahead.rows, 1).unwrap();
+    let verdict = behind.journal.offer_beginning(&mut behind.rows, 1, &won, || 1);
+    assert_eq!((verdict, behind.journal.root.halted), (Ok(Verdict::Stored), false));
+    assert!(behind.journal.take_over(&mut behind.rows, 1).unwrap().is_some());
+}
+
+#[test]
+fn a_guardian_with_two_closings_counts_as_failed_and_only_two_quorums_stop_the_journal() {
+    let people = People::new(1);
+    let epoch = people.genesis.begin().unwrap();
+    let removal = |device: usize| Change::RemoveDevice(epoch.devices[device].seat.key);
+    let [first, second, third] =
+        [Change::Rotate, removal(1), removal(2)].map(|change| people.propose(&epoch, change));
+    let closing = |guardian, (proposal, _): &(Proposal, Statement)| {
+        people.closing(guardian, &epoch, proposal, &[])
+    };
+    let lied_to = || {
+        let mut replica = people.replica();
+        let lies = [closing(2, &first), closing(2, &third)];
+        for statement in [&first.1, &second.1, &closing(0, &first)].into_iter().chain(&lies) {
+            assert_eq!(replica.statement(statement), Verdict::Stored);
+        }
+        replica.statement(&closing(1, &first));
+        assert_eq!((replica.journal.epoch.number, replica.journal.root.halted), (0, false));
+        replica
+    };
+
+    let mut replica = lied_to();
+    // As 0.1.0 left it.
+    replica.journal.root.halted = true;
+    replica.journal.review_halt(&mut replica.rows).unwrap();
+    replica.statement(&closing(3, &first));
+    assert_eq!((replica.journal.epoch.number, replica.journal.root.halted), (1, false));
+    let guardians = epoch.circle.guardians.iter();
+    let liars = guardians.map(|seat| replica.journal.is_liar(&mut replica.rows, seat.key).unwrap());
+    assert_eq!(Vec::from_iter(liars), [false, false, true, false, false]);
+
+    let mut replica = lied_to();
+    for guardian in [3, 4, 2] {
+        assert!(!replica.journal.root.halted);
+        replica.statement(&closing(guardian, &second));
+    }
+    assert_eq!((replica.journal.epoch.number, replica.journal.root.halted), (0, true));
+    replica.journal.review_halt(&mut replica.rows).unwrap();
+    assert!(replica.journal.root.halted);
 }
 
 #[test]
@@ -247,6 +314,12 @@ fn an_early_receipt_counts_for_nothing_through_a_device_that_its_epoch_lacks() {
         }
     }
     assert_eq!(old.digests(), new.digests());
+}
+
+/// A compaction of the bodies of `heads`.
+fn compaction(heads: Vec<Head>) -> Change {
+    let logs = heads.into_iter().map(|head| (head, vec![Span { first: head.seq, count: 1 }]));
+    Change::Compact(Compaction { after_s: u64::MAX, logs: logs.collect() })
 }
 
 fn secret(byte: u8) -> SigningSecret {

@@ -99,17 +99,6 @@ fn a_genesis_or_commit_needs_its_own_proof() {
 }
 
 #[test]
-fn two_closings_of_one_guardian_stop_the_journal() {
-    let people = People::new(1);
-    let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
-    commit(&people, &mut replica, Change::Rotate, &[]);
-    let (rival, _) = people.propose(&epoch, Change::RemoveDevice(epoch.devices[1].seat.key));
-    assert!(!replica.journal.root.halted);
-    replica.statement(&people.closing(2, &epoch, &rival, &[]));
-    assert!(replica.journal.root.halted);
-}
-
-#[test]
 fn receipts_from_after_its_removal_do_not_acknowledge_a_devices_write() {
     let people = People::new(1);
     let (mut replica, (run, head)) = (people.replica(), people.run(1, None, &[], &[1]));

@@ -32,19 +32,17 @@ impl Node {
             _ => (Vec::new(), Vote::NONE),
         };
         let (mut approved, mut vote) = before.clone();
-        let unasked = self.may_approve_unasked(journal);
-        approve(journal, &poll, &record.guardian.answers, unasked, &mut approved);
+        let (unasked, wall_s) = (self.may_approve_unasked(journal), self.now.wall_s);
+        approve(journal, &poll, &record.guardian.answers, unasked, wall_s, &mut approved);
         poll.approvers.extend(approved.iter().map(|id| (*id, seat)));
 
         let others: Vec<_> =
             poll.votes.iter().filter(|(by, _)| *by != seat).map(|(_, vote)| *vote).collect();
-        let closed: Vec<_> =
-            poll.closings.iter().filter_map(Statement::closing).map(|c| c.proposal).collect();
         let decision = vote.step(Known {
             threshold: journal.epoch.quorum(),
             others: &others,
             eligible: &poll.eligible(journal),
-            closed: &closed,
+            closed: &poll.closed(),
             approved: poll.approvers.iter().filter(|(_, by)| *by == seat).map(|(id, _)| *id).max(),
         });
         if (&approved, vote) != (&before.0, before.1) {
@@ -137,6 +135,7 @@ fn approve(
     poll: &Poll,
     answers: &[(crate::Hash, bool)],
     unasked: bool,
+    wall_s: u64,
     approved: &mut Vec<ProposalId>,
 ) {
     let eligible = poll.eligible(journal);
@@ -144,6 +143,11 @@ fn approve(
         return;
     }
     for (id, proposal) in poll.proposals.iter().rev().filter(|(id, _)| !id.recovery) {
+        if let Some(Change::Release(epoch)) = proposal.change()
+            && journal.releasable(wall_s).all(|due| due != *epoch)
+        {
+            continue;
+        }
         let wanted = match proposal.question() {
             Some(question) => answers.contains(&(question, true)),
             // Half of the quota is kept for what people approve.

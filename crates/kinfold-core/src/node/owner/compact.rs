@@ -1,14 +1,15 @@
-//! Choosing the bodies that a compaction may drop (R17).
+//! Choosing the bodies that a compaction may drop, and asking for their release (R17).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::index::{Write, key_of, older_key};
 use crate::journal::{Journal, Place};
-use crate::limits::GRACE_S;
 use crate::node::Node;
-use crate::proposal::{Compaction, Span};
+use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
+use crate::roster::Device;
 use crate::rows::Table;
+use crate::statement::Body;
 use crate::{Lane, Result};
 
 /// Keeps a compaction within the size of a proposal. The rest of the bodies stay.
@@ -59,7 +60,21 @@ impl Node {
             room -= spans.len();
             logs.push((journal.head_at(&mut self.rows, place)?, spans));
         }
-        Ok(Compaction { after_s: self.now.wall_s + GRACE_S, logs })
+        Ok(Compaction { after_s: Compaction::ON_RELEASE, logs })
+    }
+
+    /// Proposes the release of a compaction whose 30 days are over. It gives way to any change that
+    /// is open, whose yeses it would void.
+    pub(super) fn propose_release(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
+        let Some(epoch) = journal.releasable(self.now.wall_s).next() else { return Ok(()) };
+        let poll = journal.poll(&mut self.rows)?;
+        if self.keeper.own().open.is_empty() && poll.proposals.keys().all(|id| id.recovery) {
+            let proposer = device.seat.key;
+            let motion = Motion::Change { proposer, nonce: 0, change: Change::Release(epoch) };
+            let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
+            self.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal))?;
+        }
+        Ok(())
     }
 
     /// The last settled fact of this device's bulk log, if no more values can come for its chunks.

@@ -48,6 +48,7 @@ impl Node {
                 self.note_wards(journal)?;
                 if may_sign {
                     self.challenge_when_due(journal)?;
+                    self.propose_release(journal, &device)?;
                 }
             }
         }

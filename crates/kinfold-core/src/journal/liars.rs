@@ -1,0 +1,76 @@
+//! What follows when a guardian closes one epoch for two proposals (R9).
+//!
+//! It counts as failed. Only a second commit stops the journal.
+
+use super::{Journal, News};
+use crate::proposal::ProposalId;
+use crate::rows::{RowKey, Rows, Table};
+use crate::statement::{Kind, Section, Statement};
+use crate::{Result, SeatKey};
+
+impl Journal {
+    /// Whether `guardian` is known to have closed some epoch for two proposals.
+    pub fn is_liar(&self, rows: &mut Rows, guardian: SeatKey) -> Result<bool> {
+        Ok(rows.get::<()>(&self.liar_key(guardian))?.is_some())
+    }
+
+    /// Lets a journal go on that 0.1.0 stopped for two closings alone.
+    pub fn review_halt(&mut self, rows: &mut Rows) -> Result<()> {
+        if std::mem::take(&mut self.root.halted) {
+            self.dirty = true;
+            (0..self.root.chain).try_for_each(|number| self.judge_closings(rows, number))?;
+        }
+        Ok(())
+    }
+
+    /// Notes who closed epoch `number` twice, and stops the journal if two proposals have won it.
+    pub(super) fn judge_closings(&mut self, rows: &mut Rows, number: u64) -> Result<()> {
+        let closings = self.statements(rows, Section::of(number), Kind::Closing)?;
+        for liar in liars(&closings) {
+            rows.put(&self.liar_key(liar), &())?;
+        }
+        let (mut won, quorum) = (Vec::new(), self.epoch_at(rows, number)?.quorum());
+        won.extend(proposals(&closings).filter(|id| support(&closings, *id) >= quorum));
+        if !won.is_empty() && number < self.epoch.number {
+            won.push(self.winner(rows, number)?.id());
+        }
+        if won.iter().any(|id| *id != won[0]) {
+            self.halt();
+        }
+        Ok(())
+    }
+
+    /// Two closings prove a lie. A further one is kept only if it could complete a commit, or a
+    /// liar could hide a second commit behind two that mean nothing.
+    pub(super) fn has_room_for_closing(&self, rows: &mut Rows, new: &Statement) -> Result<bool> {
+        let held = self.statements(rows, Section::of(new.epoch), Kind::Closing)?;
+        Ok(held.iter().filter(|closing| closing.author == new.author).count() < 2
+            || new.closing().is_some_and(|closing| support(&held, closing.proposal) > 0))
+    }
+
+    pub(super) fn halt(&mut self) {
+        if !std::mem::replace(&mut self.root.halted, true) {
+            self.news.push(News::Halted);
+            self.dirty = true;
+        }
+    }
+
+    fn liar_key(&self, guardian: SeatKey) -> RowKey {
+        self.key(Table::Liar).bytes(&guardian.0)
+    }
+}
+
+/// The guardians with more than one of `closings`, which are all of one epoch.
+pub(super) fn liars(closings: &[Statement]) -> Vec<SeatKey> {
+    let authors = || closings.iter().map(|closing| closing.author);
+    authors().filter(|one| authors().filter(|other| other == one).count() > 1).collect()
+}
+
+/// How many of `closings` are for `proposal`.
+pub(super) fn support(closings: &[Statement], proposal: ProposalId) -> usize {
+    proposals(closings).filter(|id| *id == proposal).count()
+}
+
+pub(super) fn proposals(closings: &[Statement]) -> impl Iterator<Item = ProposalId> {
+    closings.iter().filter_map(Statement::closing).map(|closing| closing.proposal)
+}
