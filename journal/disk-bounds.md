@@ -40,5 +40,6 @@ Whatever is refused past a bound, someone can get refused by filling it. So the 
 - **On a relay nothing tells a real recovery from one by a made-up identity,** whose maker has all
   the keys. Enough of those fill any reserve. So the relay has a hard total, and says `full` to
   readers too. Otherwise a phone with nothing to upload would trust a mailbox that had stopped.
-- A phone's reserve of a quarter is 4 GiB by default, which is more than one journal can take.
+- A phone's reserve of a quarter is 4 GiB by default, which is more than five guardians' different junk by
+  weight. The worst case in rows is larger: see [room-for-recovery.md](room-for-recovery.md).
   One friend cannot use it up for the others.

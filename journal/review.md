@@ -57,11 +57,10 @@ After the fixes, seeds 0 to 4,999 pass under the restored checks.
 ## What is left
 
 The review also argued for faults that it did not reproduce. These have since been reproduced and
-fixed: [a yes that fitted a thief's deal](one-yes-one-deal.md),
+fixed: [a thief who used up the logs](room-for-recovery.md), [a yes that fitted a thief's deal](one-yes-one-deal.md),
 [a cancelled compaction](release.md), and [a journal stopped by one liar](two-closings.md).
 [guarantees.md](../docs/guarantees.md) states each of the rest.
 
-- A thief with altered software and a hundred commits or more can use up the branches or the reserve.
-  With one lying guardian it is quick. The cure is to let a recovery discard branches that no quorum
-  of closings names, which changes R2 and needs a model check.
+- A thief together with a lying holder or relay can still fill each guardian's reserve with different
+  facts. [room-for-recovery.md](room-for-recovery.md) says what a cure needs.
 - No simulated phone lies. Both of the worst faults needed one that does.

@@ -30,10 +30,15 @@ pub const DEVICES_MAX: usize = 8;
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
 pub const SEAT_BRANCHES_MAX: usize = 32;
-/// Past this many branches in a journal, each seat may have only one for each lane.
-pub const JOURNAL_BRANCHES_FULL: usize = 96;
-/// The most heads in one message or statement, and so the most branches in a journal's life.
-pub const HEADS_MAX: usize = 768;
+/// The replicas that may each take different facts and pass them on: the holders and two relays.
+pub const SOURCES_MAX: usize = HOLDERS_MAX + 2;
+/// The most branches of one generation's seats, of which devices start three quarters. It shrinks
+/// as [`BRANCHES_MAX`] is used up. Further ones are taken only if a closing names them.
+pub const GENERATION_BRANCHES_MAX: usize = 64;
+/// The most branches in a journal's life. A base that names them all for 7 guardians still fits.
+pub const BRANCHES_MAX: usize = 2 * SOURCES_MAX * GENERATION_BRANCHES_MAX;
+/// The most heads in one message or statement.
+pub const HEADS_MAX: usize = BRANCHES_MAX;
 /// The most heads that a node remembers a peer to have offered. It compares again for the rest.
 pub const OFFERED_HEADS_MAX: usize = 16;
 /// The most journals open on one link. A further one is answered `busy`.
@@ -66,8 +71,6 @@ pub const REQUESTS_MAX: usize = 16;
 pub const OPERATIONS_MAX: usize = 16;
 /// The operations that need no yes which each generation may have, however full its chain is.
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
-/// How many times `journal_bytes_max` the rows of a journal's facts may take, with the reserve.
-pub const FACT_QUOTAS_MAX: u64 = HOLDERS_MAX as u64 + 3;
 /// How long leavers keep data, and compacted bodies stay: 30 days.
 pub const GRACE_S: u64 = 30 * 24 * 3600;
 
@@ -131,6 +134,11 @@ impl Limits {
             transfers_max: 16_384,
             ..Self::phone()
         }
+    }
+
+    /// What the devices since a recovery may save even if earlier ones have filled the quota.
+    pub fn recovery_bytes_max(&self) -> u64 {
+        self.journal_bytes_max / 4
     }
 
     /// `total_bytes_max`, and the reserve beyond it.

@@ -219,6 +219,9 @@ impl Journal {
             let tenure = Tenure { key: device.seat.key, joined: device.joined, left: Some(number) };
             rows.put(&self.key(Table::Tenure).number(device.number.into()), &tenure)?;
         }
+        if proposal.change().is_none() {
+            self.root.room.begin_recovery(number);
+        }
         self.note_compaction(proposal);
         self.turn_over(rows)?;
         self.settle_current(rows)

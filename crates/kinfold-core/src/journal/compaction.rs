@@ -134,6 +134,7 @@ impl Journal {
                         seq = seq.max(at + 1);
                         if includes(spans, at) && !self.root.mailbox.pruned.has(place) {
                             self.root.bytes -= body.bytes().len() as u64;
+                            self.root.room.refund(body.bytes().len() as u64);
                             *body = FactBody::Dropped(body.hash());
                         }
                     }

@@ -16,7 +16,7 @@ pub(crate) struct Branch {
     pub start: u64,
     /// The branch that holds that position.
     pub parent: Option<usize>,
-    /// The lineage of its facts from `lineage_from` to the tip.
+    /// The lineage of its facts from `lineage_from` to the tip. `based` always holds for the tip.
     pub lineage: Lineage,
     pub lineage_from: u64,
 }

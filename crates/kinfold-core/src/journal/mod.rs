@@ -11,6 +11,7 @@ mod logs;
 mod mailbox;
 mod poll;
 mod rebuild;
+mod room;
 mod runs;
 mod settle;
 mod size;
@@ -25,7 +26,7 @@ pub(crate) use self::cut::{Cut, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::Kept;
-pub(crate) use self::runs::Admission;
+pub(crate) use self::room::{Admission, Room, Starter};
 use crate::fact::Run;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
@@ -79,6 +80,7 @@ pub(crate) struct Root {
     pub mailbox: mailbox::Mailbox,
     /// What the rows of the facts take.
     pub fact_bytes: u64,
+    pub room: Room,
 }
 
 /// How far a phone has come with work that it can do again after losing its data folder.
@@ -195,7 +197,14 @@ impl Journal {
         let (root, epoch) = (&self.root, &self.epoch);
         let lineages = root.branches.iter().map(|branch| &branch.lineage.ancestors);
         let mut cuts = lineages.chain(&root.covers).chain([&root.settled, &root.local.indexed]);
-        let counts = [root.bytes, root.fact_bytes, root.chain_bytes, root.waiting, root.local.keys];
+        let counts = [
+            root.bytes,
+            root.fact_bytes,
+            root.chain_bytes,
+            root.waiting,
+            root.local.keys,
+            root.room.recoveries,
+        ];
         cuts.all(|cut| self.contains(cut))
             && self.branches().all(|(tip, branch)| {
                 (branch.start.saturating_add(1)..u64::MAX / 2).contains(&tip.seq)

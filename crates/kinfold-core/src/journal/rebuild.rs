@@ -68,13 +68,13 @@ impl Journal {
             cursors.insert(cursors.len(), (key, from.clone()));
         }
         // A branch waits at a run whose parents are in another, until no branch moves.
-        let mut moved = true;
+        let (mut moved, terms) = (true, Admission { owed: true, ..Admission::UNLIMITED });
         while std::mem::take(&mut moved) {
             for (from, to) in cursors.values_mut() {
                 while let Some((key, Segment { run, .. })) = rows.scan(from, to, 1)?.pop()
                     && run.is_well_formed()
                     && let ids = run.ids(self.id)
-                    && self.offer_run(rows, run, ids, Admission::UNLIMITED)? == Verdict::Stored
+                    && self.offer_run(rows, run, ids, terms)? == Verdict::Stored
                 {
                     (*from, moved) = (key.next(), true);
                     self.news.clear();

@@ -1,30 +1,17 @@
 //! Taking runs of facts in, and choosing the next run for a peer.
 
 use super::logs::{Lineage, SegmentIndex};
-use super::{Branch, Cut, Journal, News, Place, Segment, Verdict};
+use super::room::Offer;
+use super::{Admission, Branch, Cut, Journal, News, Place, Segment, Verdict};
 use crate::fact::{Base, Run};
-use crate::limits::{HEADS_MAX, JOURNAL_BRANCHES_FULL, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::STATEMENT_BYTES_MAX;
 use crate::rows::Rows;
 use crate::statement::Statement;
 use crate::{FactId, Head, Lane, Result};
 
-/// The terms on which a replica takes facts.
-#[derive(Clone, Copy)]
-pub(crate) struct Admission {
-    /// What the quotas have left.
-    pub room_bytes: u64,
-    /// What the reserve for take-overs and bases has left (R16).
-    pub reserve_bytes: u64,
-    /// Whether the sender is a holder or a relay, which took these facts within bounds of its own.
-    /// A stolen device has no end of forks, and nothing shows which one a closing waits for.
-    pub from_holder: bool,
-    pub wall_s: u64,
-}
-
-impl Admission {
-    pub const UNLIMITED: Self =
-        Self { room_bytes: u64::MAX, reserve_bytes: u64::MAX, from_holder: true, wall_s: u64::MAX };
-}
+/// Past this many branches, only the one that grew last keeps its lineage in the summary, which
+/// would otherwise grow with their square.
+const LINEAGES_KEPT_MAX: usize = 128;
 
 impl Journal {
     /// Checks and stores a run from a peer. `ids` are its facts' hashes.
@@ -64,18 +51,12 @@ impl Journal {
         let Some(lineage) = self.lineage_of(rows, &run, after)? else {
             return Ok(Verdict::NeedsFacts);
         };
-        let weight_bytes = run.weight_bytes();
-        let crowded = !self.is_tip(after) && !self.has_room_for_branch(log.seat);
-        if weight_bytes > terms.room_bytes || crowded {
-            let new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
-            let reserved = (new_base && !crowded)
-                || (terms.from_holder && self.is_awaited(rows, log, run.first)?);
-            let fits = self.is_tip(after) || self.root.branches.len() < HEADS_MAX;
-            if !reserved || !fits || weight_bytes > terms.reserve_bytes {
-                return Ok(Verdict::Full);
-            }
-        }
-        if weight_bytes > STATEMENT_BYTES_MAX as u64
+        let is_new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
+        let offer = Offer { tenure, starts_branch: !self.is_tip(after), is_new_base };
+        let Some(room) = self.room_after(rows, &run, offer, terms)? else {
+            return Ok(Verdict::Full);
+        };
+        if run.weight_bytes() > STATEMENT_BYTES_MAX as u64
             || !run.signature.verify(&tenure.key.0, &last.digest(self.id))
             || !self.may_lack_bodies(rows, &run, terms.wall_s)?
         {
@@ -89,6 +70,7 @@ impl Journal {
                 return Ok(Verdict::Refused);
             }
         }
+        self.root.room = room;
         self.append(rows, run, ids, after, lineage)?;
         Ok(Verdict::Stored)
     }
@@ -133,9 +115,13 @@ impl Journal {
                 self.root.branches.len() - 1
             }
         };
+        let forgets = self.root.branches.len() > LINEAGES_KEPT_MAX;
+        for held in self.root.branches.iter_mut().take_while(|_| forgets) {
+            (held.lineage.ancestors, held.lineage_from) = (Cut::default(), u64::MAX);
+        }
         let held = &mut self.root.branches[branch];
         held.tip = tip;
-        if run.names_others() {
+        if run.names_others() || forgets {
             (held.lineage, held.lineage_from) = (lineage.clone(), run.first);
         }
         self.root.bytes += run.weight_bytes();
@@ -160,7 +146,12 @@ impl Journal {
         let lacking = self.branches().filter(|(tip, _)| !theirs.has(*tip));
         let mut lacking: Vec<_> = lacking.map(|(tip, b)| (b.tip.log.lane, b.start, tip)).collect();
         lacking.retain(|(lane, ..)| bulk || *lane == Lane::Main);
-        lacking.sort_by_key(|(lane, ..)| *lane);
+        // What a removed device left unsettled goes last: a peer that is full stops at it.
+        lacking.sort_by_key(|(lane, start, tip)| {
+            let next = Place { seq: theirs.get(tip.branch).max(*start) + 1, ..*tip };
+            let live = self.epoch.has_device(self.root.branches[tip.branch].tip.log.seat);
+            (!live && !self.root.settled.has(next), *lane)
+        });
         for (_, start, tip) in lacking {
             let seq = theirs.get(tip.branch).max(start) + 1;
             let Segment { index, mut run } = self.run_from(rows, Place { seq, ..tip })?;
@@ -207,15 +198,6 @@ impl Journal {
             }
         }
         Ok(parents)
-    }
-
-    pub fn has_room_for_branch(&self, seat: u32) -> bool {
-        let most = match self.root.branches.len() {
-            ..JOURNAL_BRANCHES_FULL => SEAT_BRANCHES_MAX,
-            JOURNAL_BRANCHES_FULL..HEADS_MAX => 2,
-            _ => 0,
-        };
-        self.branches().filter(|(_, branch)| branch.tip.log.seat == seat).count() < most
     }
 
     /// The latest epoch that a fact of a current device is, or follows, a base for.

@@ -1,7 +1,7 @@
 //! Bringing a store that an earlier release wrote up to this one's layout.
 
 use super::Node;
-use crate::journal::Journal;
+use crate::journal::{Journal, Room};
 use crate::rows::{RowKey, Table};
 use crate::{JournalId, Result};
 
@@ -14,7 +14,7 @@ impl Node {
         self.totals.bytes = 0;
         while let Some((key, ())) = self.rows.scan(&from, &table.clone().end(), 1)?.pop() {
             let id = key.after(&table).try_into().map_err(|_| crate::rows::missing())?;
-            self.rows.append(&key, &0u64)?;
+            self.rows.append(&key, &(0u64, Room::default()))?;
             Journal::move_roster(&mut self.rows, JournalId(id))?;
             let mut journal = Journal::load(&mut self.rows, JournalId(id))?;
             journal.review_halt(&mut self.rows)?;

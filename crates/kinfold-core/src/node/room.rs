@@ -7,34 +7,51 @@
 //! | Up to | Facts of a journal | Its chain | All journals |
 //! | --- | --- | --- | --- |
 //! | First step | New facts | Approvals that need no yes | New facts and new journals |
-//! | Second step | | Old statements, unapproved proposals | Facts that closings name |
+//! | Second step | Bases, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
 //! | The bound | Facts that closings name | The rest | Commits and statements |
 
 use super::Node;
 use crate::Result;
-use crate::journal::Journal;
-use crate::limits::{FACT_QUOTAS_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX};
+use crate::journal::{Admission, Journal};
+use crate::limits::{GENERATION_OPERATIONS_MIN, SOURCES_MAX, STATEMENT_BYTES_MAX};
 use crate::statement::{Body, Statement};
 
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
 const ROW_QUOTAS: u64 = 4;
 
 impl Node {
-    /// The weight of new facts that the journal can take.
-    pub(super) fn fact_room_bytes(&self, journal: &Journal) -> u64 {
+    /// The terms on which the journal takes facts from a device.
+    pub(super) fn fact_terms(&self, journal: &Journal) -> Admission {
+        let (limits, total_room_bytes) = (&self.config.limits, self.total_room_bytes());
+        let quota_bytes = limits.journal_bytes_max;
+        let left = |weight_bytes: u64, row_bytes: u64| {
+            let rows_left = row_bytes.saturating_sub(journal.size(&self.rows).fact_bytes);
+            weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
+        };
         // Holders allow a little more than devices write, so that deletes always fit.
-        let quota_bytes = self.config.limits.journal_bytes_max;
-        let weight_bytes = quota_bytes.saturating_add(quota_bytes / 8);
-        self.facts_left(journal, weight_bytes, ROW_QUOTAS).min(self.total_room_bytes())
-    }
-
-    /// The weight that it can take of bases, and of facts that closings name. Each holder may have
-    /// a different branch.
-    pub(super) fn reserve_bytes(&self, journal: &Journal) -> u64 {
-        let limits = &self.config.limits;
-        let weight_bytes = limits.journal_bytes_max.saturating_mul(HOLDERS_MAX as u64 + 2);
-        let total_bytes = limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8);
-        self.facts_left(journal, weight_bytes, FACT_QUOTAS_MAX).min(self.total_left(total_bytes))
+        let [weight_bytes, recovery_bytes] = [quota_bytes, limits.recovery_bytes_max()]
+            .map(|bytes| bytes.saturating_add(quota_bytes / 8));
+        let base_bytes = quota_bytes.min(STATEMENT_BYTES_MAX as u64);
+        // The reserve holds all that each source may have taken on a device's word.
+        let beyond_bytes = (recovery_bytes.saturating_add(base_bytes))
+            .saturating_mul(journal.root.room.recoveries)
+            .saturating_add(base_bytes);
+        let all =
+            |bytes: u64| bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64);
+        let disk_bytes =
+            self.total_left(limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
+        Admission {
+            room_bytes: left(weight_bytes, quota_bytes.saturating_mul(ROW_QUOTAS))
+                .min(total_room_bytes),
+            reserve_bytes: left(all(weight_bytes), all(quota_bytes).saturating_mul(ROW_QUOTAS))
+                .min(disk_bytes),
+            recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
+            base_bytes,
+            disk_bytes,
+            from_holder: false,
+            owed: false,
+            wall_s: self.now.wall_s,
+        }
     }
 
     pub(super) fn total_room_bytes(&self) -> u64 {
@@ -80,12 +97,6 @@ impl Node {
 
     fn is_chain_under(&self, journal: &Journal, quarters: u64) -> bool {
         journal.size(&self.rows).chain_bytes < self.config.limits.chain_bytes_max / 4 * quarters
-    }
-
-    fn facts_left(&self, journal: &Journal, weight_bytes: u64, row_quotas: u64) -> u64 {
-        let row_bytes = self.config.limits.journal_bytes_max.saturating_mul(row_quotas);
-        let rows_left = row_bytes.saturating_sub(journal.size(&self.rows).fact_bytes);
-        weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
     }
 
     fn total_left(&self, most_bytes: u64) -> u64 {

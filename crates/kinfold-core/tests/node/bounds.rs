@@ -37,6 +37,38 @@ fn a_thief_who_removes_the_others_rotates_and_fills_the_quota_cannot_stop_a_reco
         }
         assert!(world.done(NEW, recovery), "{:?}", world.operation(NEW, recovery));
         assert_eq!(world.settled(NEW, "diary"), [b"mine"]);
+
+        // The quota is still full of junk, but a recovery has a quarter of one for itself.
+        world.call(NEW, |node| node.delete(&"junk".into())).unwrap();
+        let saves = [0, 1, 2, 3].map(|n| world.put(NEW, "photo", &bytes(n, 60_000)));
+        world.run();
+        assert!(world.acked(NEW, saves[3]));
+        let refused = world.call(NEW, |node| node.put(&"photo".into(), &bytes(4, 60_000)));
+        assert!(matches!(refused, Err(Error::Full { .. })));
+    }
+}
+
+#[test]
+fn a_generation_that_has_used_up_its_logs_seats_no_device_and_the_next_one_does() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, 2, 3, 4]);
+    let replace_key = |world: &mut World| {
+        let save = world.put(OWNER, "note", b"kept");
+        let id = world.propose(OWNER, Operation::ReplaceKey);
+        world.run();
+        assert!(world.acked(OWNER, save));
+        world.operation(OWNER, id)
+    };
+    let states = Vec::from_iter((0..48).map(|_| replace_key(&mut world)));
+    assert!(matches!(states[46], OperationState::Done(_)));
+    assert!(matches!(&states[47], OperationState::Refused(why) if why.contains("guardian change")));
+
+    crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    for _ in 0..2 {
+        assert!(matches!(replace_key(&mut world), OperationState::Done(_)));
     }
 }
 

@@ -3,6 +3,7 @@
 mod liars;
 mod merge;
 mod refusals;
+mod thefts;
 
 use super::{Admission, Journal, Verdict};
 use crate::chain::{Beginning, COMMIT_NAMESPACE};

@@ -1,6 +1,6 @@
 //! A device's operations, from the queue to done or refused (R9, R12).
 
-use crate::journal::{Journal, Poll};
+use crate::journal::{Journal, Poll, Starter};
 use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
@@ -301,7 +301,15 @@ impl Node {
         check(journal, intent).map_err(Error::Invalid)?;
         Ok(match intent {
             Intent::Rotate | Intent::Withdraw(_) => Some(Change::Rotate),
-            Intent::SeatDevice(seat, consent) => Some(Change::SeatDevice(seat.clone(), *consent)),
+            Intent::SeatDevice(seat, consent) => {
+                let next = journal.epoch.devices_seated;
+                if !journal.has_room_for_branch(&mut self.rows, next, Starter::Here)? {
+                    let why = "a new seat could start no log: that takes a guardian change first, \
+                               which may keep the same guardians";
+                    return Err(Error::Invalid(why.into()));
+                }
+                Some(Change::SeatDevice(seat.clone(), *consent))
+            }
             Intent::RemoveDevice(phone) => {
                 let mut seats = journal.epoch.devices.iter().map(|device| &device.seat);
                 seats.find(|seat| seat.phone() == *phone).map(|seat| Change::RemoveDevice(seat.key))

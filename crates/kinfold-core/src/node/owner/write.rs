@@ -1,5 +1,6 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::body::{Envelope, Mutation, Value};
@@ -7,7 +8,7 @@ use super::index::{RESERVED, check_key};
 use crate::crypto::Signature;
 use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::ids::encode;
-use crate::journal::{Journal, Lineage, Place};
+use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
 use crate::node::record::advance;
@@ -54,7 +55,9 @@ impl Node {
     /// length is known, because the chunks of an upload that fails still count against the quota.
     pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
         check_length(bytes)?;
-        self.with_unsealed(self.own()?, |node, journal| node.check_room(journal, bytes, 0))
+        self.with_unsealed(self.own()?, |node, journal| {
+            node.check_room(journal, bytes, 0).map(drop)
+        })
     }
 
     /// Deletes the values of `key` that this device holds. A concurrent put survives.
@@ -193,7 +196,7 @@ impl Node {
         let device = self.writer(journal)?;
         let key_number = journal.root.local.newest_key.ok_or(Error::Busy(Busy::Keys))?;
         let key = self.data_key(journal, key_number)?.ok_or_else(missing)?;
-        self.check_room(journal, plain.len() as u64, slack_bytes)?;
+        journal.root.room = self.check_room(journal, plain.len() as u64, slack_bytes)?;
         let (id, envelope) = (journal.id, Envelope { key_number, chunk });
         self.append(journal, &device, lane, parents, None, |log, seq| {
             envelope.close(&key, id, log, seq, plain)
@@ -211,13 +214,16 @@ impl Node {
         }
     }
 
-    fn check_room(&self, journal: &Journal, bytes: u64, slack_bytes: u64) -> Result<()> {
+    /// The journal's room after a save of `bytes`.
+    fn check_room(&self, journal: &Journal, bytes: u64, slack_bytes: u64) -> Result<Room> {
         let used_bytes = journal.root.bytes + self.unsigned.as_ref().map_or(0, |u| u.weight_bytes);
-        let quota_bytes = self.config.limits.journal_bytes_max;
-        if used_bytes + bytes + FACT_OVERHEAD_BYTES > quota_bytes.saturating_add(slack_bytes) {
-            return Err(Error::Full { used_bytes, quota_bytes });
+        let (limits, weight_bytes) = (&self.config.limits, bytes + FACT_OVERHEAD_BYTES);
+        let quota_bytes = limits.journal_bytes_max;
+        if used_bytes + weight_bytes <= quota_bytes.saturating_add(slack_bytes) {
+            return Ok(journal.root.room);
         }
-        Ok(())
+        let room = journal.room_after_save(weight_bytes, limits.recovery_bytes_max() + slack_bytes);
+        room.ok_or(Error::Full { used_bytes, quota_bytes })
     }
 
     /// What this phone wrote from seats that it gave up for a new one. What it wrote before it was
@@ -277,13 +283,16 @@ impl Node {
                 .find(|(_, b)| b.tip.log == log)
                 .map(|(_, branch)| &branch.lineage),
         };
-        let mut parents = Vec::new();
+        // Only the last in each branch, or a base that names every closing's heads may not fit.
+        let mut parents = BTreeMap::new();
         for head in heads.into_iter().filter(|head| head.log != log) {
             let place = journal.find(&mut self.rows, &head)?.ok_or_else(missing)?;
-            if !known.is_some_and(|known| known.ancestors.has(place)) && !parents.contains(&head) {
-                parents.push(head);
+            if !known.is_some_and(|known| known.ancestors.has(place)) {
+                let last = parents.entry(place.branch).or_insert(head);
+                *last = head.max(*last);
             }
         }
+        let parents: Vec<Head> = parents.into_values().collect();
         let continues = |u: &Unsigned| u.run.log == log && u.run.has_room(u.weight_bytes, 1);
         let mut unsigned =
             match self.unsigned.take_if(|u| continues(u) && parents.is_empty() && base.is_none()) {
@@ -312,10 +321,9 @@ impl Node {
         base: Option<Base>,
     ) -> Result<Unsigned> {
         let tip = journal.branches().find(|(_, branch)| branch.tip.log == log);
-        if tip.is_none() && !journal.has_room_for_branch(log.seat) {
-            return Err(Error::Refused(
-                "this device has started too many logs: replace its key".into(),
-            ));
+        if tip.is_none() && !journal.has_room_for_branch(&mut self.rows, log.seat, Starter::Here)? {
+            let why = "this device can start no more logs: replace its key";
+            return Err(Error::Refused(why.into()));
         }
         let (first, previous) =
             tip.map_or((1, FactId::default()), |(_, b)| (b.tip.seq + 1, b.tip.fact));

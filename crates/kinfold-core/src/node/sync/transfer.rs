@@ -83,10 +83,7 @@ impl Node {
             let ids = run.ids(id);
             let last = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
             let mut terms = self.admission(journal, link);
-            if self.is_vouched_for(journal, &run) {
-                terms.room_bytes =
-                    terms.reserve_bytes.min(self.total_room_bytes()).max(terms.room_bytes);
-            }
+            terms.owed |= self.is_vouched_for(journal, &run);
             let verdict = journal.offer_run(&mut self.rows, run, ids, terms)?;
             match self.count(verdict) {
                 Verdict::Stored => progress = true,
@@ -282,20 +279,13 @@ impl Node {
     }
 
     pub(super) fn admission(&self, journal: &Journal, link: LinkId) -> Admission {
-        let (room_bytes, reserve_bytes) =
-            (self.fact_room_bytes(journal), self.reserve_bytes(journal));
         // A phone that is catching up has to take back all that it held, whatever came in since.
         let behind = self.keeper.records().get(&journal.id).is_some_and(|record| record.behind);
         let from_holder = self.net.links.get(&link).is_some_and(|link| {
             let mut holders = journal.epoch.circle.seats().chain(&journal.epoch.leavers);
             holders.any(|seat| seat.phone() == link.peer) || self.is_own_relay(link.peer)
         });
-        Admission {
-            room_bytes: if behind && from_holder { reserve_bytes } else { room_bytes },
-            reserve_bytes,
-            from_holder,
-            wall_s: self.now.wall_s,
-        }
+        Admission { from_holder, owed: behind, ..self.fact_terms(journal) }
     }
 
     /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that

@@ -1,0 +1,168 @@
+//! Which runs a replica has room for (R16).
+//!
+//! A thief can give each replica different facts, and a take-over needs them all. So what a replica
+//! takes on a device's word alone is bounded such that it can hold what all the others took too.
+//! Each generation has logs of its own, and each recovery bytes of its own, that no earlier seat
+//! can use.
+
+use serde::{Deserialize, Serialize};
+
+use super::Journal;
+use super::commits::Tenure;
+use crate::Result;
+use crate::fact::Run;
+use crate::limits::{BRANCHES_MAX, SEAT_BRANCHES_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX};
+use crate::rows::Rows;
+
+/// The reserve leaves this many branches for the generations to come.
+const BRANCHES_KEPT: usize = 16;
+
+/// The terms on which a replica takes facts.
+#[derive(Clone, Copy)]
+pub(crate) struct Admission {
+    /// What the quotas have left.
+    pub room_bytes: u64,
+    /// What the reserve for take-overs has left.
+    pub reserve_bytes: u64,
+    /// The size of a recovery's own room for saves.
+    pub recovery_bytes: u64,
+    /// The size of its room for bases. The seats before the first recovery have one too.
+    pub base_bytes: u64,
+    /// What the node has left for bases, over all journals.
+    pub disk_bytes: u64,
+    /// Whether the sender is a holder or a relay, which took these facts within bounds of its own.
+    /// A stolen device has no end of forks, and nothing shows which one a closing waits for.
+    pub from_holder: bool,
+    /// Whether this replica held the facts before, or a quorum's receipts wait for them.
+    pub owed: bool,
+    pub wall_s: u64,
+}
+
+/// What the seats since the last recovery have taken beyond the quota.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Room {
+    pub recoveries: u64,
+    /// The epoch that the last recovery began, or 0.
+    since: u64,
+    base_bytes: u64,
+    save_bytes: u64,
+}
+
+/// Who starts a branch.
+#[derive(Clone, Copy)]
+pub(crate) enum Starter {
+    /// This device. It stops sooner than holders do, so that they take the logs that all devices
+    /// start at once.
+    Here,
+    Peer,
+}
+
+/// What a run would be to its journal.
+#[derive(Clone, Copy)]
+pub(super) struct Offer {
+    pub tenure: Tenure,
+    pub starts_branch: bool,
+    pub is_new_base: bool,
+}
+
+impl Admission {
+    pub const UNLIMITED: Self = Self {
+        room_bytes: u64::MAX,
+        reserve_bytes: u64::MAX,
+        recovery_bytes: u64::MAX,
+        base_bytes: STATEMENT_BYTES_MAX as u64,
+        disk_bytes: u64::MAX,
+        from_holder: true,
+        owed: false,
+        wall_s: u64::MAX,
+    };
+}
+
+impl Room {
+    pub(super) fn begin_recovery(&mut self, epoch: u64) {
+        *self = Self { recoveries: self.recoveries + 1, since: epoch, ..Self::default() };
+    }
+
+    pub(super) fn refund(&mut self, bytes: u64) {
+        self.save_bytes = self.save_bytes.saturating_sub(bytes);
+    }
+}
+
+impl Journal {
+    /// The journal's room once it has taken `run`, if that fits.
+    pub(super) fn room_after(
+        &self,
+        rows: &mut Rows,
+        run: &Run,
+        offer: Offer,
+        terms: Admission,
+    ) -> Result<Option<Room>> {
+        let (room, weight_bytes) = (self.root.room, run.weight_bytes());
+        let crowded =
+            offer.starts_branch && !self.has_room_for_branch(rows, run.log.seat, Starter::Peer)?;
+        if !crowded && weight_bytes <= terms.room_bytes {
+            return Ok(Some(room));
+        }
+        if terms.from_holder
+            && weight_bytes <= terms.reserve_bytes
+            && (!crowded || self.root.branches.len() < BRANCHES_MAX - BRANCHES_KEPT)
+            && (terms.owed || self.is_awaited(rows, run.log, run.first)?)
+        {
+            return Ok(Some(room));
+        }
+        if crowded || offer.tenure.joined < room.since || weight_bytes > terms.disk_bytes {
+            return Ok(None);
+        }
+        let base_bytes = room.base_bytes.saturating_add(self.cost_bytes(weight_bytes));
+        if offer.is_new_base && base_bytes <= terms.base_bytes {
+            return Ok(Some(Room { base_bytes, ..room }));
+        }
+        Ok(self.room_after_save(weight_bytes, terms.recovery_bytes))
+    }
+
+    /// The journal's room with a save taken from its recovery's `recovery_bytes`, if that fits.
+    pub fn room_after_save(&self, weight_bytes: u64, recovery_bytes: u64) -> Option<Room> {
+        let room = self.root.room;
+        let save_bytes = room.save_bytes.saturating_add(self.cost_bytes(weight_bytes));
+        (room.recoveries > 0 && save_bytes <= recovery_bytes).then_some(Room { save_bytes, ..room })
+    }
+
+    /// Whether `seat` may start a branch. One that is still to come counts as a current one.
+    pub fn has_room_for_branch(&self, rows: &mut Rows, seat: u32, by: Starter) -> Result<bool> {
+        let total = self.root.branches.len();
+        let seats = || self.root.branches.iter().map(|branch| branch.tip.log.seat);
+        if total < SEAT_BRANCHES_MAX {
+            return Ok(true);
+        }
+        if total >= BRANCHES_MAX
+            || seats().filter(|held| *held == seat).count() >= SEAT_BRANCHES_MAX
+        {
+            return Ok(false);
+        }
+        // The first and last epochs of the last generation in which the seat was a device.
+        let mut last = self.epoch.clone();
+        let first = loop {
+            let first = self.epoch_at(rows, last.generation)?;
+            match last.generation.checked_sub(1) {
+                Some(before) if seat < first.devices_seated && !first.has_device(seat) => {
+                    last = self.epoch_at(rows, before)?;
+                }
+                _ => break first,
+            }
+        };
+        let joined = first.devices_seated..last.devices_seated;
+        let own = seats().filter(|seat| joined.contains(seat) || first.has_device(*seat)).count();
+        // Even if every source takes different ones, half of what is left stays.
+        let share = (BRANCHES_MAX - (total - own)) / (2 * SOURCES_MAX);
+        let most = match by {
+            Starter::Here => share * 3 / 4,
+            Starter::Peer => share,
+        };
+        Ok(own < most.max(2))
+    }
+
+    /// A run's row also has a position for each branch.
+    fn cost_bytes(&self, weight_bytes: u64) -> u64 {
+        weight_bytes.saturating_add(self.root.branches.len() as u64)
+    }
+}
