@@ -147,3 +147,15 @@ fn a_recovery_goes_round_a_mailbox_that_compacted_early() {
     assert!(world.done(SPARE[0], recovery));
     assert_eq!(world.settled(SPARE[0], "note"), [b"new"]);
 }
+
+#[test]
+fn a_recovery_goes_round_a_pruned_mailbox_that_has_no_room_to_be_refilled() {
+    let mut world = pruned_world();
+    world.only(&[]);
+    world.peers[RELAY].config.limits.total_bytes_max = world.counters(RELAY).held_bytes + 100_000;
+    world.restart(RELAY);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    world.only(&[2, 3, 4, NEW]);
+    assert!(world.done(NEW, recovery));
+    assert_whole(&mut world, NEW);
+}

@@ -83,3 +83,18 @@ fn the_count_survives_a_repair_and_a_leavers_clearing_up() {
     world.approve_all(&GUARDIANS);
     assert!(stored_bytes(&mut world, 2) < 50_000);
 }
+
+#[test]
+fn peers_that_keep_asking_for_a_second_channel_still_give_up_their_first() {
+    let mut world = World::new(1);
+    world.found(7, &[], &GUARDIANS, 0);
+    world.only(&[7, 2, 3, 4, 5, 6]);
+    world.only(&[]);
+    world.peers[RELAY].config.limits.channels_max = 1;
+    world.restart(RELAY);
+    world.only(&[2]);
+    world.put(OWNER, "note", b"mine");
+    world.only(&[2, OWNER]);
+    world.run_for(30_000);
+    assert_eq!(world.counters(RELAY).facts_stored, 1);
+}

@@ -52,10 +52,6 @@ impl Node {
             self.review_access(journal)?;
         }
         let access = self.net.channel(id, link).map_or(Access::None, |channel| channel.access);
-        // A mailbox that takes no more statements may be out of date, so its readers must go round it.
-        if self.is_relay() && journal.root.chain > 0 && !self.has_room_for_commit(journal) {
-            self.answer_full(link, id);
-        }
         if chain > journal.root.chain {
             self.reopen(journal, link)?;
         } else if access == Access::None {
@@ -74,6 +70,10 @@ impl Node {
             for stance in journal.statements(&mut self.rows, Section::STANDING, Kind::Stance)? {
                 self.send(link, id, &Message::Statement(stance));
             }
+        }
+        // A mailbox that takes no more statements may be out of date, so its readers must go round it.
+        if self.is_relay() && journal.root.chain > 0 && !self.has_room_for_commit(journal) {
+            self.answer_full(link, id);
         }
         Ok(())
     }

@@ -38,6 +38,8 @@ pub(super) struct Link {
     pub stored_ms: u64,
     /// When a frame last arrived.
     pub frame_ms: u64,
+    /// When a channel of it last took a message or sent facts. Asking in vain for another is no use.
+    pub used_ms: u64,
     /// Encoded messages, each with the journal that waits for its answer.
     queue: VecDeque<(Vec<u8>, Option<JournalId>)>,
     queued_bytes: usize,
@@ -84,9 +86,10 @@ impl Node {
         }
         let over = self.net.links.len() >= self.config.limits.links_max && !self.make_room();
         let now_ms = self.now.monotonic_ms;
-        self.net
-            .links
-            .insert(link, Link { peer, heard_ms: now_ms, frame_ms: now_ms, ..Link::default() });
+        self.net.links.insert(
+            link,
+            Link { peer, heard_ms: now_ms, frame_ms: now_ms, used_ms: now_ms, ..Link::default() },
+        );
         if over {
             self.turn_away(link);
             self.dial_failed(peer);
@@ -188,7 +191,7 @@ impl Node {
             links.range(LinkId(from)..).chain(links.range(..LinkId(from))).take(SWEEP_LINKS)
         {
             self.net.swept = link.0.wrapping_add(1);
-            if state.is_idle() && state.frame_ms + SPARE_AFTER_MS <= self.now.monotonic_ms {
+            if state.is_idle() && state.used_ms + SPARE_AFTER_MS <= self.now.monotonic_ms {
                 spare = Some(*link);
                 break;
             }
@@ -339,6 +342,9 @@ impl Node {
             Header { version: WIRE_VERSION, received_bytes: state.received, answered, awaits };
         let frame = [encode(&header), messages].concat();
         state.sent += frame.len() as u64;
+        if serves {
+            state.used_ms = self.now.monotonic_ms;
+        }
         (state.owes_confirmation, state.owes_answer) = (false, state.owes_answer && !answered);
         if awaits {
             if state.answered >= state.awaited {

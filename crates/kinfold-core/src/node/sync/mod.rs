@@ -208,6 +208,8 @@ impl Node {
         }
         self.with(id, |node, journal| {
             if node.join(journal, link)? {
+                let now_ms = node.now.monotonic_ms;
+                node.net.links.entry(link).and_modify(|state| state.used_ms = now_ms);
                 node.dispatch(journal, link, message)?;
             } else {
                 node.answer_busy(link, id);

@@ -113,6 +113,9 @@ impl Node {
             if run.weight_bytes() <= self.admission(journal, link).reserve_bytes {
                 let verdict = journal.offer_refill(&mut self.rows, run, self.now.wall_s)?;
                 progress |= self.count(verdict) == Verdict::Stored;
+            } else {
+                // Whoever waits for these facts has to fetch them from the phones.
+                others.iter().chain([&link]).for_each(|link| self.answer_full(*link, journal.id));
             }
         }
         if progress {
