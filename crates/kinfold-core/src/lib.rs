@@ -36,6 +36,8 @@ pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
 #[cfg(feature = "fuzzing")]
 pub use node::fuzzing;
+#[cfg(feature = "liar")]
+pub use node::liar;
 pub use node::{Node, Upload};
 pub use rendezvous::mailboxes;
 pub use token::{Acceptance, Card, Invitation, RecoveryLink, Request};

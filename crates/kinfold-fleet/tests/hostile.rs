@@ -1,10 +1,10 @@
 //! A quick, fixed set of the hostile simulator's seeds.
 
-use kinfold_fleet::hostile;
+use kinfold_fleet::hostile::{self, Kind};
 
 #[test]
 fn the_promises_hold() {
-    let summary = hostile::run(0..200, |_, _| {});
+    let summary = hostile::run(Kind::Honest, 0..200, |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     for kind in ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything"] {
         assert!(summary.counts.contains_key(kind), "no seed reached {kind}: {summary}");
@@ -12,10 +12,19 @@ fn the_promises_hold() {
 }
 
 #[test]
+fn they_hold_among_liars_and_under_the_smallest_limits() {
+    for (kind, reached) in [(Kind::Narrow, "recovered"), (Kind::Narrow, "busy")] {
+        let summary = hostile::run(kind, 0..30, |_, _| {});
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+        assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");
+    }
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let trace = |seed| {
         let mut lines = Vec::new();
-        hostile::run_seed(seed, &mut |line| lines.push(line.to_string()));
+        hostile::run_seed(Kind::Liars, seed, &mut |line| lines.push(line.to_string()));
         lines
     };
     assert_eq!(trace(7), trace(7));

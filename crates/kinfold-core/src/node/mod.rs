@@ -6,6 +6,8 @@ mod duties;
 pub mod fuzzing;
 mod health;
 mod holder;
+#[cfg(feature = "liar")]
+pub mod liar;
 mod migrate;
 mod open;
 mod owner;

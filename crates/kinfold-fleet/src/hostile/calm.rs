@@ -25,7 +25,9 @@ const IDLE_FRAMES_MAX: u64 = 40;
 /// Ends the storm and checks that everything finishes.
 pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     // A sudden end gives nothing time to spread, so only what was durable in time can survive it.
-    let sudden = trial.dice.percent(40);
+    // While a thief has a seat, only a recovery is promised.
+    let stolen = trial.turned.iter().any(|turned| turned.role == Role::Device);
+    let sudden = trial.dice.percent(40) || stolen;
     if sudden {
         lose_devices(trial);
     }
@@ -67,6 +69,7 @@ impl Calm {
                 trial.world.set_online(phone, false);
             }
         }
+        super::lies::tell(trial)?;
         trial.run_for(WAKE_US, 0)
     }
 
@@ -97,7 +100,7 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
         _ if sudden => RelayState::Wipe,
         _ => RelayState::Up,
     };
-    let has_mailbox = trial.plan.relays > 0 && trial.plan.relay_bytes_max.is_none();
+    let has_mailbox = trial.plan.relays > 0 && !trial.plan.may_fill_relays();
     // In turn, each operation of a long queue would need several rounds of its own.
     let in_turn =
         has_mailbox && state != RelayState::Down && trial.dice.percent(40) && !trial.plan.spins;

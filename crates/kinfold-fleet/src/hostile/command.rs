@@ -12,6 +12,9 @@ pub struct Args {
     /// One seed, or the seeds from A up to but not including B
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
+    /// What the seeds draw from
+    #[arg(long, value_enum, default_value_t)]
+    kind: super::Kind,
     /// How many seeds run at once [default: one for each core]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -26,7 +29,8 @@ impl Args {
         let started = Instant::now();
         let print = |seed, why: &str| println!("seed {seed}: {why}");
         let summary = if self.trace {
-            let summary = super::run_seed(self.seeds.start, &mut |line| println!("{line}"));
+            let summary =
+                super::run_seed(self.kind, self.seeds.start, &mut |line| println!("{line}"));
             summary.failures.iter().for_each(|(seed, why)| print(*seed, why));
             summary
         } else {
@@ -37,14 +41,17 @@ impl Args {
             };
             let pool =
                 rayon::ThreadPoolBuilder::new().num_threads(self.threads.unwrap_or(0).into());
-            let summary = pool.build()?.install(|| super::run(self.seeds, finished));
+            let summary = pool.build()?.install(|| super::run(self.kind, self.seeds, finished));
             progress.finish_and_clear();
             summary
         };
         println!("{summary} seconds={:.1}", started.elapsed().as_secs_f64());
         match summary.failures.keys().next() {
             None => Ok(()),
-            Some(seed) => anyhow::bail!("to see it: kinfold fleet hostile --seeds {seed} --trace"),
+            Some(seed) => anyhow::bail!(
+                "to see it: kinfold fleet hostile --kind {} --seeds {seed} --trace",
+                self.kind
+            ),
         }
     }
 }

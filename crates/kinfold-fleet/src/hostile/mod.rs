@@ -8,6 +8,7 @@ mod check;
 mod command;
 mod dice;
 mod ledger;
+mod lies;
 mod plan;
 mod storm;
 mod trial;
@@ -24,6 +25,19 @@ use rayon::prelude::*;
 pub use self::command::Args;
 use self::trial::Trial;
 
+/// What a seed draws its trial from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Kind {
+    /// Every fault, and honest software
+    #[default]
+    Honest,
+    /// Also a stolen device with altered software, a lying guardian, or both
+    Liars,
+    /// Also the smallest limits on links, transfers and a relay's disk
+    Narrow,
+}
+
 /// What a range of seeds did.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Summary {
@@ -34,9 +48,9 @@ pub struct Summary {
 }
 
 /// Runs each seed, on all cores. `finished` hears of each as it ends, with why it failed if it did.
-pub fn run(seeds: Range<u64>, finished: impl Fn(u64, Option<&str>) + Sync) -> Summary {
+pub fn run(kind: Kind, seeds: Range<u64>, finished: impl Fn(u64, Option<&str>) + Sync) -> Summary {
     let run = |seed| {
-        let summary = run_seed(seed, &mut |_| {});
+        let summary = run_seed(kind, seed, &mut |_| {});
         finished(seed, summary.failures.get(&seed).map(String::as_str));
         summary
     };
@@ -44,10 +58,10 @@ pub fn run(seeds: Range<u64>, finished: impl Fn(u64, Option<&str>) + Sync) -> Su
 }
 
 /// Runs one seed, and tells `trace` of each thing that is done or reported.
-pub fn run_seed(seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)) -> Summary {
+pub fn run_seed(kind: Kind, seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)) -> Summary {
     let mut counts = BTreeMap::from([("seeds", 1)]);
     let trial = AssertUnwindSafe(|| {
-        let mut trial = Trial::set_up(seed, &mut counts, trace)?;
+        let mut trial = Trial::set_up(kind, seed, &mut counts, trace)?;
         storm::run(&mut trial)?;
         calm::run(&mut trial)
     });

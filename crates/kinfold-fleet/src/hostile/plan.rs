@@ -4,8 +4,9 @@
 //! several times over are rarely reached by an even mix.
 
 use kinfold_core::limits::Limits;
-use kinfold_core::{Config, Direct};
+use kinfold_core::{Config, Direct, Role};
 
+use super::Kind;
 use super::dice::Dice;
 use super::storm::Move;
 use crate::script::{Identity, PhoneSpec};
@@ -58,6 +59,10 @@ pub(super) struct Plan {
     pub(super) pounce_percent: u64,
     /// The chance that a phone is asked for its view after a step of its own.
     pub(super) look_percent: u64,
+    /// Who is still to turn into a liar.
+    pub(super) turns: Vec<Role>,
+    /// Limits of phones and of relays that replace the roomy ones.
+    narrow: Option<[Limits; 2]>,
 }
 
 impl Plan {
@@ -108,7 +113,45 @@ impl Plan {
             pounce_percent: dice.pick(&[0, 10, 50]),
             look_percent: dice.pick(&[0, 0, 2, 20]),
             spins: dice.percent(1),
+            turns: Vec::new(),
+            narrow: None,
         }
+    }
+
+    /// Adds what sets `kind` apart. It has dice of its own, so the rest is drawn as for any kind.
+    pub(super) fn adapt(&mut self, kind: Kind, dice: &mut Dice) {
+        match kind {
+            Kind::Honest => {}
+            Kind::Liars => {
+                let (thief, guardian) = (Role::Device, Role::Guardian);
+                self.turns = dice.pick(&[vec![thief], vec![guardian], vec![thief, guardian]]);
+                let count = self.moves.len() * dice.pick(&[1, 2, 4]) / 4;
+                self.moves.extend(vec![Move::Lie; count]);
+                self.reckless = false;
+            }
+            Kind::Narrow => {
+                let mut narrow = |roomy: Limits| Limits {
+                    cached_journals_max: 1,
+                    links_max: dice.pick(&[3, 6, roomy.links_max]),
+                    channels_max: dice.pick(&[4, 8, roomy.channels_max]),
+                    link_window_bytes: dice.pick(&[1, 512, 4 << 10]),
+                    window_bytes: dice.pick(&[1, 512, 8 << 10]),
+                    transfers_max: dice.pick(&[1, 1, 2]),
+                    ..roomy
+                };
+                let (phone, mut relay) = (narrow(Limits::phone()), narrow(Limits::relay()));
+                if dice.percent(30) {
+                    relay.chain_bytes_max = dice.pick(&[4, 12, 24, 48]) << 10;
+                }
+                (self.narrow, self.cramped) = (Some([phone, relay]), true);
+            }
+        }
+    }
+
+    /// Whether a relay may be too full to serve as a mailbox.
+    pub(super) fn may_fill_relays(&self) -> bool {
+        let is_short = |[_, relay]: &[Limits; 2]| relay.chain_bytes_max < 1 << 20;
+        self.relay_bytes_max.is_some() || self.narrow.as_ref().is_some_and(is_short)
     }
 
     /// How many holders may fail.
@@ -147,20 +190,24 @@ impl Plan {
     }
 
     pub(super) fn settings(&self, seed: u64) -> Settings {
-        let limits = self.limits(Limits::phone());
+        let limits = self.phone_limits();
         let phone = Config { direct: self.direct, limits, ..Config::default() };
         Settings { seed, relays: self.relays, phone, relay_limits: self.relay_limits() }
     }
 
+    pub(super) fn phone_limits(&self) -> Limits {
+        self.limits(self.narrow.clone().map_or(Limits::phone(), |[phone, _]| phone))
+    }
+
     pub(super) fn relay_limits(&self) -> Limits {
-        let limits = self.limits(Limits::relay());
+        let limits = self.limits(self.narrow.clone().map_or(Limits::relay(), |[_, relay]| relay));
         Limits { total_bytes_max: self.relay_bytes_max.unwrap_or(limits.total_bytes_max), ..limits }
     }
 
-    pub(super) fn limits(&self, roomy: Limits) -> Limits {
+    fn limits(&self, roomy: Limits) -> Limits {
         let journal_bytes_max = if self.small_quota { 2 << 10 } else { roomy.journal_bytes_max };
         let roomy = Limits { journal_bytes_max, ..roomy };
-        if !self.cramped {
+        if !self.cramped || self.narrow.is_some() {
             return roomy;
         }
         Limits {

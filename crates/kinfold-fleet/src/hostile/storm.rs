@@ -39,6 +39,7 @@ pub(super) enum Move {
     Lose,
     Resign,
     Chore,
+    Lie,
 }
 
 impl Move {
@@ -90,6 +91,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
                 trial.look(phone)?;
             }
             Move::Tear => tear(trial)?,
+            Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
         let longest_ms =
@@ -269,7 +271,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let (phone, host) = (aim(trial, phones), aim(trial, hosts));
     let on = trial.dice.percent(50);
     match fault {
-        Move::Save | Move::Look | Move::Operate | Move::Tear => {}
+        Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);

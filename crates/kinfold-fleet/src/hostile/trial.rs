@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::limits::Limits;
 use kinfold_core::{JournalId, Node, Phase, Status, tap};
 
 use super::check::{Bounded, Durable, Forward, OneCommit, Recovery, Sight, Words};
 use super::dice::Dice;
 use super::ledger::{Ledger, Outcome, Values};
+use super::lies::Turned;
 use super::plan::{OWNER, Plan};
-use super::truth;
 use super::weather::Foul;
+use super::{Kind, truth};
 use crate::actor;
 use crate::history::Event;
 use crate::script::{Action, Call, Line, Step};
@@ -34,6 +34,7 @@ pub(super) struct Trial<'a> {
     pub(super) devices: Vec<HostId>,
     /// Phones whose disks were harmed, and that may not have got over it.
     pub(super) failed: BTreeMap<HostId, Harm>,
+    pub(super) turned: Vec<Turned>,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
     ever_harmed: BTreeSet<HostId>,
@@ -65,12 +66,14 @@ pub(super) enum Harm {
 
 impl<'a> Trial<'a> {
     pub(super) fn set_up(
+        kind: Kind,
         seed: u64,
         counts: &'a mut BTreeMap<&'static str, u64>,
         trace: &'a mut dyn FnMut(fmt::Arguments<'_>),
     ) -> Result<Self> {
         let mut dice = Dice::new("trial", seed);
-        let plan = Plan::draw(&mut dice);
+        let mut plan = Plan::draw(&mut dice);
+        plan.adapt(kind, &mut Dice::new("kind", seed));
         trace(format_args!("{plan:?}"));
         let weather = Foul::new(seed, plan.relay_hosts().start);
         let mut world = World::new(&plan.phones(&mut dice), plan.settings(seed), weather);
@@ -79,12 +82,17 @@ impl<'a> Trial<'a> {
         let mut trial = Self {
             journal: world.actor(founder).journal(OWNER).context("set-up made no journal")?,
             devices: plan.devices.clone(),
-            bounded: Bounded { phone: plan.limits(Limits::phone()), relay: plan.relay_limits() },
+            bounded: Bounded {
+                phone: plan.phone_limits(),
+                relay: plan.relay_limits(),
+                has_liars: kind == Kind::Liars,
+            },
             world,
             plan,
             dice,
             ledger: Ledger::default(),
             failed: BTreeMap::new(),
+            turned: Vec::new(),
             ever_harmed: BTreeSet::new(),
             durable: Durable::default(),
             forward: Forward::default(),
@@ -122,7 +130,8 @@ impl<'a> Trial<'a> {
                 break;
             }
         }
-        let mut relays = self.plan.relay_hosts();
+        // One that cannot start may be halfway through a repair, which has only dropped rows.
+        let mut relays = self.plan.relay_hosts().filter(|relay| self.world.node(*relay).is_some());
         relays.try_for_each(|relay| {
             Bounded::counted(self.world.disk(relay)).context(self.name(relay))
         })
@@ -240,7 +249,9 @@ impl<'a> Trial<'a> {
         let (to, messages) = (self.name(to), fmt::from_fn(|f| f.write_str(&tap::describe(frame))));
         self.record("frame", from, format_args!("to {to}: {messages}"));
         for said in tap::said(frame, self.journal) {
-            if self.words.is_new(&said) {
+            if self.turned.iter().any(|turned| turned.liar.seat() == said.author) {
+                self.words.lied(said);
+            } else if self.words.is_new(&said) {
                 let held = self.durable.survey(&self.world, from, self.journal);
                 self.words.said(said, held, self.plan.threshold)?;
             }

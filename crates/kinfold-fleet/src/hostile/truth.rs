@@ -27,7 +27,8 @@ pub(super) fn relay_bytes(disk: &MemoryDisk) -> Result<(u64, u64)> {
     Ok((relay.counters().held_bytes, stored))
 }
 
-fn read<T>(disk: &MemoryDisk, read: impl Fn(&mut Node) -> Result<T>) -> Option<T> {
+/// Makes a call on a node that is opened on a copy of `disk`.
+pub(super) fn read<T>(disk: &MemoryDisk, read: impl FnOnce(&mut Node) -> Result<T>) -> Option<T> {
     let (copy, config, now) =
         (disk.snapshot().without_rot().to_disk(), Config::default(), Time::default());
     let node = Node::open_phone(copy.store(), copy.vault(), config, [0; 32], now, false);

@@ -183,6 +183,12 @@ impl Network {
         }
     }
 
+    /// A name that no link has, or will have.
+    pub(super) fn spare_link(&mut self) -> LinkId {
+        self.links_made += 1;
+        LinkId(self.links_made)
+    }
+
     /// Ends a link after the frames that were sent on it.
     pub(super) fn close(&mut self, from: HostId, id: LinkId) {
         self.transmit(from, id, None, 0);

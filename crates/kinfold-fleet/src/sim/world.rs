@@ -212,6 +212,19 @@ impl<W: Weather> World<W> {
         flushed.then_some(result)
     }
 
+    /// Connects to a host that is awake as the owner of `key`, sends `frames` and hangs up.
+    pub(crate) fn drop_in(&mut self, key: PeerKey, id: HostId, frames: &[Vec<u8>]) {
+        let link = self.network.spare_link();
+        if self.hosts[id].online {
+            self.call(id, |node| {
+                node.link_up(link, key);
+                frames.iter().try_for_each(|frame| node.handle_frame(link, frame))?;
+                node.link_down(link);
+                Ok(())
+            });
+        }
+    }
+
     /// Freezes a host. Its links stay up.
     pub(crate) fn pause(&mut self, id: HostId) {
         self.hosts[id].paused.get_or_insert_default();

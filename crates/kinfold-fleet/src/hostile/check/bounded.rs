@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 use kinfold_core::Counters;
-use kinfold_core::limits::{FRAME_BYTES_MAX, HOLDERS_MAX, Limits};
+use kinfold_core::limits::{FRAME_BYTES_MAX, HEADS_MAX, HOLDERS_MAX, Limits};
 use kinfold_core::memory::MemoryDisk;
 
 use crate::hostile::truth;
@@ -11,8 +11,10 @@ use crate::hostile::truth;
 /// How many quotas a journal may take, with the reserve for what closings name (R16).
 const RESERVE_QUOTAS: u64 = HOLDERS_MAX as u64 + 2;
 
-/// The largest commit or statement of a trial, by which a node may pass its bound.
+/// The largest commit or statement of honest phones in a trial, by which a node may pass its bound.
 const OVERSHOOT_BYTES: u64 = 16 << 10;
+/// The same for a liar: a closing with the most heads, each of which is awaited in a row.
+const LIE_BYTES: u64 = 256 * HEADS_MAX as u64;
 /// A relay's own rows, which belong to no journal.
 const NODE_ROWS_BYTES: u64 = 128;
 
@@ -20,15 +22,17 @@ const NODE_ROWS_BYTES: u64 = 128;
 pub(in crate::hostile) struct Bounded {
     pub(in crate::hostile) phone: Limits,
     pub(in crate::hostile) relay: Limits,
+    pub(in crate::hostile) has_liars: bool,
 }
 
 impl Bounded {
     pub(in crate::hostile) fn stepped(&self, is_relay: bool, counters: &Counters) -> Result<()> {
         let limits = if is_relay { &self.relay } else { &self.phone };
+        let overshoot_bytes = if self.has_liars { LIE_BYTES } else { OVERSHOOT_BYTES };
         for (what, used, most) in [
             ("links", counters.links, limits.links_max as u64),
             ("channels", counters.channels, limits.channels_max as u64),
-            ("bytes", counters.held_bytes, limits.reserved_bytes_max() + OVERSHOOT_BYTES),
+            ("bytes", counters.held_bytes, limits.reserved_bytes_max() + overshoot_bytes),
         ] {
             ensure!(used <= most, "promise 5: it has {used} {what}, and its limit is {most}");
         }

@@ -11,12 +11,22 @@ use kinfold_core::{FactId, Head, SeatKey};
 
 /// Every vote, receipt and closing that was ever sent, by author and version.
 #[derive(Default)]
-pub(in crate::hostile) struct Words(BTreeMap<SeatKey, BTreeMap<u64, Said>>);
+pub(in crate::hostile) struct Words {
+    honest: BTreeMap<SeatKey, BTreeMap<u64, Said>>,
+    /// A liar's closings, by version. Nothing is required of them, but a take-over may use one.
+    lies: BTreeMap<u64, Said>,
+}
 
 impl Words {
     /// Whether nobody has sent `said` before. If so, its sender is its author.
     pub(in crate::hostile) fn is_new(&self, said: &Said) -> bool {
-        self.0.get(&said.author).and_then(|all| all.get(&said.version)) != Some(said)
+        self.honest.get(&said.author).and_then(|all| all.get(&said.version)) != Some(said)
+    }
+
+    pub(in crate::hostile) fn lied(&mut self, said: Said) {
+        if matches!(said.word, Word::Closing(..)) {
+            self.lies.insert(said.version, said);
+        }
     }
 
     /// Checks a new statement. `held` is what has been durable on its author.
@@ -34,14 +44,16 @@ impl Words {
             let split = self.closings(said.epoch).any(differs);
             ensure!(!split, "promise 3: two proposals have closings in epoch {}", said.epoch);
             if let Some(before) = said.epoch.checked_sub(1) {
-                let whole = self.closings(before).filter(|closing| is_held(closing)).count();
+                let lies = self.lies.values().filter(|lie| lie.epoch == before);
+                let whole = self.closings(before).chain(lies).filter(|closing| is_held(closing));
+                let whole = whole.map(|closing| closing.author).collect::<BTreeSet<_>>().len();
                 ensure!(
                     whole >= threshold,
                     "promise 1: it closes an epoch that it has not taken over"
                 );
             }
         }
-        let all = self.0.entry(said.author).or_default();
+        let all = self.honest.entry(said.author).or_default();
         for other in all.values() {
             let (earlier, later) =
                 if other.version < said.version { (other, &said) } else { (&said, other) };
@@ -53,7 +65,7 @@ impl Words {
     }
 
     fn closings(&self, epoch: u64) -> impl Iterator<Item = &Said> {
-        let all = self.0.values().flat_map(BTreeMap::values);
+        let all = self.honest.values().flat_map(BTreeMap::values);
         all.filter(move |said| said.epoch == epoch && matches!(said.word, Word::Closing(..)))
     }
 }

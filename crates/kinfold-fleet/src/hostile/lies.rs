@@ -1,0 +1,75 @@
+//! Phones that turn: a stolen device with altered software, and one lying guardian.
+//!
+//! A phone that turns loses its seat, so that its honest node signs no more, and a [`Liar`] goes on
+//! with its keys. It tells each lie to some hosts only, over links of its own.
+
+use anyhow::Result;
+use kinfold_core::liar::Liar;
+use kinfold_core::{Hash, Role};
+
+use super::storm::hosts;
+use super::trial::{Harm, Trial};
+use super::truth;
+use crate::script::Fault;
+use crate::sim::HostId;
+
+/// A phone that has turned.
+pub(super) struct Turned {
+    pub(super) host: HostId,
+    pub(super) role: Role,
+    pub(super) liar: Liar,
+}
+
+/// Turns the next phone that the plan wants turned, or else has the liars lie.
+pub(super) fn strike(trial: &mut Trial<'_>) -> Result<()> {
+    match trial.plan.turns.last().copied() {
+        Some(role) if trial.turned.is_empty() || trial.dice.percent(50) => turn(trial, role),
+        _ => tell(trial),
+    }
+}
+
+/// Has each liar tell one lie.
+pub(super) fn tell(trial: &mut Trial<'_>) -> Result<()> {
+    for index in 0..trial.turned.len() {
+        // A thief may read all that a holder has. A guardian must hold what it vouches for.
+        let (host, role) = (trial.turned[index].host, trial.turned[index].role);
+        let source = if role == Role::Device { trial.dice.pick(&trial.plan.holders) } else { host };
+        if trial.status(source).is_none_or(|status| status.members.is_empty()) {
+            continue;
+        }
+        let liar = &mut trial.turned[index].liar;
+        let Some(lie) = truth::read(trial.world.disk(source), |node| liar.lie(node)) else {
+            continue;
+        };
+        let (key, everyone) = (liar.phone(), hosts(trial));
+        let count = trial.dice.pick(&[1, 2, everyone.len()]);
+        let hearers = trial.dice.sample(&everyone, count);
+        let names: Vec<_> = hearers.iter().map(|hearer| trial.name(*hearer)).collect();
+        trial.record(lie.kind, host, format_args!("to {names:?}"));
+        for hearer in hearers {
+            trial.world.drop_in(key, hearer, &lie.frames);
+            trial.check()?;
+        }
+    }
+    Ok(())
+}
+
+fn turn(trial: &mut Trial<'_>, role: Role) -> Result<()> {
+    let first_guardians = &trial.plan.holders[..trial.plan.guardian_count];
+    let host = trial.dice.pick(if role == Role::Device { &trial.devices } else { first_guardians });
+    let (journal, seed) = (trial.journal, Hash::of("liar", &trial.dice.any()).0);
+    if trial.status(host).is_none_or(|status| status.role != role) {
+        return Ok(());
+    }
+    let liar = truth::read(trial.world.disk(host), |node| Liar::turn(node, journal, seed));
+    if let Some(liar) = liar.flatten()
+        && trial.permit(host, Harm::Unseated)
+    {
+        trial.record("turn", host, format_args!("{role:?}"));
+        trial.plan.turns.pop();
+        trial.turned.push(Turned { host, role, liar });
+        trial.world.befall(host, Fault::Backup { everything: true });
+        trial.world.befall(host, Fault::Restore { everything: true });
+    }
+    trial.check().map(drop)
+}
