@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::{Phase, Role};
 
-use super::check::Recovery;
+use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome};
 use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones};
@@ -193,7 +193,7 @@ fn recover(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
 }
 
 fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
-    if let Some(open) = open_line(trial) {
+    if let Some(open) = open_line(trial).or_else(|| untold_failure(trial)) {
         return Ok(Some(open));
     }
     let mut sights = Vec::new();
@@ -218,6 +218,18 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
     Ok((!agree).then(|| format!("the views differ: {states:?}")))
 }
 
+/// A failed guardian that one of the owner's devices shows as well.
+fn untold_failure(trial: &Trial<'_>) -> Option<String> {
+    let phase_of = |name: &str| {
+        let phone = live(trial).into_iter().find(|phone| trial.name(*phone) == name)?;
+        let phase = trial.status(phone).map_or(Phase::Removed, |status| status.phase);
+        (!trial.resigned.contains(&phone)).then_some(phase)
+    };
+    let devices = trial.devices.iter().copied();
+    let mut devices = devices.filter(|one| !is_gone(trial, *one) && is_active_device(trial, *one));
+    devices.find_map(|device| untold(&trial.status(device)?, phase_of))
+}
+
 /// The first call that has not ended, though nothing that it needs is gone.
 fn open_line(trial: &mut Trial<'_>) -> Option<String> {
     let failed: Vec<_> =
@@ -225,7 +237,9 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
     let roster = trial.durable.rosters().next_back()?;
     let is_sound = |name: &&String| roster.guardians.contains(name) && !failed.contains(name);
     let [lost, unseated] = [Harm::Lost, Harm::Unseated].map(|harm| {
-        let harmed = trial.failed.iter().filter(|(_, suffered)| **suffered == harm);
+        // A phone that was only put back says so, which ends a change that waits for it.
+        let is_mute = |phone| trial.world.is_lost(phone) || trial.resigned.contains(&phone);
+        let harmed = trial.failed.iter().filter(|(one, was)| **was == harm && is_mute(**one));
         harmed.map(|(phone, _)| trial.name(*phone)).collect::<Vec<_>>()
     });
     let mut blocked = Vec::new();

@@ -71,6 +71,10 @@ impl Move {
 /// Makes the plan's moves.
 pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     trial.world.weather.batch_ms_max = trial.dice.pick(&[1, 5, 50]);
+    // A phone makes its key when it first runs. A copy from before that would be a lost phone.
+    for holder in trial.plan.holders.clone() {
+        trial.world.call(holder, |node| node.card());
+    }
     for host in hosts(trial) {
         trial.world.befall(host, Fault::Backup { everything: true });
         if !trial.plan.relay_hosts().contains(&host) {
@@ -175,11 +179,30 @@ fn operate(trial: &mut Trial<'_>) -> Result<()> {
             let more =
                 if trial.plan.guardian_count == 5 { trial.dice.pick(&[0, 0, 0, 1, 2]) } else { 0 };
             let guardians = trial.dice.sample(&holders, trial.plan.guardian_count + more);
-            Call::SetGuardians { guardians: trial.plan.names_of(&guardians) }
+            let change = Call::SetGuardians { guardians: trial.plan.names_of(&guardians) };
+            trial.call(OWNER, phone, change)?;
+            return put_back_newcomer(trial, &guardians);
         }
         _ => return recover(trial),
     };
     trial.call(OWNER, phone, call).map(drop)
+}
+
+/// Puts back the home of one of `guardians` that had no seat at first: before, while or after the
+/// change seats it.
+fn put_back_newcomer(trial: &mut Trial<'_>, guardians: &[HostId]) -> Result<()> {
+    let first = &trial.plan.holders[..trial.plan.guardian_count];
+    let newcomer = guardians.iter().copied().find(|phone| !first.contains(phone));
+    let Some(phone) = newcomer.filter(|_| trial.plan.moves.contains(&Move::CopyBack)) else {
+        return Ok(());
+    };
+    phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, true));
+    let gap_us = trial.dice.pick(&[10, 300, 1_000, 10_000]) * MILLISECOND_US;
+    trial.run_for(gap_us, 0)?;
+    if trial.permit(phone, Harm::Unseated) {
+        befall(trial, "restore_newcomer", phone, Fault::Restore { everything: true });
+    }
+    Ok(())
 }
 
 /// Replaces as many guardians as it can while saves race the change. The newcomers confirm first
@@ -352,6 +375,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
         Move::Resign
             if trial.plan.holders.contains(&phone) && trial.permit(phone, Harm::Unseated) =>
         {
+            trial.resigned.insert(phone);
             trial.record("resign", phone, format_args!(""));
             trial.world.call(phone, |node| node.resign(trial.journal));
         }

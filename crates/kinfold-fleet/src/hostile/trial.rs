@@ -35,6 +35,8 @@ pub(super) struct Trial<'a> {
     /// Phones whose disks were harmed, and that may not have got over it.
     pub(super) failed: BTreeMap<HostId, Harm>,
     pub(super) turned: Vec<Turned>,
+    /// Holders that gave notice. They may leave without a word, as their clocks jump.
+    pub(super) resigned: BTreeSet<HostId>,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
     ever_harmed: BTreeSet<HostId>,
@@ -93,6 +95,7 @@ impl<'a> Trial<'a> {
             ledger: Ledger::default(),
             failed: BTreeMap::new(),
             turned: Vec::new(),
+            resigned: BTreeSet::new(),
             ever_harmed: BTreeSet::new(),
             durable: Durable::default(),
             forward: Forward::default(),

@@ -5,6 +5,7 @@ mod durable;
 mod forward;
 mod one_commit;
 mod recovery;
+mod told;
 mod words;
 
 use kinfold_core::View;
@@ -14,6 +15,7 @@ pub(super) use self::durable::Durable;
 pub(super) use self::forward::Forward;
 pub(super) use self::one_commit::OneCommit;
 pub(super) use self::recovery::Recovery;
+pub(super) use self::told::untold;
 pub(super) use self::words::Words;
 use super::ledger::Values;
 
