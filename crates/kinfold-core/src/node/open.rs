@@ -154,12 +154,12 @@ impl Node {
         // A late closing may be of any epoch.
         for section in (0..=Section::of(journal.root.chain).0).map(Section) {
             for item in journal.items(&mut self.rows, section)? {
-                forgot |= record.forgot(&self.rows.need(&journal.slot_key(item.slot))?);
+                forgot |= record.may_be_unsaid(&self.rows.need(&journal.slot_key(item.slot))?);
             }
         }
         if forgot {
             // A later commit may rest on one of them. Peers supply it again if it does not.
-            let (chain, statement) = (record.chain.max(1), |said: &_| !record.forgot(said));
+            let (chain, statement) = (record.chain.max(1), |said: &_| !record.may_be_unsaid(said));
             let (old, new) = (journal.root.number, self.totals.allocate());
             let kept = Kept { chain, rest: Some(&statement) };
             *journal = Journal::rebuild(&mut self.rows, old, new, kept)?.ok_or_else(missing)?;

@@ -163,10 +163,14 @@ impl Record {
 
     /// Whether `statement` is by one of this phone's seats and yet never reached this vault.
     pub fn forgot(&self, statement: &Statement) -> bool {
-        let skipped =
-            |after: &u64| (after + 1..=after + SKIPPED_VERSIONS).contains(&statement.version);
-        self.seats.contains(&statement.author)
-            && (statement.version > self.version || self.skips.iter().any(skipped))
+        self.seats.contains(&statement.author) && !self.has_used(statement.version)
+    }
+
+    /// Whether `statement` may be one that a crash kept from this vault. A guardian's would still
+    /// count after its seat is lost, against whatever that seat went on to say.
+    pub fn may_be_unsaid(&self, statement: &Statement) -> bool {
+        let lost = self.role == Role::Guardian && self.lost.contains(&statement.author);
+        self.forgot(statement) || (lost && !self.has_used(statement.version))
     }
 
     /// Leaves out the versions that a lost data folder may have used just before a crash.
@@ -194,6 +198,11 @@ impl Record {
         (self.unseated, self.founding) = (None, None);
         self.guardian = GuardianRecord::default();
         self.device = DeviceRecord { needs_base: true, ..DeviceRecord::default() };
+    }
+
+    fn has_used(&self, version: u64) -> bool {
+        let skipped = |after: &u64| (after + 1..=after + SKIPPED_VERSIONS).contains(&version);
+        version <= self.version && !self.skips.iter().any(skipped)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Old, empty, damaged, full and failing disks (R13 to R15).
 
-use kinfold_core::memory::{Fault, Point};
+use kinfold_core::memory::{Fault, MemoryDisk, Point, Snapshot};
 use kinfold_core::*;
 
 use crate::world::*;
@@ -275,6 +275,11 @@ fn guardians_prove_that_they_hold_the_data_and_one_that_is_away_does_not() {
 
 #[test]
 fn a_vote_that_a_crash_kept_from_the_vault_never_leaves_even_from_a_backup() {
+    a_vote_from_between_the_syncs_never_leaves(MemoryDisk::restore_data, Phase::Active);
+    a_vote_from_between_the_syncs_never_leaves(MemoryDisk::restore_everything, Phase::SeatLost);
+}
+
+fn a_vote_from_between_the_syncs_never_leaves(restore: fn(&MemoryDisk, &Snapshot), phase: Phase) {
     for after in 0.. {
         let mut world = World::new(1);
         world.only(&[OWNER]);
@@ -297,7 +302,7 @@ fn a_vote_that_a_crash_kept_from_the_vault_never_leaves_even_from_a_backup() {
         let backup = world.peers[2].disk.snapshot();
         world.peers[2].disk.wipe();
         world.restart(2);
-        world.peers[2].disk.restore_data(&backup);
+        restore(&world.peers[2].disk, &backup);
         world.restart(2);
         world.frames.clear();
         world.wake(&[2]);
@@ -305,7 +310,7 @@ fn a_vote_that_a_crash_kept_from_the_vault_never_leaves_even_from_a_backup() {
         let sent = world.frames.iter().filter(|(from, ..)| *from == 2);
         let said: Vec<_> = sent.flat_map(|(.., frame)| tap::said(frame, journal)).collect();
         assert!(said.iter().all(|said| said.version > 1 << 16), "after {after}: {said:?}");
-        assert_eq!(world.status(2).phase, Phase::Active);
+        assert_eq!(world.status(2).phase, phase);
     }
 }
 
