@@ -116,25 +116,22 @@ three failed guardians and knew of two (finding 14).
 | --- | --- | --- |
 | 1 | A removed device was told that its save would "never be acknowledged", and the recovered phone then showed it as acknowledged. | Fixed: it says that it cannot know. |
 | 2 | A script that went from 5 guardians to 7 could never go back to 5. | Fixed. |
-| 3 | A second `recover` on a phone, with enough approvers, waits behind a first with too few. | Left: operations queue. |
+| 3 | A second `recover` on a phone, with enough approvers, waits behind a first with too few. | Left: it is the script's queue. In the program, a second `recover` gives the open request again, and more approvers finish it. |
 | 4 | Steps on a lost phone get no event, not `refused`. | Left: no client is there to answer. |
 | 5 | Scripts were refused for an empty window, an identity before its phones, `10.0` bytes or a repeated approver. | The first is fixed. The rest stay errors. |
 | 6 | R14 let a wiped device save while catching up, but it answers `busy`. | The manual is fixed. |
 | 7 | Two of 15 final recoveries stood still for about 20 s, with every needed phone online. | Cut to 10 s at most. |
 | 8 | A device that is removed and added again while offline saves under its old seat, and those saves stay orphans. | Documented. |
-| 9 | A guardian change waits for ever, without saying for whom, if a newcomer loses its vault after accepting. | The wait stays (R10). The command names whom it waits for, and the manual says to cancel, as the check does. |
-| 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Fixed if the copy is from a time when it had a seat: it says `seat lost`, and the owner sees that. The rest is finding 14. One that catches up for ever is still not shown. |
-| 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | The first such change still waits, but names that guardian. Cancelling now clears it, and the next change is done. |
+| 9 | A guardian change waits for ever, without saying for whom, if a newcomer loses its vault after accepting. | Fixed if the phone wakes again: the change is refused, naming it. Otherwise the command names whom it waits for, and the manual says to cancel. |
+| 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Fixed, together with finding 14: the owner sees that each needs a new seat. |
+| 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | Fixed as finding 9 is. Cancelling also clears it now. |
 | 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Fixed, and confirmed by `tests/cli/damage.rs`, which flips a bit in each page in turn. It also found that `sync` and an online `Phone::open` failed in the same way. All three now carry on through the repair. |
 | 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Fixed: the steps that always stalled now finish. |
-| 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Open, and stated in the manual. `health --check` shows the guardian as unproved, and a new seat mends it. |
+| 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 
-The check still fails on finding 14, in 3 of the last 24 runs. To see it every time, copy a phone's
-home, seat it as a guardian, and put the copy back. In seed 30 the disaster then took two more
-guardians, and the recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that
-are promised, but nothing had warned the owner. A phone that never held the journal has nobody to
-ask. One that was removed could ask once when it notices that its vault is a copy, which would cover
-three of the four cases seen. That is not built.
+Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
+recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
+nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the fix.
 
 ## Where the checks were wrong
 
@@ -165,4 +162,4 @@ a failed run keeps its folder, and `--record FILE` checks it again.
 ## After the last fix
 
 At `5c19c85`, seeds 1 to 4 ran once each for 60 s, and all passed: 36,805 calls, 8,497 acknowledged
-saves, 286 commits and 37 recoveries. Finding 14 is still open; these four did not meet it.
+saves, 286 commits and 37 recoveries. Finding 14 was still open; these four did not meet it.

@@ -36,6 +36,10 @@ Now a phone skips 65,536 versions whenever it loses a data folder and remembers 
 its own in a skipped range is dropped from the store, with any commit that may rest on it. The same
 test, on statements from peers, is the proof of a stale vault in R15.
 
+That test looked only at the seats that a phone still had. If the whole home came back from such a
+backup, the phone first gave up its seats and then served the vote. The hostile simulator found this
+as a second closing, once in 9,000 seeds. A guardian's lost seats are now tested too.
+
 ## Crash-only
 
 Nothing undoes a half-made change in memory. The alternative was to roll back each structure after

@@ -109,6 +109,8 @@ BUGS: dict[str, list[Edit]] = {
         Edit("node/open.rs", "self.unsay(journal)?;", ""),
         Edit("node/open.rs", "record.skip_versions();", ""),
     ],
+    # R15: a phone that was put back does not look for the seats that it took after the copy.
+    "forget-later-seats": [Edit("node/binding.rs", "self.search.days_left > 0", "false")],
     # R15: a vault that was put back from a file copy keeps its seats.
     "trust-a-copied-vault": [
         Edit(

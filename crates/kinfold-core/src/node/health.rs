@@ -1,5 +1,6 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
+use super::timers::Timer;
 use super::{DAY_S, Node};
 use crate::journal::{Journal, Place};
 use crate::limits::CHALLENGE_FACTS_MAX;
@@ -60,9 +61,13 @@ impl Node {
 
     pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
         let (record, wall_s) = (&self.keeper.record(journal.id)?.device, self.now.wall_s);
-        let due =
-            record.wants_challenge || record.challenged_s.abs_diff(wall_s) >= CHALLENGE_EVERY_S;
-        let Some(device) = self.device(journal).filter(|_| due) else { return Ok(()) };
+        let left_s = CHALLENGE_EVERY_S.saturating_sub(record.challenged_s.abs_diff(wall_s));
+        if left_s > 0 && !record.wants_challenge {
+            // A device that stays online may have no other reason to look again.
+            self.arm(Timer::Due(journal.id), left_s * 1000);
+            return Ok(());
+        }
+        let Some(device) = self.device(journal) else { return Ok(()) };
         self.note_proofs(journal)?;
         self.expect_answers(journal)?;
         let settled: Vec<Place> = journal.root.settled.places().collect();

@@ -131,6 +131,14 @@ fn a_guardian_that_is_gone_shows_as_silent_without_anyone_asking() {
 }
 
 #[test]
+fn a_device_that_stays_online_with_nothing_to_do_still_challenges() {
+    let mut world = World::new(2);
+    world.only(&[OWNER, 2, 3, 4, 5]);
+    world.run_for(15 * DAY_S as u64 * 1000);
+    assert_eq!(troubles(&mut world), [None, None, None, None, Some(Trouble::Silent)]);
+}
+
+#[test]
 fn a_guardian_that_cannot_catch_up_is_reported_until_it_can() {
     let mut world = World::new(1);
     world.only(&[SECOND, 2]);

@@ -1,4 +1,5 @@
-//! One checker for each promise, and one for the statements that the promises rest on.
+//! One checker for each promise, one for the statements that they rest on, and one for what
+//! owners are told.
 
 mod bounded;
 mod durable;
