@@ -58,10 +58,19 @@ The price is that a generation has 24 to 48 device seats, where the whole life h
 closings fits in a run. It needed two more changes: a summary kept each branch's ancestors, which grows
 with their square, and a base named each closing's head of a branch where the last would do.
 
+## One more, from the bound on commits
+
+Guardians stop a thief's rotations at half of `chain_bytes_max`. But a new device takes every commit
+before any fact, and keeps a row of 159 bytes for each head of 38 that it lacks. With 47 logs that was
+more than the other half, so the recovery stopped partway along the chain, with no altered software
+(`a_recovery_gets_through_commits_whose_closings_name_many_logs`). A phone now leaves those rows out of
+that bound. They still count toward its total.
+
 ## What is left: a thief with a lying holder or relay
 
 Step 2 trusts the sender. A liar can pour a thief's forks into the reserve, different ones for each
-guardian, whose honest closings then name more than any replica can hold. If it fills all alike the
+guardian, whose honest closings then name more than any replica can hold. That was reproduced on the new
+code, by giving each replica of the lying guardian's test its own forks. If it fills all alike the
 recovery now works, because the reserve leaves the last 16 branches. No choice of numbers mends the rest:
 whatever room honest closings need, the liar can fill first, and an honest holder that passes junk on
 looks just like it. A cure needs both of these:
@@ -70,3 +79,6 @@ looks just like it. A cure needs both of these:
   on. That changes R9 and R10, and needs a model of take-over, which the model check lacks.
 - The reserve takes a run only with proof that a closing names it, on the account of that closing's
   author. Hashes prove that only backward from the head, so it needs a second pass in the transfer.
+
+That would shut out a lying relay or friend. A lying guardian could still stall the recovery's epoch,
+since a thief can always make a second proposal eligible ([two-closings.md](two-closings.md)).

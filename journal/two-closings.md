@@ -39,6 +39,8 @@ closing is kept if it is in a commit, or if another guardian has closed for the 
 ## What has no way on
 
 - **Two commits.** Each may have seated a different owner, and saves may be acknowledged on both sides.
-  Any rule that picks one takes back what the other showed. Devices can read and export everything.
+  Any rule that picks one takes back what the other showed. Devices can read and export everything
+  (`two_commits_stop_the_journal_and_its_devices_still_read_everything`). A recovery that is not done by then
+  never is, because no quorum can acknowledge its base.
 - **Honest closings split 2 to 2** between two eligible proposals. The liar can complete either, or
   both, and honest guardians never close twice. With 3 of 5 no protocol avoids this.

@@ -18,6 +18,8 @@ use crate::statement::{Body, Statement};
 
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
 const ROW_QUOTAS: u64 = 4;
+/// The smallest row for a head that a closing names and a replica lacks.
+const WAITING_ROW_BYTES_MIN: u64 = 159;
 
 impl Node {
     /// The terms on which the journal takes facts from a device.
@@ -96,7 +98,12 @@ impl Node {
     }
 
     fn is_chain_under(&self, journal: &Journal, quarters: u64) -> bool {
-        journal.size(&self.rows).chain_bytes < self.config.limits.chain_bytes_max / 4 * quarters
+        // A new replica takes all commits before any fact, so each head in their closings waits in
+        // a row that the guardians never had. It must still get to the end of their chain.
+        let waiting = if self.is_relay() { 0 } else { journal.root.waiting };
+        let waiting_bytes = waiting.saturating_mul(WAITING_ROW_BYTES_MIN);
+        journal.size(&self.rows).chain_bytes.saturating_sub(waiting_bytes)
+            < self.config.limits.chain_bytes_max / 4 * quarters
     }
 
     fn total_left(&self, most_bytes: u64) -> u64 {

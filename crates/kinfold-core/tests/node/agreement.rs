@@ -361,3 +361,32 @@ fn a_device_that_does_not_know_of_its_seat_is_not_locked_out_by_asking_to_recove
         assert_eq!(world.settled(phone, "note"), [b"hello"]);
     }
 }
+
+#[test]
+fn two_commits_stop_the_journal_and_its_devices_still_read_everything() {
+    let mut world = World::new(0);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    world.only(&[]);
+    // Put back block by block, guardian 4 signs both sides as a liar would.
+    let before = world.peers[4].disk.snapshot();
+    for side in [[OWNER, 2, 3, 4], [SECOND, 4, 5, 6]] {
+        world.peers[4].disk.restore_blocks(&before);
+        world.restart(4);
+        let rotation = world.propose(side[0], Operation::Rotate);
+        world.only(&side);
+        assert!(world.done(side[0], rotation));
+        world.only(&[]);
+    }
+    world.only(&ROSTER);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.only(&[SECOND, 5]);
+    for device in [OWNER, SECOND] {
+        let status = world.status(device);
+        assert_eq!(status.phase, Phase::Halted);
+        let lied = status.members.iter().filter(|member| member.trouble == Some(Trouble::Lied));
+        assert_eq!(Vec::from_iter(lied.map(|member| member.phone)), [world.peers[4].key]);
+        assert_eq!(world.settled(device, "note"), [b"hello"]);
+    }
+}

@@ -132,6 +132,24 @@ fn a_recovery_cancels_a_compaction_that_still_waits() {
 }
 
 #[test]
+fn it_takes_a_quorums_clocks_to_release_a_compaction() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    world.put(OWNER, "photo", b"small");
+    world.run();
+    world.propose(OWNER, Operation::Compact);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    for (ahead, released) in [(&[OWNER, 2, 3, PHONES][..], false), (&[4], true)] {
+        world.only(&[]);
+        ahead.iter().for_each(|host| world.peers[*host].clock_s = GRACE_S as i64 + 10);
+        world.only(&ROSTER);
+        assert!(ROSTER.iter().all(|phone| (world.status(*phone).bytes < 100_000) == released));
+    }
+}
+
+#[test]
 fn a_new_replica_takes_no_body_as_dropped_that_a_recovery_saved() {
     let mut world = World::new(0);
     world.put(OWNER, "photo", &bytes(1, 200_000));

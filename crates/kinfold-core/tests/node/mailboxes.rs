@@ -129,7 +129,7 @@ fn pending_facts_do_not_keep_an_acknowledged_one_out_of_a_mailbox() {
 }
 
 #[test]
-fn a_recovery_goes_round_a_mailbox_that_compacted_early() {
+fn a_mailbox_whose_clock_is_a_year_ahead_does_not_hold_up_a_recovery() {
     let mut world = World::new(1);
     world.put(OWNER, "note", b"old");
     world.put(OWNER, "note", b"new");

@@ -53,6 +53,23 @@ fn a_thief_who_rotates_without_end_is_stopped_and_the_owner_still_recovers() {
 }
 
 #[test]
+fn a_recovery_gets_through_commits_whose_closings_name_many_logs() {
+    let mut world = World::with_limits(0, |limits| limits.chain_bytes_max = 8 * CHAIN_BYTES_MAX);
+    world.only(&[OWNER, 2, 3, 4]);
+    world.put(OWNER, "diary", b"mine");
+    for _ in 0..46 {
+        world.propose(OWNER, Operation::ReplaceKey);
+        world.run();
+    }
+    assert!(spin(&mut world, OWNER, 200) < 200);
+    world.only(&[2, 3, 4]);
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    assert!(world.done(SPARE[0], recovery));
+    assert_eq!(world.settled(SPARE[0], "diary"), [b"mine"]);
+}
+
+#[test]
 fn an_identity_whose_guardians_approve_everything_stays_within_a_relays_bounds() {
     for (chain_bytes_max, total_bytes_max) in [(50_000, u64::MAX), (u64::MAX, 40_000)] {
         let mut world = World::new(1);
