@@ -1,6 +1,6 @@
 //! Phones and relays on loopback, with real crypto and fsyncs.
 //!
-//!     cargo bench -p kinfold --bench network [-- latency | wake | overload | connections]
+//!     cargo bench -p kinfold --bench network [-- latency | wake | overload | recovery | connections]
 
 #![allow(clippy::unwrap_used)]
 
@@ -11,6 +11,8 @@ mod connections;
 mod latency;
 mod overload;
 mod process;
+mod proxy;
+mod recovery;
 mod wake;
 
 fn main() {
@@ -32,6 +34,9 @@ fn main() {
         }
         if wanted("overload") {
             overload::run().await;
+        }
+        if wanted("recovery") {
+            recovery::run().await;
         }
         if wanted("connections") {
             connections::run().await;

@@ -2,17 +2,14 @@
 //!
 //! Round trips are counted by the clock, behind a proxy that delays each of the phone's bytes.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use kinfold::{Contact, Phone, PhoneOptions, Routing, SyncReport};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, sleep, sleep_until};
+use kinfold::{Phone, PhoneOptions, Routing, SyncReport};
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, PATIENCE, connect, found, save};
 use crate::process;
+use crate::proxy::Link;
 
 const JOURNALS: usize = 30;
 const WAKES: u32 = 200;
@@ -28,11 +25,7 @@ pub async fn run() {
     for relays in [2, 5, 100] {
         let cluster = Cluster::start(relays).await;
         set_up(&cluster).await;
-        let mut delayed = Vec::new();
-        for relay in &cluster.relays {
-            let address = Some(proxy(relay.address()).await.to_string());
-            delayed.push(Contact { address, ..relay.contact() });
-        }
+        let delayed = Link::new(f64::INFINITY, ROUND_TRIP).lead_to(&cluster.contacts).await;
         for routing in [Routing::Gateways, Routing::EachRelay].into_iter().take(relays - 1) {
             let options = || PhoneOptions { routing, ..cluster.phone_options("guardian-0") };
             // The first wake fetches the last receipts, and opens the trunks.
@@ -82,34 +75,4 @@ async fn wake(options: PhoneOptions) -> SyncReport {
     assert!(report.idle && report.caught_up, "{report:?}");
     phone.close().await.unwrap();
     report
-}
-
-/// An address that leads to `target`, [`ROUND_TRIP`] away. TCP's own handshake is not delayed.
-async fn proxy(target: SocketAddr) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(async move {
-        while let Ok((near, _)) = listener.accept().await {
-            let far = TcpStream::connect(target).await.unwrap();
-            near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
-            let (near, far) = (near.into_split(), far.into_split());
-            tokio::spawn(delay(near.0, far.1));
-            tokio::spawn(delay(far.0, near.1));
-        }
-    });
-    address
-}
-
-async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
-    let (sender, mut on_the_way) = tokio::sync::mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
-    tokio::spawn(async move {
-        while let Some((due, bytes)) = on_the_way.recv().await {
-            sleep_until(due).await;
-            to.write_all(&bytes).await.ok();
-        }
-    });
-    let mut buffer = vec![0; 64 << 10];
-    while let Ok(bytes @ 1..) = from.read(&mut buffer).await {
-        sender.send((Instant::now() + ROUND_TRIP / 2, buffer[..bytes].to_vec())).ok();
-    }
 }
