@@ -27,6 +27,9 @@ pub struct Peer {
     pub backs_off: bool,
 }
 
+/// A link, a receiver, and a frame or else the link's end.
+type Carried = (u64, usize, Option<Vec<u8>>);
+
 pub struct World {
     pub peers: Vec<Peer>,
     pub journal: JournalId,
@@ -36,7 +39,9 @@ pub struct World {
     /// After this many more frames, every link is cut once.
     pub cut_after: Option<usize>,
     links: BTreeMap<u64, (usize, usize)>,
-    wire: VecDeque<(u64, usize, Option<Vec<u8>>)>,
+    wire: VecDeque<Carried>,
+    /// A node whose frames are being held back, and those frames.
+    held: Option<(usize, Vec<Carried>)>,
     serial: u64,
 }
 
@@ -86,6 +91,7 @@ impl World {
             cut_after: None,
             links: BTreeMap::new(),
             wire: VecDeque::new(),
+            held: None,
             serial: 0,
         };
         (0..PHONES + relays).for_each(|index| world.restart(index));
@@ -198,6 +204,16 @@ impl World {
     pub fn vanish(&mut self, index: usize) {
         self.links.retain(|_, (a, b)| *a != index && *b != index);
         self.set_online(index, false);
+    }
+
+    /// Holds back what `index` has sent and sends, as a long queue on its way would.
+    pub fn hold_frames(&mut self, index: usize) {
+        self.held = Some((index, Vec::new()));
+    }
+
+    pub fn release_frames(&mut self) {
+        let held = self.held.take().into_iter().flat_map(|(_, frames)| frames);
+        held.rev().for_each(|carried| self.wire.push_front(carried));
     }
 
     /// Leaves exactly these phones online, and runs until nothing more happens.
@@ -352,6 +368,9 @@ impl World {
     fn deliver(&mut self, link: u64, to: usize, frame: Option<Vec<u8>>) {
         let Some(frame) = frame else { return self.poke(to, |node| node.link_down(LinkId(link))) };
         let Some(&(a, b)) = self.links.get(&link) else { return };
+        if let Some((_, held)) = self.held.as_mut().filter(|(from, _)| *from == a + b - to) {
+            return held.push((link, to, Some(frame)));
+        }
         self.cut_after = match self.cut_after {
             Some(0) => {
                 self.cut_after = None;

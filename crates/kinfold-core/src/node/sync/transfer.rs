@@ -110,6 +110,11 @@ impl Node {
         }
         if progress {
             self.unpark(journal)?;
+            // What a busy peer offered may have come from this one.
+            let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
+            for busy in channels.filter(|c| c.deferred).map(|c| c.link).collect::<Vec<_>>() {
+                self.wants(journal, busy)?;
+            }
         }
         if let Some(state) = self.net.links.get_mut(&link) {
             state.facts_ms = self.now.monotonic_ms;
@@ -128,11 +133,7 @@ impl Node {
         self.end_pull(id);
         self.net.set_cut_short(id, false);
         self.net.pace.count_finished(self.now.monotonic_ms);
-        // What a busy peer offered may have come from this one.
-        let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
-        for busy in channels.filter(|c| c.deferred).map(|c| c.link).collect::<Vec<_>>() {
-            self.wants(journal, busy)?;
-        }
+
         if !self.wants(journal, link)? || progress {
             self.pull_next(journal)
         } else if exact {
