@@ -13,7 +13,7 @@ fn the_promises_hold() {
 
 #[test]
 fn they_hold_among_liars_and_under_the_smallest_limits() {
-    for (kind, reached) in [(Kind::Narrow, "recovered"), (Kind::Narrow, "busy")] {
+    for (kind, reached) in [(Kind::Liars, "lie_forks"), (Kind::Narrow, "recovered")] {
         let summary = hostile::run(kind, 0..30, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
         assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");

@@ -12,8 +12,9 @@
 
 use super::Node;
 use crate::Result;
+use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::journal::{Admission, Journal};
-use crate::limits::{GENERATION_OPERATIONS_MIN, SOURCES_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::{GENERATION_OPERATIONS_MIN, HOLDERS_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX};
 use crate::statement::{Body, Statement};
 
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
@@ -33,7 +34,10 @@ impl Node {
         // Holders allow a little more than devices write, so that deletes always fit.
         let [weight_bytes, recovery_bytes] = [quota_bytes, limits.recovery_bytes_max()]
             .map(|bytes| bytes.saturating_add(quota_bytes / 8));
-        let base_bytes = quota_bytes.min(STATEMENT_BYTES_MAX as u64);
+        // However small the quota, a base names each branch once, and again in each closing.
+        let heads = (journal.root.branches.len() + 1) * (HOLDERS_MAX + 2);
+        let base_bytes = quota_bytes.max(heads as u64 * FACT_OVERHEAD_BYTES);
+        let base_bytes = base_bytes.min(STATEMENT_BYTES_MAX as u64);
         // The reserve holds all that each source may have taken on a device's word.
         let beyond_bytes = (recovery_bytes.saturating_add(base_bytes))
             .saturating_mul(journal.root.room.recoveries)
