@@ -119,7 +119,27 @@ BUGS: dict[str, list[Edit]] = {
             "Copied(blob) => (Zeroizing::new(blob), false)",
         )
     ],
+    # R16: statements count toward no bound.
+    "uncounted-statements": [Edit("rows.rs", "Shelf, Statement, Tenure", "Shelf, Tenure")],
+    # R3: the newest receipt replaces one that counts for more.
+    "take-back-a-receipt": [
+        Edit(
+            "journal/statements.rs",
+            "let covers = self.vouches_for_all(rows, epoch, statement, held)?;",
+            "let covers = !older;",
+        )
+    ],
+    # R9: one guardian's two closings stop the journal.
+    "halt-for-one-liar": [
+        Edit("journal/liars.rs", "rows.put(&self.liar_key(liar), &())?;", "self.halt();")
+    ],
+    # R16: a peer that asks in vain for a second channel keeps its first for good.
+    "never-give-way": [
+        Edit("node/sync/link.rs", "state.used_ms + SPARE", "state.frame_ms + SPARE")
+    ],
 }
+# The bugs that only another kind of seed than "honest" can show.
+KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
 
 
 def copy_source(to: Path) -> None:
@@ -152,9 +172,9 @@ def build_with(copy: Path, edits: list[Edit]) -> Path:
     return program
 
 
-def first_failure(program: Path, seeds: str) -> str | None:
+def first_failure(program: Path, kind: str, seeds: str) -> str | None:
     """Runs seeds until one fails, and returns the simulator's line about it."""
-    command = [str(program), "fleet", "hostile", "--seeds", seeds]
+    command = [str(program), "fleet", "hostile", "--kind", kind, "--seeds", seeds]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
     ) as simulator:
@@ -184,8 +204,9 @@ def main() -> int:
         copy_source(copy)
         sound = build(copy, copy / "sound")
         for name, edits in chosen.items():
-            failure = first_failure(build_with(copy, edits), args.seeds)
-            if failure and first_failure(sound, failure.split()[1].rstrip(":")):
+            kind = KINDS.get(name, "honest")
+            failure = first_failure(build_with(copy, edits), kind, args.seeds)
+            if failure and first_failure(sound, kind, failure.split()[1].rstrip(":")):
                 sys.exit(f"this fails without any planted bug too: {failure}")
             missed += failure is None
             print(f"{name}: {(failure or 'NOT CAUGHT').strip()[:140]}", flush=True)

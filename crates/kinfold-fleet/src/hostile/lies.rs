@@ -7,11 +7,14 @@ use anyhow::Result;
 use kinfold_core::liar::Liar;
 use kinfold_core::{Hash, Role};
 
-use super::storm::hosts;
+use super::storm::{hosts, phones};
 use super::trial::{Harm, Trial};
 use super::truth;
 use crate::script::Fault;
-use crate::sim::HostId;
+use crate::sim::{HostId, SECOND_US};
+
+/// How many lies a thief tells who is left alone: enough to use up the logs and the chain's room.
+const SPREE_LIES: usize = 100;
 
 /// A phone that has turned.
 pub(super) struct Turned {
@@ -24,6 +27,7 @@ pub(super) struct Turned {
 pub(super) fn strike(trial: &mut Trial<'_>) -> Result<()> {
     match trial.plan.turns.last().copied() {
         Some(role) if trial.turned.is_empty() || trial.dice.percent(50) => turn(trial, role),
+        _ if std::mem::take(&mut trial.plan.spree) => spree(trial),
         _ => tell(trial),
     }
 }
@@ -52,6 +56,11 @@ pub(super) fn tell(trial: &mut Trial<'_>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn spree(trial: &mut Trial<'_>) -> Result<()> {
+    phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, true));
+    (0..SPREE_LIES).try_for_each(|_| tell(trial).and_then(|()| trial.run_for(SECOND_US, 0)))
 }
 
 fn turn(trial: &mut Trial<'_>, role: Role) -> Result<()> {

@@ -61,6 +61,9 @@ pub(super) struct Plan {
     pub(super) look_percent: u64,
     /// Who is still to turn into a liar.
     pub(super) turns: Vec<Role>,
+    /// Whether a thief is left alone for long, with guardians that have little room for commits.
+    pub(super) spree: bool,
+    chain_bytes_max: Option<u64>,
     /// Limits of phones and of relays that replace the roomy ones.
     narrow: Option<[Limits; 2]>,
 }
@@ -114,6 +117,8 @@ impl Plan {
             look_percent: dice.pick(&[0, 0, 2, 20]),
             spins: dice.percent(1),
             turns: Vec::new(),
+            spree: false,
+            chain_bytes_max: None,
             narrow: None,
         }
     }
@@ -128,6 +133,8 @@ impl Plan {
                 let count = self.moves.len() * dice.pick(&[1, 2, 4]) / 4;
                 self.moves.extend(vec![Move::Lie; count]);
                 self.reckless = false;
+                self.spree = self.turns == [thief] && self.guardian_count == 5 && dice.percent(10);
+                self.chain_bytes_max = self.spree.then_some(512 << 10);
             }
             Kind::Narrow => {
                 let mut narrow = |roomy: Limits| Limits {
@@ -150,8 +157,7 @@ impl Plan {
 
     /// Whether a relay may be too full to serve as a mailbox.
     pub(super) fn may_fill_relays(&self) -> bool {
-        let is_short = |[_, relay]: &[Limits; 2]| relay.chain_bytes_max < 1 << 20;
-        self.relay_bytes_max.is_some() || self.narrow.as_ref().is_some_and(is_short)
+        self.relay_bytes_max.is_some() || self.relay_limits().chain_bytes_max < 1 << 20
     }
 
     /// How many holders may fail.
@@ -206,7 +212,8 @@ impl Plan {
 
     fn limits(&self, roomy: Limits) -> Limits {
         let journal_bytes_max = if self.small_quota { 2 << 10 } else { roomy.journal_bytes_max };
-        let roomy = Limits { journal_bytes_max, ..roomy };
+        let chain_bytes_max = self.chain_bytes_max.unwrap_or(roomy.chain_bytes_max);
+        let roomy = Limits { journal_bytes_max, chain_bytes_max, ..roomy };
         if !self.cramped || self.narrow.is_some() {
             return roomy;
         }

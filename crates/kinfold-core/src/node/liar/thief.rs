@@ -1,7 +1,7 @@
 //! What a stolen device signs: forks, junk, false bases, and proposals that need no yes.
 
 use super::{Pen, Told};
-use crate::crypto::Signature;
+use crate::crypto::{Signature, SigningSecret};
 use crate::fact::{Base, FactBody, Run};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_FACTS_MAX, HEADS_MAX};
@@ -9,19 +9,29 @@ use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Rows;
 use crate::statement::Body;
 use crate::wire::Message;
-use crate::{FactId, Hash, Head, Lane, LogId, Result};
+use crate::{FactId, Hash, Head, Lane, LogId, Result, SeatKey};
 
 #[derive(Default)]
 pub(super) struct Thief {
-    /// The number of its logs, which it keeps using once it has been removed.
-    number: Option<u32>,
+    /// The seats that it has proposed for phones that do not exist.
+    proposed: Vec<SigningSecret>,
+    /// Each seat that it has had, with the number of its logs. It goes on once they are removed.
+    seats: Vec<(u32, SigningSecret)>,
 }
 
 impl Thief {
     pub fn lie(&mut self, pen: &mut Pen, rows: &mut Rows, journal: &Journal) -> Result<Told> {
-        let device = journal.epoch.device(pen.seat);
-        self.number = self.number.or(device.map(|device| device.number));
-        let Some(seat) = self.number else { return Ok(("lie_nothing", Vec::new())) };
+        for secret in self.proposed.iter().chain([&pen.secret]) {
+            if let Some(device) = journal.epoch.device(SeatKey(secret.public()))
+                && self.seats.iter().all(|(number, _)| *number != device.number)
+            {
+                self.seats.push((device.number, secret.clone()));
+            }
+        }
+        let index = pen.rng.below(self.seats.len().max(1) as u64) as usize;
+        let Some(seat) = &self.seats.get(index).cloned() else {
+            return Ok(("lie_nothing", Vec::new()));
+        };
         let facts = |run| Message::Facts { runs: vec![run], done: false };
         Ok(match pen.rng.below(8) {
             0 | 1 => {
@@ -46,7 +56,10 @@ impl Thief {
             }
             _ => {
                 let count = pen.pick([1, 1, 2, 6]);
-                ("lie_proposals", (0..count).map(|_| propose(pen, journal)).collect())
+                (
+                    "lie_proposals",
+                    (0..count).map(|_| propose(pen, journal, &mut self.proposed)).collect(),
+                )
             }
         })
     }
@@ -57,10 +70,11 @@ fn run(
     pen: &mut Pen,
     rows: &mut Rows,
     journal: &Journal,
-    seat: u32,
+    (seat, secret): &(u32, SigningSecret),
     forks: bool,
     base: Option<Base>,
 ) -> Result<Run> {
+    let seat = *seat;
     let own: Vec<_> = journal.branches().filter(|(_, held)| held.tip.log.seat == seat).collect();
     let after = own.get(pen.rng.below(own.len() as u64 + 1) as usize).and_then(|(tip, _)| {
         let seq = if forks { 1 + pen.rng.below(tip.seq) } else { tip.seq };
@@ -84,11 +98,11 @@ fn run(
     };
     let fact = run.ids(journal.id).pop().unwrap_or_default();
     let head = Head { log: run.log, seq: run.last(), fact };
-    run.signature = pen.secret.sign(&head.digest(journal.id));
+    run.signature = secret.sign(&head.digest(journal.id));
     Ok(run)
 }
 
-fn propose(pen: &mut Pen, journal: &Journal) -> Message {
+fn propose(pen: &mut Pen, journal: &Journal, proposed: &mut Vec<SigningSecret>) -> Message {
     let devices = &journal.epoch.devices;
     let other = devices[pen.rng.below(devices.len() as u64) as usize].seat.key;
     let change = match pen.rng.below(3) {
@@ -96,6 +110,7 @@ fn propose(pen: &mut Pen, journal: &Journal) -> Message {
         1 => {
             let (seat, secret) = pen.false_seat();
             let consent = secret.sign(&seat.consent(journal.id));
+            proposed.push(secret);
             Change::SeatDevice(seat, consent)
         }
         _ => Change::Rotate,

@@ -50,7 +50,9 @@ impl Bounded {
     }
 
     pub(in crate::hostile) fn holds(&self, bytes: u64) -> Result<()> {
-        let most = RESERVE_QUOTAS * self.phone.journal_bytes_max;
+        // A liar can fill each source's slack for deletes too, and its room for bases.
+        let eighths = if self.has_liars { 8 + 1 + 8 } else { 8 };
+        let most = RESERVE_QUOTAS * self.phone.journal_bytes_max / 8 * eighths;
         ensure!(bytes <= most, "promise 5: it has {bytes} bytes of facts, and its limit is {most}");
         Ok(())
     }
