@@ -43,6 +43,10 @@ So the worst theft leaves half of the logs, and the shares run 64, 32, 16, 8, 4,
 it leaves 68%. Devices stop at three quarters of a share, so that holders take the logs that eight
 devices start at once. The reserve of bytes is 11 times the sum of the shares so far.
 
+A quota under 768 KiB scales the room for bases down, or a relay with a tiny quota would have a large
+reserve. Scaling it all the way to the quota was wrong: 9 of the first 500 simulated runs with a liar
+had a recovery that never ended, because its base outweighed the quota. It now always fits every branch.
+
 ## Options
 
 | Option | Why not |
