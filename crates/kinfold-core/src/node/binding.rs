@@ -169,8 +169,8 @@ impl Keeper {
     }
 
     /// Stores the records under a stamp that no store has, so that none is trusted to match.
-    pub fn store_now(&mut self) -> Result<()> {
-        self.bound.stamp.nonce = !self.bound.stamp.nonce;
+    pub fn store_now(&mut self, rng: &mut Rng) -> Result<()> {
+        self.bound.stamp.nonce = rng.u64();
         self.store_bound()
     }
 

@@ -28,7 +28,7 @@ impl Node {
         if copied {
             // First, so that no later write can make a copied vault look current.
             node.lose_all_seats()?;
-            node.keeper.store_now()?;
+            node.keeper.store_now(&mut node.rng)?;
         }
         let repair = repair || node.keeper.is_repairing();
         if repair {

@@ -4,6 +4,7 @@
 
 mod agreement;
 mod bounds;
+mod copies;
 mod disks;
 mod history;
 mod index;

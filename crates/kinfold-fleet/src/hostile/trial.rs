@@ -304,7 +304,10 @@ impl<'a> Trial<'a> {
             }
             Event::Done { .. } => {
                 entry.outcome = Some(Outcome::Done);
-                self.recovery.removed(*line, &self.ledger);
+                // A phone that went back gives this operation's number to another, which may be what ended.
+                if !(entry.harmed && self.forward.deceived.contains(&phone)) {
+                    self.recovery.removed(*line, &self.ledger);
+                }
                 let values = self.recovered.remove(line);
                 self.one_commit.done(*line, values.is_some())?;
                 self.note_roster(phone);

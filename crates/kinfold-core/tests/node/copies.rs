@@ -1,0 +1,33 @@
+//! Copies of copies of a whole home (R15).
+
+use kinfold_core::memory::{Fault, Point};
+use kinfold_core::*;
+
+use crate::world::*;
+
+#[test]
+fn a_home_that_is_put_back_twice_does_not_get_its_seat_back() {
+    let mut world = World::new(1);
+    let disk = world.peers[2].disk.clone();
+    let fail_second_sync = || {
+        let error = DiskError::Failed("power".into());
+        disk.set_fault(Some(Fault { point: Point::Sync, after: 1, error, lands: false }));
+    };
+    world.only(&[OWNER]);
+    world.put(OWNER, "note", b"mine");
+    world.run();
+    // The store has a receipt that the vault lacks.
+    fail_second_sync();
+    world.peers[2].backs_off = true;
+    world.wake(&[2]);
+    assert_eq!(world.peers[2].failures.len(), 1);
+
+    // The first time, it dies once its vault has given up the seat.
+    disk.restore_everything(&disk.snapshot());
+    fail_second_sync();
+    let (config, now) = (Config::default(), Time::default());
+    assert!(Node::open_phone(disk.store(), disk.vault(), config, [1; 32], now, false).is_err());
+    disk.restore_everything(&disk.snapshot());
+    world.restart(2);
+    assert_eq!(world.status(2).phase, Phase::SeatLost);
+}
