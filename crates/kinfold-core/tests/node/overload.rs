@@ -102,3 +102,31 @@ fn facts_that_come_after_their_pull_was_given_up_still_end_the_wait_for_a_busy_m
     world.run();
     assert!(world.status(2).bytes > 300_000 && is_caught_up(&mut world, 2));
 }
+
+#[test]
+fn a_large_value_fills_one_mailbox_first_and_the_other_before_the_wake_is_idle() {
+    let mut world = World::new(2);
+    world.only(&[OWNER]);
+    world.put(OWNER, "film", &bytes(1, 8_000_000));
+    let held = |world: &World| [RELAY, RELAY + 1].map(|relay| world.counters(relay).held_bytes);
+    while held(&world).iter().all(|bytes| *bytes < 8_000_000) {
+        world.run_frames(1);
+    }
+    assert!(held(&world).iter().any(|bytes| *bytes < 1_000_000), "{:?}", held(&world));
+    while !world.call(OWNER, |node| Ok(node.is_idle())).unwrap() {
+        world.run_frames(1);
+    }
+    assert!(held(&world).iter().all(|bytes| *bytes > 8_000_000), "{:?}", held(&world));
+}
+
+#[test]
+fn a_mailbox_that_stops_mid_upload_does_not_keep_the_value_from_the_other() {
+    for stopped in [RELAY, RELAY + 1] {
+        let mut world = World::new(2);
+        let save = world.put(OWNER, "film", &bytes(1, 8_000_000));
+        world.run_frames(12);
+        world.vanish(stopped);
+        world.run_for(5_000);
+        assert!(world.acked(OWNER, save));
+    }
+}

@@ -53,7 +53,8 @@ pub(super) struct Link {
     received: u64,
     owes_confirmation: bool,
     owes_answer: bool,
-    heard_ms: u64,
+    /// When the peer last confirmed or sent much, or else began to owe an answer.
+    pub heard_ms: u64,
     ready: bool,
     in_line: bool,
 }

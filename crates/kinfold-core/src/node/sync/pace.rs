@@ -126,6 +126,21 @@ impl Node {
             && (small || begun || !self.net.line.front().is_some_and(full))
     }
 
+    /// Whether `link` leads to a mailbox, while this phone is sending the journal to another that is
+    /// keeping up. Guardians need one copy, and two at once would take twice as long to give it.
+    pub(super) fn fills_other_mailbox(&self, id: JournalId, link: LinkId) -> bool {
+        let Some(topic) = self.net.topics.get(&id) else { return false };
+        let mailbox =
+            |link| self.net.links.get(&link).filter(|it| topic.mailboxes.contains(&it.peer));
+        let mut others =
+            topic.channels.iter().filter(|c| c.link != link).filter_map(|c| mailbox(c.link));
+        mailbox(link).is_some()
+            && others.any(|other| {
+                other.serving.iter().any(|serving| serving.id == id)
+                    && self.now.monotonic_ms < other.heard_ms + LINE_WAIT_MS_MAX
+            })
+    }
+
     /// Whether to start a pull on `link`. Its window bounds what it sends for all its pulls.
     pub(super) fn may_pull(&mut self, link: LinkId, small: bool) -> bool {
         self.net.pace.review(self.now.monotonic_ms);

@@ -170,6 +170,9 @@ impl Node {
         let small = is_small(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
         if !self.may_serve(link, small) {
             self.defer(link, journal.id);
+        } else if !small && self.fills_other_mailbox(journal.id, link) {
+            self.answer_busy(link, journal.id);
+            self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         } else if let Some(state) = self.net.links.get_mut(&link) {
             let place = state.serving.iter().take_while(|serving| serving.small).count();
             state.serving.insert(place, Serving { id: journal.id, theirs, bulk, small });
