@@ -28,9 +28,11 @@ const LULL: Duration = Duration::from_secs(3);
 pub async fn run(host: &Arc<Host>, stage: Stage, seconds: u64) -> anyhow::Result<()> {
     let identities = host.scenario().identities;
     let bands = identities / host.layout.band;
-    let has_time = || clock::now_ms() <= stage.start_ms + seconds * 1000;
     let all = || waiting(host, &host.post.ledger(), 0..identities);
     host.meet(stage, Mark::Began(stage.number)).await?;
+    // A group that comes late has the same time as the others.
+    let end_ms = clock::now_ms() + seconds * 1000;
+    let has_time = || clock::now_ms() <= end_ms;
     for turn in (1..).take_while(|_| has_time() && !all().is_empty()) {
         let due = stream::iter((0..bands).take_while(|_| has_time()));
         let due = due.map(|band| drain(host, stage, turn, band));

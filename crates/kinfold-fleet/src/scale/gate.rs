@@ -130,12 +130,18 @@ impl Gates {
     }
 
     fn open_due(&self) -> anyhow::Result<()> {
-        let patience = Duration::from_secs(self.scenario.patience_s);
-        let mut starts_s = self.starts_s.borrow().clone();
-        let Some(gate) = self.progress.lock().open(|it| !starts_s.contains_key(&it), patience)
-        else {
+        let (mut starts_s, mut progress) = (self.starts_s.borrow().clone(), self.progress.lock());
+        let closed = progress.asked.iter().copied().find(|gate| !starts_s.contains_key(gate));
+        let Some(gate) = closed else { return Ok(()) };
+        let mut patience_s = self.scenario.patience_s;
+        // The relays end at the last gate, and a group that is behind may need them for a drain.
+        if gate == last(&self.scenario) {
+            progress.excused.clear();
+            patience_s += self.scenario.drain_s_max();
+        }
+        if !progress.opens(gate, Duration::from_secs(patience_s)) {
             return Ok(());
-        };
+        }
         let timed = self.scenario.phase(gate as usize);
         let timed = matches!(timed, Some(Phase::Load(_) | Phase::Storm(_)));
         let earliest_s = clock::now_ms() / 1000 + if timed { self.scenario.lead_s } else { 1 };
@@ -162,17 +168,17 @@ impl Progress {
         }
     }
 
-    /// The first closed gate, if it opens now: all who are waited for have come, or no more seem
-    /// to be coming. Either way it needs two in three.
-    fn open(&mut self, is_closed: impl Fn(u64) -> bool, patience: Duration) -> Option<u64> {
-        let gate = self.asked.iter().copied().find(|&gate| is_closed(gate))?;
+    /// Whether a gate opens now: all who are waited for have come, or no more seem to be coming.
+    /// Either way it needs two in three.
+    fn opens(&mut self, gate: u64, patience: Duration) -> bool {
         let hosts = 0..self.furthest.len();
         let missing: BTreeSet<_> = hosts.filter(|&it| self.furthest[it] < Some(gate)).collect();
         let due = missing.is_subset(&self.excused) || self.latest.elapsed() >= patience;
-        (due && 3 * missing.len() <= self.furthest.len()).then(|| {
+        let opens = due && 3 * missing.len() <= self.furthest.len();
+        if opens {
             (self.excused, self.latest) = (missing, Instant::now());
-            gate
-        })
+        }
+        opens
     }
 }
 
@@ -196,14 +202,14 @@ mod tests {
     fn a_silent_group_is_waited_for_once_and_one_that_left_never() {
         let (mut progress, long) = (Progress::new(40), Duration::MAX);
         progress.arrive(1, 0..20);
-        assert_eq!(progress.open(|_| true, Duration::ZERO), None, "half are too few");
+        assert!(!progress.opens(1, Duration::ZERO), "half are too few");
         progress.arrive(u64::MAX, 20..30);
-        assert_eq!(progress.open(|_| true, long), None);
-        assert_eq!(progress.open(|_| true, Duration::ZERO), Some(1));
+        assert!(!progress.opens(1, long));
+        assert!(progress.opens(1, Duration::ZERO));
         progress.arrive(2, 0..20);
-        assert_eq!(progress.open(|gate| gate > 1, long), Some(2));
+        assert!(progress.opens(2, long));
         progress.arrive(2, 30..40);
         progress.arrive(3, 0..20);
-        assert_eq!(progress.open(|gate| gate > 2, long), None, "it is back");
+        assert!(!progress.opens(3, long), "it is back");
     }
 }

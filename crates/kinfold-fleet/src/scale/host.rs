@@ -19,6 +19,8 @@ use super::{
     storm,
 };
 
+/// How often a call that needs a relay is tried. Both mailboxes of a journal may be lost for good.
+const ATTEMPTS_MAX: usize = 4;
 const RETRY: Duration = Duration::from_secs(1);
 /// How long a host that leaves the run tries to say so.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -218,17 +220,30 @@ impl Host {
     }
 
     /// Tries until it works, and records each failure.
-    pub async fn insist<T, F>(&self, attempt: impl Fn() -> F) -> T
+    pub async fn insist<T, F>(&self, call: impl Fn() -> F) -> T
     where
         F: Future<Output = anyhow::Result<T>>,
     {
         loop {
-            match attempt().await {
-                Ok(result) => return result,
+            if let Some(result) = self.attempt(&call).await {
+                return result;
+            }
+        }
+    }
+
+    /// The same, but only a few times.
+    pub async fn attempt<T, F>(&self, call: impl Fn() -> F) -> Option<T>
+    where
+        F: Future<Output = anyhow::Result<T>>,
+    {
+        for _ in 0..ATTEMPTS_MAX {
+            match call().await {
+                Ok(result) => return Some(result),
                 Err(error) => self.meter().trouble(&error),
             }
             tokio::time::sleep(RETRY).await;
         }
+        None
     }
 
     /// Records a failure that is not worth another try.

@@ -167,6 +167,15 @@ impl Scenario {
         })
     }
 
+    /// The most time that a `drain` or `restore` may take.
+    pub fn drain_s_max(&self) -> u64 {
+        let limit_s = |phase: &Phase| match phase {
+            Phase::Drain { seconds } | Phase::Restore { seconds, .. } => *seconds,
+            _ => 0,
+        };
+        self.phases.iter().map(limit_s).max().unwrap_or(0)
+    }
+
     fn check(&self, index: usize, phase: &Phase) -> anyhow::Result<()> {
         match phase {
             Phase::Load(load) => {

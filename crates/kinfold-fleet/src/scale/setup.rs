@@ -19,8 +19,6 @@ const DEALER: Position = 0;
 const BANDS_AT_ONCE: usize = 4;
 /// Phones of a band that are written at once, so that they share the file system's syncs.
 const INSTALLS_AT_ONCE: usize = 8;
-/// After this many wakes, a mailbox that is still empty is left to the journal's next member.
-const UPLOAD_TRIES: usize = 5;
 
 /// Returns once the whole group is set up. It fails if a host is lost before that, because every
 /// identity of the group would lack a phone.
@@ -91,12 +89,9 @@ async fn take_in(host: &Arc<Host>, band: u32) -> anyhow::Result<()> {
         return Ok(());
     }
     let guardian = host.layout.my_guardian(GUARDIANS.start, band);
-    for _ in 0..UPLOAD_TRIES {
-        match host.with(guardian, Need::Offline, |phone| async move { sync(&phone).await }).await {
-            Ok(()) => break,
-            Err(error) => host.meter().trouble(&error.context("filling mailboxes")),
-        }
-    }
+    let work = |phone| async move { sync(&phone).await.context("filling mailboxes") };
+    // A mailbox that stays empty is filled by the journal's next member who wakes.
+    host.attempt(|| host.with(guardian, Need::Offline, work)).await;
     host.post.write(Note::Reached(Mark::Mailed(band)))
 }
 

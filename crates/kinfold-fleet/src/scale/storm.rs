@@ -108,7 +108,7 @@ async fn pile_up(
         if host.post.ledger().uploaded.contains_key(&(phase, place.person)) {
             return Ok(());
         }
-        let facts = host.insist(|| upload(place)).await;
+        let facts = host.attempt(|| upload(place)).await.unwrap_or(0);
         host.post.write(Note::Uploaded(phase, vec![(place.person, facts)]))
     };
     stream::iter(places).map(each).buffer_unordered(UPLOADS_AT_ONCE).try_collect().await
