@@ -77,30 +77,44 @@ fn a_phone_that_was_answered_busy_has_not_caught_up_when_an_empty_mailbox_agrees
 
 #[test]
 fn facts_that_come_after_their_pull_was_given_up_still_end_the_wait_for_a_busy_mailbox() {
-    let mut world = World::new(2);
-    world.only(&[OWNER]);
-    world.put(OWNER, "photo", &bytes(1, 300_000));
-    world.run();
-    world.only(&[]);
-    world.frames.clear();
-    world.set_online(2, true);
-    let pulled = |world: &World| {
-        let mut frames = world.frames.iter();
-        frames.find(|(from, _, frame)| *from == 2 && tap::describe(frame).contains("pull")).cloned()
-    };
-    while pulled(&world).is_none() {
-        world.run_frames(1);
+    for busy_first in [true, false] {
+        let mut world = World::new(2);
+        world.only(&[OWNER]);
+        world.put(OWNER, "photo", &bytes(1, 300_000));
+        world.run();
+        world.only(&[]);
+        world.frames.clear();
+        world.set_online(2, true);
+        let pulled = |world: &World| {
+            let mut frames = world.frames.iter();
+            frames
+                .find(|(from, _, frame)| *from == 2 && tap::describe(frame).contains("pull"))
+                .cloned()
+        };
+        while pulled(&world).is_none() {
+            world.run_frames(1);
+        }
+        let (_, slow, _) = pulled(&world).unwrap();
+        let other = RELAY + RELAY + 1 - slow;
+        world.peers[other].config.limits.transfers_max = 0;
+        world.restart(other);
+        world.hold_frames(slow);
+        world.run_for(9_000);
+        let sent = |world: &World| world.counters(2).frames_sent;
+        let before = sent(&world);
+        while sent(&world) == before {
+            world.run_frames(1);
+        }
+        if busy_first {
+            world.run_for(2_000);
+            assert!(world.counters(2).busy_received > 0);
+        }
+        assert!(!is_caught_up(&mut world, 2));
+        world.release_frames();
+        world.run();
+        assert!(world.counters(2).busy_received > 0);
+        assert!(world.status(2).bytes > 300_000 && is_caught_up(&mut world, 2));
     }
-    let (_, slow, _) = pulled(&world).unwrap();
-    let other = RELAY + RELAY + 1 - slow;
-    world.peers[other].config.limits.transfers_max = 0;
-    world.restart(other);
-    world.hold_frames(slow);
-    world.run_for(12_000);
-    assert!(world.counters(2).busy_received > 0 && !is_caught_up(&mut world, 2));
-    world.release_frames();
-    world.run();
-    assert!(world.status(2).bytes > 300_000 && is_caught_up(&mut world, 2));
 }
 
 #[test]

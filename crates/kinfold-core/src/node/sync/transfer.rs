@@ -110,10 +110,11 @@ impl Node {
         }
         if progress {
             self.unpark(journal)?;
-            // What a busy peer offered may have come from this one.
+            // What another peer offered may have come from this one.
             let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
-            for busy in channels.filter(|c| c.deferred).map(|c| c.link).collect::<Vec<_>>() {
-                self.wants(journal, busy)?;
+            let others = channels.filter(|c| c.link != link && !c.offered.is_empty());
+            for other in others.map(|c| c.link).collect::<Vec<_>>() {
+                self.wants(journal, other)?;
             }
         }
         if let Some(state) = self.net.links.get_mut(&link) {
