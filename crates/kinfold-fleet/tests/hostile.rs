@@ -12,8 +12,10 @@ fn the_promises_hold() {
 }
 
 #[test]
-fn they_hold_among_liars_and_under_the_smallest_limits() {
-    for (kind, reached) in [(Kind::Liars, "lie_forks"), (Kind::Narrow, "recovered")] {
+fn they_hold_on_the_other_kinds_of_seed() {
+    for (kind, reached) in
+        [(Kind::Liars, "lie_forks"), (Kind::Narrow, "recovered"), (Kind::Disks, "relapse")]
+    {
         let summary = hostile::run(kind, 0..30, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
         assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");

@@ -36,6 +36,8 @@ pub enum Kind {
     Liars,
     /// Also the smallest limits on links, transfers and a relay's disk
     Narrow,
+    /// Mostly faults of one phone's disk, one on top of another
+    Disks,
 }
 
 /// What a range of seeds did.

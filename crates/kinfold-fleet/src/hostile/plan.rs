@@ -136,6 +136,16 @@ impl Plan {
                 self.spree = self.turns == [thief] && self.guardian_count == 5 && dice.percent(10);
                 self.chain_bytes_max = self.spree.then_some(512 << 10);
             }
+            Kind::Disks => {
+                use Move::{CopyBack, Crash, FailWrite, RollBack, Rot, Tear, Wipe};
+                self.moves.truncate(dice.pick(&[11, 11, 15]));
+                for fault in [Tear, FailWrite, Crash, Wipe, RollBack, CopyBack, Rot] {
+                    self.moves.extend(vec![fault; dice.pick(&[0, 1, 2, 4])]);
+                }
+                self.moves.extend([Move::Relapse; 4]);
+                (self.victim_percent, self.online_percent) = (90, 90);
+                self.operation_count = OPERATIONS_MAX;
+            }
             Kind::Narrow => {
                 let mut narrow = |roomy: Limits| Limits {
                     cached_journals_max: 1,

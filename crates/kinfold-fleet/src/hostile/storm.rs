@@ -40,6 +40,7 @@ pub(super) enum Move {
     Resign,
     Chore,
     Lie,
+    Relapse,
 }
 
 impl Move {
@@ -95,6 +96,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
                 trial.look(phone)?;
             }
             Move::Tear => tear(trial)?,
+            Move::Relapse => relapse(trial),
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -290,11 +292,37 @@ fn tear(trial: &mut Trial<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Restarts a phone a few times in a row, and cuts the power again while it starts.
+fn relapse(trial: &mut Trial<'_>) {
+    let phone = aim(trial, phones);
+    let everything = trial.plan.moves.contains(&Move::CopyBack) && trial.dice.percent(30);
+    for _ in 0..trial.dice.within(1..=4) {
+        if trial.dice.percent(50) {
+            befall(trial, "backup", phone, Fault::Backup { everything: true });
+        }
+        let (after, lands) = (trial.dice.within(0..=2) as u32, trial.dice.percent(30));
+        let error = DiskError::Failed("the power failed".into());
+        let fault = memory::Fault { point: Point::Sync, after, error, lands };
+        trial.record("relapse", phone, format_args!("{fault:?}"));
+        trial.world.disk(phone).set_fault(Some(fault));
+        let (kind, fault, harm) = match trial.dice.within(0..=2) {
+            0 => ("wipe", Fault::Wipe, Harm::Behind),
+            _ if everything => {
+                ("restore_everything", Fault::Restore { everything }, Harm::Unseated)
+            }
+            _ => ("restore", Fault::Restore { everything }, Harm::Behind),
+        };
+        if trial.permit(phone, harm) {
+            befall(trial, kind, phone, fault);
+        }
+    }
+}
+
 fn strike(trial: &mut Trial<'_>, fault: Move) {
     let (phone, host) = (aim(trial, phones), aim(trial, hosts));
     let on = trial.dice.percent(50);
     match fault {
-        Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie => {}
+        Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);
