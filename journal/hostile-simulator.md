@@ -48,7 +48,18 @@ Each has a test in `crates/kinfold-core/tests/node` that fails without its fix, 
 | A mailbox that pending facts had filled refused an acknowledged one, so a device could not catch up through it. | A quota, a wipe, and phones that never meet. 1 seed in 40,000. | A run that a quorum's receipts name may use the reserve. |
 | A relay whose clock ran ahead dropped compacted bodies early. A recovering phone rightly refused those runs, and never asked anyone else. | A compaction and a wrong clock. 1 seed in 50,000. | A phone goes round a mailbox whose run it refuses. |
 
-Three of these are one mistake: serving peers in order of arrival when the oldest are the likeliest
+These came later, from fresh seeds and from the `narrow` kind:
+
+| Bug | Needed | Fix |
+| --- | --- | --- |
+| **A home that was put back twice got its seat back (R15).** A copied vault inverted its stamp so that no store would match it. A second copy inverted it back, and a store from between two syncs then restored the old record. | A torn copy, a restore, a crash while starting, and another restore. 1 seed in about 60,000. | The new stamp is random. |
+| A pruned mailbox with no room for a refill said nothing, so a recovery waited on it for good. | A relay within an eighth of its total. It came with the [bound on that total](disk-bounds.md). 1 seed in 3,000. | It says `full` to all who wait. |
+| At `channels_max`, peers with one channel kept asking for a second. So they never looked idle, and the rest starved. | Two journals, and fewer channels than phones. 23 of the first 600 `narrow` seeds failed from this or the next. | Only a message that a channel takes keeps a link in use. |
+| * A relay queued `full` before it looked whether the link was crowded, and so answered `busy` for ever. | A window of 1 byte. | It says `full` last. |
+
+The first took four faults on one disk, so the `disks` kind now draws little else.
+
+Three of the earlier ones are one mistake: serving peers in order of arrival when the oldest are the likeliest
 to be dead. The node's own tests told both ends of every cut at once, so they could not show it.
 
 ## The long runs

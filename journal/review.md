@@ -58,9 +58,12 @@ After the fixes, seeds 0 to 4,999 pass under the restored checks.
 
 The review also argued for faults that it did not reproduce. These have since been reproduced and
 fixed: [a thief who used up the logs](room-for-recovery.md), [a yes that fitted a thief's deal](one-yes-one-deal.md),
-[a cancelled compaction](release.md), and [a journal stopped by one liar](two-closings.md).
+[a cancelled compaction](release.md), [a journal stopped by one liar](two-closings.md),
+[statements that no bound counted](disk-bounds.md), and [a receipt that was taken back](receipts.md).
+The simulator now has [phones that lie](lying-phones.md).
 [guarantees.md](../docs/guarantees.md) states each of the rest.
 
 - A thief together with a lying holder or relay can still fill each guardian's reserve with different
   facts. [room-for-recovery.md](room-for-recovery.md) says what a cure needs.
-- No simulated phone lies. Both of the worst faults needed one that does.
+- A guardian that leaves a save out of its closing can lose it, if only a bare quorum holds it. Two
+  quorums of 3 in 5 may share just that guardian. This was argued, not reproduced.
