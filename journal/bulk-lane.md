@@ -29,6 +29,18 @@ tools/trial_scripts.py photo --megabytes 20 --wakes 20 --mbit 2 --identities 12
 The lane costs the photo nothing that matters, and takes the note to the floor. It is also what lets
 a metered phone sync notes while photos wait.
 
+## One mailbox at a time
+
+The photo above took 16.6 s on a link that needs 8 s, because both mailboxes pulled it at once. Real
+sockets behind a 20 Mbit/s link showed the same (`cargo bench -p kinfold --bench network -- recovery`):
+
+| Saving 50 MB, which the link carries in 20 s | Until acknowledged | The owner sent |
+| --- | --- | --- |
+| Both mailboxes at once | 38.4 s | 100.4 MB |
+| **One at a time** (`6fd7c57`) | 22.4 s | 50.3 MB |
+
+With everyone online, the guardians had filled the second mailbox before its turn came.
+
 ## What it costs
 
 A device has a second tip in summaries and closings once it has used the lane, and a guardian signs a

@@ -18,8 +18,52 @@ These were argued, not built side by side.
 | Where do an identity's phones live? | On 8 hosts of one group of 9. All groups share all relays. | Anywhere. Phones meet only at relays, so the system cannot tell, but each host would swap tokens with 899 others. |
 | How do hosts talk? | Each appends to one log, and its partners copy it. | Requests and replies. Each would need its own retry and its own record for a restart. A log is both, and a copy outlives its machine. |
 | How is a quorum checked? | Origins note 8 bytes of each fact's id. Guardians list their disks, offline, and note what they lack. | Only each log's tip, which trusts the hash chain that is under test. |
-| When does a phase start? | Hosts report to the first machine, which names a time. | Times on the command line. Set-up's length is not known in advance, and idle machines cost the same. |
+| When does a phase start? | Each group reports to the first machine, which names a time. | Times on the command line. Set-up's length is not known in advance, and idle machines cost the same. |
 | Who drives the phones? | Direct calls on `Phone`, a band of 30 identities at a time. | The one-machine runner's actors, which keep state for every phone, also while it sleeps, and none of it on disk. |
+
+## Set-up
+
+Set-up is not timed, but a thousand machines are paid for while it runs, and it took 505 s. It made an
+app's calls over the real network, so each of an identity's eight phones fetched the genesis and the key
+shares from both mailboxes, most through a gateway. On the virtual machines every packet also passes a
+tunnel on the same core, and that kept the relays' machine full.
+
+| 9 hosts and 16 relays on one machine, each pinned to a core | Host CPU an identity | Relay CPU | Packets | Relays sent |
+| --- | --- | --- | --- | --- |
+| Real wakes, a band at a time (`c41de0f`) | 37 ms | 7.9 ms | 204 | 141 KB |
+| **A band founded in memory, then one guardian's wake** | 26 to 30 ms | about 2 ms | 15 | 19 KB |
+
+The first guess was that fewer wakes would do. But guardians already took their 30 journals in one
+wake, and about 20 ms of each identity is BLS and sealing that no honest set-up avoids. A relay of its
+own on each host would have spared the relays, but kept the hosts' handshakes and syncs. It was not
+built.
+
+The price is that set-up no longer tests founding over sockets, which `fleet run` and the socket tests
+still do. The phones are real nodes all the same, and their first real wakes find nothing missing. A
+vault notices a copied file, so its blob is stored afresh on the phone's own host.
+
+Machines differ twofold in speed, and the slowest of 900 sets the time. Since any host can now found
+any band of its group, bands are dealt to whichever is free.
+
+## Draining
+
+Guardians and devices used to sync in turns, and an agreement takes about four turns of its guardians,
+each a routed wake of 45 links. That was estimated at 300 s for a full host, and cannot work with no
+relays. Now a band's devices and guardians are online together, and one turn ends everything: 4,050
+identities with 455,000 open facts drained in under 5 s.
+
+## What a thousand machines would have broken
+
+Found by reading, and tried with 50 and 300 processes on one machine:
+
+- One machine that never started held its group in set-up for ever. A roll call now renumbers the rest.
+- Each lost host delayed everyone by `patience_s` at the next gate. Now groups come to the gates, and
+  only the partners wait.
+- With 10 of 100 relays dead, 0.9% of journals have lost both mailboxes, and a quarter of the guardians
+  hold such a journal. One dead relay of ten could not show that. A backlog was uploaded for ever, and a
+  storm would have waited 300 s more.
+- Relays ended at the last gate while a group that was behind still needed them. A group that is stuck
+  is the one whose audit matters most.
 
 ## Steady state
 
@@ -27,7 +71,8 @@ At the brief's rates a guardian wakes every six hours. In five minutes almost no
 and a guardian that does wake finds minutes of news instead of hours. So such a phase understates the
 cost: 2.4 KB sent for each fact, against 6 to 11 KB once every phone has woken a few times. A cohort
 that lives faster makes the same wakes and facts a second, with full backlogs, but its files stay in
-the page cache. The runs use both, and say which.
+the page cache. The runs use both, and say which. At the peak's own rate a cohort of 30 on each host
+wakes only every 288 s, so `full.toml` first lets it live through twelve hours at ten times that.
 
 ## What went wrong
 

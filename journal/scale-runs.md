@@ -80,6 +80,7 @@ byte. 71% of saves were on time meanwhile.
 3. **A slow disk starved relays.** They synced every 50 ms and do nothing else during a sync. On one
    badly overloaded machine, side by side, 2% of saves were on time with 50 ms and 17% with 1 s.
 4. **Set-up is slow:** 505 s for 2,250 identities on each host, at 63 ms of CPU an identity.
+   [many-machines.md](many-machines.md#set-up) has the cure.
 
 ## Sizing relays
 
