@@ -14,7 +14,8 @@ and a busy one batches whatever came during the last flush. tokio's blocking poo
 because its 512 threads would cap the phones in one process.
 
 The app is answered `busy` past 1,024 waiting calls. Peers are slowed by not reading their sockets,
-and are answered `busy` only when the node runs out of links or transfers.
+and were at first answered `busy` only when the node ran out of links or transfers. That did not hold
+in a storm: see [overload.md](overload.md).
 
 All figures are from a shared 32-core EPYC virtual machine with a load average of 70 or more, so
 single timings swing by a factor of 2. Only what was measured side by side is worth comparing.

@@ -1,0 +1,77 @@
+# Overload: go by waiting time, not by counts
+
+**Decision:** a node admits a transfer by how long its work has been waiting, serves one link to the
+end of its window, lets small transfers pass, and books a time for each peer that it turns away.
+
+## The problem
+
+On 90 machines, 10,000 guardians returned to 10 relays within 10 s. Relays delivered under a third of
+what they had in a calm storm, gave 1.6 million `busy` answers, and the backlog never cleared
+([scale-runs.md](scale-runs.md)). The overload benchmark had shown nothing, because it only *sends*
+to a relay, on a fast link. There, with default limits, no peer was ever answered `busy` at all.
+
+## Finding it
+
+`scenarios/machines/overload.toml` on one machine, with the code of 0.1.0:
+
+| Relays | Guardians | Result |
+| --- | --- | --- |
+| All three on a twentieth of a core | 600 | Slow, and no collapse: no `busy`, and everyone finished. |
+| 100 Mbit/s each | 600 | The links ran full, with almost nothing sent twice. |
+| 100 Mbit/s each | 1,600 | **706 bytes for each fact where 430 do**, and 168 s where 101 would do. |
+
+So the first guess, that relays lacked CPU, was wrong. A relay admitted 16,384 transfers and gave each
+link one frame of 128 KiB in turn. A phone gives a pull 10 s. Once *links × frame / bandwidth* passed
+that, every phone moved to its other mailbox, joined the end of that line, and was sent the same facts
+by both. Those answered `busy` came back every second, each time with a full comparison.
+
+No count fixes this. 16,384 transfers are 8 s of work at 1 Gbit/s and 80 s at 100 Mbit/s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A smaller `transfers_max` | Not built. Any number starves a fast relay with slow phones, or floods a slow one. |
+| Keep everyone queued, and send keep-alives | Not built. A peer could then hold a pull for ever, which an earlier fix had ended. A phone queued at both mailboxes reaches both fronts at about the same time, and gets two copies. |
+| Invite waiting peers when there is room | Not built for sending. Invitations take a round trip and half go unused, so they need pacing of their own. A receiver does this, since there the invitation is the pull. |
+| Shrink the window when confirmations are slow | Not built. A crowd of slow phones looks the same as a slow relay, and would shrink it to nothing. The default went from 64 to 32 MiB. |
+| **Admit by the age of the line, and book the rest** | Below. |
+
+Booked times are three times denser than transfers have been ending, because a phone books at both
+mailboxes and uses one. Too dense costs a retry, where too sparse would leave the relay idle.
+
+A receiver has no line of its own to look at: its backlog is in sockets. So the runtime tells the node
+how long each frame waited. The *least* wait of 100 ms counts, as in CoDel, so that one slow sync or
+one vanished phone does not look like overload.
+
+## Result
+
+`unshare -rn tools/slow_relays.sh scenarios/machines/overload.toml DIR 100`, one run each, on a busy
+machine. The links, not the cores, are the limit.
+
+| | `c41de0f` | `be9439b` with the fixes below |
+| --- | --- | --- |
+| Until the last guardian has caught up | 170 s | 100 s |
+| Share of the links' rate that was useful | 60% | 97% |
+| Bytes sent for each fact | 706 | 433 |
+| Caught up within 30 s | 3.6% | 9.9% |
+| Said to have caught up with facts missing | 2 | 0 |
+| Largest relay | 214 MiB | 169 MiB |
+
+Serving phones strictly in order would finish 29% within 30 s. A phone needs all its relays, and each
+books by itself, so most finish late. That was left: each journal's receipt goes out as soon as that
+journal is in, so no save waits for a phone to finish.
+
+## What failed
+
+- A `busy` answer used to wipe the peer's offer. If the other mailbox was empty and agreed with the
+  phone, it then said that it had caught up. The offer is now kept.
+- Kept offers went stale. A slow pull was given up, the other mailbox said `busy`, and then the first
+  one's facts came after all: 305 of 1,600 guardians held everything and never said so. After the first
+  fix 1 still did, whose `busy` had come just *after* the late facts. No simulator had noticed either.
+
+## One mailbox at a time
+
+Both mailboxes pulled a large value at once, so on a paced link of 20 Mbit/s a save of 50 MB was
+acknowledged after 1.92 times the link's time. A phone now answers the second `busy` while the first is
+confirming, and stays awake until both are filled. A first mailbox that stops costs 3 s.
