@@ -40,6 +40,8 @@ Whatever is refused past a bound, someone can get refused by filling it. So the 
 - **On a relay nothing tells a real recovery from one by a made-up identity,** whose maker has all
   the keys. Enough of those fill any reserve. So the relay has a hard total, and says `full` to
   readers too. Otherwise a phone with nothing to upload would trust a mailbox that had stopped.
+- For the same reason a relay gives an identity no more for each recovery, as a guardian does. For a
+  short while it did, and a made-up identity could have recovered its way to the whole disk.
 - A phone's reserve of a quarter is 4 GiB by default, which is more than five guardians' different junk by
   weight. The worst case in rows is larger: see [room-for-recovery.md](room-for-recovery.md).
   One friend cannot use it up for the others.

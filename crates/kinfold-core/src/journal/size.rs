@@ -21,6 +21,12 @@ impl Journal {
         self.set_size(rows.take_growth(self.root.number).apply(self.counted()));
     }
 
+    /// Counts toward the chain a row that a relay keeps for this journal outside its prefix.
+    pub fn charge(&mut self, bytes: i64) {
+        self.root.chain_bytes = self.root.chain_bytes.saturating_add_signed(bytes);
+        self.dirty = true;
+    }
+
     /// Counts all rows afresh, and saves the summary.
     pub fn recount(&mut self, rows: &mut Rows) -> Result<()> {
         rows.take_growth(self.root.number);

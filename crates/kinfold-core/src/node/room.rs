@@ -19,6 +19,8 @@ use crate::statement::{Body, Statement};
 
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
 const ROW_QUOTAS: u64 = 4;
+/// How many quotas the rows of all facts of one journal may take on a relay, besides one base.
+const RELAY_QUOTAS: u64 = SOURCES_MAX as u64 + 1;
 /// The smallest row for a head that a closing names and a replica lacks.
 const WAITING_ROW_BYTES_MIN: u64 = 159;
 
@@ -46,6 +48,11 @@ impl Node {
             |bytes: u64| bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64);
         let disk_bytes =
             self.total_left(limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
+        // Whoever makes up an identity can recover it at will, so on a relay that earns no more.
+        let most_bytes =
+            quota_bytes.saturating_mul(RELAY_QUOTAS).saturating_add(STATEMENT_BYTES_MAX as u64);
+        let disk_bytes =
+            if self.is_relay() { disk_bytes.min(left(u64::MAX, most_bytes)) } else { disk_bytes };
         Admission {
             room_bytes: left(weight_bytes, quota_bytes.saturating_mul(ROW_QUOTAS))
                 .min(total_room_bytes),

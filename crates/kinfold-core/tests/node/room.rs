@@ -115,3 +115,21 @@ fn peers_that_keep_asking_for_a_second_channel_still_give_up_their_first() {
     world.run_for(30_000);
     assert_eq!(world.counters(RELAY).facts_stored, 1);
 }
+
+#[test]
+fn recoveries_do_not_add_to_what_one_identity_may_take_of_a_relay() {
+    let mut world = World::new(1);
+    world.peers[RELAY].config.limits.journal_bytes_max = 100_000;
+    world.restart(RELAY);
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    world.run_for(60_000);
+    assert!(world.done(SPARE[0], recovery));
+    for n in 0..60 {
+        world.put(SPARE[0], "junk", &bytes(n, 60_000));
+    }
+    world.run();
+    world.only(&[]);
+    world.only(&GUARDIANS);
+    let stored = stored_bytes(&mut world, RELAY);
+    assert!((1_800_000..2_050_000).contains(&stored), "{stored}");
+}

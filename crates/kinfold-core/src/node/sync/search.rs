@@ -99,12 +99,12 @@ impl Node {
     }
 
     /// On a relay: lists the journal under each phone that it seats or may be about to.
-    pub(super) fn index_seats(&mut self, journal: &Journal) -> Result<()> {
+    pub(super) fn index_seats(&mut self, journal: &mut Journal) -> Result<()> {
         for (seat, _) in self.seatings(journal)? {
             let key = index_key(seat.phone()).bytes(&journal.id.0);
             if self.rows.get::<()>(&key)?.is_none() {
                 self.rows.put(&key, &())?;
-                self.totals.bytes += key.row_bytes(&());
+                journal.charge(key.row_bytes(&()) as i64);
             }
         }
         Ok(())
@@ -121,8 +121,7 @@ impl Node {
         let (mut from, to) = (roots.clone(), roots.clone().end());
         while let Some((key, ())) = self.rows.scan(&from, &to, 1)?.pop() {
             if let Some(id) = journal_in(&key, &roots) {
-                let journal = Journal::load(&mut self.rows, id)?;
-                self.index_seats(&journal)?;
+                self.with(id, Self::index_seats)?;
             }
             from = key.end();
         }
@@ -142,13 +141,13 @@ impl Node {
     }
 
     /// The seats of `phone` that it has not disowned.
-    fn seatings_of(&mut self, journal: &Journal, phone: PeerKey) -> Result<Vec<Seating>> {
+    fn seatings_of(&mut self, journal: &mut Journal, phone: PeerKey) -> Result<Vec<Seating>> {
         let mut named = self.seatings(journal)?;
         named.retain(|(seat, _)| seat.phone() == phone);
         if named.is_empty() && self.is_relay() {
             let key = index_key(phone).bytes(&journal.id.0);
             self.rows.delete(&key)?;
-            self.totals.bytes = self.totals.bytes.saturating_sub(key.row_bytes(&()));
+            journal.charge(-(key.row_bytes(&()) as i64));
         }
         let mut seatings = Vec::new();
         for (_, seating) in named {
