@@ -74,3 +74,10 @@ Silence does not set `needs_seat`, because a new seat mends nothing for someone 
 - The simulator's new check failed 25 of 3,000 seeds at first. Its copies were of phones that had
   never run, so they came back with new keys, and those are lost phones. With a key in the copy none failed.
 - The relay's list was at first left out of its count of bytes.
+
+## Evidence
+
+The outside check's seeds 26, 27 and 30, which had failed, ran once each on `a50fff5` and again on
+`22c7a98`. All six passed, with 76,942 calls and 31 homes put back. A seed fixes the draws and not the
+timing, so that alone proves little. The tests in `tests/node/seats.rs` make each failure on purpose,
+and with the search taken out the hostile simulator fails at seed 45.

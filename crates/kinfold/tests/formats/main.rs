@@ -117,6 +117,16 @@ fn a_relay_refills_an_owner_that_has_only_its_vault() {
 }
 
 #[test]
+fn a_relay_finds_the_seat_of_a_guardian_that_was_put_back() {
+    for (folder, _) in releases() {
+        let mut relay = open(&folder.path().join("relay"), Opening::Relay);
+        let mut guardian = open(&folder.path().join("guardian"), Opening::AsItIs);
+        let said = exchange(&mut guardian, &mut relay);
+        assert!(said.contains("Disown"), "{said}");
+    }
+}
+
+#[test]
 fn as_copies_they_keep_their_facts_and_lose_their_seats() {
     for (folder, expected) in releases() {
         for name in ["owner", "guardian"] {

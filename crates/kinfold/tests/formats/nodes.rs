@@ -7,6 +7,7 @@ use kinfold::store::SqliteStore;
 use kinfold::vault::FileVault;
 use kinfold_core::{
     Config, Contact, DiskError, Hash, LinkId, Node, Output, PeerKey, Time, Vault, VaultContents,
+    tap,
 };
 
 const RELAY: PeerKey = PeerKey([7; 32]);
@@ -53,23 +54,26 @@ pub fn open(home: &Path, opening: Opening) -> Node {
     .unwrap()
 }
 
-/// One wake of `phone`, until neither side has more to say.
-pub fn exchange(phone: &mut Node, relay: &mut Node) {
+/// One wake of `phone`, until neither side has more to say. Returns what they said.
+pub fn exchange(phone: &mut Node, relay: &mut Node) -> String {
     let link = LinkId(SERIAL.fetch_add(1, Ordering::Relaxed));
     phone.set_hurry(true);
     phone.set_online(true);
     phone.link_up(link, RELAY);
     relay.link_up(link, phone.card().unwrap().contact.key);
-    let pass = |from: &mut Node, to: &mut Node| {
+    let mut said = String::new();
+    let mut pass = |from: &mut Node, to: &mut Node| {
         let frames = from.flush().unwrap().into_iter().filter_map(|output| match output {
             Output::Send(_, frame) => Some(frame),
             _ => None,
         });
         let frames: Vec<_> = frames.collect();
         frames.iter().for_each(|frame| to.handle_frame(link, frame).unwrap());
+        said.extend(frames.iter().map(|frame| tap::describe(frame)));
         frames.len()
     };
     while pass(phone, relay) + pass(relay, phone) > 0 {}
     phone.set_online(false);
     relay.link_down(link);
+    said
 }

@@ -19,7 +19,7 @@ fn write_the_fixture_of_this_release() {
     let mut phones = names.map(|name| open(&folder.path().join(name), Opening::AsItIs));
     let mut rounds = |phones: &mut [Node], count| {
         for _ in 0..count {
-            phones.iter_mut().for_each(|phone| exchange(phone, &mut relay));
+            phones.iter_mut().for_each(|phone| drop(exchange(phone, &mut relay)));
         }
     };
     let enlist = |phones: &mut [Node], index: usize, role| {
