@@ -35,6 +35,8 @@ Whatever is refused past a bound, someone can get refused by filling it. So the 
   have to be stopped before, at the approval. Guardians stop approving unasked at half of the bound.
 - That would leave the owner unable to add a device after the recovery, since commits are never
   freed. So each generation has 16 operations anyway. A generation costs a quorum's yes.
+  Those stop at three quarters. At first they did not, and under a small bound a simulated thief
+  filled it with 16 commits whose closings named 100 forks each.
 - **One lying guardian** could fill the rest with statements of old epochs. Those stop at three
   quarters, and key shares may now be only as large as their epoch needs.
 - **On a relay nothing tells a real recovery from one by a made-up identity,** whose maker has all

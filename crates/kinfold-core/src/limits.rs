@@ -69,7 +69,7 @@ pub const EPOCH_PROPOSALS_MAX: usize =
 pub const REQUESTS_MAX: usize = 16;
 /// The most operations that wait on one device. A further one is answered `busy`.
 pub const OPERATIONS_MAX: usize = 16;
-/// The operations that need no yes which each generation may have, however full its chain is.
+/// The operations that need no yes which each generation may have once its chain is half full.
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
 /// How long leavers keep data, and compacted bodies stay: 30 days.
 pub const GRACE_S: u64 = 30 * 24 * 3600;
