@@ -93,7 +93,9 @@ impl Node {
         Ok(self.has_room_for_commit(journal)
             && (self.is_chain_under(journal, 3)
                 || match &statement.body {
-                    Body::Proposal(proposal) => journal.poll(&mut self.rows)?.approvals(proposal.id()) > 0,
+                    Body::Proposal(proposal) => {
+                        journal.poll(&mut self.rows)?.approvals(proposal.id()) > 0
+                    }
                     _ => !journal.is_shelved(statement.slot().section),
                 }))
     }
@@ -102,7 +104,7 @@ impl Node {
     /// begin, so each may have a few beyond the first step, and an owner can clear up.
     pub(super) fn may_approve_unasked(&self, journal: &Journal) -> bool {
         let young = journal.epoch.number - journal.epoch.generation < GENERATION_OPERATIONS_MIN;
-self.is_chain_under(journal, if young { 3 } else { 2 })
+        self.is_chain_under(journal, if young { 3 } else { 2 })
     }
 
     fn is_chain_under(&self, journal: &Journal, quarters: u64) -> bool {

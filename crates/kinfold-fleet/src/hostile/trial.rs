@@ -230,6 +230,12 @@ impl<'a> Trial<'a> {
     /// Checks all that was sent and reported since the last check. Returns whether any phone
     /// reported anything.
     pub(super) fn check(&mut self) -> Result<bool> {
+        // A repair may drop facts that were durable for a moment, under a statement that leaves later.
+        for (phone, _) in self.failed.iter().filter(|(_, harm)| **harm == Harm::Rotten) {
+            if self.world.node(*phone).is_none() {
+                self.durable.survey(&self.world, *phone, self.journal);
+            }
+        }
         for (from, to, frame) in std::mem::take(&mut self.world.weather.sent) {
             self.sent(from, to, &frame).with_context(|| self.name(from))?;
         }
