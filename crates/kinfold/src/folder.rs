@@ -79,6 +79,11 @@ impl<T> At<T> for io::Result<T> {
     }
 }
 
+/// Whether a read met a bad sector, or failed the file system's own checksum.
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}
+
 /// Opens a file to read and write. A missing one is made, readable by its owner alone.
 pub(crate) fn open_private(path: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)

@@ -46,6 +46,18 @@ pub(super) fn configure(connection: &Connection, cache_bytes: usize) -> Result<(
     connection.execute_batch(&settings).disk()
 }
 
+/// The edition is kept in SQLite's `application_id`.
+pub(super) fn edition(connection: &Connection) -> Result<u32, DiskError> {
+    connection
+        .query_row("PRAGMA application_id", [], |row| row.get(0))
+        .map(i32::cast_unsigned)
+        .disk()
+}
+
+pub(super) fn set_edition(connection: &Connection, edition: u32) -> Result<(), DiskError> {
+    connection.execute_batch(&format!("PRAGMA application_id = {}", edition.cast_signed())).disk()
+}
+
 /// Writes a new database with the rows that `fill` puts in, and syncs it. It has no log meanwhile,
 /// so it must not bear the store's name until this returns.
 pub(super) fn create(

@@ -4,13 +4,16 @@
 //! | --- | --- |
 //! | `store` | the database |
 //! | `store-wal` | the log of the newest commits, which stays between opens |
+//! | `store-recent` | small commits that are newer still, until there are 64 KiB of them |
 //! | `lock` | the lock; it is one byte long while a commit may be unsynced |
 //!
 //! SQLite's own tools do not know the checksums, and would discard the log.
 
 mod database;
+mod front;
 mod log;
 mod pages;
+mod recent;
 mod salvage;
 mod vfs;
 
@@ -20,6 +23,7 @@ use kinfold_core::{DiskError, Row, Store};
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use self::database::Disk;
+pub use self::front::SqliteStore;
 use self::log::Log;
 use crate::folder::{At, Folder, open_private};
 
@@ -39,8 +43,8 @@ const BULK_TRANSACTIONS_MAX: u64 = 64;
 /// A store that wrote enough to empty it while open can afford to, whatever its length.
 const CLOSED_LOG_BYTES_MAX: usize = 256 << 10;
 
-/// A [`Store`] in one folder. A commit costs one sync. Opening, reading and closing cost none.
-pub struct SqliteStore {
+/// The database with its log.
+struct Engine {
     /// After any error, that error: SQLite may have dropped some of the uncommitted writes.
     connection: Result<Connection, DiskError>,
     cache_bytes: usize,
@@ -53,13 +57,9 @@ pub struct SqliteStore {
     folder: Folder,
 }
 
-impl SqliteStore {
-    /// Opens the store in `dir`, making both if they are missing. It keeps about `cache_bytes` of
-    /// pages in memory.
-    ///
-    /// Fails with [`DiskError::InUse`] if it is open already, here or in another process. A damaged
-    /// store opens, and every call but [`Store::salvage`] then reports the damage.
-    pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self, DiskError> {
+impl Engine {
+    /// A damaged database opens, and every call but [`Store::salvage`] then reports the damage.
+    fn open(dir: &Path, cache_bytes: usize) -> Result<Self, DiskError> {
         let folder = Folder::open(dir)?;
         let exists = |name| folder.path().join(name).try_exists().at(dir);
         if exists(FINISHED)? {
@@ -88,11 +88,45 @@ impl SqliteStore {
         result
     }
 
-    fn write(&mut self, statement: &str, arguments: [&[u8]; 2]) -> Result<(), DiskError> {
+    /// Fails if an earlier call did.
+    fn check(&mut self) -> Result<(), DiskError> {
+        self.run(|_| Ok(()))
+    }
+
+    /// Works on other files of the store. A failure counts as the database's own.
+    fn in_folder<T>(
+        &mut self,
+        action: impl FnOnce(&Folder) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let result = self.check().and_then(|()| action(&self.folder));
+        self.run(|_| result)
+    }
+
+    /// The number that tells the database's state from all its others, or 0 if it has none yet.
+    fn edition(&mut self) -> Result<u32, DiskError> {
+        self.run(database::edition)
+    }
+
+    /// Gives the open transaction its edition.
+    fn set_edition(&mut self, edition: u32) -> Result<(), DiskError> {
+        self.run(|connection| database::set_edition(connection, edition))
+    }
+
+    fn is_marked(&self) -> bool {
+        self.marked
+    }
+
+    /// Notes that a commit may be unsynced, until the store is closed.
+    fn mark(&mut self) -> Result<(), DiskError> {
         if !self.marked {
-            self.folder.lock_file().set_len(1).at(self.folder.path())?;
+            self.in_folder(|folder| folder.lock_file().set_len(1).at(folder.path()))?;
             self.marked = true;
         }
+        Ok(())
+    }
+
+    fn write(&mut self, statement: &str, arguments: [&[u8]; 2]) -> Result<(), DiskError> {
+        self.mark()?;
         if !self.is_writing()? {
             let bulk = self.transactions < BULK_TRANSACTIONS_MAX;
             let log_bytes_max = if bulk { BULK_LOG_BYTES_MAX } else { OPEN_LOG_BYTES_MAX };
@@ -131,7 +165,7 @@ impl SqliteStore {
     }
 }
 
-impl Store for SqliteStore {
+impl Store for Engine {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
         self.run(|connection| {
             let query = "SELECT value FROM rows WHERE key = ?1";
@@ -173,7 +207,7 @@ impl Store for SqliteStore {
     }
 }
 
-impl Drop for SqliteStore {
+impl Drop for Engine {
     fn drop(&mut self) {
         if self.marked {
             // On failure the mark stays, and the next open does this work.

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::folder::{At, open_private};
+use crate::folder::{At, is_bad_sector, open_private};
 
 pub(super) const PAGE_BYTES: usize = 4096;
 pub(super) const CHECKSUM_BYTES: usize = 8;
@@ -162,12 +162,7 @@ impl PageFile {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                 Err(self.damaged(offset, "is cut off"))
             }
-            // A bad sector, or a file system that keeps checksums of its own.
-            Err(error)
-                if rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO) =>
-            {
-                Err(self.damaged(offset, "cannot be read"))
-            }
+            Err(error) if is_bad_sector(&error) => Err(self.damaged(offset, "cannot be read")),
             result => result.at(&self.path),
         }
     }

@@ -28,6 +28,8 @@ pub(super) fn copy_rows(path: &Path, log: &Log, target: &Connection) -> Result<(
     {
         return Ok(());
     }
+    // The recent commits then still apply.
+    database::set_edition(target, database::edition(&source)?)?;
     let copier = Copier { source: &source, target };
     let (mut position, mut copied) = (1_i64, 0);
     loop {

@@ -15,10 +15,12 @@ use crate::{flip_bit, length, open, pattern, read_all};
 
 const HOME: &str = "KINFOLD_TEST_WRITER_HOME";
 const ROWS: u64 = 8;
+/// Rounds from this one on are small enough to be recent commits.
+const SMALL_ROUNDS: u64 = 1 << 20;
 
 /// Every row and the vault name the round that wrote them, and change size with it.
 fn value(round: u64, row: u64) -> Vec<u8> {
-    let length = (round * 7919 + row * 104_729) % 60_000;
+    let length = (round * 7919 + row * 104_729) % if round < SMALL_ROUNDS { 60_000 } else { 4000 };
     [round.to_le_bytes().to_vec(), pattern(round + row, length as usize)].concat()
 }
 
@@ -87,16 +89,30 @@ fn check(home: &Path, reported: u64) {
 
 #[test]
 fn a_kill_at_any_moment_keeps_every_reported_round() {
-    let kills = env::var("KINFOLD_TEST_KILLS").map_or(60, |kills| kills.parse().unwrap());
+    kill_at_any_moment(tempdir().unwrap().path());
+}
+
+#[test]
+fn a_kill_at_any_moment_keeps_every_small_round() {
     let home = tempdir().unwrap();
+    let mut store = open(&home.path().join("data"));
+    (0..ROWS).for_each(|row| store.put(&[row as u8], &value(SMALL_ROUNDS, row)).unwrap());
+    store.commit().unwrap();
+    drop(store);
+    kill_at_any_moment(home.path());
+    assert!(home.path().join("data/store-recent").exists());
+}
+
+fn kill_at_any_moment(home: &Path) {
+    let kills = env::var("KINFOLD_TEST_KILLS").map_or(60, |kills| kills.parse().unwrap());
     let mut reported = 0;
     for kill in 0..kills {
-        let (mut child, lines) = spawn(home.path(), "");
+        let (mut child, lines) = spawn(home, "");
         let mut rounds = lines.filter_map(|line| reported_round(&line));
         // The other kills fall during start-up, which cleans up after the last kill.
         if kill % 2 == 1 {
             reported = rounds.next().expect("the writer can always write again");
-            let second = SqliteStore::open(&home.path().join("vault"), 0);
+            let second = SqliteStore::open(&home.join("vault"), 0);
             assert!(matches!(second, Err(DiskError::InUse(_))));
         }
         thread::sleep(Duration::from_micros(kill * 1237 % 20_000));
@@ -104,7 +120,7 @@ fn a_kill_at_any_moment_keeps_every_reported_round() {
         child.wait().unwrap();
         reported = rounds.last().unwrap_or(reported);
         if kill % 3 != 0 {
-            check(home.path(), reported);
+            check(home, reported);
         }
     }
 }

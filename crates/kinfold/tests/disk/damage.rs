@@ -9,15 +9,16 @@ use tempfile::{TempDir, tempdir};
 
 use crate::{Rows, flip_bit, length, open, pattern, read_all, truncate};
 
-const FILES: [&str; 2] = ["store", "store-wal"];
+const FILES: [&str; 3] = ["store", "store-wal", "store-recent"];
 const PAGE_BYTES: u64 = 4096;
 
-/// A store with inner pages, overflow pages and free pages, and four commits in its log.
+/// A store with inner pages, overflow pages and free pages, four commits in its log, and three
+/// recent ones.
 struct Sample {
     dir: TempDir,
     /// The rows after each commit, oldest first. The first is all in the database file.
     states: Vec<Rows>,
-    files: [Vec<u8>; 2],
+    files: [Vec<u8>; 3],
 }
 
 impl Sample {
@@ -39,12 +40,20 @@ impl Sample {
         for round in 1..5 {
             put(&mut store, &mut rows, round * 50, pattern(round, 9000));
             put(&mut store, &mut rows, 1000 + round, pattern(round, 10));
+            commit_to_log(&mut store);
+            states.push(rows.clone());
+        }
+        for round in 5..8 {
+            put(&mut store, &mut rows, round * 50, pattern(round, 900));
+            put(&mut store, &mut rows, 1000 + round, pattern(round, 10));
+            store.delete(&key(round), &[key(round), vec![0]].concat()).unwrap();
+            rows.remove(&key(round));
             store.commit().unwrap();
             states.push(rows.clone());
         }
         drop(store);
         let files = FILES.map(|name| fs::read(dir.path().join(name)).unwrap());
-        assert!(!files[1].is_empty());
+        assert!(files.iter().all(|file| !file.is_empty()));
         Self { dir, states, files }
     }
 
@@ -55,7 +64,11 @@ impl Sample {
             fs::write(self.dir.path().join(name), bytes).unwrap();
         }
         damage(&self.dir.path().join(name));
-        let allowed = if name == "store" { &self.states[4..] } else { &self.states[..] };
+        let allowed = match name {
+            "store" => &self.states[7..],
+            "store-recent" => &self.states[4..],
+            _ => &self.states[..],
+        };
         let mut store = open(self.dir.path());
         match read_all(&mut store) {
             Ok(rows) => {
@@ -82,6 +95,12 @@ fn key(number: u64) -> Vec<u8> {
 fn put(store: &mut SqliteStore, rows: &mut Rows, number: u64, value: Vec<u8>) {
     store.put(&key(number), &value).unwrap();
     rows.insert(key(number), value);
+}
+
+/// Deleting a range, even an empty one, keeps a commit out of the recent ones.
+fn commit_to_log(store: &mut SqliteStore) {
+    store.delete(&[], &[]).unwrap();
+    store.commit().unwrap();
 }
 
 fn is_part(rows: &Rows, whole: &Rows) -> bool {
@@ -114,7 +133,7 @@ fn a_flip_in_the_header_is_reported_or_harmless() {
             sample.check("store", |path| flip_bit(path, bit));
         }
         sample.files[1].clear();
-        sample.states[4] = sample.states[0].clone();
+        sample.states[7] = sample.states[0].clone();
     }
 }
 
@@ -125,6 +144,28 @@ fn a_flip_in_the_log_gives_an_older_state() {
     for bit in (0..56 * 8).chain((0..bits).step_by(4099)).chain([bits - 1]) {
         sample.check("store-wal", |path| flip_bit(path, bit));
     }
+}
+
+#[test]
+fn a_flip_in_the_recent_commits_gives_an_older_state() {
+    let sample = Sample::new();
+    for bit in (0..24 * 8).chain((0..3000 * 8).step_by(101)) {
+        assert_eq!(sample.check("store-recent", |path| flip_bit(path, bit)), None);
+    }
+}
+
+#[test]
+fn recent_commits_never_land_on_another_state() {
+    let sample = Sample::new();
+    let dir = sample.dir.path();
+    // The log loses its last commit, which the recent ones followed, and gets another in its place.
+    truncate(&dir.join("store-wal"), sample.files[1].len() as u64 - 100);
+    let (mut store, mut rows) = (open(dir), sample.states[3].clone());
+    assert!(read_all(&mut store).unwrap() == rows);
+    put(&mut store, &mut rows, 2000, pattern(0, 10));
+    commit_to_log(&mut store);
+    drop(store);
+    assert!(read_all(&mut open(dir)).unwrap() == rows);
 }
 
 #[test]

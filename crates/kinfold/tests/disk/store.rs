@@ -1,5 +1,6 @@
 //! A sound store against a map in memory.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -33,6 +34,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         24 => (key(), any::<u64>(), length).prop_map(|(key, seed, length)| Step::Put(key, seed, length)),
         3 => (key(), key()).prop_map(|(from, to)| Step::Delete(from, to)),
+        6 => key().prop_map(|key| Step::Delete(key.clone(), [key, vec![0]].concat())),
         8 => key().prop_map(Step::Get),
         8 => (key(), key(), 0..20_usize).prop_map(|(from, to, count)| Step::Scan(from, to, count)),
         6 => Just(Step::Commit),
@@ -123,6 +125,22 @@ fn reading_changes_no_file() {
     store.commit().unwrap();
     drop(store);
     assert_eq!(times(), before);
+}
+
+#[test]
+fn small_commits_change_no_files_length() {
+    let dir = tempdir().unwrap();
+    let mut store = open(dir.path());
+    let mut lengths = BTreeSet::new();
+    for round in 0..40 {
+        store.put(&[round], &pattern(round.into(), 1000)).unwrap();
+        store.commit().unwrap();
+        if round > 0 {
+            let files = ["store", "store-wal", "store-recent"];
+            lengths.insert(files.map(|name| length(&dir.path().join(name))));
+        }
+    }
+    assert_eq!(lengths.len(), 1, "{lengths:?}");
 }
 
 #[test]
