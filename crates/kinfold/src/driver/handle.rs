@@ -1,7 +1,7 @@
 //! The async side of a node's thread: starting it, calling it and ending it.
 
-use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use kinfold_core::{Busy, PeerKey};
@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::inbox::Inbox;
 use super::waiters::{Waiters, answer};
 use super::{Clock, Driver, Input, Owner, is_repairable, open};
 use crate::files::cannot;
@@ -25,7 +26,7 @@ pub struct Handle {
     pub key: PeerKey,
     pub directory: Arc<Directory>,
     pub meter: Arc<Meter>,
-    inbox: Sender<Input>,
+    inbox: Inbox,
     room: Arc<Semaphore>,
     killed: CancellationToken,
     switch: Mutex<CancellationToken>,
@@ -44,22 +45,15 @@ impl Handle {
         clock_offset_s: i64,
         connected: bool,
     ) -> Result<Self> {
-        let (inbox, inputs) = mpsc::channel();
+        let (sender, inputs) = mpsc::channel();
         let (end, ended) = watch::channel(None);
         let killed = CancellationToken::new();
         let switch = killed.child_token();
-        let mut handle = Self {
-            key: PeerKey::default(),
-            directory: settings.directory.clone(),
-            meter: settings.meter.clone(),
-            inbox: inbox.clone(),
-            room: Arc::new(Semaphore::new(CALLS_BYTES_MAX)),
-            killed: killed.clone(),
-            switch: Mutex::new(switch.clone()),
-            ended,
-        };
+        let (directory, meter) = (settings.directory.clone(), settings.meter.clone());
+        let shared = (sender.clone(), killed.clone(), switch.clone());
         let (opened, key) = oneshot::channel();
         let run = move || {
+            let (sender, killed, switch) = shared;
             let clock = Clock { start: Instant::now(), offset_s: clock_offset_s };
             let live = open(&mut *owner, &settings, &clock, false)?;
             let opened = answer(opened, Ok(live.credentials.key));
@@ -67,7 +61,7 @@ impl Handle {
                 answers: vec![Box::new(|failure| opened(failure.filter(|it| !is_repairable(it))))],
                 owner,
                 settings,
-                inbox,
+                inbox: Inbox { sender, thread: thread::current() },
                 clock,
                 node: Ok(live),
                 openings: 1,
@@ -79,10 +73,20 @@ impl Handle {
             };
             driver.run(&inputs, &killed)
         };
-        std::thread::Builder::new()
+        let running = thread::Builder::new()
             .name("kinfold-node".into())
             .spawn(move || end.send_replace(Some(run())))
             .map_err(cannot("start a thread"))?;
+        let mut handle = Self {
+            key: PeerKey::default(),
+            directory,
+            meter,
+            inbox: Inbox { sender, thread: running.thread().clone() },
+            room: Arc::new(Semaphore::new(CALLS_BYTES_MAX)),
+            killed,
+            switch: Mutex::new(switch),
+            ended,
+        };
         match key.await {
             Ok(Ok(key)) => handle.key = key,
             Ok(Err(error)) => {
@@ -114,7 +118,7 @@ impl Handle {
         call: impl FnOnce(&mut Driver) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (reply, result) = oneshot::channel();
-        self.send(Input::Call(Box::new(move |driver| {
+        self.inbox.send(Input::Call(Box::new(move |driver| {
             let result = call(driver).inspect_err(|error| driver.check(error));
             let answer = answer(reply, result);
             Box::new(move |failure| {
@@ -164,7 +168,7 @@ impl Handle {
 
     /// Ends the thread after the calls that already wait.
     pub async fn close(&self) -> Result<()> {
-        self.send(Input::Stop);
+        self.inbox.send(Input::Stop);
         self.ended().await
     }
 
@@ -179,16 +183,11 @@ impl Handle {
         let result = ended.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
         result.unwrap_or_else(|| Err(Error::Io("the node's thread panicked".into())))
     }
-
-    /// If the thread has ended, the input is dropped, and its caller sees that as `Closed`.
-    fn send(&self, input: Input) {
-        self.inbox.send(input).ok();
-    }
 }
 
 impl Drop for Handle {
     fn drop(&mut self) {
-        self.send(Input::Stop);
+        self.inbox.send(Input::Stop);
     }
 }
 

@@ -5,16 +5,18 @@
 //! the group commit.
 
 mod handle;
+mod inbox;
 mod live;
 mod waiters;
 
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant, SystemTime};
 
 use kinfold_core::{Contact, DiskError, Event, Node, PeerKey, Time};
 use tokio_util::sync::CancellationToken;
 
 pub use self::handle::Handle;
+use self::inbox::Inbox;
 use self::live::Live;
 pub use self::waiters::SyncReport;
 use self::waiters::Waiters;
@@ -65,7 +67,7 @@ type Answer = Box<dyn FnOnce(Option<&DiskError>)>;
 pub struct Driver {
     owner: Box<dyn Owner>,
     settings: Settings,
-    inbox: Sender<Input>,
+    inbox: Inbox,
     clock: Clock,
     node: std::result::Result<Live, Down>,
     /// How many times a node was opened.
@@ -138,11 +140,7 @@ impl Driver {
             if stopping {
                 return self.node.map_err(|down| down.error)?.close();
             }
-            let mut next = match self.deadline() {
-                Some(at) => inputs.recv_timeout(at.saturating_duration_since(Instant::now())),
-                None => inputs.recv().map_err(RecvTimeoutError::from),
-            }
-            .ok();
+            let mut next = inbox::next(inputs, self.deadline());
             self.reopen_if_due();
             let start = Instant::now();
             if let Ok(live) = &mut self.node {
@@ -220,7 +218,7 @@ impl Driver {
         }
         if online && live.network.is_none() {
             let inbox = self.inbox.clone();
-            let deliver = move |delivery| drop(inbox.send(Input::Network(delivery)));
+            let deliver = move |delivery| inbox.send(Input::Network(delivery));
             let credentials = live.credentials.clone();
             live.network = Some(Network::start(&self.settings, credentials, &self.switch, deliver));
             live.node.set_online(true);
