@@ -17,7 +17,7 @@ use crate::ids::{decode, encode};
 use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
 use crate::statement::{Body, Closing, Item, Section, Stance, Statement};
-use crate::wire::{Header, Message, Seating, Shelves, Summary, WIRE_VERSION};
+use crate::wire::{Awaits, Header, Message, Seating, Shelves, Summary, WIRE_VERSION};
 use crate::{
     Acceptance, Card, Contact, FactId, Hash, Head, IdentityId, Invitation, JournalId, Lane, LogId,
     PeerKey, RecoveryLink, Request, Role, SeatKey,
@@ -37,7 +37,7 @@ const HEAD: Head = Head {
 #[test]
 fn messages() {
     let header =
-        Header { version: WIRE_VERSION, received_bytes: 300, answered: true, awaits: false };
+        Header { version: WIRE_VERSION, received_bytes: 300, answered: true, awaits: Awaits::No };
     let (tips, items) = (vec![HEAD], vec![Item { slot: closing().slot(), version: 5, id: 6 }]);
     let messages = [
         Message::Open { chain: 3, holds: [4; 8], claim: Some(Box::new(request())) },

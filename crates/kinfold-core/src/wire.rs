@@ -21,7 +21,15 @@ pub(crate) struct Header {
     /// Whether the sender's answers to all those frames are in this one or an earlier one.
     pub answered: bool,
     /// Whether the sender wants a frame back.
-    pub awaits: bool,
+    pub awaits: Awaits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Awaits {
+    No,
+    Now,
+    /// Nothing waits for it, so it may come with the receiver's next frame.
+    Soon,
 }
 
 pub(crate) type Addressed = (JournalId, Message);

@@ -292,7 +292,7 @@ fn a_long_history_makes_no_wake_larger_and_its_replay_changes_nothing() {
         node.link_up(link, relay);
         for frame in &heard {
             // The same messages under a header that confirms nothing.
-            let (_, messages) = postcard::take_from_bytes::<(u8, u64, bool, bool)>(frame).unwrap();
+            let (_, messages) = postcard::take_from_bytes::<(u8, u64, bool, u8)>(frame).unwrap();
             node.handle_frame(link, &[&[WIRE_VERSION, 0, 0, 0], messages].concat())?;
         }
         Ok(node.counters().refused)

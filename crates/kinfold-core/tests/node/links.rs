@@ -303,3 +303,29 @@ fn a_phone_whose_pull_was_cut_off_does_not_say_that_it_has_caught_up() {
         world.status(2).bytes > 8_000_000 && world.call(2, |node| Ok(node.is_caught_up())).unwrap()
     );
 }
+
+#[test]
+fn pushes_share_one_late_confirmation_unless_the_phone_is_in_a_hurry() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    // Frames that the owner has had since it began to save, and whether it is idle.
+    let save_for = |world: &mut World, ms: u64| {
+        world.frames.clear();
+        for key in ["a", "b", "c"] {
+            world.put(OWNER, key, b"hi");
+            world.run_for(ms / 3);
+        }
+        let heard = world.frames.iter().filter(|(_, to, _)| *to == OWNER).count();
+        (heard, world.call(OWNER, |node| Ok(node.is_idle())).unwrap())
+    };
+    assert_eq!(save_for(&mut world, 2_700), (1, true));
+    assert_eq!(save_for(&mut world, 300), (0, false));
+    let hurry = |node: &mut Node| {
+        node.set_hurry(true);
+        Ok(())
+    };
+    world.call(OWNER, hurry).unwrap();
+    world.run_for(0);
+    assert_eq!(world.call(OWNER, |node| Ok(node.is_idle())), Ok(true));
+    assert_eq!(save_for(&mut world, 0), (3, true));
+}

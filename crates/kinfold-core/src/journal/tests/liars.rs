@@ -7,7 +7,7 @@ use crate::ids::encode;
 use crate::limits::{EPOCH_PROPOSALS_MAX, Limits, SEAT_BRANCHES_MAX};
 use crate::proposal::{Compaction, Span};
 use crate::statement::Stance;
-use crate::wire::{Header, Message, WIRE_VERSION};
+use crate::wire::{Awaits, Header, Message, WIRE_VERSION};
 use crate::{Config, LinkId, Node, RecoveryLink, Request, Time, agreement::Vote};
 
 #[test]
@@ -241,8 +241,12 @@ fn large_proposals_of_a_made_up_identity_stay_within_a_relays_bound() {
     let device = &people.genesis.devices[0];
     relay.link_up(LinkId(0), device.phone());
     let mut send = |message: Message| {
-        let header =
-            Header { version: WIRE_VERSION, received_bytes: 0, answered: false, awaits: false };
+        let header = Header {
+            version: WIRE_VERSION,
+            received_bytes: 0,
+            answered: false,
+            awaits: Awaits::No,
+        };
         relay.handle_frame(LinkId(0), &encode(&(header, people.id, message))).unwrap();
     };
     send(Message::Open { chain: 1, holds: [0; 8], claim: None });

@@ -15,7 +15,7 @@ use crate::journal::Journal;
 use crate::limits::FRAME_BYTES_FULL;
 use crate::roster::Seat;
 use crate::statement::{Body, Statement};
-use crate::wire::{Header, Message, WIRE_VERSION};
+use crate::wire::{Awaits, Header, Message, WIRE_VERSION};
 use crate::{Card, Contact, FactId, Head, JournalId, Lane, LogId, PeerKey, Result, Role, SeatKey};
 
 /// A stolen device, or a guardian that has turned.
@@ -141,5 +141,10 @@ impl Pen {
 }
 
 fn header() -> Vec<u8> {
-    encode(&Header { version: WIRE_VERSION, received_bytes: 0, answered: false, awaits: false })
+    encode(&Header {
+        version: WIRE_VERSION,
+        received_bytes: 0,
+        answered: false,
+        awaits: Awaits::No,
+    })
 }

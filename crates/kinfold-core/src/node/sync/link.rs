@@ -7,7 +7,7 @@ use crate::journal::Cut;
 use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_QUEUE_BYTES_FULL};
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::wire::{Addressed, Header, WIRE_VERSION};
+use crate::wire::{Addressed, Awaits, Header, WIRE_VERSION};
 use crate::{JournalId, LinkId, Output, PeerKey, Result};
 
 /// A link is closed once its peer has owed an answer for this long and made no progress.
@@ -16,7 +16,9 @@ const STALL_MS: u64 = 30_000;
 const SPARE_AFTER_MS: u64 = 5_000;
 /// How many links it looks at, in turn, to find one.
 const SWEEP_LINKS: usize = 32;
-/// A relay asks for a confirmation once this much is unconfirmed.
+/// How long a confirmation that nothing waits for is kept for a frame that leaves anyway.
+const CONFIRM_MS: u64 = 2_000;
+/// A node asks for a confirmation at once when this much is unconfirmed.
 const UNCONFIRMED_BYTES_MAX: u64 = 16 << 10;
 /// A peer that lets this much pile up is asking without reading.
 const QUEUE_BYTES_MAX: usize = 16 * LINK_QUEUE_BYTES_FULL;
@@ -51,8 +53,12 @@ pub(super) struct Link {
     confirmed: u64,
     answered: u64,
     received: u64,
-    owes_confirmation: bool,
+    /// When a confirmation is due.
+    confirm_ms: Option<u64>,
+    /// A frame was confirmed while some answers were still queued.
     owes_answer: bool,
+    /// This node now waits for a confirmation that it said could come later.
+    nudges: bool,
     /// When the peer last confirmed or sent much, or else began to owe an answer.
     pub heard_ms: u64,
     ready: bool,
@@ -149,8 +155,12 @@ impl Node {
         self.net.in_flight_bytes += state.in_flight_bytes();
         state.received += frame.len() as u64;
         state.frame_ms = self.now.monotonic_ms;
-        state.owes_confirmation |= header.awaits;
-        state.owes_answer |= header.awaits;
+        let now_ms = self.now.monotonic_ms;
+        match header.awaits {
+            Awaits::No => {}
+            Awaits::Now => state.confirm_ms = Some(now_ms),
+            Awaits::Soon => state.confirm_ms = state.confirm_ms.or(Some(now_ms + CONFIRM_MS)),
+        }
         self.wake_link(link);
 
         while !rest.is_empty() && self.net.links.contains_key(&link) {
@@ -181,6 +191,16 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Asks for the confirmations that peers may be keeping back.
+    pub(super) fn nudge_links(&mut self) {
+        let owed = self.net.links.iter_mut().filter(|(_, state)| state.answered < state.awaited);
+        let nudged = owed.map(|(link, state)| {
+            state.nudges = true;
+            *link
+        });
+        nudged.collect::<Vec<_>>().into_iter().for_each(|link| self.wake_link(link));
     }
 
     /// Ends one link that has long had nothing to do, if it finds one. Otherwise the peers that came
@@ -330,15 +350,27 @@ impl Node {
     }
 
     fn finish_frame(&mut self, link: LinkId, messages: Vec<u8>, serves: bool) {
-        let relay = self.is_relay();
+        let (relay, now_ms) = (self.is_relay(), self.now.monotonic_ms);
+        let hurry = self.net.hurry || !self.has_window();
         let Some(state) = self.net.links.get_mut(&link) else { return };
-        let answered = state.queue.is_empty();
-        if messages.is_empty() && !state.owes_confirmation && !(state.owes_answer && answered) {
-            return;
+        let (answered, nudges) = (state.queue.is_empty(), std::mem::take(&mut state.nudges));
+        if messages.is_empty() && !nudges && !(state.owes_answer && answered) {
+            match state.confirm_ms {
+                Some(at_ms) if at_ms <= now_ms => {}
+                Some(at_ms) => return self.timers.arm(Timer::Send(link), at_ms),
+                None => return,
+            }
         }
         let unconfirmed = state.sent - state.confirmed + messages.len() as u64;
-        let awaits =
-            !messages.is_empty() && (!relay || serves || unconfirmed > UNCONFIRMED_BYTES_MAX);
+        let asks = state.asked.back().is_some_and(|(end, _)| *end > state.sent);
+        let waits = serves || unconfirmed > UNCONFIRMED_BYTES_MAX || (!relay && (asks || hurry));
+        let awaits = if nudges || (waits && !messages.is_empty()) {
+            Awaits::Now
+        } else if relay || messages.is_empty() {
+            Awaits::No
+        } else {
+            Awaits::Soon
+        };
         let header =
             Header { version: WIRE_VERSION, received_bytes: state.received, answered, awaits };
         let frame = [encode(&header), messages].concat();
@@ -346,8 +378,8 @@ impl Node {
         if serves {
             state.used_ms = self.now.monotonic_ms;
         }
-        (state.owes_confirmation, state.owes_answer) = (false, state.owes_answer && !answered);
-        if awaits {
+        state.owes_answer = (state.confirm_ms.take().is_some() || state.owes_answer) && !answered;
+        if awaits != Awaits::No {
             if state.answered >= state.awaited {
                 state.heard_ms = self.now.monotonic_ms;
             }

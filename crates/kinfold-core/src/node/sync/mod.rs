@@ -148,9 +148,12 @@ impl Node {
         }
     }
 
-    /// Skips the short delays that batch comparisons, for a wake that ends once it is idle.
+    /// Skips the short delays that batch comparisons and confirmations, for a wake that ends once it is idle.
     pub fn set_hurry(&mut self, hurry: bool) {
         self.net.hurry = hurry;
+        if hurry {
+            self.nudge_links();
+        }
     }
 
     /// Whether no dial, transfer, comparison or unconfirmed frame is outstanding.
