@@ -10,7 +10,9 @@ use super::pages::{CHECKSUM_BYTES, PAGE_BYTES};
 use super::vfs;
 
 /// The version of the files' layout, kept in SQLite's `user_version`.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// This one has no file beside the database and its log. The first commit raises it.
+const FORMAT_MIN: u32 = 1;
 
 /// Values stay out of the index, because SQLite loads a whole record to compare it with a key.
 /// `OR FAIL` spares SQLite the journal that would let it undo a single statement.
@@ -31,7 +33,7 @@ pub(super) fn connect(path: &Path) -> Result<Connection, DiskError> {
 /// Checks the format, and sets the database up for use.
 pub(super) fn configure(connection: &Connection, cache_bytes: usize) -> Result<(), DiskError> {
     match connection.query_row("PRAGMA user_version", [], |row| row.get(0)).disk()? {
-        FORMAT => {}
+        FORMAT_MIN..=FORMAT => {}
         0 => return Err(DiskError::Damaged("the store's file is empty".into())),
         other => {
             return Err(DiskError::Failed(format!(
@@ -55,7 +57,9 @@ pub(super) fn edition(connection: &Connection) -> Result<u32, DiskError> {
 }
 
 pub(super) fn set_edition(connection: &Connection, edition: u32) -> Result<(), DiskError> {
-    connection.execute_batch(&format!("PRAGMA application_id = {}", edition.cast_signed())).disk()
+    let edition = edition.cast_signed();
+    let header = format!("PRAGMA user_version = {FORMAT}; PRAGMA application_id = {edition}");
+    connection.execute_batch(&header).disk()
 }
 
 /// Writes a new database with the rows that `fill` puts in, and syncs it. It has no log meanwhile,
