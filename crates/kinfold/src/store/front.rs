@@ -31,13 +31,7 @@ impl SqliteStore {
 
     fn read_recent(&mut self) -> Result<(), DiskError> {
         let (edition, marked) = (self.engine.edition()?, self.engine.is_marked());
-        self.recent = self.engine.in_folder(|folder| {
-            let mut recent = Recent::open(folder, edition)?;
-            if marked {
-                recent.rewrite(folder)?;
-            }
-            Ok(recent)
-        })?;
+        self.recent = self.engine.in_folder(|folder| Recent::open(folder, edition, marked))?;
         Ok(())
     }
 

@@ -38,9 +38,10 @@ pub(super) type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 #[derive(Default)]
 pub(super) struct Recent {
     changes: Changes,
-    /// The committed records, and then the start of the next one, if it has any change.
-    bytes: Vec<u8>,
-    committed_bytes: usize,
+    /// The start of the next record, if it has any change.
+    record: Vec<u8>,
+    /// Where the committed records end.
+    end: usize,
     /// The edition that they follow, or 0 if none may follow the database's state.
     edition: u32,
     /// The edition of the file's first record.
@@ -54,7 +55,9 @@ pub(super) struct Recent {
 
 impl Recent {
     /// Reads the records that follow `edition`. None follow edition 0.
-    pub(super) fn open(folder: &Folder, edition: u32) -> Result<Self, DiskError> {
+    ///
+    /// If `marked`, the last one may be readable and yet not on disk, so they are written afresh.
+    pub(super) fn open(folder: &Folder, edition: u32, marked: bool) -> Result<Self, DiskError> {
         let path = folder.path().join(FILE);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound || is_bad_sector(&error) => vec![],
@@ -63,7 +66,7 @@ impl Recent {
         let mut recent = Self {
             edition,
             written_edition: pair(&mut &bytes[..]).map_or(0, |[edition, _]| edition),
-            is_laid_out: bytes.len() == FILE_BYTES,
+            is_laid_out: bytes.len() >= FILE_BYTES,
             ..Self::default()
         };
         let mut rest = &bytes[..];
@@ -73,9 +76,15 @@ impl Recent {
             }
             recent.seed = checksum;
         }
-        recent.committed_bytes = bytes.len() - rest.len();
-        recent.bytes = bytes;
-        recent.bytes.truncate(recent.committed_bytes);
+        recent.end = bytes.len() - rest.len();
+        if marked && recent.end > 0 {
+            let file = open_private(&path).at(&path)?;
+            match file.write_all_at(&bytes[..recent.end], 0).at(&path) {
+                // Some file systems need room to overwrite, and a full disk must not stop reads.
+                Ok(()) | Err(DiskError::Full) => file.sync_data().at(&path)?,
+                Err(error) => return Err(error),
+            }
+        }
         Ok(recent)
     }
 
@@ -94,41 +103,44 @@ impl Recent {
 
     /// Notes a change, unless there is no room for it.
     pub(super) fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
-        let (written, around) = (value.unwrap_or_default(), 2 * PAIR_BYTES + CHECKSUM_BYTES);
-        let end_max = FILE_BYTES.min(self.committed_bytes + RECORD_BYTES_MAX);
-        if self.edition == 0 || self.bytes.len() + key.len() + written.len() + around > end_max {
+        let (written, start) = (value.unwrap_or_default(), self.record.len().max(PAIR_BYTES));
+        let bytes = start + PAIR_BYTES + key.len() + written.len() + CHECKSUM_BYTES;
+        if self.edition == 0 || bytes > RECORD_BYTES_MAX || self.end + bytes > FILE_BYTES {
             return false;
         }
-        if !self.is_writing() {
-            self.bytes.extend([0; PAIR_BYTES]);
-        }
+        self.record.resize(start, 0);
         let lengths = [key.len() as u32, value.map_or(DELETED, |value| value.len() as u32)];
         for part in [lengths.map(u32::to_le_bytes).as_flattened(), key, written] {
-            self.bytes.extend_from_slice(part);
+            self.record.extend_from_slice(part);
         }
         self.changes.insert(key.to_vec(), value.map(<[u8]>::to_vec));
         true
     }
 
     pub(super) fn is_writing(&self) -> bool {
-        self.bytes.len() > self.committed_bytes
+        !self.record.is_empty()
     }
 
     /// Ends the record that has begun, and syncs it.
     pub(super) fn commit(&mut self, folder: &Folder) -> Result<(), DiskError> {
-        let start = self.committed_bytes;
-        let record = &mut self.bytes[start..];
+        let mut record = std::mem::take(&mut self.record);
         let header = [self.edition, record.len() as u32].map(u32::to_le_bytes);
         record[..PAIR_BYTES].copy_from_slice(header.as_flattened());
-        self.seed = xxh3_64_with_seed(record, self.seed);
-        self.bytes.extend(self.seed.to_le_bytes());
-        (self.written_edition, self.committed_bytes) = (self.edition, self.bytes.len());
-        self.write(folder, start)
-    }
+        self.seed = xxh3_64_with_seed(&record, self.seed);
+        record.extend(self.seed.to_le_bytes());
 
-    /// Writes all records afresh, for when the last one may be readable and yet not on disk.
-    pub(super) fn rewrite(&mut self, folder: &Folder) -> Result<(), DiskError> {
-        if self.bytes.is_empty() { Ok(()) } else { self.write(folder, 0) }
+        let path = folder.path().join(FILE);
+        let file = self.file.take().map_or_else(|| open_private(&path), Ok).at(&path)?;
+        if !self.is_laid_out {
+            // Real blocks, not a hole, which a later write would have to allocate.
+            file.write_all_at(&vec![0; FILE_BYTES - self.end], self.end as u64).at(&path)?;
+            folder.sync()?;
+        }
+        file.write_all_at(&record, self.end as u64).at(&path)?;
+        file.sync_data().at(&path)?;
+        (self.file, self.is_laid_out, self.written_edition) = (Some(file), true, self.edition);
+        self.end += record.len();
+        Ok(())
     }
 
     /// Hands all changes over to the database, and takes no more until [`Self::restart`].
@@ -139,8 +151,8 @@ impl Recent {
 
     /// Starts on top of a commit of the database.
     pub(super) fn restart(&mut self, edition: u32) {
-        self.bytes.clear();
-        (self.edition, self.committed_bytes, self.seed) = (edition, 0, 0);
+        self.record.clear();
+        (self.edition, self.end, self.seed) = (edition, 0, 0);
     }
 
     /// An edition that the file's records do not follow. A counter would come to the same one twice
@@ -152,23 +164,6 @@ impl Recent {
                 return Ok(edition);
             }
         }
-    }
-
-    fn write(&mut self, folder: &Folder, start: usize) -> Result<(), DiskError> {
-        let path = folder.path().join(FILE);
-        let file = self.file.take().map_or_else(|| open_private(&path), Ok).at(&path)?;
-        if !self.is_laid_out {
-            // Real blocks, not a hole, which a later write would have to allocate.
-            let zeros = vec![0; FILE_BYTES.saturating_sub(self.bytes.len())];
-            file.write_all_at(&zeros, self.bytes.len() as u64).at(&path)?;
-        }
-        file.write_all_at(&self.bytes[start..], start as u64).at(&path)?;
-        file.sync_data().at(&path)?;
-        if !self.is_laid_out {
-            folder.sync()?;
-        }
-        (self.file, self.is_laid_out) = (Some(file), true);
-        Ok(())
     }
 }
 
