@@ -3,19 +3,20 @@
 //! The clock runs from before the dial until the facts are verified and synced. A guardian has then
 //! also sent its receipt, and a device has indexed the facts and read the last one.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kinfold::crypto::Rng;
-use kinfold::{Holders, Key, Phone, Role};
+use kinfold::{Holders, Key, Phone, Role, Scope};
 
-use crate::cluster::{Cluster, value};
+use crate::cluster::Cluster;
 use crate::{median, wake};
 
 const VALUE_BYTES: usize = 256;
 const OTHER_DEVICES: usize = 5;
 
 /// The owner saves `facts` values, `batch` in each flush.
-pub async fn run(facts: usize, batch: usize) {
+pub async fn run(facts: usize, batch: usize, draw_key: fn(&mut Rng) -> Key) {
     let cluster = Cluster::start(1).await;
     let (owner, guardians) = (cluster.phone("owner").await, cluster.guardians().await);
     let mut devices = Vec::new();
@@ -25,12 +26,8 @@ pub async fn run(facts: usize, batch: usize) {
     found(&owner, &devices, &guardians).await;
 
     let mut rng = Rng::new([1; 32]);
-    // Names come in no order, which is the harder case for a device's index.
-    let mut saves: Vec<_> = (0..facts)
-        .map(|_| {
-            (Key::new("", format!("note/{:016x}", rng.u64())), rng.bytes::<VALUE_BYTES>().to_vec())
-        })
-        .collect();
+    let saves: Vec<_> =
+        (0..facts).map(|_| (draw_key(&mut rng), rng.bytes::<VALUE_BYTES>().to_vec())).collect();
     let start = Instant::now();
     for saves in saves.chunks(batch) {
         assert!(owner.put_many(saves.to_vec()).await.unwrap().iter().all(Result::is_ok));
@@ -40,22 +37,39 @@ pub async fn run(facts: usize, batch: usize) {
     wake(&owner).await;
     report("owner uploads", facts, vec![start.elapsed()]);
 
-    let (last_key, last_value) = saves.pop().unwrap();
+    let (last_key, last_value) = saves.last().unwrap().clone();
+    let model: BTreeMap<_, _> = saves.into_iter().collect();
     for (name, phones, reads) in [("guardian", &guardians, false), ("device", &devices, true)] {
         let (mut times, mut received_bytes) = (Vec::new(), 0);
         for phone in phones {
             let start = Instant::now();
             let woke = wake(phone).await;
             if reads {
-                assert_eq!(value(phone, &last_key.name).await, last_value);
+                assert_eq!(value(phone, &last_key).await, last_value);
             }
             times.push(start.elapsed());
             assert_eq!(woke.facts_stored, facts as u64);
             received_bytes = woke.traffic.received_bytes;
+            if reads && times.len() == phones.len() {
+                check_all(phone, &model).await;
+            }
             phone.close().await.unwrap();
         }
         report(&format!("{name} catches up"), facts, times);
         println!("    {} bytes received for each fact", received_bytes / facts as u64);
+    }
+}
+
+async fn value(device: &Phone, key: &Key) -> Vec<u8> {
+    let versions = device.get(key, Scope::Latest).await.unwrap();
+    assert_eq!(versions.len(), 1);
+    device.read(&versions[0]).await.unwrap()
+}
+
+/// Reads every key, after the clock has stopped.
+async fn check_all(device: &Phone, model: &BTreeMap<Key, Vec<u8>>) {
+    for (key, expected) in model {
+        assert_eq!(&value(device, key).await, expected);
     }
 }
 

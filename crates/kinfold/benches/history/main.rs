@@ -1,6 +1,6 @@
 //! Long journals over TLS on loopback, with real crypto and fsyncs.
 //!
-//!     cargo bench -p kinfold --bench history [-- catch-up | single-saves | guardian FRIENDS]
+//!     cargo bench -p kinfold --bench history [-- catch-up [FACTS] | uneven | single-saves | keys | guardian FRIENDS]
 
 #![allow(clippy::unwrap_used)]
 
@@ -9,11 +9,13 @@ mod catch_up;
 #[path = "../../tests/sockets/cluster.rs"]
 mod cluster;
 mod guardian;
+mod keys;
 mod process;
 
 use std::time::Duration;
 
-use kinfold::{Phone, SyncReport};
+use kinfold::crypto::Rng;
+use kinfold::{Key, Phone, SyncReport};
 use tokio::runtime::Builder;
 
 fn main() {
@@ -21,15 +23,27 @@ fn main() {
     let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
     let pool = || Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
     match arguments[..] {
-        [] | ["catch-up"] => pool().block_on(catch_up::run(100_000, 2000)),
-        ["single-saves"] => pool().block_on(catch_up::run(20_000, 1)),
+        [] | ["catch-up"] => pool().block_on(catch_up::run(100_000, 2000, random_key)),
+        ["catch-up", facts] => {
+            pool().block_on(catch_up::run(facts.parse().unwrap(), 2000, random_key))
+        }
+        ["uneven"] => pool().block_on(catch_up::run(100_000, 2000, keys::uneven_key)),
+        ["single-saves"] => pool().block_on(catch_up::run(20_000, 1, random_key)),
+        ["keys"] => keys::run(),
         ["guardian", friends] => pool().block_on(guardian::run(friends.parse().unwrap())),
         [process::COMMAND, home, relay] => {
             let runtime = Builder::new_current_thread().enable_all().build().unwrap();
             runtime.block_on(process::run(home, relay));
         }
-        _ => eprintln!("the arguments are: catch-up | single-saves | guardian FRIENDS"),
+        _ => eprintln!(
+            "the arguments are: catch-up [FACTS] | uneven | single-saves | keys | guardian FRIENDS"
+        ),
     }
+}
+
+/// Names in no order, which is the harder case for a device's index.
+fn random_key(rng: &mut Rng) -> Key {
+    Key::new("", format!("note/{:016x}", rng.u64()))
 }
 
 /// One wake that lasts until nothing is left to do.
