@@ -15,9 +15,10 @@ const FORMAT: u32 = 2;
 const FORMAT_MIN: u32 = 1;
 
 /// Values stay out of the index, because SQLite loads a whole record to compare it with a key.
-/// `OR FAIL` spares SQLite the journal that would let it undo a single statement.
+/// `OR FAIL` spares SQLite the journal that would let it undo a single statement. A row that names
+/// an extent is left alone, because that must be released first.
 pub(super) const PUT: &str = "INSERT OR FAIL INTO rows (key, value) VALUES (?1, ?2) \
-                              ON CONFLICT (key) DO UPDATE SET value = ?2";
+                              ON CONFLICT (key) DO UPDATE SET value = ?2 WHERE typeof(value) = 'blob'";
 
 /// Opens a database. Nothing is read yet, so this succeeds on a damaged one.
 pub(super) fn connect(path: &Path) -> Result<Connection, DiskError> {
@@ -37,7 +38,7 @@ pub(super) fn configure(connection: &Connection, cache_bytes: usize) -> Result<(
         0 => return Err(DiskError::Damaged("the store's file is empty".into())),
         other => {
             return Err(DiskError::Failed(format!(
-                "the store has format {other}, and this version of Kinfold reads format {FORMAT}"
+                "the store has format {other}, and this version of Kinfold reads up to {FORMAT}"
             )));
         }
     }

@@ -8,7 +8,8 @@ use kinfold_core::{DiskError, Row, Store};
 use super::Engine;
 use super::recent::Recent;
 
-/// A [`Store`] in one folder. A commit costs one sync. Opening, reading and closing cost none.
+/// A [`Store`] in one folder. A commit costs one sync, or two if it has large values. Opening,
+/// reading and closing cost none.
 pub struct SqliteStore {
     /// It also keeps the first error of either, which every later call reports.
     engine: Engine,

@@ -5,10 +5,12 @@
 //! | `store` | the database |
 //! | `store-wal` | the log of the newest commits, which stays between opens |
 //! | `store-recent` | small commits that are newer still, until there are 64 KiB of them |
+//! | `store-bulk` | the large values, if there are any |
 //! | `lock` | the lock; it is one byte long while a commit may be unsynced |
 //!
 //! SQLite's own tools do not know the checksums, and would discard the log.
 
+mod bulk;
 mod database;
 mod front;
 mod log;
@@ -22,6 +24,7 @@ use std::path::Path;
 use kinfold_core::{DiskError, Row, Store};
 use rusqlite::{Connection, OptionalExtension, Params};
 
+use self::bulk::{BULK_BYTES_MIN, Bulk, Held};
 use self::database::Disk;
 pub use self::front::SqliteStore;
 use self::log::Log;
@@ -47,6 +50,7 @@ const CLOSED_LOG_BYTES_MAX: usize = 256 << 10;
 struct Engine {
     /// After any error, that error: SQLite may have dropped some of the uncommitted writes.
     connection: Result<Connection, DiskError>,
+    bulk: Bulk,
     cache_bytes: usize,
     /// Whether the lock file says that a commit may be unsynced.
     marked: bool,
@@ -74,14 +78,30 @@ impl Engine {
             Err(damage @ DiskError::Damaged(_)) => Err(damage),
             result => Ok(result?),
         };
-        Ok(Self { connection, cache_bytes, marked, transactions: 0, moved_log: false, folder })
+        Ok(Self {
+            connection,
+            bulk: Bulk::default(),
+            cache_bytes,
+            marked,
+            transactions: 0,
+            moved_log: false,
+            folder,
+        })
     }
 
     fn run<T>(
         &mut self,
         action: impl FnOnce(&Connection) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        let result = action(self.connection.as_ref().map_err(Clone::clone)?);
+        self.run_with_bulk(|connection, _, _| action(connection))
+    }
+
+    fn run_with_bulk<T>(
+        &mut self,
+        action: impl FnOnce(&Connection, &mut Bulk, &Folder) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        let result =
+            action(self.connection.as_ref().map_err(Clone::clone)?, &mut self.bulk, &self.folder);
         if let Err(error) = &result {
             self.connection = Err(error.clone());
         }
@@ -98,8 +118,7 @@ impl Engine {
         &mut self,
         action: impl FnOnce(&Folder) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        let result = self.check().and_then(|()| action(&self.folder));
-        self.run(|_| result)
+        self.run_with_bulk(|_, _, folder| action(folder))
     }
 
     /// The number that tells the database's state from all its others, or 0 if it has none yet.
@@ -125,7 +144,8 @@ impl Engine {
         Ok(())
     }
 
-    fn write(&mut self, statement: &str, arguments: [&[u8]; 2]) -> Result<(), DiskError> {
+    /// Begins a transaction, unless one is open.
+    fn begin(&mut self) -> Result<(), DiskError> {
         self.mark()?;
         if !self.is_writing()? {
             let bulk = self.transactions < BULK_TRANSACTIONS_MAX;
@@ -134,16 +154,16 @@ impl Engine {
             self.transactions += 1;
             self.execute("BEGIN", [])?;
         }
-        self.execute(statement, arguments)
+        Ok(())
     }
 
     fn is_writing(&mut self) -> Result<bool, DiskError> {
         self.run(|connection| Ok(!connection.is_autocommit()))
     }
 
-    fn execute(&mut self, statement: &str, arguments: impl Params) -> Result<(), DiskError> {
+    fn execute(&mut self, statement: &str, arguments: impl Params) -> Result<usize, DiskError> {
         self.run(|connection| {
-            connection.prepare_cached(statement).disk()?.execute(arguments).map(drop).disk()
+            connection.prepare_cached(statement).disk()?.execute(arguments).disk()
         })
     }
 
@@ -167,40 +187,60 @@ impl Engine {
 
 impl Store for Engine {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
-        self.run(|connection| {
+        self.run_with_bulk(|connection, bulk, folder| {
             let query = "SELECT value FROM rows WHERE key = ?1";
             let mut statement = connection.prepare_cached(query).disk()?;
-            statement.query_row([key], |row| row.get(0)).optional().disk()
+            let held = statement.query_row([key], |row| row.get(0)).optional().disk()?;
+            held.map(|held| bulk.read(folder, held)).transpose()
         })
     }
 
     fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
-        self.run(|connection| {
+        self.run_with_bulk(|connection, bulk, folder| {
             let query = "SELECT key, value FROM rows WHERE key >= ?1 AND key < ?2 ORDER BY key";
             let mut statement = connection.prepare_cached(query).disk()?;
-            let rows = statement.query_map([from, to], |row| Row::try_from(row)).disk()?;
-            rows.take(count).map(Disk::disk).collect()
+            let rows = statement.query_map([from, to], |row| <(_, Held)>::try_from(row)).disk()?;
+            let mut read = |(key, held)| Ok((key, bulk.read(folder, held)?));
+            rows.take(count).map(|row| row.disk().and_then(&mut read)).collect()
         })
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
-        self.write(database::PUT, [key, value])
+        self.begin()?;
+        if value.len() < BULK_BYTES_MIN {
+            if self.execute(database::PUT, [key, value])? == 0 {
+                self.delete(key, &[key, &[0]].concat())?;
+                self.execute(database::PUT, [key, value])?;
+            }
+            return Ok(());
+        }
+        self.delete(key, &[key, &[0]].concat())?;
+        let extent =
+            self.run_with_bulk(|connection, bulk, folder| bulk.write(folder, connection, value))?;
+        self.execute(database::PUT, (key, extent.to_string())).map(drop)
     }
 
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
-        self.write("DELETE FROM rows WHERE key >= ?1 AND key < ?2", [from, to])
+        self.begin()?;
+        self.run_with_bulk(|connection, bulk, _| bulk.release(connection, from, to))?;
+        self.execute("DELETE FROM rows WHERE key >= ?1 AND key < ?2", [from, to]).map(drop)
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
-        if self.is_writing()? { self.execute("COMMIT", []) } else { Ok(()) }
+        if self.is_writing()? {
+            self.run_with_bulk(|connection, bulk, folder| bulk.finish(folder, connection))?;
+            self.execute("COMMIT", [])?;
+        }
+        Ok(())
     }
 
-    /// Needs room for a second copy of the rows. A crash leaves the old store or the new one.
+    /// Needs room for a second copy of the database. A crash leaves the old store or the new one.
     fn salvage(&mut self) -> Result<(), DiskError> {
         self.connection = Err(DiskError::Failed("the store's salvage did not finish".into()));
+        self.bulk = Bulk::default();
         let damaged = self.folder.path().join(DATABASE);
         replace(&self.folder, |target| {
-            salvage::copy_rows(&damaged, &log_in(&self.folder), target)
+            salvage::copy_rows(&self.folder, &damaged, &log_in(&self.folder), target)
         })?;
         self.connection = Ok(connect(&self.folder, self.cache_bytes, false)?);
         Ok(())

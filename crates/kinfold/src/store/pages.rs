@@ -158,18 +158,32 @@ impl PageFile {
     }
 
     fn read_exactly(&self, buffer: &mut [u8], offset: u64) -> Result<(), DiskError> {
-        match self.file.read_exact_at(buffer, offset) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                Err(self.damaged(offset, "is cut off"))
-            }
-            Err(error) if is_bad_sector(&error) => Err(self.damaged(offset, "cannot be read")),
-            result => result.at(&self.path),
-        }
+        read_exactly(&self.file, &self.path, buffer, offset)
     }
 
     fn damaged(&self, offset: u64, fault: &str) -> DiskError {
-        DiskError::Damaged(format!("{}: the page at byte {offset} {fault}", self.path.display()))
+        damaged(&self.path, offset, fault)
     }
+}
+
+/// Fills `buffer`. Bytes that are missing or unreadable are damage.
+pub(super) fn read_exactly(
+    file: &File,
+    path: &Path,
+    buffer: &mut [u8],
+    offset: u64,
+) -> Result<(), DiskError> {
+    match file.read_exact_at(buffer, offset) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+            Err(damaged(path, offset, "is cut off"))
+        }
+        Err(error) if is_bad_sector(&error) => Err(damaged(path, offset, "cannot be read")),
+        result => result.at(path),
+    }
+}
+
+fn damaged(path: &Path, offset: u64, fault: &str) -> DiskError {
+    DiskError::Damaged(format!("{}: the page at byte {offset} {fault}", path.display()))
 }
 
 /// The offset is the seed, so a page that was written to the wrong place fails too.

@@ -148,7 +148,8 @@ fn a_log_damaged_after_half_of_it_was_moved_never_mixes_two_states() {
         let data = home.path().join("data");
         let mut store = open(&data);
         (0..ROWS).for_each(|row| store.put(&[row as u8], &value(1, row)).unwrap());
-        store.put(b"filler", &pattern(0, 1 << 20)).unwrap();
+        // In rows small enough to stay in the database.
+        (0..64).for_each(|row| store.put(&[b'f', row], &pattern(0, 16 << 10)).unwrap());
         store.commit().unwrap();
         drop(store);
         // The log fits under the limit. The database's last pages do not, so the move stops there.
