@@ -126,7 +126,14 @@ pub struct Head {
 
 /// The binary encoding of everything that is hashed, stored or sent.
 pub(crate) fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(256)).expect("a vector takes any length")
+    let mut bytes = Vec::with_capacity(256);
+    encode_into(&mut bytes, value);
+    bytes
+}
+
+/// Appends the encoding of `value` to `bytes`.
+pub(crate) fn encode_into(bytes: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
+    postcard::to_io(value, bytes).expect("a vector takes any length");
 }
 
 /// Decodes `bytes`, all of which must be used.

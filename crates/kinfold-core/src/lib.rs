@@ -17,6 +17,7 @@ mod journal;
 pub mod limits;
 pub mod memory;
 mod node;
+mod packed;
 mod proposal;
 mod rendezvous;
 mod roster;

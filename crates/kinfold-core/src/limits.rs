@@ -12,10 +12,12 @@ pub const STATEMENT_BYTES_MAX: usize = 768 << 10;
 pub const RUN_BYTES_FULL: usize = 128 << 10;
 /// The most facts in one run.
 pub const RUN_FACTS_MAX: usize = 1024;
-/// A device indexes this many facts at a time, which takes about 3 MiB.
-pub const INDEX_BATCH_FACTS: usize = 16_384;
-/// Or fewer, once their keys and lists of chunks are this large.
+/// While more are on their way, a device lets this many facts wait for its index.
+pub const INDEX_WAITING_FACTS_MAX: u64 = 1 << 17;
+/// It sorts this much of their entries in memory, and then spills them to the store.
 pub const INDEX_BATCH_BYTES: usize = 1 << 20;
+/// It merges them into the index once it has this many spills, with 64 KiB of each in memory.
+pub const INDEX_SPILLS_MAX: usize = 16;
 /// Values are cut into chunks of this size. Shorter ones go in one fact of the main lane.
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// The largest value. A longer one is refused.

@@ -46,9 +46,9 @@ pub(crate) enum Table {
     DataKey = 13,
     /// On a device, by the epoch of a deal: its wrap key.
     WrapKey = 14,
-    /// On a device, by context and name: the newest write in each branch.
+    /// On a device, in pages: the newest write of each key in each branch.
     Newest = 15,
-    /// On a device, by key hash, branch and inverted position: the earlier writes.
+    /// On a device, in pages: the earlier writes.
     Older = 16,
     /// On a device, by phone: an acceptance that has no seat yet.
     Admitted = 17,
@@ -64,6 +64,8 @@ pub(crate) enum Table {
     Unanswered = 22,
     /// By seat key: a guardian that has closed one epoch for two proposals.
     Liar = 23,
+    /// On a device, and never past a commit: sorted writes on their way into those pages.
+    Spill = 24,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +98,8 @@ pub(crate) struct Growth {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Dirty {
     No,
-    /// Only statements of other phones. They bind nobody here, and peers would send them again.
+    /// Only statements of other phones, and facts in the middle of a pull. They bind nobody here,
+    /// and peers would send them again.
     Hearsay,
     Yes,
 }
@@ -147,6 +150,11 @@ impl RowKey {
     pub fn bytes(mut self, part: &[u8]) -> Self {
         self.0.extend_from_slice(part);
         self
+    }
+
+    /// A copy with `part` added.
+    pub fn join(&self, part: &[u8]) -> Self {
+        Self(Vec::with_capacity(self.0.len() + part.len() + 1)).bytes(&self.0).bytes(part)
     }
 
     /// The first key after this one.
@@ -208,22 +216,9 @@ impl Rows {
         .collect()
     }
 
-    /// Visits every row that starts with `prefix`, a few at a time. They must be small.
-    pub fn each<T: DeserializeOwned>(
-        &mut self,
-        prefix: RowKey,
-        mut visit: impl FnMut(T),
-    ) -> Result<()> {
-        let (to, mut from) = (prefix.clone().end(), prefix);
-        while let page = self.scan(&from, &to, 256)?
-            && !page.is_empty()
-        {
-            for (key, value) in page {
-                visit(value);
-                from = key.next();
-            }
-        }
-        Ok(())
+    /// The first row in a range, as it is stored.
+    pub fn first_bytes(&mut self, from: &RowKey, to: &RowKey) -> Result<Option<(RowKey, Vec<u8>)>> {
+        Ok(self.store.scan(&from.0, &to.0, 1)?.pop().map(|(key, bytes)| (RowKey(key), bytes)))
     }
 
     /// Reads rows from `from` on, so that the store checks them. Returns where to go on, if
@@ -240,10 +235,13 @@ impl Rows {
     }
 
     pub fn put(&mut self, key: &RowKey, value: &impl Serialize) -> Result<()> {
-        let value = encode(value);
+        self.put_bytes(key, &encode(value))
+    }
+
+    pub fn put_bytes(&mut self, key: &RowKey, value: &[u8]) -> Result<()> {
         self.count(key, key.0.len() + value.len())?;
         self.dirty = Dirty::Yes;
-        Ok(self.store.put(&key.0, &value)?)
+        Ok(self.store.put(&key.0, value)?)
     }
 
     /// Adds a last field to a row, for a migration.
@@ -319,6 +317,6 @@ pub(crate) fn missing() -> Error {
     DiskError::Damaged("a row is missing".into()).into()
 }
 
-fn unreadable() -> Error {
+pub(crate) fn unreadable() -> Error {
     DiskError::Damaged("a row cannot be decoded".into()).into()
 }

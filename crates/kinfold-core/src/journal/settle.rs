@@ -3,7 +3,7 @@
 use super::{Cut, Journal, News, Place};
 use crate::ids::encode;
 use crate::roster::Epoch;
-use crate::rows::{RowKey, Rows, Table};
+use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::statement::{Kind, Section, Statement};
 use crate::{Head, LogId, Result, SeatKey};
 
@@ -24,6 +24,11 @@ impl Journal {
             let epoch = self.epoch_at(rows, number)?;
             let key = self.key(Table::Covers).number(number);
             let mut covers: Vec<Cut> = rows.need(&key)?;
+            if covers.len() != epoch.circle.guardians.len()
+                || !covers.iter().all(|cut| self.contains(cut))
+            {
+                return Err(unreadable());
+            }
             if !epoch.circle.guardian(guardian).is_some_and(|index| covers[index].join(held)) {
                 return Ok(());
             }

@@ -1,7 +1,7 @@
 //! Bringing a store that an earlier release wrote up to this one's layout.
 
 use super::Node;
-use crate::journal::{Journal, Room};
+use crate::journal::{Cut, Journal, Room};
 use crate::rows::{RowKey, Table};
 use crate::{JournalId, Result};
 
@@ -18,6 +18,10 @@ impl Node {
             Journal::move_roster(&mut self.rows, JournalId(id))?;
             let mut journal = Journal::load(&mut self.rows, JournalId(id))?;
             journal.review_halt(&mut self.rows)?;
+            // A device's index had a row for each write. It is made again from the facts.
+            self.rows
+                .delete_range(&journal.key(Table::Newest), &journal.key(Table::Older).end())?;
+            journal.root.local.indexed = Cut::default();
             journal.recount(&mut self.rows)?;
             self.totals.bytes += journal.total_bytes();
             from = key.end();

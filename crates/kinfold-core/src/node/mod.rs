@@ -117,6 +117,7 @@ impl Node {
             }
         }
         self.write_frames()?;
+        commit |= self.events.iter().any(|event| matches!(event, Event::Held(..)));
         let waits =
             self.net.is_online() && self.rows.dirty < Dirty::Yes && !self.keeper.is_changed();
         if commit || !(waits || self.is_relay()) {

@@ -57,3 +57,57 @@ fn a_batch_keeps_the_writes_that_it_replaces() {
     assert_eq!(world.settled(SECOND, "note"), [b"settled"]);
     assert_eq!(world.get(SECOND, "note", Scope::Latest).unwrap(), [b"pending"]);
 }
+
+#[test]
+fn a_long_fetch_is_synced_in_time_and_not_for_each_frame() {
+    let (mut world, _) = fetching();
+    let (held, before) = (world.status(SECOND).facts, world.counters(SECOND));
+    while world.counters(SECOND).facts_stored < before.facts_stored + 5000 {
+        world.run_frames(1);
+    }
+    let after = world.counters(SECOND);
+    assert_eq!(after.store_commits, before.store_commits);
+
+    world.now_ms += 250;
+    world.call(SECOND, |_| Ok(())).unwrap();
+    world.restart(SECOND);
+    assert_eq!(world.status(SECOND).facts, held + after.facts_stored - before.facts_stored);
+}
+
+#[test]
+fn what_a_read_showed_during_a_long_fetch_survives_a_crash() {
+    let (mut world, held) = fetching();
+    let key = ((held - 1) % KEYS).to_string();
+    let shown = world.get(SECOND, &key, Scope::Latest).unwrap();
+    world.restart(SECOND);
+    assert_eq!(world.get(SECOND, &key, Scope::Latest).unwrap(), shown);
+}
+
+#[test]
+fn names_that_start_alike_are_kept_apart_and_listed_in_order() {
+    let mut world = World::new(1);
+    let names = ["a", "a\0", "a\0\0", "a\0b", "a\u{1}", "ab", "b", "é", "\u{10ffff}"];
+    let contexts = ["", "a", "a\u{1}", "\u{10ffff}"];
+    for round in 0..3 {
+        for (context, name) in contexts.into_iter().flat_map(|c| names.map(|name| (c, name))) {
+            let value = format!("{context} {name} {round}");
+            world.call(OWNER, |node| node.put(&Key::new(context, name), value.as_bytes())).unwrap();
+        }
+    }
+    world.run();
+    let device = world.peers[SECOND].node.as_mut().unwrap();
+    assert_eq!(device.contexts().unwrap(), contexts);
+    for (context, prefix) in contexts.into_iter().flat_map(|c| ["", "a", "a\0"].map(|p| (c, p))) {
+        for after in names.map(Some).into_iter().chain([None, Some(""), Some("aa")]) {
+            let listed = device.list(context, prefix, after, usize::MAX, Scope::History).unwrap();
+            let expected =
+                names.iter().filter(|name| name.starts_with(prefix) && Some(**name) > after);
+            assert!(listed.iter().map(|entry| &entry.key.name).eq(expected));
+            for Entry { key, versions } in listed {
+                let values: Vec<_> = versions.iter().map(|v| device.read(v).unwrap()).collect();
+                let saved = [2, 1, 0].map(|round| format!("{context} {} {round}", key.name));
+                assert_eq!(values, saved.map(String::into_bytes));
+            }
+        }
+    }
+}

@@ -78,7 +78,8 @@ async fn build(friends: u64, history: History) -> Cluster {
     let (online, written_s) = (online.finish(), begun.elapsed().as_secs());
     let late = start(&cluster, 3, false).finish();
     assert_eq!([online.facts_stored, late.facts_stored], [history.facts; 2]);
-    let stored_bytes = fs::metadata(cluster.home("guardian-0/data/store")).unwrap().len();
+    let files = fs::read_dir(cluster.home("guardian-0/data")).unwrap();
+    let stored_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
     println!("  written in {written_s} s; a guardian's store is {} MiB", stored_bytes >> 20);
     println!("  online throughout: {} KiB resident", online.resident_kib);
     println!(

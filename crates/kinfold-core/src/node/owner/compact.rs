@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::index::{Write, key_of, older_key};
+use super::writes::{Keys, Write, visit_all, visit_older};
 use crate::journal::{Journal, Place};
 use crate::node::Node;
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::roster::Device;
-use crate::rows::Table;
 use crate::statement::Body;
 use crate::{Lane, Result};
 
@@ -29,23 +28,26 @@ impl Node {
                 .or_default()
                 .extend(chunks.chain([Span { first: place.seq, count: 1 }]));
         };
-        let mut from = journal.key(Table::Newest);
-        let to = from.clone().end();
-        while let Some((row, newest)) = self.rows.scan::<Vec<Write>>(&from, &to, 1)?.pop() {
-            let (key, mut settled) = (key_of(journal, &row), Vec::new());
-            for write in &newest {
-                settled.extend(self.settled_write(journal, &key, write)?);
+        let mut keys = Keys::at(journal, "", "");
+        while let Some(key) = keys.key(&mut self.rows)? {
+            let mut settled = Vec::new();
+            for write in keys.newest(&mut self.rows)? {
+                settled.extend(self.settled_write(journal, &key, &write)?);
             }
             for Write { place, .. } in &settled {
-                let older = older_key(journal, &key.context, &key.name, place.branch);
-                let (mut from, to) = (older.clone().number(!place.seq).next(), older.end());
-                while let Some((row, write)) = self.rows.scan(&from, &to, 1)?.pop() {
-                    bury(write);
-                    from = row.next();
-                }
+                visit_older(
+                    journal,
+                    &mut self.rows,
+                    &key,
+                    Place { seq: place.seq - 1, ..*place },
+                    |write| {
+                        bury(write);
+                        true
+                    },
+                )?;
             }
             self.rank(journal, settled)?.1.into_iter().for_each(&mut bury);
-            from = row.next();
+            keys.skip();
         }
 
         if let Some(settled) = self.own_bulk_log(journal)? {
@@ -97,15 +99,12 @@ impl Node {
     /// The facts up to `last` in its branch that are no part of any write.
     fn abandoned(&mut self, journal: &Journal, last: Place) -> Result<Vec<Span>> {
         let mut used = vec![Span { first: last.seq + 1, count: 1 }];
-        let mut note = |Write { place, chunks, .. }| {
+        let note = |Write { place, chunks, .. }| {
             if place.branch == last.branch {
                 used.extend(chunks.into_iter().chain([Span { first: place.seq, count: 1 }]));
             }
         };
-        self.rows.each(journal.key(Table::Newest), |newest: Vec<Write>| {
-            newest.into_iter().for_each(&mut note)
-        })?;
-        self.rows.each(journal.key(Table::Older), note)?;
+        visit_all(journal, &mut self.rows, note)?;
         let mut first = 1;
         let gaps = merge(used).into_iter().filter(|span| span.first <= last.seq + 1).map(|span| {
             let gap = Span { first, count: span.first.saturating_sub(first) };

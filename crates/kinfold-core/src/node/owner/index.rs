@@ -3,37 +3,22 @@
 //! A write replaces exactly the writes of its key that are its ancestors. The index does not
 //! change when facts settle: a read picks, in each branch, the last write that its scope includes.
 
-use serde::{Deserialize, Serialize};
-
 use super::body::{Envelope, Mutation, Value};
+use super::writes::{Keys, NewWrites, Write, visit_older};
 use crate::ids::decode;
 use crate::journal::{Cut, Journal, Place};
-use crate::limits::HISTORY_VERSIONS_MAX;
 use crate::limits::{
-    CHANGED_KEYS_MAX, INDEX_BATCH_BYTES, INDEX_BATCH_FACTS, KEY_BYTES_MAX, NAME_BYTES_MAX,
+    CHANGED_KEYS_MAX, HISTORY_VERSIONS_MAX, INDEX_WAITING_FACTS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX,
 };
 use crate::node::Node;
-use crate::proposal::Span;
-use crate::rows::{RowKey, Table};
-use crate::{Error, Event, FactId, Hash, Head, Key, Lane, Result, SaveState, Scope, Version};
-
-/// A put or a delete.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Write {
-    pub place: Place,
-    pub fact: FactId,
-    pub key_number: u64,
-    /// The value's length, or `None` for a delete.
-    pub bytes: Option<u64>,
-    pub chunks: Vec<Span>,
-}
+use crate::{Error, Event, FactId, Head, Key, Lane, Result, SaveState, Scope, Version};
 
 impl Node {
     /// Adds the new facts to the index, unless more are on their way and the batch is not full.
     pub(in crate::node) fn index_in_batches(&mut self, journal: &mut Journal) -> Result<()> {
         let waiting = journal.fact_count() - journal.count(&journal.root.local.indexed);
         self.index_waits =
-            waiting < INDEX_BATCH_FACTS as u64 && self.net.expects(journal, Lane::Main);
+            waiting < INDEX_WAITING_FACTS_MAX && self.net.expects(journal, Lane::Main);
         if self.index_waits { Ok(()) } else { self.index(journal) }
     }
 
@@ -45,7 +30,7 @@ impl Node {
     /// Adds the new facts to the index. A branch waits at a fact whose key is still to come.
     pub(super) fn index(&mut self, journal: &mut Journal) -> Result<()> {
         self.index_waits = false;
-        let (mut changed, mut batch, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut changed, mut writes) = (Vec::new(), NewWrites::new(journal));
         'branches: for branch in 0..journal.root.branches.len() {
             let (tip, start) =
                 (journal.root.branches[branch].tip, journal.root.branches[branch].start);
@@ -74,9 +59,7 @@ impl Node {
                             && value.is_well_formed()
                         {
                             let write = Write::new(place, fact, envelope.key_number, value);
-                            batch_bytes +=
-                                context.len() + name.len() + write.chunks.len() * size_of::<Span>();
-                            batch.push((newest_key(journal, context, name), write));
+                            writes.add(&mut self.rows, context, name, &write)?;
                             if changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED) {
                                 changed.push(Key::new(context, name));
                             }
@@ -84,13 +67,9 @@ impl Node {
                     }
                     journal.dirty |= journal.root.local.indexed.raise(place);
                 }
-                if batch.len() >= INDEX_BATCH_FACTS || batch_bytes >= INDEX_BATCH_BYTES {
-                    self.index_writes(journal, std::mem::take(&mut batch))?;
-                    batch_bytes = 0;
-                }
             }
         }
-        self.index_writes(journal, batch)?;
+        writes.finish(&mut self.rows)?;
         if !changed.is_empty() && self.keeper.record(journal.id)?.device.ready {
             self.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
         }
@@ -99,7 +78,7 @@ impl Node {
 
     /// The last write of `key` in each branch.
     pub(super) fn newest(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
-        Ok(self.rows.get(&newest_key(journal, &key.context, &key.name))?.unwrap_or_default())
+        Keys::at(journal, &key.context, &key.name).newest(&mut self.rows)
     }
 
     /// The last settled write of `key` in the branch of `newest`.
@@ -114,9 +93,12 @@ impl Node {
         if seq <= settled {
             return Ok(Some(newest.clone()));
         }
-        let older = older_key(journal, &key.context, &key.name, branch);
-        let found = self.rows.scan(&older.clone().number(!settled), &older.end(), 1)?.pop();
-        Ok(found.map(|(_, write)| write))
+        let mut found = None;
+        visit_older(journal, &mut self.rows, key, Place { branch, seq: settled }, |write| {
+            found = Some(write);
+            false
+        })?;
+        Ok(found)
     }
 
     /// The values of `key` in `scope`, given its [`newest`](Self::newest) writes.
@@ -163,16 +145,14 @@ impl Node {
         Ok(current.into_iter().chain(orphans.into_iter().map(|(_, write)| write)).collect())
     }
 
-    fn history(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-        mut writes: Vec<Write>,
-    ) -> Result<Vec<Write>> {
-        for branch in writes.iter().map(|write| write.place.branch).collect::<Vec<_>>() {
-            let older = older_key(journal, &key.context, &key.name, branch);
-            let rows = self.rows.scan(&older, &older.clone().end(), HISTORY_VERSIONS_MAX)?;
-            writes.extend(rows.into_iter().map(|(_, write)| write));
+    fn history(&mut self, journal: &Journal, key: &Key, newest: Vec<Write>) -> Result<Vec<Write>> {
+        let mut writes = newest.clone();
+        for Write { place, .. } in newest {
+            let most = writes.len() + HISTORY_VERSIONS_MAX;
+            visit_older(journal, &mut self.rows, key, place, |write| {
+                writes.push(write);
+                writes.len() < most
+            })?;
         }
         writes.retain(|write| write.bytes.is_some());
         let mut held = Vec::new();
@@ -210,25 +190,6 @@ impl Node {
         };
         Ok(ranked.iter().map(|(_, write)| write.clone()).partition(|write| !replaced(write)))
     }
-
-    /// Writes the rows in the order of their keys, so that the store visits each page once.
-    fn index_writes(&mut self, journal: &Journal, mut batch: Vec<(RowKey, Write)>) -> Result<()> {
-        batch.sort_unstable_by(|(a, first), (b, second)| {
-            (a, first.place.seq).cmp(&(b, second.place.seq))
-        });
-        for (row, write) in batch {
-            let mut newest: Vec<Write> = self.rows.get(&row)?.unwrap_or_default();
-            let branch = write.place.branch;
-            if let Some(index) = newest.iter().position(|old| old.place.branch == branch) {
-                let (old, key) = (newest.swap_remove(index), key_of(journal, &row));
-                let older = older_key(journal, &key.context, &key.name, branch);
-                self.rows.put(&older.number(!old.place.seq), &old)?;
-            }
-            newest.push(write);
-            self.rows.put(&row, &newest)?;
-        }
-        Ok(())
-    }
 }
 
 impl Write {
@@ -265,21 +226,4 @@ pub(super) fn save_state(journal: &Journal, place: Place) -> SaveState {
     } else {
         SaveState::Orphaned
     }
-}
-
-pub(super) fn newest_key(journal: &Journal, context: &str, name: &str) -> RowKey {
-    journal.key(Table::Newest).bytes(context.as_bytes()).bytes(&[0]).bytes(name.as_bytes())
-}
-
-/// The key that a row of the `Newest` table is for.
-pub(super) fn key_of(journal: &Journal, row: &RowKey) -> Key {
-    let text = String::from_utf8_lossy(row.after(&journal.key(Table::Newest))).into_owned();
-    text.split_once('\0').map(|(context, name)| Key::new(context, name)).unwrap_or_default()
-}
-
-pub(super) fn older_key(journal: &Journal, context: &str, name: &str, branch: usize) -> RowKey {
-    journal
-        .key(Table::Older)
-        .bytes(&Hash::of("kinfold 1 key", &(context, name)).0[..16])
-        .index(branch)
 }

@@ -8,6 +8,7 @@ mod operations;
 mod read;
 mod wards;
 mod write;
+mod writes;
 
 pub(super) use self::body::Opened;
 pub(super) use self::write::Unsigned;

@@ -1,15 +1,12 @@
 //! Reading the owner's data.
 
 use super::body::{Mutation, Value};
-use super::index::{RESERVED, Write, check_key, key_of, newest_key, save_state};
+use super::index::{RESERVED, check_key, save_state};
+use super::writes::Keys;
 use crate::ids::decode;
 use crate::journal::Journal;
 use crate::node::Node;
-use crate::rows::Table;
 use crate::{Busy, Entry, Error, Head, Key, Phase, Result, SaveState, Scope, Version};
-
-/// How many index rows a listing reads at a time.
-const PAGE_ROWS: usize = 256;
 
 impl Node {
     /// The values of `key`, the preferred one first. Empty if it has none.
@@ -37,11 +34,11 @@ impl Node {
     /// The contexts that have a key with a value, in order.
     pub fn contexts(&mut self) -> Result<Vec<String>> {
         self.reading(|node, journal| {
-            let (mut from, mut contexts) = (journal.key(Table::Newest), Vec::new());
-            let to = from.clone().end();
-            while let Some((row, ())) = node.rows.scan(&from, &to, 1)?.pop() {
-                let context = key_of(journal, &row).context;
-                from = newest_key(journal, &context, "").end();
+            let (mut from, mut contexts) = (String::new(), Vec::new());
+            while let Some(Key { context, .. }) =
+                Keys::at(journal, &from, "").key(&mut node.rows)?
+            {
+                from = format!("{context}\0");
                 if !context.starts_with(RESERVED)
                     && !node.entries(journal, &context, "", None, 1, Scope::Latest)?.is_empty()
                 {
@@ -128,22 +125,21 @@ impl Node {
         count: usize,
         scope: Scope,
     ) -> Result<Vec<Entry>> {
-        let to = newest_key(journal, context, prefix).end();
-        let mut from = match after.filter(|after| *after >= prefix) {
-            Some(after) => newest_key(journal, context, after).next(),
-            None => newest_key(journal, context, prefix),
-        };
+        let after = after.filter(|after| *after >= prefix);
+        let mut keys = Keys::at(journal, context, after.unwrap_or(prefix));
+        if after.is_some() {
+            keys.skip();
+        }
         let mut entries = Vec::new();
-        while let page =
-            self.rows.scan::<Vec<Write>>(&from, &to, PAGE_ROWS.min(count - entries.len()))?
-            && !page.is_empty()
+        while entries.len() < count
+            && let Some(key) = keys.key(&mut self.rows)?
+            && key.context == context
+            && key.name.starts_with(prefix)
         {
-            for (row, newest) in page {
-                let key = key_of(journal, &row);
-                let versions = self.reduce(journal, &key, newest, scope)?;
-                entries.extend((!versions.is_empty()).then_some(Entry { key, versions }));
-                from = row.next();
-            }
+            let newest = keys.newest(&mut self.rows)?;
+            let versions = self.reduce(journal, &key, newest, scope)?;
+            entries.extend((!versions.is_empty()).then_some(Entry { key, versions }));
+            keys.skip();
         }
         Ok(entries)
     }

@@ -142,6 +142,14 @@ impl Node {
     }
 
     pub(super) fn seal(&mut self, journal: &mut Journal) -> Result<()> {
+        if self.unsigned.is_some() {
+            self.sign_run(journal)?;
+            self.index(journal)?;
+        }
+        Ok(())
+    }
+
+    fn sign_run(&mut self, journal: &mut Journal) -> Result<()> {
         let Some(Unsigned { seat, mut run, ids, after, lineage, .. }) = self.unsigned.take() else {
             return Ok(());
         };
@@ -149,7 +157,7 @@ impl Node {
         run.signature = self.keeper.secret(seat)?.sign(&head.digest(journal.id));
         journal.append(&mut self.rows, run, ids, after, lineage)?;
         advance(&mut self.keeper.record_mut(journal.id)?.device.written, &[head]);
-        self.index(journal)
+        Ok(())
     }
 
     fn buffer(&mut self, upload: &mut Upload, mut bytes: &[u8]) -> Result<()> {
@@ -298,7 +306,11 @@ impl Node {
             match self.unsigned.take_if(|u| continues(u) && parents.is_empty() && base.is_none()) {
                 Some(unsigned) => unsigned,
                 None => {
-                    self.seal(journal)?;
+                    // A save needs no index of its own log, so the last run's seal indexes them all.
+                    match self.unsigned.as_ref().is_some_and(|u| u.run.log == log) {
+                        true => self.sign_run(journal)?,
+                        false => self.seal(journal)?,
+                    }
                     self.start_run(journal, device.seat.key, log, parents, base)?
                 }
             };

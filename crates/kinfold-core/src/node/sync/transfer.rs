@@ -12,13 +12,14 @@ use crate::journal::{Admission, Journal, Place, Verdict};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
+use crate::rows::Dirty;
 use crate::statement::Body;
 use crate::wire::Message;
 use crate::{Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
 const PULL_STALL_MS: u64 = 10_000;
-/// While a pull has more of a lane to bring, that lane's receipts wait this long at most.
+/// While a pull has more of a lane to bring, that lane's receipts and syncs wait this long at most.
 const RECEIPT_WAIT_MS: u64 = 250;
 
 /// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
@@ -79,6 +80,7 @@ impl Node {
         done: bool,
     ) -> Result<()> {
         let (id, mut progress, mut full, mut offered) = (journal.id, false, false, Vec::new());
+        let dirty = self.rows.dirty;
         for run in runs {
             let ids = run.ids(id);
             let last = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
@@ -115,6 +117,9 @@ impl Node {
             let others = channels.filter(|c| c.link != link && !c.offered.is_empty());
             for other in others.map(|c| c.link).collect::<Vec<_>>() {
                 self.wants(journal, other)?;
+            }
+            if dirty < Dirty::Yes {
+                self.delay_sync(journal);
             }
         }
         if let Some(state) = self.net.links.get_mut(&link) {
@@ -272,6 +277,16 @@ impl Node {
         }
         self.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(now_ms + RECEIPT_WAIT_MS));
         true
+    }
+
+    /// Facts bind nobody until a receipt or a view names them, and that syncs them. So those that a
+    /// pull has more to add to wait like hearsay, and do not cost a sync for each window.
+    fn delay_sync(&mut self, journal: &Journal) {
+        let expects = [Lane::Main, Lane::Bulk].iter().any(|lane| self.net.expects(journal, *lane));
+        if expects && !self.is_relay() && !journal.root.halted {
+            self.rows.dirty = Dirty::Hearsay;
+            self.arm(Timer::Commit, RECEIPT_WAIT_MS);
+        }
     }
 
     pub(super) fn answer_full(&mut self, link: LinkId, id: JournalId) {

@@ -1,0 +1,196 @@
+//! The two maps in which a device's index holds its writes.
+//!
+//! `Newest` is by context, name and branch. A write that a later one replaces there moves to
+//! `Older`, where its inverted position follows. Text is stored with 1 added to each byte: UTF-8
+//! leaves room for that, and a 0 can then end it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{decode, encode_into};
+use crate::journal::{Journal, Place};
+use crate::limits::HEADS_MAX;
+use crate::packed::{Cursor, Loader};
+use crate::proposal::Span;
+use crate::rows::{Rows, Table, unreadable};
+use crate::{FactId, Key, Result};
+
+const BRANCH_BYTES: usize = size_of::<u16>();
+const _: () = assert!(HEADS_MAX <= u16::MAX as usize);
+
+/// A put or a delete.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Write {
+    pub place: Place,
+    pub fact: FactId,
+    pub key_number: u64,
+    /// The value's length, or `None` for a delete.
+    pub bytes: Option<u64>,
+    pub chunks: Vec<Span>,
+}
+
+/// A way through the keys, which only moves forward.
+pub(super) struct Keys<'a> {
+    journal: &'a Journal,
+    cursor: Cursor,
+    /// The start of the entries that it is at.
+    from: Vec<u8>,
+}
+
+/// Writes on their way into the index, those of each branch in order.
+pub(super) struct NewWrites {
+    newest: Loader,
+    older: Loader,
+    entry: Vec<u8>,
+}
+
+impl<'a> Keys<'a> {
+    /// Starts at `name` in `context`, whether or not that has writes.
+    pub fn at(journal: &'a Journal, context: &str, name: &str) -> Self {
+        let mut from = Vec::new();
+        push_key(&mut from, context, name);
+        Self { journal, cursor: Cursor::new(journal.key(Table::Newest)), from }
+    }
+
+    /// Moves to the nearest key that has writes, and returns it.
+    pub fn key(&mut self, rows: &mut Rows) -> Result<Option<Key>> {
+        let Some((entry, _)) = self.cursor.seek(rows, &self.from)? else { return Ok(None) };
+        let text = entry.split_last_chunk::<BRANCH_BYTES>().map(|(text, _)| text);
+        let text = text.filter(|text| **text >= *self.from).ok_or_else(unreadable)?;
+        text.clone_into(&mut self.from);
+        parse_key(text).map(Some).ok_or_else(unreadable)
+    }
+
+    /// Moves past this key.
+    pub fn skip(&mut self) {
+        self.from.pop();
+        self.from.push(1);
+    }
+
+    /// The last write of this key in each branch.
+    pub fn newest(&mut self, rows: &mut Rows) -> Result<Vec<Write>> {
+        let mut newest = Vec::new();
+        visit_from(self.journal, rows, &mut self.cursor, &self.from, self.from.len(), |write| {
+            let last = write.place.branch + 1 == self.journal.root.branches.len();
+            newest.push(write);
+            !last
+        })?;
+        Ok(newest)
+    }
+}
+
+impl NewWrites {
+    pub fn new(journal: &Journal) -> Self {
+        let [newest, older] = [Table::Newest, Table::Older].map(|table| {
+            Loader::new(journal.key(table), journal.key(Table::Spill).bytes(&[table as u8]))
+        });
+        Self { newest, older, entry: Vec::new() }
+    }
+
+    pub fn add(&mut self, rows: &mut Rows, context: &str, name: &str, write: &Write) -> Result<()> {
+        self.entry.clear();
+        push_key(&mut self.entry, context, name);
+        push_branch(&mut self.entry, write.place.branch);
+        let key_bytes = self.entry.len();
+        encode_into(&mut self.entry, write);
+        let (key, value) = self.entry.split_at(key_bytes);
+        self.newest.add(rows, key, value, &mut keep_in(&mut self.older))
+    }
+
+    pub fn finish(mut self, rows: &mut Rows) -> Result<()> {
+        self.newest.merge(rows, &mut keep_in(&mut self.older))?;
+        self.older.merge(rows, &mut |_, _, _| Ok(()))
+    }
+}
+
+/// Visits the writes of `key` that a later one in their branch replaced, from `place` back, until
+/// `visit` returns false.
+pub(super) fn visit_older(
+    journal: &Journal,
+    rows: &mut Rows,
+    key: &Key,
+    place: Place,
+    visit: impl FnMut(Write) -> bool,
+) -> Result<()> {
+    let mut from = Vec::new();
+    push_key(&mut from, &key.context, &key.name);
+    push_branch(&mut from, place.branch);
+    let prefix_bytes = from.len();
+    push_seq(&mut from, place.seq);
+    visit_from(
+        journal,
+        rows,
+        &mut Cursor::new(journal.key(Table::Older)),
+        &from,
+        prefix_bytes,
+        visit,
+    )
+}
+
+/// Visits every write of every key.
+pub(super) fn visit_all(
+    journal: &Journal,
+    rows: &mut Rows,
+    mut visit: impl FnMut(Write),
+) -> Result<()> {
+    [Table::Newest, Table::Older].into_iter().try_for_each(|table| {
+        visit_from(journal, rows, &mut Cursor::new(journal.key(table)), &[], 0, |write| {
+            visit(write);
+            true
+        })
+    })
+}
+
+/// Visits the entries from `from` on that share its first `prefix_bytes`, until `visit` returns false.
+fn visit_from(
+    journal: &Journal,
+    rows: &mut Rows,
+    cursor: &mut Cursor,
+    from: &[u8],
+    prefix_bytes: usize,
+    mut visit: impl FnMut(Write) -> bool,
+) -> Result<()> {
+    let mut entry = cursor.seek(rows, from)?;
+    while let Some((_, value)) = entry.filter(|(key, _)| key.starts_with(&from[..prefix_bytes])) {
+        let held =
+            |write: &Write| write.place.seq > 0 && journal.root.local.indexed.has(write.place);
+        if !visit(decode(value).filter(held).ok_or_else(unreadable)?) {
+            break;
+        }
+        entry = cursor.next(rows)?;
+    }
+    Ok(())
+}
+
+/// Passes each entry that leaves `Newest` on to `older`.
+fn keep_in(older: &mut Loader) -> impl FnMut(&mut Rows, &[u8], &[u8]) -> Result<()> {
+    let mut entry = Vec::new();
+    move |rows, key, value| {
+        let (place, _) = postcard::take_from_bytes::<Place>(value).map_err(|_| unreadable())?;
+        key.clone_into(&mut entry);
+        push_seq(&mut entry, place.seq);
+        older.add(rows, &entry, value, &mut |_, _, _| Ok(()))
+    }
+}
+
+fn push_key(entry: &mut Vec<u8>, context: &str, name: &str) {
+    entry.reserve(context.len() + name.len() + 16);
+    for text in [context, name] {
+        entry.extend(text.bytes().map(|byte| byte + 1));
+        entry.push(0);
+    }
+}
+
+fn parse_key(text: &[u8]) -> Option<Key> {
+    let mut parts = text.strip_suffix(&[0])?.split(|byte| *byte == 0);
+    let mut part = || String::from_utf8(parts.next()?.iter().map(|byte| byte - 1).collect()).ok();
+    let key = Key { context: part()?, name: part()? };
+    parts.next().is_none().then_some(key)
+}
+
+fn push_branch(entry: &mut Vec<u8>, branch: usize) {
+    entry.extend_from_slice(&(branch as u16).to_be_bytes());
+}
+
+fn push_seq(entry: &mut Vec<u8>, seq: u64) {
+    entry.extend_from_slice(&(!seq).to_be_bytes());
+}
