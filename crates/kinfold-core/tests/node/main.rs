@@ -14,4 +14,5 @@ mod overload;
 mod room;
 mod saves;
 mod seats;
+mod turns;
 mod world;

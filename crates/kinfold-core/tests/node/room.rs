@@ -102,21 +102,6 @@ fn the_count_survives_a_repair_and_a_leavers_clearing_up() {
 }
 
 #[test]
-fn peers_that_keep_asking_for_a_second_channel_still_give_up_their_first() {
-    let mut world = World::new(1);
-    world.found(7, &[], &GUARDIANS, 0);
-    world.only(&[7, 2, 3, 4, 5, 6]);
-    world.only(&[]);
-    world.peers[RELAY].config.limits.channels_max = 1;
-    world.restart(RELAY);
-    world.only(&[2]);
-    world.put(OWNER, "note", b"mine");
-    world.only(&[2, OWNER]);
-    world.run_for(30_000);
-    assert_eq!(world.counters(RELAY).facts_stored, 1);
-}
-
-#[test]
 fn recoveries_do_not_add_to_what_one_identity_may_take_of_a_relay() {
     let mut world = World::new(1);
     world.peers[RELAY].config.limits.journal_bytes_max = 100_000;

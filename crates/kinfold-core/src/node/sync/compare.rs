@@ -42,7 +42,9 @@ impl Node {
     ) -> Result<()> {
         let (id, peer) = (journal.id, self.net.links.get(&link).map(|link| link.peer));
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
-        (channel.declined, channel.paused, channel.deferred) = (false, false, false);
+        let yields = std::mem::take(&mut channel.passed_over) && !channel.deferred;
+        (channel.declined, channel.paused, channel.deferred) =
+            (false, channel.paused && yields, false);
         if let Some(claim) = claim
             && channel.access == Access::None
             && (claim.journal(), Some(claim.seat.phone())) == (id, peer)

@@ -130,9 +130,11 @@ impl Node {
                 self.dial(*key);
             } else if let Some(link) = links.last()
                 && self.net.channel(id, *link).is_none()
-                && self.join(journal, *link)?
             {
-                self.reopen(journal, *link)?;
+                match self.join(journal, *link)? {
+                    true => self.reopen(journal, *link)?,
+                    false => self.arm(Timer::Due(id), super::BUSY_MS),
+                }
             }
         }
         self.net.topics.entry(id).or_default().wanted = wanted;

@@ -96,6 +96,8 @@ struct Channel {
     paused: bool,
     /// It was `Busy`, so what the peer offered is still to come.
     deferred: bool,
+    /// The peer's last pull found no room, so one that ended in `Full` must not go first again.
+    passed_over: bool,
     /// Statements may have been missed, so compare again once the facts are in.
     incomplete: bool,
     /// The peer cannot serve as a mailbox: it said `Full`, denied a request or sent a bad run.
@@ -312,6 +314,7 @@ impl Node {
             declined: false,
             paused: false,
             deferred: false,
+            passed_over: false,
             incomplete: false,
             full: false,
         });

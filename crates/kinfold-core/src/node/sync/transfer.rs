@@ -175,6 +175,7 @@ impl Node {
         });
         let small = is_small(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
         if !self.may_serve(link, small) {
+            self.net.channel(journal.id, link).into_iter().for_each(|c| c.passed_over = true);
             self.defer(link, journal.id);
         } else if !small && self.fills_other_mailbox(journal.id, link) {
             self.answer_busy(link, journal.id);
