@@ -97,4 +97,4 @@ to sign two closings. But liars can stop an agreement:
 - A liar who sends a higher round before each wake delays the commit for as long as it keeps on.
 - Outside the step, a guardian with two closings counts as not heard: see [two-closings.md](two-closings.md).
 
-The model covers one epoch's votes. Disks, take-over and keys are the simulator's to check.
+The model covers one epoch's votes, and [three more](rule-changes-checked.md) what follows them. Disks, take-over and keys are the simulator's to check.

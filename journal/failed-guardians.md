@@ -56,7 +56,8 @@ Refusing the change as soon as the newcomer disowns its seat would be wrong. The
 confirmed before its vault went back, and that statement may be on its way. The change could then
 win after its owner was told that it never would. So the device proposes a rotation on the same
 prior state, and reports whichever wins. That also takes the dead question off the guardians'
-phones. It costs one commit, and needs nobody's yes. No rule changed: the rotation is an ordinary rival.
+phones. It costs one commit, and needs nobody's yes. The rotation is an ordinary rival, and the
+report is [model-checked](rule-changes-checked.md).
 
 ## Silence
 

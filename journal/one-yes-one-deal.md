@@ -30,7 +30,8 @@ that guardians can check, only a person can tell the two apart, by the code.
 ## The argument
 
 The model check lets each guardian see any subset of approvals, and does not ask where they came
-from, so fewer approvals add no behaviour and it runs unchanged. The cost is progress: if another
+from, so fewer approvals add no behaviour and it runs unchanged. [A second model](rule-changes-checked.md) follows
+yeses across epochs. The cost is progress: if another
 commit wins first, people are asked again (`a_guardian_change_that_is_dealt_again_is_asked_again`).
 A device runs its own operations in turn, so that takes a second device acting in the same hours. A
 thief can now put off a guardian change by rotating, but could already remove its proposer.

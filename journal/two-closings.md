@@ -30,6 +30,7 @@ The model check lets a guardian step on any subset of the closings, and on any e
 other guardian, even one older than it has used before. Leaving out a liar is one such view, so the
 runs with one and two liars already cover it, and progress is checked with two guardians silent.
 Where closings differ, a guardian follows the proposal that has the most, which is also such a view.
+With two eligible proposals that takes [a model of its own](rule-changes-checked.md).
 
 A wrong guess: that the stop could simply be deleted. A replica kept two closings of each guardian,
 which had been enough to stop it. Now a liar could spend those two on nonsense, and its real closings

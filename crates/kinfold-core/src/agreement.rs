@@ -1,8 +1,10 @@
-//! One guardian's step in the agreement on one prior state (R7, R8).
+//! One guardian's step in the agreement on one prior state (R7 to R9).
 //!
 //! This is single-decree Paxos without a leader or a timeout. A ballot contains its proposal, so
 //! it has one value by construction. The step depends only on the votes that a guardian holds, so
 //! votes may be carried by anyone, in any order, however late.
+
+use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,10 @@ pub struct Known<'a, P> {
     /// The best proposal that this guardian has approved.
     pub approved: Option<P>,
 }
+
+/// The closings of one epoch that a replica holds, each as its guardian and its proposal (R9).
+#[derive(Clone, Debug)]
+pub struct Closings<G, P>(pub Vec<(G, P)>);
 
 impl<P: Copy + Ord> Vote<P> {
     /// The vote of a guardian that has said nothing.
@@ -92,6 +98,34 @@ impl<P: Copy + Ord> Vote<P> {
         let mut votes = Vec::with_capacity(known.others.len() + 1);
         votes.extend([self].into_iter().chain(credible));
         votes
+    }
+}
+
+impl<G: Copy + Eq, P: Copy + Ord> Closings<G, P> {
+    /// Whether `guardian` has closed for two proposals, and so counts as failed.
+    pub fn is_liar(&self, guardian: G) -> bool {
+        self.0.iter().filter(|(by, _)| *by == guardian).count() > 1
+    }
+
+    /// How many are for `proposal`.
+    pub fn support(&self, proposal: P) -> usize {
+        self.0.iter().filter(|(_, closed)| *closed == proposal).count()
+    }
+
+    /// The proposals that a guardian may follow, which leaves liars out. If one has split the
+    /// others, the proposal with the most comes first.
+    pub fn to_follow(&self) -> Vec<P> {
+        let credible = Self(self.0.iter().copied().filter(|(by, _)| !self.is_liar(*by)).collect());
+        let mut closed: Vec<P> = credible.0.iter().map(|(_, proposal)| *proposal).collect();
+        closed.sort_by_key(|proposal| Reverse((credible.support(*proposal), *proposal)));
+        closed
+    }
+
+    /// Whether two proposals have won: by a quorum of these, or by the commit of `winner`.
+    pub fn show_two_commits(&self, threshold: usize, winner: Option<P>) -> bool {
+        let proposals = self.0.iter().map(|(_, proposal)| *proposal);
+        let mut won = proposals.filter(|closed| self.support(*closed) >= threshold).chain(winner);
+        won.next().is_some_and(|first| won.any(|other| other != first))
     }
 }
 

@@ -3,6 +3,7 @@
 //! It counts as failed. Only a second commit stops the journal.
 
 use super::{Journal, News};
+use crate::agreement::Closings;
 use crate::proposal::ProposalId;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Kind, Section, Statement};
@@ -25,16 +26,13 @@ impl Journal {
 
     /// Notes who closed epoch `number` twice, and stops the journal if two proposals have won it.
     pub(super) fn judge_closings(&mut self, rows: &mut Rows, number: u64) -> Result<()> {
-        let closings = self.statements(rows, Section::of(number), Kind::Closing)?;
-        for liar in liars(&closings) {
+        let closings = tally(&self.statements(rows, Section::of(number), Kind::Closing)?);
+        for liar in closings.0.iter().map(|(by, _)| *by).filter(|by| closings.is_liar(*by)) {
             rows.put(&self.liar_key(liar), &())?;
         }
-        let (mut won, quorum) = (Vec::new(), self.epoch_at(rows, number)?.quorum());
-        won.extend(proposals(&closings).filter(|id| support(&closings, *id) >= quorum));
-        if !won.is_empty() && number < self.epoch.number {
-            won.push(self.winner(rows, number)?.id());
-        }
-        if won.iter().any(|id| *id != won[0]) {
+        let winner = (number < self.epoch.number).then(|| self.winner(rows, number));
+        let winner = winner.transpose()?.map(|proposal| proposal.id());
+        if closings.show_two_commits(self.epoch_at(rows, number)?.quorum(), winner) {
             self.halt();
         }
         Ok(())
@@ -43,9 +41,9 @@ impl Journal {
     /// Two closings prove a lie. A further one is kept only if it could complete a commit, or a
     /// liar could hide a second commit behind two that mean nothing.
     pub(super) fn has_room_for_closing(&self, rows: &mut Rows, new: &Statement) -> Result<bool> {
-        let held = self.statements(rows, Section::of(new.epoch), Kind::Closing)?;
-        Ok(held.iter().filter(|closing| closing.author == new.author).count() < 2
-            || new.closing().is_some_and(|closing| support(&held, closing.proposal) > 0))
+        let held = tally(&self.statements(rows, Section::of(new.epoch), Kind::Closing)?);
+        Ok(!held.is_liar(new.author)
+            || new.closing().is_some_and(|closing| held.support(closing.proposal) > 0))
     }
 
     pub(super) fn halt(&mut self) {
@@ -60,17 +58,8 @@ impl Journal {
     }
 }
 
-/// The guardians with more than one of `closings`, which are all of one epoch.
-pub(super) fn liars(closings: &[Statement]) -> Vec<SeatKey> {
-    let authors = || closings.iter().map(|closing| closing.author);
-    authors().filter(|one| authors().filter(|other| other == one).count() > 1).collect()
-}
-
-/// How many of `closings` are for `proposal`.
-pub(super) fn support(closings: &[Statement], proposal: ProposalId) -> usize {
-    proposals(closings).filter(|id| *id == proposal).count()
-}
-
-pub(super) fn proposals(closings: &[Statement]) -> impl Iterator<Item = ProposalId> {
-    closings.iter().filter_map(Statement::closing).map(|closing| closing.proposal)
+/// Who closed for what in `statements`, which are all of one epoch.
+pub(super) fn tally(statements: &[Statement]) -> Closings<SeatKey, ProposalId> {
+    let closed = |said: &Statement| Some((said.author, said.closing()?.proposal));
+    Closings(statements.iter().filter_map(closed).collect())
 }

@@ -1,10 +1,9 @@
 //! The open agreement of the current epoch, as far as this replica knows it (R6, R12).
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Journal;
-use super::liars::{liars, proposals, support};
+use super::liars::tally;
 use crate::agreement::Vote;
 use crate::proposal::{Change, Motion, Proposal, ProposalId};
 use crate::rows::Rows;
@@ -30,15 +29,21 @@ impl Poll {
         self.proposals.get(&id)
     }
 
+    /// The proposals of the device `seat`, each with its nonce.
+    pub fn made_by(&self, seat: SeatKey) -> impl Iterator<Item = (u64, &Proposal)> {
+        self.proposals.values().filter_map(move |proposal| match proposal.motion {
+            Motion::Change { proposer, nonce, .. } if proposer == seat => Some((nonce, proposal)),
+            _ => None,
+        })
+    }
+
     pub fn approvals(&self, id: ProposalId) -> usize {
         self.approvers.iter().filter(|(approved, _)| *approved == id).count()
     }
 
     /// The proposals that closings name. If a liar has split them, the one with the most is first.
     pub fn closed(&self) -> Vec<ProposalId> {
-        let mut closed: Vec<_> = proposals(&self.closings).collect();
-        closed.sort_by_key(|id| Reverse((support(&self.closings, *id), *id)));
-        closed
+        tally(&self.closings).to_follow()
     }
 
     /// The proposals that a quorum has approved, and whose new guardians are ready.
@@ -80,9 +85,9 @@ impl Journal {
             }
         }
         // What a proven liar says counts as not delivered, which is always safe.
-        let liars = liars(&poll.closings);
-        poll.closings.retain(|closing| !liars.contains(&closing.author));
-        poll.votes.retain(|(author, _)| !liars.contains(author));
+        let closings = tally(&poll.closings);
+        poll.closings.retain(|closing| !closings.is_liar(closing.author));
+        poll.votes.retain(|(author, _)| !closings.is_liar(*author));
         Ok(poll)
     }
 

@@ -1,12 +1,18 @@
 //! Checks of the production agreement step (R7, R8): a model check, its traps, and wake counts.
+//! Smaller models check what follows a vote: lying closings (R9), and a chain of epochs.
 //!
 //! The ignored tests are the same checks with wider bounds:
 //! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
 
+mod closings;
+mod epochs;
 mod mailbox;
 mod model;
 mod traps;
 mod wakes;
+
+use std::fmt::Debug;
+use std::hash::Hash;
 
 use kinfold_core::agreement::{self, Ballot, Known};
 use model::{
@@ -17,6 +23,12 @@ use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
 type Proposal = u8;
 type Vote = agreement::Vote<Proposal>;
 type Step = fn(&mut Vote, Known<'_, Proposal>) -> Option<Proposal>;
+
+/// What stateright needs of a model, and of its states and actions.
+trait Checkable: Model<State: Value, Action: Value> + Send + Sync + 'static {}
+impl<M: Model<State: Value, Action: Value> + Send + Sync + 'static> Checkable for M {}
+trait Value: Clone + Debug + Eq + Hash + Send + Sync {}
+impl<V: Clone + Debug + Eq + Hash + Send + Sync> Value for V {}
 
 /// Two eligible proposals, 0 and 1, with ballots up to this round and proposal.
 fn rivals(guardians: usize, threshold: usize, (round, proposal): (u64, Proposal)) -> Agreement {
@@ -43,12 +55,19 @@ fn with_liars(liars: usize) -> Agreement {
 }
 
 /// Visits every state of `model`.
-fn exhaust(model: Agreement) {
+fn exhaust(model: impl Checkable) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).threads(threads);
     let checker = checker.spawn_bfs().join();
     checker.assert_properties();
     println!("{} distinct states, depth {}", checker.unique_state_count(), checker.max_depth());
+}
+
+/// Searches `model` until `property` fails, and prints the history.
+fn refute(model: impl Checkable, property: &'static str) {
+    let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+    let steps = checker.spawn_bfs().join().assert_any_discovery(property).into_actions();
+    println!("\"{property}\" fails after {} steps: {steps:?}", steps.len());
 }
 
 /// Takes seeded random walks through `model`, for this many states in all.

@@ -77,7 +77,7 @@ struct Guardian {
 }
 
 /// The outcome of one guardian's step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Outcome {
     guardian: usize,
     vote: Vote,
