@@ -130,6 +130,9 @@ fn a_wiped_phone_or_relay_is_refilled_and_then_falls_silent() {
             (std::collections::BTreeSet::from_iter(facts), world.counters(host).commits_applied)
         });
         assert_eq!(facts[0], facts[1]);
+        // It has the bodies too. Its rows differ a little with how the runs were cut.
+        assert!(world.counters(victim).held_bytes.abs_diff(world.counters(3).held_bytes) < 2_000);
+        assert!(victim >= PHONES || world.status(victim).bytes == world.status(3).bytes);
         world.frames.clear();
         world.run_for(600_000);
         assert!(world.frames.is_empty());

@@ -4,6 +4,8 @@ use crate::world::*;
 
 const RELAY: usize = PHONES;
 const NEW: usize = SPARE[0];
+/// The table of runs.
+const SEGMENTS: u8 = 12;
 
 /// Saves twelve photos through a relay that has room for about five.
 fn pruned_world() -> World {
@@ -158,4 +160,24 @@ fn a_recovery_goes_round_a_pruned_mailbox_that_has_no_room_to_be_refilled() {
     world.only(&[2, 3, 4, NEW]);
     assert!(world.done(NEW, recovery));
     assert_whole(&mut world, NEW);
+}
+
+#[test]
+fn a_recovery_goes_round_a_mailbox_whose_runs_are_refused() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    world.only(&[]);
+    // The relay's one run ends with its signature.
+    let mut store = world.peers[RELAY].disk.store();
+    let rows = store.scan(&[0, 0, 0, 0, 1, SEGMENTS], &[0, 0, 0, 0, 1, SEGMENTS + 1], 9).unwrap();
+    let [(key, mut run)] = rows.try_into().unwrap();
+    *run.last_mut().unwrap() ^= 1;
+    store.put(&key, &run).and_then(|()| store.commit()).unwrap();
+    world.restart(RELAY);
+
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    world.only(&[NEW, 2, 3, 4]);
+    assert!(world.counters(NEW).refused > 0 && world.done(NEW, recovery));
+    assert_eq!(world.settled(NEW, "note"), [b"hello"]);
 }
