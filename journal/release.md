@@ -25,13 +25,15 @@ no body might be missing was the proposer's to choose, so a thief could set it t
 
 ## The argument
 
-A release is a proposal like any other, so the model check covers it unchanged: on one prior state
+A release is a proposal like any other ([the model check](rule-changes-checked.md)): on one prior state
 either it or the recovery wins, and every replica sees the same order. Replicas refuse a release whose
 compaction a recovery has cancelled. So a body is missing only where the chain says that it may be.
 It takes t guardians' clocks to release early, where one wrong clock used to empty its own replica.
 
 The cost is one more commit, and that space is freed only once a device wakes after the 30 days.
 A device proposes no release while another change is open, because that would void its yeses.
+At first any proposal of the epoch counted as open, so one that had been cancelled held up the release
+until the next commit. Now a device ignores its own that it has cancelled, and waits 30 days more for another's.
 
 ## Released data
 

@@ -67,3 +67,36 @@ The simulator now has [phones that lie](lying-phones.md).
   facts. [room-for-recovery.md](room-for-recovery.md) says what a cure needs.
 - A guardian that leaves a save out of its closing can lose it, if only a bare quorum holds it. Two
   quorums of 3 in 5 may share just that guardian. This was argued, not reproduced.
+
+## A second review, of the changes since 0.1.0
+
+Again by someone who had written none of it. The changed rules got [their model checks](rule-changes-checked.md).
+
+| Who | Met | Because | Now |
+| --- | --- | --- | --- |
+| An owner whose two devices had lost about 46 data folders between them | **No way to save again.** A new key was refused until a guardian change, and still refused after it. | The devices' logs counted against the next generation too. | Two logs are kept for a new seat. |
+| An owner who cancelled a guardian change | A compaction that never freed anything. | Its release gave way to every proposal of the epoch. | See [release.md](release.md). |
+| An owner who upgraded with a compaction open | It waited for ever, and so did a removal queued behind it. | Guardians are not asked about the old kind. | The device proposes it again. Checked by hand, on homes that 0.1.0 made. |
+| Any peer of a phone with over 16 journals | Could list the ids of the rest, and so learn whom it guards. | `Found` named the next journal, whoever was in it. | A phone pages only through those that it would offer that peer. |
+| Any peer of a relay | Could set a timer with each `Disown`, with no channel to bound them. | An unknown journal asked for commits. | No channel, no timer. |
+
+Homes were made with 0.1.0's program: two compactions, a recovery, 75 logs in one generation, a
+guardian change with two yeses, a queued rotation and a pending save. They opened whole, also after
+a kill at a write or sync of the first start. They took saves, refilled wiped relays and phones,
+finished both operations, and recovered with the history intact. Past 48 logs a device that loses its
+data folder cannot save until a guardian change, where 0.1.0 let it.
+
+Looked for and not found: a counter that drifts or a timer that spins in `pace.rs`, and a guardian
+change that starves. Only a release or a withdrawal is proposed unasked, each at most once for a
+compaction or a change. An app that rotates on a second device faster than guardians answer would starve one.
+
+| Test or checker | Verdict |
+| --- | --- |
+| `a_recovery_goes_round_a_mailbox_that_compacted_early`, renamed | **Had stopped testing a refused run. Restored** with a bad signature. No other mailbox test fails when that line is taken out. |
+| `a_wiped_phone_or_relay_is_refilled_and_then_falls_silent` | **Compared hashes, and no longer bodies. Restored.** |
+| `two_closings_of_one_guardian_stop_the_journal`, removed | The rule changed. Its case, a second closing after the commit, is **tested again**. |
+| `a_yes_is_spent_once_its_proposal_has_won`, replaced | Stricter, but had lost the proposal's own win. **Restored.** |
+| The oracle in `merge.rs` | Follows the new R3, and is still exact. |
+| The simulator's `words` and `calm` | Stricter. An honest guardian's two closings are still caught as they are sent. |
+| Its count of a relay's bytes skips one that is down | A new check, made as soon as that relay is up. |
+| Its dice changed for every seed | No test pins a seed. Earlier clean ranges say nothing of this code. |

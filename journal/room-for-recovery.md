@@ -62,6 +62,10 @@ The price is that a generation has 24 to 48 device seats, where the whole life h
 closings fits in a run. It needed two more changes: a summary kept each branch's ancestors, which grows
 with their square, and a base named each closing's head of a branch where the last would do.
 
+At first a guardian change gave no new logs to devices that had used them up by losing data folders:
+they keep their seats, so their logs filled the next share too. Now two of each share are kept for
+seats that are newer than the change, so a deal and then a new key always help.
+
 ## One more, from the bound on commits
 
 Guardians stop a thief's rotations at half of `chain_bytes_max`. But a new device takes every commit

@@ -91,6 +91,11 @@ impl Proposal {
         }
     }
 
+    /// Whether it is a compaction as 0.1.0 made them, which no recovery is sure to cancel.
+    pub fn is_outdated(&self) -> bool {
+        matches!(self.change(), Some(Change::Compact(compaction)) if !compaction.needs_release())
+    }
+
     /// Names this proposal to the proposer of one that lost to it.
     pub fn describe(&self) -> String {
         let what = match &self.motion {

@@ -16,6 +16,8 @@ use crate::rows::Rows;
 
 /// The reserve leaves this many branches for the generations to come.
 const BRANCHES_KEPT: usize = 16;
+/// The logs that a device needs: a main one and a bulk one.
+const LANES: usize = 2;
 
 /// The terms on which a replica takes facts.
 #[derive(Clone, Copy)]
@@ -151,14 +153,20 @@ impl Journal {
             }
         };
         let joined = first.devices_seated..last.devices_seated;
-        let own = seats().filter(|seat| joined.contains(seat) || first.has_device(*seat)).count();
+        let own = || seats().filter(|seat| joined.contains(seat) || first.has_device(*seat));
         // Even if every source takes different ones, half of what is left stays.
-        let share = (BRANCHES_MAX - (total - own)) / (2 * SOURCES_MAX);
+        let share = (BRANCHES_MAX - (total - own().count())) / (2 * SOURCES_MAX);
+        // Devices keep their logs through a guardian change, and those may fill the new share too.
+        // So a log for each lane is kept for the seats that come after them.
+        let stayed =
+            |seat| first.devices.iter().any(|d| d.number == seat && d.joined < first.number);
+        let share = if stayed(seat) { share.saturating_sub(LANES) } else { share };
         let most = match by {
             Starter::Here => share * 3 / 4,
             Starter::Peer => share,
         };
-        Ok(own < most.max(2))
+        Ok(own().count() < most.max(LANES)
+            || (!stayed(seat) && own().filter(|seat| !stayed(*seat)).count() < LANES))
     }
 
     /// A run's row also has a position for each branch.

@@ -136,11 +136,8 @@ impl Node {
         let mut asked: Vec<(Proposal, usize)> = Vec::new();
         for proposal in poll.proposals.values().cloned().chain(handed) {
             let (id, question) = (proposal.id(), proposal.question());
-            // One that needs no release could not be cancelled.
-            let unbound =
-                matches!(proposal.change(), Some(Change::Compact(c)) if !c.needs_release());
             if question.is_some()
-                && !unbound
+                && !proposal.is_outdated()
                 && question != own
                 && (sees_changes || id.recovery)
                 && asked.iter().all(|(p, _)| p.question() != question)

@@ -49,6 +49,35 @@ fn a_thief_who_removes_the_others_rotates_and_fills_the_quota_cannot_stop_a_reco
 }
 
 #[test]
+fn devices_that_have_lost_many_data_folders_get_new_logs_by_the_way_that_they_are_told() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, SECOND, 2, 3, 4]);
+    let mut devices = [OWNER, SECOND].into_iter().cycle();
+    let (stuck, refusal) = loop {
+        let device = devices.next().unwrap();
+        world.peers[device].disk.wipe();
+        world.restart(device);
+        world.run();
+        match world.call(device, |node| node.put(&"note".into(), b"kept")) {
+            Ok(_) => world.run(),
+            Err(refusal) => break (device, refusal.to_string()),
+        }
+    };
+
+    crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    let replacement = world.propose(stuck, Operation::ReplaceKey);
+    world.run();
+    assert!(world.done(stuck, replacement), "{:?}", world.operation(stuck, replacement));
+    let saves = [10, 100_000].map(|count| world.put(stuck, "note", &bytes(1, count)));
+    world.run();
+    assert!(saves.iter().all(|save| world.acked(stuck, *save)));
+    assert!(refusal.contains("replace its key") && refusal.contains("guardian change"));
+}
+
+#[test]
 fn a_generation_that_has_used_up_its_logs_seats_no_device_and_the_next_one_does() {
     let mut world = World::new(1);
     world.only(&[OWNER, 2, 3, 4]);
@@ -146,6 +175,28 @@ fn it_takes_a_quorums_clocks_to_release_a_compaction() {
         ahead.iter().for_each(|host| world.peers[*host].clock_s = GRACE_S as i64 + 10);
         world.only(&ROSTER);
         assert!(ROSTER.iter().all(|phone| (world.status(*phone).bytes < 100_000) == released));
+    }
+}
+
+#[test]
+fn a_change_that_was_cancelled_does_not_hold_up_a_release_for_good() {
+    // Another device cannot know that it was cancelled, so gives way for 30 days more.
+    for (device, released_after) in [(OWNER, 1), (SECOND, 2)] {
+        let mut world = World::new(1);
+        world.put(OWNER, "photo", &bytes(1, 200_000));
+        world.put(OWNER, "photo", b"small");
+        world.run();
+        world.propose(OWNER, Operation::Compact);
+        world.run();
+        world.approve_all(&GUARDIANS);
+        world.run();
+        let change = crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+        world.run();
+        world.call(OWNER, |node| node.cancel(change)).unwrap();
+        for months in 1..=2 {
+            pass_days(&mut world, GRACE_S + 10, &[device, 2, 3, 4]);
+            assert_eq!(world.status(2).bytes < 100_000, months >= released_after);
+        }
     }
 }
 

@@ -94,6 +94,29 @@ fn forgotten_seats_are_found_on_a_relay_that_was_wiped_and_past_the_first_page()
 }
 
 #[test]
+fn a_phone_tells_a_peer_that_searches_only_of_the_journals_that_name_it() {
+    let mut world = World::new(0);
+    let backup = world.peers[NEW].disk.snapshot();
+    let mut others = Vec::new();
+    for _ in 0..20 {
+        world.peers[SPARE[1]].disk = Default::default();
+        world.restart(SPARE[1]);
+        others.push(world.found(SPARE[1], &[], &[OWNER, 3, 4, 5, 6], 0));
+        world.only(&[SPARE[1], OWNER]);
+    }
+    world.only(&[OWNER, 3, 4, 5, 6, NEW]);
+    seat(&mut world, &[3, 4, 5, 6], &[NEW]);
+    world.only(&[]);
+    put_back(&mut world, NEW, &backup);
+    world.frames.clear();
+    world.only(&[NEW, OWNER]);
+    assert_eq!(unseated(&mut world), [NEW]);
+    for (.., frame) in world.frames.iter().filter(|(_, to, _)| *to == NEW) {
+        assert!(others.iter().all(|other| frame.windows(32).all(|bytes| bytes != other.0)));
+    }
+}
+
+#[test]
 fn only_a_phone_that_was_put_back_searches_and_only_on_thirty_days() {
     let mut world = World::new(3);
     let asks = |world: &mut World| {

@@ -54,8 +54,12 @@ fn a_yes_fits_no_other_deal_or_compaction_and_no_later_state() {
         };
         let approved = question(&replica, &honest);
         assert_ne!(question(&replica, &stolen), approved);
-        commit(&people, &mut replica, Change::Rotate, &[]);
-        assert_ne!(question(&replica, &honest), approved);
+        // It fits no more once its own proposal has won, nor once another has.
+        for winner in [honest.clone(), Change::Rotate] {
+            let approved = question(&replica, &honest);
+            commit(&people, &mut replica, winner, &[]);
+            assert_ne!(question(&replica, &honest), approved);
+        }
     }
 }
 
@@ -149,6 +153,34 @@ fn a_guardian_with_two_closings_counts_as_failed_and_only_two_quorums_stop_the_j
     assert_eq!((replica.journal.epoch.number, replica.journal.root.halted), (0, true));
     replica.journal.review_halt(&mut replica.rows).unwrap();
     assert!(replica.journal.root.halted);
+}
+
+#[test]
+fn a_second_closing_that_comes_after_the_commit_still_shows_the_liar() {
+    let people = People::new(1);
+    let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
+    commit(&people, &mut replica, Change::Rotate, &[]);
+    let (rival, _) = people.propose(&epoch, Change::RemoveDevice(epoch.devices[1].seat.key));
+    let liar = epoch.circle.guardians[2].key;
+    assert_eq!(replica.journal.is_liar(&mut replica.rows, liar), Ok(false));
+    replica.statement(&people.closing(2, &epoch, &rival, &[]));
+    assert_eq!(replica.journal.is_liar(&mut replica.rows, liar), Ok(true));
+    assert!(!replica.journal.root.halted);
+}
+
+#[test]
+fn a_disowning_for_a_journal_that_nobody_opened_sets_no_timer() {
+    let (people, config) = (People::new(1), Config::default());
+    let store = MemoryDisk::default().store();
+    let mut relay = Node::open_relay(store, config, [0; 32], Time::default(), false).unwrap();
+    relay.link_up(LinkId(0), seat(&secret(9)).phone());
+    let timer = relay.next_timer();
+    let header =
+        Header { version: WIRE_VERSION, received_bytes: 0, answered: false, awaits: false };
+    let message = Message::Disown(people.say(0, 0, 0, Body::SeatLost));
+    relay.handle_frame(LinkId(0), &encode(&(header, people.id, message))).unwrap();
+    relay.flush().unwrap();
+    assert_eq!(relay.next_timer(), timer);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::writes::{Keys, Write, visit_all, visit_older};
 use crate::journal::{Journal, Place};
+use crate::limits::{DEVICE_PROPOSALS_MAX, GRACE_S};
 use crate::node::Node;
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::roster::Device;
@@ -66,12 +67,19 @@ impl Node {
     }
 
     /// Proposes the release of a compaction whose 30 days are over. It gives way to any change that
-    /// is open, whose yeses it would void.
+    /// is open, whose yeses it would void. Another device's may have been cancelled, so it gives way
+    /// to that for only 30 days more.
     pub(super) fn propose_release(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
         let Some(epoch) = journal.releasable(self.now.wall_s).next() else { return Ok(()) };
-        let poll = journal.poll(&mut self.rows)?;
-        if self.keeper.own().open.is_empty() && poll.proposals.keys().all(|id| id.recovery) {
-            let proposer = device.seat.key;
+        let overdue = journal.releasable(self.now.wall_s.saturating_sub(GRACE_S)).next().is_some();
+        let (poll, proposer) = (journal.poll(&mut self.rows)?, device.seat.key);
+        let gives_way = poll.proposals.values().any(|proposal| match proposal.motion {
+            Motion::Change { change: Change::Release(_), .. } => true,
+            Motion::Change { proposer: by, .. } => by != proposer && !overdue,
+            Motion::Recover(_) => false,
+        });
+        let has_room = poll.made_by(proposer).count() < DEVICE_PROPOSALS_MAX;
+        if self.keeper.own().open.is_empty() && has_room && !gives_way {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Release(epoch) };
             let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
             self.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal))?;

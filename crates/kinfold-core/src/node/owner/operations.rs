@@ -225,12 +225,9 @@ impl Node {
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
         // The rotation that withdraws a change must not be taken for it when it wins.
         let nonce = operation.nonce ^ u64::from(matches!(intent, Intent::Withdraw(_)));
-        let nonces = poll.proposals.values().filter_map(|proposal| match proposal.motion {
-            Motion::Change { proposer: by, nonce, .. } if by == proposer => Some(nonce),
-            _ => None,
-        });
-        let nonces: Vec<u64> = nonces.collect();
-        if !may_sign || nonces.contains(&nonce) || nonces.len() >= DEVICE_PROPOSALS_MAX {
+        // Guardians are not asked about an outdated one, so it is made again.
+        let made = poll.made_by(proposer).any(|(its, made)| its == nonce && !made.is_outdated());
+        if !may_sign || made || poll.made_by(proposer).count() >= DEVICE_PROPOSALS_MAX {
             return Ok(());
         }
         let change = match self.change(journal, &intent) {

@@ -334,7 +334,8 @@ impl Node {
     ) -> Result<Unsigned> {
         let tip = journal.branches().find(|(_, branch)| branch.tip.log == log);
         if tip.is_none() && !journal.has_room_for_branch(&mut self.rows, log.seat, Starter::Here)? {
-            let why = "this device can start no more logs: replace its key";
+            let why = "this device can start no more logs: replace its key, after a guardian \
+                       change if that is refused";
             return Err(Error::Refused(why.into()));
         }
         let (first, previous) =

@@ -209,7 +209,7 @@ impl Node {
         }
     }
 
-    fn wanting(&self, peer: PeerKey) -> Vec<JournalId> {
+    pub(super) fn wanting(&self, peer: PeerKey) -> Vec<JournalId> {
         if self.is_relay() {
             return Vec::new();
         }

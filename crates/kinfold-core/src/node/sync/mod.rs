@@ -339,8 +339,7 @@ impl Node {
 
     /// Compares the journal with this peer again soon.
     fn reopen_soon(&mut self, id: JournalId, link: LinkId, after_ms: u64) {
-        let busy = self.net.channel(id, link).is_some_and(|c| c.paused && c.declined);
-        if !busy {
+        if self.net.channel(id, link).is_some_and(|c| !(c.paused && c.declined)) {
             self.arm(Timer::Reopen(id, link), if self.net.hurry { 0 } else { after_ms });
         }
     }

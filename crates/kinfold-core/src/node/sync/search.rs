@@ -131,8 +131,9 @@ impl Node {
     /// One more than a page of the journals that may name `phone`.
     fn journals_naming(&mut self, phone: PeerKey, from: JournalId) -> Result<Vec<JournalId>> {
         if !self.is_relay() {
-            let held = self.keeper.records().range(from..).map(|(id, _)| *id);
-            return Ok(held.filter(|id| self.follows(*id)).take(PAGE_JOURNALS + 1).collect());
+            // Only those that it would offer this peer anyway, since `next` gives one away.
+            let shared = self.wanting(phone).into_iter().filter(|id| *id >= from);
+            return Ok(shared.take(PAGE_JOURNALS + 1).collect());
         }
         let list = index_key(phone);
         let (from, to) = (list.clone().bytes(&from.0), list.clone().end());
