@@ -175,10 +175,8 @@ fn a_disowning_for_a_journal_that_nobody_opened_sets_no_timer() {
     let mut relay = Node::open_relay(store, config, [0; 32], Time::default(), false).unwrap();
     relay.link_up(LinkId(0), seat(&secret(9)).phone());
     let timer = relay.next_timer();
-    let header =
-        Header { version: WIRE_VERSION, received_bytes: 0, answered: false, awaits: false };
     let message = Message::Disown(people.say(0, 0, 0, Body::SeatLost));
-    relay.handle_frame(LinkId(0), &encode(&(header, people.id, message))).unwrap();
+    relay.handle_frame(LinkId(0), &frame(&people, message)).unwrap();
     relay.flush().unwrap();
     assert_eq!(relay.next_timer(), timer);
 }
@@ -273,13 +271,7 @@ fn large_proposals_of_a_made_up_identity_stay_within_a_relays_bound() {
     let device = &people.genesis.devices[0];
     relay.link_up(LinkId(0), device.phone());
     let mut send = |message: Message| {
-        let header = Header {
-            version: WIRE_VERSION,
-            received_bytes: 0,
-            answered: false,
-            awaits: Awaits::No,
-        };
-        relay.handle_frame(LinkId(0), &encode(&(header, people.id, message))).unwrap();
+        relay.handle_frame(LinkId(0), &frame(&people, message)).unwrap();
     };
     send(Message::Open { chain: 1, holds: [0; 8], claim: None });
     let beginnings = vec![Beginning::Genesis(people.genesis.clone())];
@@ -356,6 +348,12 @@ fn an_early_receipt_counts_for_nothing_through_a_device_that_its_epoch_lacks() {
 fn compaction(heads: Vec<Head>) -> Change {
     let logs = heads.into_iter().map(|head| (head, vec![Span { first: head.seq, count: 1 }]));
     Change::Compact(Compaction { after_s: u64::MAX, logs: logs.collect() })
+}
+
+fn frame(people: &People, message: Message) -> Vec<u8> {
+    let header =
+        Header { version: WIRE_VERSION, received_bytes: 0, answered: false, awaits: Awaits::No };
+    encode(&(header, people.id, message))
 }
 
 fn secret(byte: u8) -> SigningSecret {
