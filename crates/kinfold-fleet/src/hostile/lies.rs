@@ -41,6 +41,8 @@ pub(super) fn tell(trial: &mut Trial<'_>) -> Result<()> {
         if trial.status(source).is_none_or(|status| status.members.is_empty()) {
             continue;
         }
+        // What it vouches for now has been durable there, even if it is dropped later.
+        trial.durable.survey(&trial.world, source, trial.journal);
         let liar = &mut trial.turned[index].liar;
         let Some(lie) = truth::read(trial.world.disk(source), |node| liar.lie(node)) else {
             continue;
