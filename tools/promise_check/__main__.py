@@ -28,20 +28,27 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=60, help="how long the faults last")
     parser.add_argument("--identities", type=int, default=3)
     parser.add_argument("--large-mib", type=int, default=8, help="the size of the first value")
+    parser.add_argument("--narrow", action="store_true", help="tiny limits and more clients")
+    parser.add_argument("--upgrade-from", type=Path, help="begin on this older program")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     arguments = parser.parse_args()
     if arguments.record:
         return report(arguments.record)
-    if not arguments.binary.is_file():
-        parser.error(f"{arguments.binary} is missing: run `cargo build --release`")
+    first = arguments.upgrade_from or arguments.binary
+    for binary in (arguments.binary, first):
+        if not binary.is_file():
+            parser.error(f"{binary} is missing: run `cargo build --release`")
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{arguments.seed}-"))
     print(f"running in {folder}", flush=True)
-    world = World(str(arguments.binary.resolve()), folder)
+    world = World(str(first.resolve()), folder, arguments.narrow)
     try:
         story = Story(world, arguments.seed, arguments.identities)
-        story.play(arguments.seconds, max(1, arguments.large_mib << 20))
+        story.begin(max(1, arguments.large_mib << 20))
+        if arguments.upgrade_from:
+            story.upgrade(str(arguments.binary.resolve()), arguments.seconds / 3)
+        story.play(arguments.seconds)
     finally:
         world.close()
     code = report(folder / "record.jsonl")

@@ -5,12 +5,13 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 from .record import Entry
 
 PHONE_BYTES_MAX = 64 << 20
 RELAY_BYTES_MAX = 256 << 20
-HARMS = ("wipe", "flip", "restore_data", "restore_home")
+HARMS = ("wipe", "flip", "tear", "restore_data", "restore_home")
 # These codes say that nothing was saved. After any other failure, a save may have happened.
 NOT_SAVED = (2, 3, 4, 6)
 NEVER = "never be acknowledged"
@@ -22,11 +23,11 @@ class Write:
     fact: str | None
     acknowledged_s: float = math.inf
 
-    @property
+    @cached_property
     def key(self) -> str:
         return str(self.call["words"][1])
 
-    @property
+    @cached_property
     def is_put(self) -> bool:
         return bool(self.call["words"][0] == "put")
 
@@ -49,11 +50,14 @@ class Checker:
             if call["code"] == 0:
                 self.answers[call["words"][0]].append(call)
         self.writes: dict[tuple[str, str], list[Write]] = defaultdict(list)
+        self.deletes: dict[tuple[str, str], list[Write]] = defaultdict(list)
         self.facts: dict[str, Write] = {}
         for call in self.calls["put"] + self.calls["delete"]:
             if call["code"] not in NOT_SAVED or NEVER in call["error"]:
                 write = Write(call, call["out"] and call["out"]["fact"])
                 self.writes[call["owner"], write.key].append(write)
+                if not write.is_put:
+                    self.deletes[call["owner"], write.key].append(write)
                 if write.fact:
                     self.facts[write.fact] = write
                     if call["out"]["state"] == "acknowledged":
@@ -149,22 +153,75 @@ class Checker:
                     if write.call["owner"] == request["owner"] and is_owed and is_older:
                         yield from self._includes(view, shown, write)
 
+    def archive(self) -> Iterator[str]:
+        """Batches of keys: the right bytes, no fewer than before, and whole where they are owed."""
+        answers = [call for call in self.events["archive"] if call["code"] == 0]
+        imports = [call for call in answers if call["out"].get("state") == "acknowledged"]
+        looks = [call for call in answers if "batches" in call["out"]]
+        recovered = {call["node"] for call in self.answers["recover"]}
+        for look in looks:
+            prefix, shown = look["out"]["prefix"], look["out"]["batches"]
+            yield from (f"{_where(look)} shows {key[-40:]} wrongly" for key in look["out"]["wrong"])
+            owed: Counter[str] = Counter()
+            for call in imports:
+                is_own = call["node"] == look["node"] and call["end"] < look["start"]
+                is_heir = look["node"] in recovered and call["owner"] == look["owner"]
+                is_older = self._born(call["node"]) < self._born(look["node"])
+                if is_own or (is_heir and is_older and call["end"] < look["start"]):
+                    owed[call["out"]["batch"]] = call["out"]["counts"][prefix]
+            for old in looks:
+                is_same = old["node"] == look["node"] and old["out"]["prefix"] == prefix
+                if is_same and old["end"] < look["start"]:
+                    owed |= Counter(old["out"]["batches"])
+            for batch, lacking in (owed - Counter(shown)).items():
+                yield f"{_where(look)} lacks {lacking} keys of batch {batch}"
+        if not imports:
+            yield "no batch was acknowledged"
+
+    def consent(self) -> Iterator[str]:
+        """A yes counts only for the code that was typed. In 0.1.0 it could carry over."""
+        upgraded_s = max((event["end"] for event in self.events["upgraded"]), default=0)
+        yeses: dict[str, list[Entry]] = defaultdict(list)
+        for call in self.calls["approve"]:
+            yeses[call["words"][1]].append(call)
+        # A proposal that is open at the upgrade gets a new code, and keeps its own yeses once.
+        old_codes: dict[str, str] = {}
+        for call in self.answers["requests"]:
+            for request in call["out"].get("requests", []):
+                asked = json.dumps([request["journal"], request["asker"], request["subject"]])
+                if call["end"] < upgraded_s:
+                    old_codes[asked] = request["code"]
+                    continue
+                if asked in old_codes:
+                    yeses[request["code"]] += yeses[old_codes.pop(asked)]
+                said = {yes["node"] for yes in yeses[request["code"]] if yes["start"] < call["end"]}
+                if request["approvals"] > len(said):
+                    yield f"{_where(call)} counts {request['approvals']} of {len(said)} yeses"
+        for event in self.events["too_few_yeses"]:
+            for call, one in self._operations():
+                is_it = call["node"] == event["node"] and one["operation"] == event["operation"]
+                is_recent = event["end"] - 1 < call["end"] < event["end"]
+                if is_it and is_recent and one["state"] == "done":
+                    yield f"{_where(call)} dealt with yeses from before a rival commit"
+        if not self.events["too_few_yeses"]:
+            yield "no deal was asked for again after a rival commit"
+
     def bounded(self) -> Iterator[str]:
         for event in self.events["memory"]:
             bound = RELAY_BYTES_MAX if event["node"].startswith("relay") else PHONE_BYTES_MAX
             if event["peak_bytes"] > bound:
                 yield f"{_where(event)} had used {event['peak_bytes'] >> 20} MiB"
+        if self.events["narrow"] and not any(event["count"] for event in self.events["busy"]):
+            yield "no relay answered `busy`, so the run was no overload"
 
     def progress(self) -> Iterator[str]:
         yield from (f"never, by {e['end']:.0f} s: {e['what']}" for e in self.events["stalled"])
         yield from (f"{_where(e)} had exited with {e['code']}" for e in self.events["died"])
-        for call in self.events["call"]:
+        for call in self.events["call"] + self.events["archive"]:
             if call["code"] not in range(7):
                 yield f"{_where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
         for event in self.events["untold"]:
-            # R14 lets a guardian whose facts exist nowhere catch up for ever.
-            if event["phase"] != "catching_up":
-                yield f"{_where(event)} is {event['phase']}, yet {event['owner']} counts on it"
+            yield f"{_where(event)} has long been failed, yet {event['owner']} counts on it"
         restored = {event["owner"] for event in self.events["restored"]}
         for owner in {event["owner"] for event in self.events["founded"]} - restored:
             yield f"{owner} was not restored"
@@ -172,7 +229,7 @@ class Checker:
             yield "nothing was acknowledged"
 
     def violations(self) -> list[str]:
-        promises = [self.durable, self.forward, self.one_commit]
+        promises = [self.durable, self.forward, self.one_commit, self.archive, self.consent]
         promises += [self.recovery, self.bounded, self.progress]
         return list(dict.fromkeys(f"{p.__name__}: {text}" for p in promises for text in p()))
 
@@ -183,6 +240,8 @@ class Checker:
         figures["recoveries"] = len(
             {c["words"][1] for c in self.calls["recover"] if c["words"][1:]}
         )
+        figures |= {name: len(self.events[name]) for name in ("archive", "told", "too_few_yeses")}
+        figures["busy"] = max((event["count"] for event in self.events["busy"]), default=0)
         for name, is_relay in (("phone_mib", False), ("relay_mib", True)):
             peaks = [e for e in self.events["memory"] if e["node"].startswith("relay") == is_relay]
             figures[name] = max((event["peak_bytes"] >> 20 for event in peaks), default=0)
@@ -210,8 +269,8 @@ class Checker:
     def _includes(self, view: Entry, shown: dict[str, set[Write]], write: Write) -> Iterator[str]:
         """The view has this write or one that may have replaced it, and none that it replaced."""
         present = shown.get(write.key, set())
-        deletes = [w for w in self.writes[view["owner"], write.key] if not w.is_put]
-        if write.is_put and write not in present:
+        if write not in present and write.is_put:
+            deletes = self.deletes[view["owner"], write.key]
             rivals = [w for w in (*present, *deletes) if w.call["start"] < view["end"]]
             if not any(w.call["end"] > write.call["start"] for w in rivals):
                 yield f"{view['node']} lacks the acknowledged {write}"
@@ -246,15 +305,18 @@ class Checker:
     def _identify(self, call: Entry, key: str, version: Entry) -> Write | None:
         """A put that failed halfway gave no fact, so it is known by its key and size."""
         writes = self.writes[call["owner"], key]
-        fits = [w for w in writes if w.call.get("bytes") == version["bytes"]]
-        fits = [w for w in fits if w.call["start"] < call["end"]]
-        if known := self.facts.get(version["fact"]):
-            return known if known in fits else None
-        for write in reversed(fits):
-            if write.fact is None:
-                write.fact = version["fact"]
-                self.facts[version["fact"]] = write
-                return write
+        known = self.facts.get(version["fact"])
+        for write in [known] if known else reversed(writes):
+            is_fit = (
+                write.call.get("bytes") == version["bytes"] and write.call["start"] < call["end"]
+            )
+            if is_fit and write.key == key and write.call["owner"] == call["owner"]:
+                if known:
+                    return known
+                if write.fact is None:
+                    write.fact = version["fact"]
+                    self.facts[version["fact"]] = write
+                    return write
         return None
 
     def _operations(self) -> Iterator[tuple[Entry, Entry]]:

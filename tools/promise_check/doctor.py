@@ -8,12 +8,16 @@ from .record import Entry
 
 
 def missed_lies(entries: list[Entry]) -> Iterator[str]:
-    text = json.dumps(entries)
-    honest = set(Checker(entries).violations())
+    """Each phone keeps only its last list, which is much quicker to check."""
+    lists = [e for e in entries if e["event"] == "call" and e["words"][0] == "list"]
+    last = {view["node"]: view for view in lists if view["code"] == 0}
+    dropped = {id(view) for view in lists} - {id(view) for view in last.values()}
+    text = json.dumps([entry for entry in entries if id(entry) not in dropped])
+    honest = {line.partition(": ")[2] for line in Checker(json.loads(text)).violations()}
     for lie, promise in LIES:
         doctored = json.loads(text)
         lie(Checker(doctored), doctored)
-        if not any(v.startswith(promise) for v in set(Checker(doctored).violations()) - honest):
+        if not set(getattr(Checker(doctored), promise)()) - honest:
             yield f"checker: `{promise}` missed the lie `{lie.__name__}`"
 
 
@@ -60,6 +64,19 @@ def swell(record: Checker, _: list[Entry]) -> None:
     record.events["memory"][-1]["peak_bytes"] = 1 << 30
 
 
+def drop_an_archived_key(record: Checker, _: list[Entry]) -> None:
+    heirs = {event["node"] for event in record.events["restored"]}
+    for call in record.events["archive"]:
+        if call["node"] in heirs and call["out"]:
+            call["out"]["batches"] = {batch: n - 1 for batch, n in call["out"]["batches"].items()}
+
+
+def carry_a_yes_over(record: Checker, _: list[Entry]) -> None:
+    for call in record.answers["requests"]:
+        for request in call["out"].get("requests", []):
+            request["approvals"] += 2
+
+
 LIES: list[tuple[Callable[[Checker, list[Entry]], None], str]] = [
     (acknowledge_without_quorum, "durable"),
     (lose_a_value, "recovery"),
@@ -69,4 +86,6 @@ LIES: list[tuple[Callable[[Checker, list[Entry]], None], str]] = [
     (let_losers_win, "recovery"),
     (drop_approvals, "recovery"),
     (swell, "bounded"),
+    (drop_an_archived_key, "archive"),
+    (carry_a_yes_over, "consent"),
 ]

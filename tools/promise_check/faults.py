@@ -1,5 +1,6 @@
 """Faults, within the budget: at most two guardians have a harmed disk at a time."""
 
+import os
 import random
 import shutil
 import signal
@@ -9,14 +10,19 @@ from pathlib import Path
 from .nodes import Node, Phone, World, until
 from .owner import Owner
 
-HARMS = ("wipe", "flip", "restore_data", "restore_home")
-# A guardian that is still not active by then phones its owners, to be seated afresh.
-COMPLAIN_AFTER_S = 40
+DATA_HARMS = ("wipe", "flip", "flip", "tear", "restore_data")
+HARMS = (*DATA_HARMS, "restore_home")
 
 
 class Faults:
     def __init__(self, world: World, pool: list[Phone], owners: list[Owner]) -> None:
         self.world, self.pool, self.owners = world, pool, owners
+        self._first_harms = {1: "restore_unseated"}
+
+    def back_up_unseated(self) -> None:
+        for guardian in self.pool:
+            guardian.insist("card")
+            self._back_up(guardian, self._backup_of(guardian, "unseated"))
 
     def disturb(self, draw: random.Random) -> None:
         """Faults that keep the disk have no budget."""
@@ -27,7 +33,7 @@ class Faults:
         with node.faulting:
             self._note(kind, node)
             if kind == "backup":
-                self._back_up(node)
+                self._back_up(node, self._backup_of(node))
             elif kind == "pause":
                 node.send(signal.SIGSTOP)
                 time.sleep(draw.uniform(0.2, 3))
@@ -43,27 +49,22 @@ class Faults:
 
     def harm_guardian(self, draw: random.Random, half: int) -> None:
         """Each half of the pool has one victim at a time, until it has healed."""
-        guardian = draw.choice(self.pool[half::2])
-        self._harm(guardian, draw.choice(HARMS), draw)
+        guardians = self.pool[half::2]
 
-        harmed_s = self.world.record.now()
+        def have_healed() -> bool:
+            failed = [o.is_let_down_by(guardian) for o in self.owners for guardian in guardians]
+            return not any(failed)
 
-        def has_healed() -> bool:
-            phases = {held["owner"]: held["phase"] for held in guardian.insist("status")["held"]}
-            failed = [o for o in self.owners if guardian.name in o.members]
-            failed = [owner for owner in failed if phases.get(owner.name) != "active"]
-            if self.world.record.now() > harmed_s + COMPLAIN_AFTER_S:
-                for owner in failed:
-                    owner.complaints[guardian.name] = phases.get(owner.name, "absent")
-            return not failed
-
-        until(f"{guardian.name} heals", has_healed)
+        until(f"half {half} of the guardians is well", have_healed)
+        victim, kind = draw.choice(guardians), draw.choice([*HARMS, "restore_unseated"])
+        self._harm(victim, self._first_harms.pop(half, kind), draw)
+        until(f"{victim.name} heals", have_healed)
 
     def harm_other(self, draw: random.Random) -> None:
         """An owner's first device keeps its vault, so that someone can repair the rest."""
         devices = draw.choice(self.owners).devices
         node = draw.choice([*devices, draw.choice(self.world.relays)])
-        self._harm(node, draw.choice(HARMS if node in devices[1:] else HARMS[:3]), draw)
+        self._harm(node, draw.choice(HARMS if node in devices[1:] else DATA_HARMS), draw)
 
     def leave_two(self, draw: random.Random) -> None:
         """With two guardians in reach, nothing new may be acknowledged."""
@@ -80,9 +81,10 @@ class Faults:
             guardian.faulting.release()
 
     def _harm(self, node: Node, kind: str, draw: random.Random) -> None:
-        backup = self._backup_of(node)
+        backup = self._backup_of(node, "unseated" if kind == "restore_unseated" else "backup")
+        parts = ("data", "vault") if kind in ("restore_home", "restore_unseated") else ("data",)
         if kind.startswith("restore") and not backup.exists():
-            self._back_up(node)
+            self._back_up(node, backup)
             time.sleep(2)
         with node.stopped():
             if node.is_gone:
@@ -90,39 +92,58 @@ class Faults:
             self._note(kind, node)
             if kind == "flip":
                 _flip_bits(node.home / "data", draw)
+            elif kind == "tear":
+                _tear_a_file(node.home / "data", draw)
             else:
                 shutil.rmtree(node.home / "data", ignore_errors=True)
-            if kind == "restore_home":
+            if "vault" in parts:
                 shutil.rmtree(node.home / "vault")
                 node.vault_restored_s = self.world.record.now()
             if kind.startswith("restore"):
-                for part in ("data", "vault") if kind == "restore_home" else ("data",):
+                for part in parts:
                     if (backup / part).exists():
                         shutil.copytree(backup / part, node.home / part)
-        if kind == "flip" and isinstance(node, Phone):
+        # A guardian counts as healed only after a scrub. A device may have to find out by reading.
+        is_scrubbed = node in self.pool or draw.random() < 0.5
+        if kind in ("flip", "tear") and isinstance(node, Phone) and is_scrubbed:
             time.sleep(draw.uniform(0, 3))
             until(f"{node.name} scrubs", lambda: node.call("scrub") or node.is_gone)
 
-    def _back_up(self, node: Node) -> None:
+    def _back_up(self, node: Node, backup: Path) -> None:
         with node.stopped():
             if not node.is_gone:
-                shutil.rmtree(self._backup_of(node), ignore_errors=True)
+                shutil.rmtree(backup, ignore_errors=True)
                 ignore = shutil.ignore_patterns("run")
-                shutil.copytree(node.home, self._backup_of(node), ignore=ignore)
+                shutil.copytree(node.home, backup, ignore=ignore)
 
-    def _backup_of(self, node: Node) -> Path:
-        return self.world.folder / f"{node.name}.backup"
+    def _backup_of(self, node: Node, kind: str = "backup") -> Path:
+        return self.world.folder / f"{node.name}.{kind}"
 
     def _note(self, kind: str, node: Node) -> None:
         self.world.record.add("fault", kind=kind, node=node.name)
 
 
 def _flip_bits(folder: Path, draw: random.Random) -> None:
-    for path in sorted(folder.glob("*")):
-        if path.is_file() and (size := path.stat().st_size):
-            with path.open("r+b") as file:
-                for _ in range(draw.choice([0, 1, 3, 20])):
-                    place = file.seek(draw.randrange(size))
-                    byte = file.read(1)[0] ^ 1 << draw.randrange(8)
-                    file.seek(place)
-                    file.write(bytes([byte]))
+    """In one file or in all, so that damage to one cannot always hide behind another's repair."""
+    files = _files(folder)
+    for path in draw.choice([files, draw.sample(files, min(1, len(files)))]):
+        size = path.stat().st_size
+        with path.open("r+b") as file:
+            for _ in range(draw.choice([1, 3, 20])):
+                place = file.seek(draw.randrange(draw.choice([size, size, min(size, 4096)])))
+                byte = file.read(1)[0] ^ 1 << draw.randrange(8)
+                file.seek(place)
+                file.write(bytes([byte]))
+
+
+def _tear_a_file(folder: Path, draw: random.Random) -> None:
+    if files := _files(folder):
+        path = draw.choice(files)
+        if draw.random() < 0.5:
+            path.unlink()
+        else:
+            os.truncate(path, draw.randrange(path.stat().st_size))
+
+
+def _files(folder: Path) -> list[Path]:
+    return sorted(path for path in folder.rglob("*") if path.is_file() and path.stat().st_size)

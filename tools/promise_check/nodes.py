@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import http.client
 import json
 import re
 import shutil
@@ -11,7 +12,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,7 @@ from .record import Entry, Record
 
 PATIENCE_S = 120
 CLIENT_TIMEOUT = "8s"
+NARROW_LIMITS = "[limits]\ntransfers_max = 2\nwindow_bytes = 131072\ncached_journals_max = 2\n"
 
 
 class Stalled(Exception):
@@ -87,7 +89,7 @@ class Node:
         self.is_gone = False
         self.vault_restored_s = -1.0
         self.faulting = threading.RLock()
-        self._command = [world.binary, *command]
+        self._command = command
         self._process: subprocess.Popen[bytes] | None = None
         self._users = 0
         self._is_shut = False
@@ -96,8 +98,9 @@ class Node:
     def start(self) -> None:
         if self._process is None and not self.is_gone:
             with (self.world.folder / f"{self.name}.log").open("ab") as log:
+                command = [self.world.binary, *self._command]
                 self._process = subprocess.Popen(
-                    self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                    command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
                 )
 
     def send(self, number: signal.Signals) -> None:
@@ -116,13 +119,17 @@ class Node:
         process.kill()
         process.wait()
 
+    def shut(self) -> None:
+        """Kills it and keeps clients out, since they would open the folder themselves."""
+        with self._door:
+            self._is_shut = True
+            self.kill()
+
     @contextmanager
     def stopped(self) -> Iterator[None]:
-        """Kills it and keeps clients out, since they would open the folder themselves."""
         with self.faulting:
+            self.shut()
             with self._door:
-                self._is_shut = True
-                self.kill()
                 self._door.wait_for(lambda: self._users == 0)
             try:
                 yield
@@ -155,15 +162,27 @@ class Relay(Node):
     def __init__(self, world: "World", name: str) -> None:
         config = world.folder / name / "relay.toml"
         super().__init__(world, name, ["relay", "--config", str(config)])
-        # Holding the port, unlistened, keeps others from taking it while the relay is down.
-        self._reserved = socket.socket()
-        self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._reserved.bind(("127.0.0.1", 0))
-        self.port: int = self._reserved.getsockname()[1]
+        # Holding the ports, unlistened, keeps others from taking them while the relay is down.
+        self._reserved = [socket.socket(), socket.socket()]
+        for reserved in self._reserved:
+            reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reserved.bind(("127.0.0.1", 0))
+        self.port, self._metrics_port = (int(one.getsockname()[1]) for one in self._reserved)
         self.home.mkdir()
-        config.write_text(f'listen = "127.0.0.1:{self.port}"\n')
-        self.key = subprocess.check_output([*self._command, "--contact"], text=True).split("@")[0]
+        ports = f'listen = "127.0.0.1:{self.port}"\nmetrics = "127.0.0.1:{self._metrics_port}"\n'
+        config.write_text(ports + world.limits)
+        contact = subprocess.check_output([world.binary, *self._command, "--contact"], text=True)
+        self.key = contact.split("@")[0]
         self.start()
+
+    def count_busy(self) -> None:
+        """Records how often it has answered `busy` since its start, if it is up."""
+        connection = http.client.HTTPConnection("127.0.0.1", self._metrics_port, timeout=1)
+        with closing(connection), suppress(OSError, http.client.HTTPException):
+            connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+            for count in re.findall(r"^kinfold_busy_sent_total (\d+)", text, re.MULTILINE):
+                self.world.record.add("busy", node=self.name, count=int(count))
 
 
 class Phone(Node):
@@ -173,6 +192,8 @@ class Phone(Node):
         self.wires = [Wire(relay.port) for relay in world.relays]
         contacts = [f"{r.key}@127.0.0.1:{w.port}" for r, w in zip(world.relays, self.wires)]
         self.insist("init", name, *(f"--relay={contact}" for contact in contacts))
+        with (self.home / "phone.toml").open("a") as settings:
+            settings.write(world.limits)
 
     def cut(self) -> None:
         for wire in self.wires:
@@ -182,28 +203,36 @@ class Phone(Node):
         for wire in self.wires:
             wire.mend()
 
-    def call(self, *words: str, value: bytes = b"") -> Any:
+    def call(
+        self,
+        *words: str,
+        value: bytes = b"",
+        context: str | None = None,
+        summarize: Callable[[Any], Any] = lambda out: out,
+    ) -> Any:
         """Runs the client once, and records it. Gives its answer, or None if it failed."""
-        command = [self.world.binary, "--home", str(self.home), "--json", "--quiet"]
-        command += ["--timeout", CLIENT_TIMEOUT, *words]
+        options = ["--home", str(self.home), "--json", "--quiet", "--timeout", CLIENT_TIMEOUT]
+        options += [*words, "--context", context] if context else words
         with self.in_use():
             if self.is_gone:
                 return None
             entry: Entry = {"start": self.world.record.now(), "out": None}
+            command = [self.world.binary, *options]
             try:
                 ran = subprocess.run(
                     command, input=value, capture_output=True, timeout=PATIENCE_S, check=False
                 )
                 entry |= {"code": ran.returncode, "error": ran.stderr.decode()[-400:]}
                 if ran.returncode == 0:
-                    entry["out"] = out = json.loads(ran.stdout.splitlines()[-1])
+                    entry["out"] = out = summarize(json.loads(ran.stdout.splitlines()[-1]))
                     if "base64" in out:
                         out["digest"] = _digest(base64.b64decode(out.pop("base64")))
             except subprocess.TimeoutExpired:
                 entry |= {"code": None, "error": "the client hung"}
             if value:
                 entry |= {"digest": _digest(value), "bytes": len(value)}
-            self.world.record.add("call", node=self.name, owner=self.owner, words=words, **entry)
+            event = context or "call"
+            self.world.record.add(event, node=self.name, owner=self.owner, words=words, **entry)
         return entry["out"]
 
     def insist(self, *words: str) -> Any:
@@ -218,18 +247,34 @@ class Phone(Node):
 
 
 class World:
-    def __init__(self, binary: str, folder: Path) -> None:
+    def __init__(self, binary: str, folder: Path, is_narrow: bool) -> None:
         self.binary, self.folder = binary, folder
+        self.limits = NARROW_LIMITS if is_narrow else ""
+        self._adding = threading.Lock()
         self.record = Record(folder / "record.jsonl")
         self.relays: list[Relay] = []
         self.phones: list[Phone] = []
 
     def add_phone(self, name: str, owner: str | None = None) -> Phone:
-        phone = Phone(self, name, owner)
-        self.phones.append(phone)
-        with phone.faulting:
-            phone.start()
+        with self._adding:
+            phone = Phone(self, name, owner)
+            self.phones.append(phone)
+            with phone.faulting:
+                phone.start()
         return phone
+
+    def upgrade(self, binary: str) -> None:
+        """Kills every node at once, and starts them all on another program."""
+        with self._adding, ExitStack() as stack:
+            nodes = (*self.phones, *self.relays)
+            for node in nodes:
+                stack.enter_context(node.faulting)
+            for node in nodes:
+                node.shut()
+            for node in nodes:
+                stack.enter_context(node.stopped())
+            self.binary = binary
+            self.record.add("upgraded")
 
     def close(self) -> None:
         for node in (*self.phones, *self.relays):

@@ -1,15 +1,20 @@
 """What one person does: saves, reads, changes of devices and guardians, and recoveries."""
 
 import itertools
+import math
 import random
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
+from .archive import Archive
 from .nodes import Phone, World, until
 
 THRESHOLD = 3
 FINISHED = ("done", "refused")
+# A seated guardian that is still not active by then phones its owner, who should already know.
+COMPLAIN_AFTER_S = 40
 
 
 class Owner:
@@ -19,7 +24,10 @@ class Owner:
         self.devices: list[Phone] = []
         self.outsiders: list[Phone] = []
         self.members: dict[str, Any] = {}
-        self.complaints: dict[str, str] = {}
+        self.archive = Archive()
+        self._newcomers: set[str] = set()
+        self._failed_since_s: dict[str, float] = {}
+        self._large_keys = ["once/large"]
         self._numbers = itertools.count()
 
     @property
@@ -46,44 +54,93 @@ class Owner:
         if kind < 0.45:
             sizes = [
                 draw.randint(16, 2000),
-                65535 + draw.randrange(3),
+                draw.choice([65535 + draw.randrange(3), draw.randint(32_500, 33_000)]),
                 draw.randint(70_000, 2 << 20),
+                draw.randint(3 << 20, 9 << 20),
             ]
-            value = draw.randbytes(draw.choices(sizes, [90, 5, 5])[0])
+            value = draw.randbytes(draw.choices(sizes, [90, 7, 2.5, 0.5])[0])
+            if len(value) > 30_000:
+                self._large_keys.append(key)
             phone.call("put", doomed if kind < 0.07 else key, *wait, value=value)
         elif kind < 0.5:
             phone.call("delete", doomed, *wait)
         elif kind < 0.72:
             phone.call("list", "--settled")
         elif kind < 0.85:
-            phone.call("get", f"often/{draw.randrange(8)}", "--settled")
+            key = draw.choice([f"often/{draw.randrange(8)}", draw.choice(self._large_keys)])
+            phone.call("get", key, "--settled")
         elif kind < 0.95:
             draw.choice([phone, draw.choice(self.pool)]).call("status")
         else:
             draw.choice([phone, draw.choice(self.pool)]).call("chain", self.name)
 
+    def use_archive(self, draw: random.Random) -> None:
+        self.archive.use(draw.choice(self.devices), draw)
+
     def change(self) -> None:
+        if self.random.random() < 0.15:
+            self.repair()
+            self.random.choice([self.deal_against_a_rival, self.compact])()
+        else:
+            self.change_as_of_old()
+
+    def change_as_of_old(self) -> None:
+        """The changes whose rules have been the same in every release."""
         self.repair()
         changes = [self.rotate, self.swap_device, self.swap_guardian, self.recover]
         self.random.choices(changes, [4, 2, 2, 1.5])[0]()
 
     def repair(self) -> None:
         """Does what the manual asks for when a seat is lost."""
-        members = self._members()
         for guardian in self.pool:
-            phase = self.complaints.get(guardian.name)
-            if guardian.name in members and (phase or members[guardian.name]["needs_seat"]):
-                if phase and not members[guardian.name]["needs_seat"]:
-                    self.world.record.add(
-                        "untold", owner=self.name, node=guardian.name, phase=phase
-                    )
+            waited_s = self.world.record.now() - self._failed_since_s.get(guardian.name, math.inf)
+            members = self._members()
+            member = members.get(guardian.name)
+            if member and (member["needs_seat"] or waited_s > COMPLAIN_AFTER_S):
+                event = "told" if member["needs_seat"] or member.get("trouble") else "untold"
+                self.world.record.add(event, owner=self.name, node=guardian.name, member=member)
                 self._seat(guardian)
-            self.complaints.pop(guardian.name, None)
         for device in self.devices[1:]:
             if members.get(device.name, {}).get("needs_seat"):
                 self._remove(device)
         if len(self.devices) < 2:
             self.add_device()
+
+    def is_let_down_by(self, guardian: Phone) -> bool:
+        """Whether it has a seat, or is about to get one, and does not act on it."""
+        is_newcomer = guardian.name in self._newcomers
+        is_seated = guardian.name in self.members
+        if not is_newcomer and not is_seated:
+            self._failed_since_s.pop(guardian.name, None)
+            return False
+        if self.name in wards(guardian):
+            self._failed_since_s.pop(guardian.name, None)
+            return False
+        if not is_newcomer:
+            self._failed_since_s.setdefault(guardian.name, self.world.record.now())
+        return True
+
+    def deal_against_a_rival(self) -> None:
+        """Two yeses before a rival commit and one after it must not add up to three."""
+        members = self._members()
+        guardians = self.random.sample([one for one in self.pool if one.name in members], THRESHOLD)
+        older = self._open_codes()
+        proposed = self.lead.call("guardians", "deal")
+        first = _soon(lambda: self._open_codes() - older)
+        if proposed and len(first) == 1:
+            for guardian in guardians[1:]:
+                _soon(partial(guardian.call, "approve", *first))
+            self.devices[-1].call("rotate", "--wait")
+            if second := _soon(lambda: self._open_codes() - older - first):
+                _soon(partial(guardians[0].call, "approve", min(second)))
+                time.sleep(2)
+                self.lead.insist("operations")
+                number = proposed["operation"]
+                self.world.record.add("too_few_yeses", node=self.lead.name, operation=number)
+        self._finish("guardians deal")
+
+    def compact(self) -> None:
+        self._operate("compact")
 
     def rotate(self) -> None:
         """Every device proposes at once, so that they race for one prior state."""
@@ -149,10 +206,26 @@ class Owner:
         old, self.devices = self.devices, winners[:1]
         self._retire(old)
 
-    def read_everything(self) -> None:
-        for entry in self.lead.insist("list", "--settled")["keys"]:
-            for nth in range(len(entry["versions"])):
-                self.lead.insist("get", entry["key"], "--settled", "--nth", str(nth + 1))
+    def read_everything(self, device: Phone) -> None:
+        """A late acknowledgement can take a listed value away, so a failed read lists again."""
+        unread: dict[str, tuple[str, int]] = {}
+        read: set[str] = set()
+
+        def has_read_all() -> bool:
+            unread.clear()
+            for entry in device.insist("list", "--settled")["keys"]:
+                for nth, version in enumerate(entry["versions"], 1):
+                    unread[version["fact"]] = entry["key"], nth
+            for fact, (key, nth) in unread.items():
+                if fact not in read and (
+                    out := device.call("get", key, "--settled", "--nth", str(nth))
+                ):
+                    read.add(out["version"]["fact"])
+            return read >= unread.keys()
+
+        until(f"{device.name} reads every value", has_read_all)
+        for look in (self.archive.scan, self.archive.export):
+            until(f"{device.name} reads its archive", partial(look, device, ""))
 
     def _remove(self, device: Phone) -> None:
         def is_removed() -> bool:
@@ -173,26 +246,36 @@ class Owner:
     def _seat(self, guardian: Phone, *words: str) -> None:
         """A newcomer that lost its vault after accepting never comes, so the owner cancels."""
         asked_s = self.world.record.now()
+        self._newcomers.add(guardian.name)
         self._admit(guardian)
         change = ("guardians", "change", "--add", guardian.name, *words)
         self._operate(*change, is_hopeless=lambda: guardian.vault_restored_s > asked_s)
+        self._members()
+        self._failed_since_s.pop(guardian.name, None)
+        self._newcomers.discard(guardian.name)
 
     def _operate(self, *words: str, is_hopeless: Callable[[], bool] = lambda: False) -> None:
-        """Proposes, and phones the guardians until nothing is open."""
         self.lead.call(*words)
+        self._finish(" ".join(words)[:40], is_hopeless)
+
+    def _finish(self, what: str, is_hopeless: Callable[[], bool] = lambda: False) -> None:
+        """Phones the guardians until nothing is open."""
 
         def is_finished() -> bool:
             if is_hopeless():
                 for one in self.lead.insist("operations")["operations"]:
                     if one["state"] in ("queued", "proposed"):
                         self.lead.call("operations", "cancel", str(one["operation"]))
-            for request in (self.lead.call("requests") or {}).get("requests", []):
-                if request["subject"] != "recovery":
-                    for guardian in self.pool:
-                        guardian.call("approve", request["code"])
+            for code in self._open_codes():
+                for guardian in self.pool:
+                    guardian.call("approve", code)
             return all(state in FINISHED for state in self._states(self.lead))
 
-        until(f"{self.lead.name} finishes `{' '.join(words)[:40]}`", is_finished)
+        until(f"{self.lead.name} finishes `{what}`", is_finished)
+
+    def _open_codes(self) -> set[str]:
+        requests = (self.lead.call("requests") or {}).get("requests", [])
+        return {request["code"] for request in requests if request["subject"] != "recovery"}
 
     def _admit(self, guardian: Phone) -> None:
         token = guardian.insist("accept", self.lead.insist("invite", "guardian")["invitation"])
@@ -217,6 +300,19 @@ class Owner:
     @staticmethod
     def _states(phone: Phone) -> list[str]:
         return [one["state"] for one in phone.insist("operations")["operations"]]
+
+
+def wards(guardian: Phone) -> set[str]:
+    held = guardian.insist("status")["held"]
+    return {journal["owner"] for journal in held if journal["phase"] == "active"}
+
+
+def _soon(look: Callable[[], Any]) -> Any:
+    """For a step that a fault may make impossible: its answer, or the last failure after 10 s."""
+    deadline = time.monotonic() + 10
+    while not (answer := look()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return answer
 
 
 def _approve(guardian: Phone, request: dict[str, str]) -> bool:

@@ -10,7 +10,7 @@ from functools import partial
 
 from .faults import Faults
 from .nodes import Relay, Stalled, World, until
-from .owner import Owner
+from .owner import Owner, wards
 
 Step = Callable[[random.Random], object]
 
@@ -52,18 +52,37 @@ class Story:
         world.relays.extend(Relay(world, f"relay-{index}") for index in range(2))
         self.pool = [world.add_phone(f"guardian-{index}") for index in range(6)]
         self.owners = [Owner(world, f"owner{n}", self.pool, seed) for n in range(identities)]
+        self.faults = Faults(world, self.pool, self.owners)
 
-    def play(self, seconds: float, large_bytes: int) -> None:
+    def begin(self, large_bytes: int) -> None:
+        self.faults.back_up_unseated()
         self._each(Owner.found)
         value = random.Random(self.seed).randbytes(large_bytes)
         self.owners[0].lead.call("put", "once/large", value=value)
+
+    def upgrade(self, binary: str, after_s: float) -> None:
+        """It comes amid saves and changes. Backups that the old program made stay in use."""
+        load = self._load("old")
+        changes = self._for_owners("old changes", Owner.change_as_of_old, 1)
+        crew = Crew(self.world, f"{self.seed} old faults")
+        for _ in range(3):
+            crew.add(self.faults.disturb, 0.7)
+        time.sleep(after_s)
+        crew.stop()
+        self.world.upgrade(binary)
+        changes.stop()
+        load.stop()
+        self._each(self._calm)
+
+    def play(self, seconds: float) -> None:
+        self._each(Owner.deal_against_a_rival)
         self._storm(seconds)
         self._each(self._calm)
         self._disaster()
         self._each(self._recover)
 
     def _storm(self, seconds: float) -> None:
-        faults = Faults(self.world, self.pool, self.owners)
+        faults = self.faults
         load = self._load("storm")
         changes = self._for_owners("changes", Owner.change, 1.5)
         crew = Crew(self.world, f"{self.seed} faults")
@@ -73,13 +92,20 @@ class Story:
             crew.add(partial(faults.harm_guardian, half=half), 3)
         crew.add(faults.harm_other, 2.5)
         crew.add(faults.leave_two, 12)
+        crew.add(lambda draw: draw.choice(self.world.relays).count_busy(), 0.3)
+        if self.world.limits:
+            self.world.record.add("narrow")
         time.sleep(seconds)
         crew.stop()
         changes.stop()
         load.stop()
 
     def _calm(self, owner: Owner) -> None:
-        owner.repair()
+        def guardians_are_well() -> bool:
+            owner.repair()
+            return sum(map(owner.is_let_down_by, self.pool)) == 0
+
+        until(f"the guardians of {owner.name} are active", guardians_are_well)
 
         def devices_agree() -> bool:
             views = [device.call("list", "--settled") for device in owner.devices]
@@ -91,6 +117,8 @@ class Story:
             return False
 
         until(f"the devices of {owner.name} show the same values", devices_agree)
+        for device in owner.devices:
+            owner.read_everything(device)
 
     def _disaster(self) -> None:
         """It strikes mid-save and mid-rotation, while the newest saves have the fewest holders."""
@@ -116,19 +144,18 @@ class Story:
         self.world.record.add("disaster")
 
     def _recover(self, owner: Owner) -> None:
-        def is_seated(held: list[dict[str, str]]) -> bool:
-            return any(one["owner"] == owner.name and one["phase"] == "active" for one in held)
-
-        owner.race([one for one in self.pool[2:] if is_seated(one.insist("status")["held"])])
-        owner.read_everything()
+        owner.race([one for one in self.pool[2:] if owner.name in wards(one)])
+        owner.read_everything(owner.lead)
         for phone in (owner.lead, *self.pool[2:]):
             phone.call("chain", owner.name)
         self.world.record.add("restored", owner=owner.name, node=owner.lead.name)
 
     def _load(self, name: str) -> Crew:
         crew = Crew(self.world, f"{self.seed} {name}")
-        for owner in self.owners * 4:
+        for owner in self.owners * (8 if self.world.limits else 4):
             crew.add(owner.use, 0.03)
+        for owner in self.owners:
+            crew.add(owner.use_archive, 1)
         return crew
 
     def _for_owners(self, name: str, step: Callable[[Owner], None], gap_s: float | None) -> Crew:
