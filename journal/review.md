@@ -83,7 +83,8 @@ Again by someone who had written none of it. The changed rules got [their model 
 Homes were made with 0.1.0's program: two compactions, a recovery, 75 logs in one generation, a
 guardian change with two yeses, a queued rotation and a pending save. They opened whole, also after
 a kill at a write or sync of the first start. They took saves, refilled wiped relays and phones,
-finished both operations, and recovered with the history intact. Past 48 logs a device that loses its
+finished both operations, and recovered with the history intact. That was done again once the
+index and the store's files had changed, with 3,036 keys and 18 kills. Past 48 logs a device that loses its
 data folder cannot save until a guardian change, where 0.1.0 let it.
 
 Looked for and not found: a counter that drifts or a timer that spins in `pace.rs`, and a guardian
@@ -100,3 +101,25 @@ compaction or a change. An app that rotates on a second device faster than guard
 | The simulator's `words` and `calm` | Stricter. An honest guardian's two closings are still caught as they are sent. |
 | Its count of a relay's bytes skips one that is down | A new check, made as soon as that relay is up. |
 | Its dice changed for every seed | No test pins a seed. Earlier clean ranges say nothing of this code. |
+
+## The store's side files
+
+`store-recent` and `store-bulk` were tested only with kills, which leave the page cache, so no test
+could see a missing sync. `tools/check_power_loss.py` traces a real writer through six kills. After each
+write or sync it builds a folder from what was synced and a random part of the rest. It catches each of the
+two files' syncs, each of their folder syncs, and the rewrite after a kill, when that is taken out.
+
+Both new files were sound. The two faults that it found are in 0.1.0 too, and take a kill and then a
+power loss during the next start. After the fixes, 600 seeds pass: 92,995 folders from 4,723 commits.
+
+| Found by | Fault | Now |
+| --- | --- | --- |
+| Seed 31 | A commit was killed before its sync. The next start sealed the log, and the seal reached the disk without the frames. **The repair then trusted no row,** so pending saves were lost. | The log is synced before it is sealed. |
+| Seed 60 | A repair was killed before it had synced the new database's name. The next start removed the old log, and only that reached the disk. It takes a file system that reorders names. | The folder is synced first. |
+| Reading | The same for the last rename, after which later commits would go with the log. Not reproduced. | A repair marks the folder, as a write does. |
+| Reading | With `store-bulk` left out of a backup, a guardian opened as whole and gave receipts, until the scrub came to a large value: up to 30 days. | The first write after an open checks the file's length. An idle start pays nothing. |
+| Reading | A scan read one more row for each recent delete in its range. The scrub asks for 8, and could get a thousand large ones. | It reads on only in place of deleted rows that it meets. |
+
+Left: a bad sector anywhere in `store-recent` drops all its records, which the vault notices. A
+`store-bulk` of the right length from another time is noticed only when a value is read. The tool takes
+sectors to be written whole, as SQLite's settings here do, and does not model the vault or a sync that fails.

@@ -29,6 +29,7 @@ pub(super) struct Bulk {
     file: Option<File>,
     /// Whether the file and the table of gaps are known to exist.
     writable: bool,
+    checked: bool,
     unsynced: bool,
     /// These become gaps with the commit. Until then a crash would bring their rows back.
     released: Vec<Extent>,
@@ -106,6 +107,30 @@ impl Bulk {
         self.unsynced = true;
         file.write_all_at(value, start.cast_unsigned()).at(&path)?;
         Ok(extent)
+    }
+
+    /// Fails if the file is too short for its values, as when a backup left it out. The scrub would
+    /// take weeks to get there, and a guardian would give receipts for them meanwhile.
+    pub(super) fn check_length(
+        &mut self,
+        folder: &Folder,
+        connection: &Connection,
+    ) -> Result<(), DiskError> {
+        if std::mem::replace(&mut self.checked, true)
+            || !connection.table_exists(None, "gaps").disk()?
+        {
+            return Ok(());
+        }
+        let path = folder.path().join(FILE);
+        let length = match path.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => 0,
+            found => found.at(&path)?.len(),
+        };
+        let used = find_gap(connection, GAP_BEFORE, END)?.map_or(0, |(start, _)| start);
+        if length.next_multiple_of(PAGE_BYTES as u64) < used.cast_unsigned() {
+            return Err(DiskError::Damaged(format!("{} is cut short or missing", path.display())));
+        }
+        Ok(())
     }
 
     /// Notes the large values with `from <= key < to`, whose rows are about to go.

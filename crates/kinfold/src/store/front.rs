@@ -67,10 +67,16 @@ impl Store for SqliteStore {
         if changes.clone().next().is_none() {
             return self.engine.scan(from, to, count);
         }
-        let deleted = changes.clone().filter(|(_, value)| value.is_none()).count();
-        let older = self.engine.scan(from, to, count.saturating_add(deleted))?;
-        let mut rows: BTreeMap<_, _> =
-            older.into_iter().filter(|(key, _)| self.recent.get(key).is_none()).collect();
+        // Rows can be large, so it reads on only in place of those that turn out to be deleted.
+        let (mut rows, mut next) = (BTreeMap::new(), Some(from.to_vec()));
+        while let Some(from) = next {
+            let wanted = count - rows.len();
+            let older = self.engine.scan(&from, to, wanted)?;
+            let last = older.last().filter(|_| older.len() == wanted);
+            next = last.map(|(key, _)| [key, &[0][..]].concat());
+            rows.extend(older.into_iter().filter(|(key, _)| self.recent.get(key) != Some(&None)));
+            next.take_if(|_| rows.len() == count);
+        }
         let newer = changes.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
         rows.extend(newer.take(count));
         Ok(rows.into_iter().take(count).collect())

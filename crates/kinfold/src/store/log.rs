@@ -40,6 +40,13 @@ impl Log {
         file.sync().map(|()| true)
     }
 
+    /// Moves a log whose last commit may be unsynced. It is synced first, or a power loss could
+    /// leave the seal without the frames that it counts.
+    pub(super) fn move_unsynced(&self, connection: &Connection) -> Result<bool, DiskError> {
+        PageFile::open(&self.0, Kind::Log)?.sync()?;
+        self.move_if_over(connection, 0)
+    }
+
     /// Fails if a move was cut short and the log has been damaged since. No row can be trusted then.
     pub(super) fn check_seal(&self, connection: &Connection) -> Result<(), DiskError> {
         match self.sealed_frames()? {

@@ -67,6 +67,8 @@ impl Engine {
         let folder = Folder::open(dir)?;
         let exists = |name| folder.path().join(name).try_exists().at(dir);
         if exists(FINISHED)? {
+            // A kill may have kept its name from the disk, and the old log is about to go.
+            folder.sync()?;
             install(&folder)?;
         } else if !exists(DATABASE)? {
             replace(&folder, |_| Ok(()))?;
@@ -135,8 +137,9 @@ impl Engine {
         self.marked
     }
 
-    /// Notes that a commit may be unsynced, until the store is closed.
+    /// Comes before each write. Notes that a commit may be unsynced, until the store is closed.
     fn mark(&mut self) -> Result<(), DiskError> {
+        self.run_with_bulk(|connection, bulk, folder| bulk.check_length(folder, connection))?;
         if !self.marked {
             self.in_folder(|folder| folder.lock_file().set_len(1).at(folder.path()))?;
             self.marked = true;
@@ -265,7 +268,7 @@ fn connect(folder: &Folder, cache_bytes: usize, marked: bool) -> Result<Connecti
         // then be read and yet not be on disk, so it is written afresh before anyone relies on it.
         folder.remove(UNFINISHED)?;
         folder.sync()?;
-        match log_in(folder).move_if_over(&connection, 0) {
+        match log_in(folder).move_unsynced(&connection) {
             // The log is synced before it is moved. A full disk must not stop reads.
             Ok(_) | Err(DiskError::Full) => {}
             Err(error) => return Err(error),
@@ -288,8 +291,13 @@ fn replace(
         folder.remove(UNFINISHED)?;
         return Err(error);
     }
+    // After a kill, the mark makes the next open sync these names before it commits under them.
+    let (lock, path) = (folder.lock_file(), folder.path());
+    let mark = lock.metadata().at(path)?.len();
+    lock.set_len(1).at(path)?;
     folder.rename(UNFINISHED, FINISHED)?;
-    install(folder)
+    install(folder)?;
+    lock.set_len(mark).at(path)
 }
 
 /// The old log must be gone for good before the new database could meet it.

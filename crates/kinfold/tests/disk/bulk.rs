@@ -103,3 +103,33 @@ fn rewriting_values_of_any_length_does_not_grow_the_file() {
     }
     assert!(length(&bulk(dir.path())) < 1 << 20);
 }
+
+#[test]
+fn nothing_is_committed_on_top_of_a_cut_or_missing_file() {
+    let cut = |path: &Path| truncate(path, 4 * VALUE_BYTES as u64);
+    for damage in [cut, |path: &Path| fs::remove_file(path).unwrap()] {
+        let dir = tempdir().unwrap();
+        fill(dir.path());
+        damage(&bulk(dir.path()));
+        let mut store = open(dir.path());
+        let write =
+            |store: &mut dyn Store| store.put(b"receipt", b"").and_then(|()| store.commit());
+        assert!(matches!(write(&mut store), Err(DiskError::Damaged(_))));
+        store.salvage().unwrap();
+        assert_eq!(write(&mut store), Ok(()));
+    }
+}
+
+#[test]
+fn a_scan_reads_no_further_for_the_rows_that_were_deleted_beyond_it() {
+    let dir = tempdir().unwrap();
+    fill(dir.path());
+    // Only a read of the last value would notice.
+    flip_bit(&bulk(dir.path()), length(&bulk(dir.path())) * 8 - 1);
+    let mut store = open(dir.path());
+    for key in [0].into_iter().chain(200..255) {
+        store.delete(&[key], &[key, 0]).unwrap();
+    }
+    let keys = store.scan(&[], END, 2).map(|rows| rows.into_iter().map(|(key, _)| key).collect());
+    assert_eq!(keys, Ok(vec![vec![1], vec![2]]));
+}

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use kinfold::store::SqliteStore;
 use kinfold::vault::FileVault;
@@ -14,13 +14,16 @@ use tempfile::tempdir;
 use crate::{flip_bit, length, open, pattern, read_all};
 
 const HOME: &str = "KINFOLD_TEST_WRITER_HOME";
+/// If set, five rounds in seven are small from the start.
+const MIXED: &str = "KINFOLD_TEST_WRITER_MIXED";
 const ROWS: u64 = 8;
 /// Rounds from this one on are small enough to be recent commits.
 const SMALL_ROUNDS: u64 = 1 << 20;
 
 /// Every row and the vault name the round that wrote them, and change size with it.
 fn value(round: u64, row: u64) -> Vec<u8> {
-    let length = (round * 7919 + row * 104_729) % if round < SMALL_ROUNDS { 60_000 } else { 4000 };
+    let is_small = round >= SMALL_ROUNDS || (env::var_os(MIXED).is_some() && round % 7 > 1);
+    let length = (round * 7919 + row * 104_729) % if is_small { 4000 } else { 60_000 };
     [round.to_le_bytes().to_vec(), pattern(round + row, length as usize)].concat()
 }
 
@@ -42,9 +45,9 @@ fn write_rounds(home: &Path) -> Result<(), DiskError> {
     loop {
         let mut store = SqliteStore::open(&home.join("data"), 64 << 10)?;
         let last = store.get(&[0])?.map_or(0, |value| round_of(&value));
+        println!("\nfound {last}");
         for round in last + 1..last + 4 {
-            (0..ROWS).try_for_each(|row| store.put(&[row as u8], &value(round, row)))?;
-            store.commit()?;
+            write_round(&mut store, round)?;
             vault.store(&value(round, 0))?;
             println!("\nround {round}");
             if round % 5 == 0 {
@@ -52,6 +55,33 @@ fn write_rounds(home: &Path) -> Result<(), DiskError> {
             }
         }
     }
+}
+
+/// Checks each folder `<serial>-<reported round>` in the home, and that it takes the next round.
+#[test]
+#[ignore = "tools/check_power_loss.py runs this on what a power loss may leave"]
+fn survivors() {
+    let Some(home) = env::var_os(HOME) else { return };
+    for data in fs::read_dir(home).unwrap().map(|entry| entry.unwrap().path()) {
+        println!("\nchecking {}", data.display());
+        let reported = data.to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap();
+        let round = whole_round(&data);
+        assert!(round >= reported, "it has round {round}");
+        write_round(&mut open(&data), round + 1).unwrap();
+        assert_eq!(whole_round(&data), round + 1);
+    }
+}
+
+fn write_round(store: &mut SqliteStore, round: u64) -> Result<(), DiskError> {
+    (0..ROWS).try_for_each(|row| store.put(&[row as u8], &value(round, row)))?;
+    store.commit()
+}
+
+fn whole_round(data: &Path) -> u64 {
+    let rows = read_all(&mut open(data)).unwrap();
+    let round = rows.values().next().map_or(0, |value| round_of(value));
+    assert!(round == 0 || rows.into_values().eq((0..ROWS).map(|row| value(round, row))));
+    round
 }
 
 /// Starts the writer after the shell commands in `limits`.
@@ -73,9 +103,7 @@ fn reported_round(line: &str) -> Option<u64> {
 
 /// Checks that one whole round is there, no older than `reported`.
 fn check(home: &Path, reported: u64) {
-    let rows = read_all(&mut open(&home.join("data"))).unwrap();
-    let round = rows.values().next().map_or(0, |value| round_of(value));
-    assert!(round == 0 || rows.into_values().eq((0..ROWS).map(|row| value(round, row))));
+    let round = whole_round(&home.join("data"));
     let remembered = match FileVault::open(&home.join("vault")).unwrap().load().unwrap() {
         VaultContents::Empty => 0,
         VaultContents::Current(blob) => {
