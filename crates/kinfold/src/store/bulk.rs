@@ -5,8 +5,9 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::thread::{self, JoinHandle};
 
 use kinfold_core::DiskError;
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
@@ -19,6 +20,8 @@ use crate::folder::{At, Folder, open_private};
 
 /// A shorter value stays in its row: the second sync would cost more than the second write.
 pub(super) const BULK_BYTES_MIN: usize = 32 << 10;
+/// A transaction starts a sync of its own accord each time that it has written this much.
+const EARLY_SYNC_BYTES: usize = 4 << 20;
 const FILE: &str = "store-bulk";
 /// The last gap ends here, so the file grows when no other gap fits.
 const END: i64 = 1 << 60;
@@ -30,7 +33,10 @@ pub(super) struct Bulk {
     /// Whether the file and the table of gaps are known to exist.
     writable: bool,
     checked: bool,
-    unsynced: bool,
+    /// Written since the last sync began.
+    unsynced_bytes: usize,
+    /// A sync that was begun early, so that the disk works while the node does.
+    syncing: Option<JoinHandle<io::Result<()>>>,
     /// These become gaps with the commit. Until then a crash would bring their rows back.
     released: Vec<Extent>,
 }
@@ -104,7 +110,14 @@ impl Bulk {
         let extent =
             Extent { start, bytes, checksum: xxh3_64_with_seed(value, start.cast_unsigned()) };
         occupy(connection, extent)?;
-        self.unsynced = true;
+        if self.unsynced_bytes >= EARLY_SYNC_BYTES {
+            join(self.syncing.take()).at(&path)?;
+            let file = file.try_clone().at(&path)?;
+            // Without a thread to spare, the commit does it all.
+            self.syncing = thread::Builder::new().spawn(move || file.sync_data()).ok();
+            self.unsynced_bytes = 0;
+        }
+        self.unsynced_bytes += value.len();
         file.write_all_at(value, start.cast_unsigned()).at(&path)?;
         Ok(extent)
     }
@@ -159,8 +172,10 @@ impl Bulk {
             vacate(connection, extent)?;
         }
         match &self.file {
-            Some(file) if std::mem::take(&mut self.unsynced) => {
-                file.sync_data().at(&folder.path().join(FILE))
+            Some(file) if std::mem::take(&mut self.unsynced_bytes) > 0 => {
+                // A failure is reported to one sync only, so the early one's must not be lost.
+                let synced = join(self.syncing.take()).and_then(|()| file.sync_data());
+                synced.at(&folder.path().join(FILE))
             }
             _ => Ok(()),
         }
@@ -262,6 +277,10 @@ fn set_gap(connection: &Connection, start: i64, end: i64) -> Result<(), DiskErro
         connection.prepare_cached(insert).disk()?.execute([start, end - start]).disk()?;
     }
     Ok(())
+}
+
+fn join(sync: Option<JoinHandle<io::Result<()>>>) -> io::Result<()> {
+    sync.map_or(Ok(()), |sync| sync.join().unwrap_or_else(|_| Err(ErrorKind::Other.into())))
 }
 
 /// Extents are whole blocks, so that a torn write never harms a neighbour.
