@@ -12,9 +12,7 @@ pub const STATEMENT_BYTES_MAX: usize = 768 << 10;
 pub const RUN_BYTES_FULL: usize = 128 << 10;
 /// The most facts in one run.
 pub const RUN_FACTS_MAX: usize = 1024;
-/// While more are on their way, a device lets this many facts wait for its index.
-pub const INDEX_WAITING_FACTS_MAX: u64 = 1 << 17;
-/// It sorts this much of their entries in memory, and then spills them to the store.
+/// A device sorts this much of new entries for its index in memory, and then spills them to the store.
 pub const INDEX_BATCH_BYTES: usize = 1 << 20;
 /// It merges them into the index once it has this many spills, with 64 KiB of each in memory.
 pub const INDEX_SPILLS_MAX: usize = 16;

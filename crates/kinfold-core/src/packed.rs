@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crate::Result;
 use crate::limits::{INDEX_BATCH_BYTES, INDEX_SPILLS_MAX};
-use crate::rows::{RowKey, Rows, unreadable};
+use crate::rows::{Dirty, RowKey, Rows, unreadable};
 
 /// Sorts after every key.
 const END: &[u8] = &[u8::MAX];
@@ -31,7 +31,7 @@ pub(crate) struct Cursor {
 /// Entries on their way into a map. Adding them one by one would rewrite a page for each.
 ///
 /// So they are sorted in batches, full batches are spilled to the store, and all are merged into
-/// the map in one pass. No spill outlasts [`merge`](Self::merge), so a read never looks at one.
+/// the map in one pass. Until then the map is as it was, and no read ever looks at a spill.
 pub(crate) struct Loader {
     table: RowKey,
     scratch: RowKey,
@@ -40,9 +40,6 @@ pub(crate) struct Loader {
     /// Where in `bytes` each entry's key starts, its value starts, and it ends.
     entries: Vec<[u32; 3]>,
 }
-
-/// Takes the key and value of each entry that a later one replaces.
-pub(crate) type Replaced<'a> = &'a mut dyn FnMut(&mut Rows, &[u8], &[u8]) -> Result<()>;
 
 /// A spill or the batch in memory, after how many are newer.
 type Source = Box<(usize, Cursor)>;
@@ -107,28 +104,26 @@ impl Loader {
     }
 
     /// `key` is not empty and does not start with 255. It and `value` are each under 64 KiB.
-    pub fn add(
-        &mut self,
-        rows: &mut Rows,
-        key: &[u8],
-        value: &[u8],
-        replaced: Replaced<'_>,
-    ) -> Result<()> {
+    pub fn add(&mut self, rows: &mut Rows, key: &[u8], value: &[u8]) -> Result<()> {
         let (start, middle) = (self.bytes.len(), self.bytes.len() + key.len());
         self.bytes.extend_from_slice(key);
         self.bytes.extend_from_slice(value);
         self.entries.push([start, middle, self.bytes.len()].map(|offset| offset as u32));
-        if self.bytes.len() < INDEX_BATCH_BYTES {
-            Ok(())
-        } else if self.spills.len() < INDEX_SPILLS_MAX {
-            self.spill(rows)
-        } else {
-            self.merge(rows, replaced)
-        }
+        if self.bytes.len() < INDEX_BATCH_BYTES { Ok(()) } else { self.spill(rows) }
+    }
+
+    /// Whether it is time to merge. Each further spill would take more memory.
+    pub fn is_full(&self) -> bool {
+        self.spills.len() >= INDEX_SPILLS_MAX
     }
 
     /// Puts all that was added into the map. Only the pages that get an entry are read and written.
-    pub fn merge(&mut self, rows: &mut Rows, replaced: Replaced<'_>) -> Result<()> {
+    /// `replaced` gets the key and value of each entry that a later one replaces.
+    pub fn merge(
+        &mut self,
+        rows: &mut Rows,
+        mut replaced: impl FnMut(&mut Rows, &[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
         let (spilled, mut batch, mut last_key) = (!self.spills.is_empty(), Vec::new(), &[][..]);
         for (key, value) in sorted(&self.bytes, &mut self.entries) {
             append(&mut batch, std::mem::replace(&mut last_key, key), key, value);
@@ -163,13 +158,20 @@ impl Loader {
             writer.copy(rows, &mut old.page, END)?;
             writer.finish(rows, &old.bound)?;
         }
-        if spilled {
-            rows.delete_range(&self.scratch, &self.scratch.clone().end())?;
-        }
-        Ok(())
+        if spilled { self.delete_spills(rows) } else { Ok(()) }
+    }
+
+    fn delete_spills(&self, rows: &mut Rows) -> Result<()> {
+        rows.delete_range(&self.scratch, &self.scratch.clone().end())
     }
 
     fn spill(&mut self, rows: &mut Rows) -> Result<()> {
+        // Spills mean nothing after a crash, so they are no reason to sync.
+        let dirty = if rows.dirty == Dirty::Yes { Dirty::Yes } else { Dirty::Hearsay };
+        if self.spills.is_empty() {
+            // A crash may have left some.
+            self.delete_spills(rows)?;
+        }
         let table = self.scratch.clone().index(self.spills.len());
         let mut writer = Writer::new(table.clone(), SPILL_PAGE_BYTES_FULL);
         for (key, value) in sorted(&self.bytes, &mut self.entries) {
@@ -177,6 +179,7 @@ impl Loader {
         }
         self.bytes.clear();
         writer.finish(rows, END)?;
+        rows.dirty = dirty;
         let mut cursor = Cursor::new(table);
         cursor.seek(rows, &[])?;
         self.spills.push(cursor);
@@ -371,7 +374,10 @@ mod tests {
             };
             let mut loader = Loader::new(table(), RowKey::new(1, Table::Spill));
             for (key, value) in batch {
-                loader.add(&mut rows, key, value, &mut note).unwrap();
+                loader.add(&mut rows, key, value).unwrap();
+                if loader.is_full() {
+                    loader.merge(&mut rows, &mut note).unwrap();
+                }
                 expected
                     .extend(model.insert(key.clone(), value.clone()).map(|old| (key.clone(), old)));
             }
@@ -435,6 +441,19 @@ mod tests {
         let count = (INDEX_SPILLS_MAX + 4) * INDEX_BATCH_BYTES / 8000;
         let entry = |number: u64| (scattered(number, 900), number.to_le_bytes().repeat(1000));
         check(&[(0..count as u64).map(entry).collect()], &[]);
+    }
+
+    #[test]
+    fn the_spills_of_a_loader_that_never_merged_are_not_taken_for_new_ones() {
+        let mut rows = Rows::new(MemoryDisk::default().store());
+        let mut load = |first: u8| {
+            let mut loader = Loader::new(table(), RowKey::new(1, Table::Spill));
+            (0..200).for_each(|last| loader.add(&mut rows, &[first, last], &[0; 8000]).unwrap());
+            loader
+        };
+        drop(load(2));
+        load(1).merge(&mut rows, |_, _, _| panic!("no key came twice")).unwrap();
+        assert_eq!(Cursor::new(table()).seek(&mut rows, &[2]), Ok(None));
     }
 
     #[test]

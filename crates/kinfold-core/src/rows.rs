@@ -64,7 +64,7 @@ pub(crate) enum Table {
     Unanswered = 22,
     /// By seat key: a guardian that has closed one epoch for two proposals.
     Liar = 23,
-    /// On a device, and never past a commit: sorted writes on their way into those pages.
+    /// On a device: sorted writes on their way into those pages.
     Spill = 24,
 }
 

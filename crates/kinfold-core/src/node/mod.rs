@@ -74,6 +74,7 @@ pub struct Node {
     unsigned: Option<owner::Unsigned>,
     /// Whether stored facts may be missing from the index for no reason but batching.
     index_waits: bool,
+    indexing: Option<owner::Indexing>,
     /// Each open upload holds a reference.
     uploads: Arc<()>,
     data_keys: Vec<(u64, DataKey)>,

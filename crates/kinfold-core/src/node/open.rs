@@ -85,6 +85,7 @@ impl Node {
             due: BTreeSet::new(),
             unsigned: None,
             index_waits: true,
+            indexing: None,
             uploads: Default::default(),
             data_keys: Vec::new(),
             opened: Vec::new(),

@@ -3,79 +3,13 @@
 //! A write replaces exactly the writes of its key that are its ancestors. The index does not
 //! change when facts settle: a read picks, in each branch, the last write that its scope includes.
 
-use super::body::{Envelope, Mutation, Value};
-use super::writes::{Keys, NewWrites, Write, visit_older};
-use crate::ids::decode;
+use super::writes::{Keys, Write, visit_older};
 use crate::journal::{Cut, Journal, Place};
-use crate::limits::{
-    CHANGED_KEYS_MAX, HISTORY_VERSIONS_MAX, INDEX_WAITING_FACTS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX,
-};
+use crate::limits::{HISTORY_VERSIONS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX};
 use crate::node::Node;
-use crate::{Error, Event, FactId, Head, Key, Lane, Result, SaveState, Scope, Version};
+use crate::{Error, Head, Key, Result, SaveState, Scope, Version};
 
 impl Node {
-    /// Adds the new facts to the index, unless more are on their way and the batch is not full.
-    pub(in crate::node) fn index_in_batches(&mut self, journal: &mut Journal) -> Result<()> {
-        let waiting = journal.fact_count() - journal.count(&journal.root.local.indexed);
-        self.index_waits =
-            waiting < INDEX_WAITING_FACTS_MAX && self.net.expects(journal, Lane::Main);
-        if self.index_waits { Ok(()) } else { self.index(journal) }
-    }
-
-    /// Indexes the facts that wait for their batch to fill. Reads and saves need them at once.
-    pub(super) fn index_waiting(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.index_waits { self.index(journal) } else { Ok(()) }
-    }
-
-    /// Adds the new facts to the index. A branch waits at a fact whose key is still to come.
-    pub(super) fn index(&mut self, journal: &mut Journal) -> Result<()> {
-        self.index_waits = false;
-        let (mut changed, mut writes) = (Vec::new(), NewWrites::new(journal));
-        'branches: for branch in 0..journal.root.branches.len() {
-            let (tip, start) =
-                (journal.root.branches[branch].tip, journal.root.branches[branch].start);
-            while let seq = journal.root.local.indexed.get(branch).max(start) + 1
-                && seq <= tip.seq
-                && journal.root.local.newest_key.is_some()
-            {
-                let left =
-                    journal.tenure(&mut self.rows, tip.log.seat)?.and_then(|tenure| tenure.left);
-                let segment = journal.run_from(&mut self.rows, Place { branch, seq })?;
-                for ((seq, body), fact) in (seq..).zip(&segment.run.bodies).zip(segment.index.ids) {
-                    let place = Place { branch, seq };
-                    // A removed device never had the keys from after it left, so such a fact is junk.
-                    let opens = |(envelope, _): &(Envelope, _)| {
-                        left.is_none_or(|left| envelope.key_number <= left)
-                    };
-                    if let Some((envelope, cipher)) = Envelope::split(body.bytes()).filter(opens) {
-                        let Some(key) = self.data_key(journal, envelope.key_number)? else {
-                            continue 'branches;
-                        };
-                        if !envelope.chunk
-                            && let Some(plain) =
-                                envelope.open(&key, journal.id, tip.log, seq, cipher)
-                            && let Some(Mutation { context, name, value }) = decode(&plain)
-                            && check_key(context, name).is_ok()
-                            && value.is_well_formed()
-                        {
-                            let write = Write::new(place, fact, envelope.key_number, value);
-                            writes.add(&mut self.rows, context, name, &write)?;
-                            if changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED) {
-                                changed.push(Key::new(context, name));
-                            }
-                        }
-                    }
-                    journal.dirty |= journal.root.local.indexed.raise(place);
-                }
-            }
-        }
-        writes.finish(&mut self.rows)?;
-        if !changed.is_empty() && self.keeper.record(journal.id)?.device.ready {
-            self.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
-        }
-        Ok(())
-    }
-
     /// The last write of `key` in each branch.
     pub(super) fn newest(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
         Keys::at(journal, &key.context, &key.name).newest(&mut self.rows)
@@ -189,17 +123,6 @@ impl Node {
             ranked.iter().any(|(cut, by)| by.place != write.place && cut.has(write.place))
         };
         Ok(ranked.iter().map(|(_, write)| write.clone()).partition(|write| !replaced(write)))
-    }
-}
-
-impl Write {
-    fn new(place: Place, fact: FactId, key_number: u64, value: Value<'_>) -> Self {
-        let (bytes, chunks) = match value {
-            Value::Deleted => (None, Vec::new()),
-            Value::Whole(bytes) => (Some(bytes.len() as u64), Vec::new()),
-            Value::Chunks { bytes, spans } => (Some(bytes), spans),
-        };
-        Self { place, fact, key_number, bytes, chunks }
     }
 }
 

@@ -3,6 +3,7 @@
 mod body;
 mod compact;
 mod index;
+mod indexing;
 mod keys;
 mod operations;
 mod read;
@@ -11,6 +12,7 @@ mod write;
 mod writes;
 
 pub(super) use self::body::Opened;
+pub(super) use self::indexing::Indexing;
 pub(super) use self::write::Unsigned;
 pub use self::write::Upload;
 use super::Node;

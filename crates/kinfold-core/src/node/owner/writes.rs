@@ -93,12 +93,25 @@ impl NewWrites {
         let key_bytes = self.entry.len();
         encode_into(&mut self.entry, write);
         let (key, value) = self.entry.split_at(key_bytes);
-        self.newest.add(rows, key, value, &mut keep_in(&mut self.older))
+        self.newest.add(rows, key, value)
     }
 
-    pub fn finish(mut self, rows: &mut Rows) -> Result<()> {
-        self.newest.merge(rows, &mut keep_in(&mut self.older))?;
-        self.older.merge(rows, &mut |_, _, _| Ok(()))
+    pub fn is_full(&self) -> bool {
+        self.newest.is_full()
+    }
+
+    /// Puts them into the index.
+    pub fn merge(&mut self, rows: &mut Rows) -> Result<()> {
+        let Self { newest, older, entry } = self;
+        let ignore = |_: &mut Rows, _: &[u8], _: &[u8]| Ok(());
+        newest.merge(rows, |rows, key, value| {
+            let (place, _) = postcard::take_from_bytes::<Place>(value).map_err(|_| unreadable())?;
+            key.clone_into(entry);
+            push_seq(entry, place.seq);
+            older.add(rows, entry, value)?;
+            if older.is_full() { older.merge(rows, ignore) } else { Ok(()) }
+        })?;
+        older.merge(rows, ignore)
     }
 }
 
@@ -159,17 +172,6 @@ fn visit_from(
         entry = cursor.next(rows)?;
     }
     Ok(())
-}
-
-/// Passes each entry that leaves `Newest` on to `older`.
-fn keep_in(older: &mut Loader) -> impl FnMut(&mut Rows, &[u8], &[u8]) -> Result<()> {
-    let mut entry = Vec::new();
-    move |rows, key, value| {
-        let (place, _) = postcard::take_from_bytes::<Place>(value).map_err(|_| unreadable())?;
-        key.clone_into(&mut entry);
-        push_seq(&mut entry, place.seq);
-        older.add(rows, &entry, value, &mut |_, _, _| Ok(()))
-    }
 }
 
 fn push_key(entry: &mut Vec<u8>, context: &str, name: &str) {

@@ -150,6 +150,8 @@ impl Node {
                     self.lose_seats(id)?;
                 } else if self.config.report_held && record.role != Role::Device {
                     self.events.push(Event::Held(id, ids.clone()));
+                } else if foreign && self.own_journal() == Some(id) {
+                    self.open_arrived(journal, run, ids)?;
                 }
             }
         }
