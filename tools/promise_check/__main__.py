@@ -29,6 +29,7 @@ def main() -> int:
     parser.add_argument("--identities", type=int, default=3)
     parser.add_argument("--large-mib", type=int, default=8, help="the size of the first value")
     parser.add_argument("--narrow", action="store_true", help="tiny limits and more clients")
+    parser.add_argument("--rot", action="store_true", help="damage files five times as often")
     parser.add_argument("--upgrade-from", type=Path, help="begin on this older program")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     arguments = parser.parse_args()
@@ -48,7 +49,7 @@ def main() -> int:
         story.begin(max(1, arguments.large_mib << 20))
         if arguments.upgrade_from:
             story.upgrade(str(arguments.binary.resolve()), arguments.seconds / 3)
-        story.play(arguments.seconds)
+        story.play(arguments.seconds, arguments.rot)
     finally:
         world.close()
     code = report(folder / "record.jsonl")

@@ -17,6 +17,7 @@ HARMS = (*DATA_HARMS, "restore_home")
 class Faults:
     def __init__(self, world: World, pool: list[Phone], owners: list[Owner]) -> None:
         self.world, self.pool, self.owners = world, pool, owners
+        self.is_rotting = False
         self._first_harms = {1: "restore_unseated"}
 
     def back_up_unseated(self) -> None:
@@ -81,6 +82,8 @@ class Faults:
             guardian.faulting.release()
 
     def _harm(self, node: Node, kind: str, draw: random.Random) -> None:
+        if self.is_rotting:
+            kind = draw.choice(["flip", "tear"])
         backup = self._backup_of(node, "unseated" if kind == "restore_unseated" else "backup")
         parts = ("data", "vault") if kind in ("restore_home", "restore_unseated") else ("data",)
         if kind.startswith("restore") and not backup.exists():
@@ -106,7 +109,7 @@ class Faults:
         # A guardian counts as healed only after a scrub. A device may have to find out by reading.
         is_scrubbed = node in self.pool or draw.random() < 0.5
         if kind in ("flip", "tear") and isinstance(node, Phone) and is_scrubbed:
-            time.sleep(draw.uniform(0, 3))
+            time.sleep(draw.uniform(0, 1 if self.is_rotting else 3))
             until(f"{node.name} scrubs", lambda: node.call("scrub") or node.is_gone)
 
     def _back_up(self, node: Node, backup: Path) -> None:

@@ -120,6 +120,11 @@ class Owner:
             self._failed_since_s.setdefault(guardian.name, self.world.record.now())
         return True
 
+    def is_held_by(self, guardian: Phone) -> bool:
+        own = self.lead.insist("status")["own"]
+        held = [one for one in guardian.insist("status")["held"] if one["owner"] == self.name]
+        return [(one["epoch"], one["facts"]) for one in held] == [(own["epoch"], own["facts"])]
+
     def deal_against_a_rival(self) -> None:
         """Two yeses before a rival commit and one after it must not add up to three."""
         members = self._members()

@@ -1,4 +1,4 @@
-"""One run: load under faults, a calm, then the loss of every device, two guardians and the relays."""
+"""One run: load under faults, a calm, each guardian alone, then the loss of nearly everything."""
 
 import random
 import shutil
@@ -6,10 +6,11 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 
 from .faults import Faults
-from .nodes import Relay, Stalled, World, until
+from .nodes import Phone, Relay, Stalled, World, until
 from .owner import Owner, wards
 
 Step = Callable[[random.Random], object]
@@ -74,10 +75,13 @@ class Story:
         load.stop()
         self._each(self._calm)
 
-    def play(self, seconds: float) -> None:
+    def play(self, seconds: float, is_rotting: bool) -> None:
         self._each(Owner.deal_against_a_rival)
+        self.faults.is_rotting = is_rotting
         self._storm(seconds)
         self._each(self._calm)
+        for guardian in self.pool:
+            self._leave_only(guardian)
         self._disaster()
         self._each(self._recover)
 
@@ -89,8 +93,9 @@ class Story:
         for _ in range(3):
             crew.add(faults.disturb, 0.7)
         for half in range(2):
-            crew.add(partial(faults.harm_guardian, half=half), 3)
-        crew.add(faults.harm_other, 2.5)
+            crew.add(partial(faults.harm_guardian, half=half), 0.3 if faults.is_rotting else 3)
+        for _ in range(3 if faults.is_rotting else 1):
+            crew.add(faults.harm_other, 0.5 if faults.is_rotting else 2.5)
         crew.add(faults.leave_two, 12)
         crew.add(lambda draw: draw.choice(self.world.relays).count_busy(), 0.3)
         if self.world.limits:
@@ -119,6 +124,25 @@ class Story:
         until(f"the devices of {owner.name} show the same values", devices_agree)
         for device in owner.devices:
             owner.read_everything(device)
+
+    def _leave_only(self, guardian: Phone) -> None:
+        """Wiped devices must get everything from this one, so no other replica hides its damage."""
+        owners = [owner for owner in self.owners if guardian.name in owner.members]
+        for owner in owners:
+            until(f"{guardian.name} holds all of {owner.name}", partial(owner.is_held_by, guardian))
+        time.sleep(1)
+        leads = [owner.lead for owner in owners]
+        others = [phone for phone in self.world.phones if phone not in (guardian, *leads)]
+        with ExitStack() as away:
+            for phone in others:
+                away.enter_context(phone.stopped())
+            with ExitStack() as wiping:
+                for node in (*self.world.relays, *leads, guardian):
+                    wiping.enter_context(node.stopped())
+                for node in (*self.world.relays, *leads):
+                    shutil.rmtree(node.home / "data")
+            self.world.record.add("alone", node=guardian.name)
+            self._each(lambda owner: owner.read_everything(owner.lead) if owner in owners else None)
 
     def _disaster(self) -> None:
         """It strikes mid-save and mid-rotation, while the newest saves have the fewest holders."""
