@@ -213,8 +213,12 @@ impl Node {
         }
         self.with(id, |node, journal| {
             if node.join(journal, link)? {
-                let now_ms = node.now.monotonic_ms;
-                node.net.links.entry(link).and_modify(|state| state.used_ms = now_ms);
+                // Or phones whose channels all wait for each other's would keep them for good.
+                if !matches!(message, Message::Busy { .. })
+                    && let Some(state) = node.net.links.get_mut(&link)
+                {
+                    state.used_ms = node.now.monotonic_ms;
+                }
                 node.dispatch(journal, link, message)?;
             } else {
                 node.answer_busy(link, id);
