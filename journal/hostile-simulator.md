@@ -56,7 +56,7 @@ These came later, from fresh seeds and from the `narrow` kind:
 | A pruned mailbox with no room for a refill said nothing, so a recovery waited on it for good. | A relay within an eighth of its total. It came with the [bound on that total](disk-bounds.md). 1 seed in 3,000. | It says `full` to all who wait. |
 | At `channels_max`, peers with one channel kept asking for a second. So they never looked idle, and the rest starved. | Two journals, and fewer channels than phones. 23 of the first 600 `narrow` seeds failed from this or the next. | Only a message that a channel takes keeps a link in use. |
 | * A relay queued `full` before it looked whether the link was crowded, and so answered `busy` for ever. | A window of 1 byte. | It says `full` last. |
-| A phone at `channels_max` did not try again to open a journal. | 2 `narrow` seeds in 4,000. | A timer. |
+| A phone at `channels_max` did not try again to open a journal. | 2 `narrow` seeds in 4,000. | A timer. That alone made it worse, 34 in 4,000: each phone spent its channels on asking others that had done the same. Now a `busy` answer does not keep a link in use. |
 | A full relay's vain pull took its only transfer at each comparison, so the phone's own pull was always answered `busy`. | A quota, and `transfers_max` of 1. 1 `narrow` seed in 4,000. | A pull that ended in `full` sits out one comparison. |
 
 The first took four faults on one disk, so the `disks` kind now draws little else.

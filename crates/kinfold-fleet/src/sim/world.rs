@@ -19,6 +19,8 @@ use crate::script::{Action, Fault, Identity, PhoneSpec, RelayState, Step};
 const RELAY_MBIT: f64 = 10_000.0;
 /// How long a host waits to open its node after a disk error.
 const REOPEN_US: u64 = 500 * MILLISECOND_US;
+/// How long set-up waits for silence too. Phones with too few channels never stop taking turns.
+const SET_UP_IDLE_S: u64 = 600;
 /// How long set-up may take before it counts as stuck.
 const SET_UP_S_MAX: u64 = 3600;
 
@@ -104,8 +106,9 @@ impl<W: Weather> World<W> {
             }
             waiting.retain(|member| {
                 let actor = self.hosts[*member].actor.clone();
-                self.call(*member, |node| Ok(node.is_idle() && actor.is_ready(node)?))
-                    != Some(Ok(true))
+                self.call(*member, |node| {
+                    Ok((node.is_idle() || second > SET_UP_IDLE_S) && actor.is_ready(node)?)
+                }) != Some(Ok(true))
             });
             match waiting.first() {
                 None => break,

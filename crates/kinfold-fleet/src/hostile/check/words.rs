@@ -46,9 +46,12 @@ impl Words {
             if let Some(before) = said.epoch.checked_sub(1) {
                 let lies = self.lies.values().filter(|lie| lie.epoch == before);
                 let whole = self.closings(before).chain(lies).filter(|closing| is_held(closing));
-                let whole = whole.map(|closing| closing.author).collect::<BTreeSet<_>>().len();
+                let mut whole: BTreeSet<_> = whole.map(|closing| closing.author).collect();
+                // Its own closing of that epoch may still be in a queue, if it had a seat then.
+                let mut own = self.honest.get(&said.author).into_iter().flat_map(BTreeMap::values);
+                whole.extend(own.any(|earlier| earlier.epoch <= before).then_some(said.author));
                 ensure!(
-                    whole >= threshold,
+                    whole.len() >= threshold,
                     "promise 1: it closes an epoch that it has not taken over"
                 );
             }
