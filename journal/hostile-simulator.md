@@ -53,6 +53,7 @@ These came later, from fresh seeds and from the `narrow` kind:
 | Bug | Needed | Fix |
 | --- | --- | --- |
 | **A home that was put back twice got its seat back (R15).** A copied vault inverted its stamp so that no store would match it. A second copy inverted it back, and a store from between two syncs then restored the old record. | A torn copy, a restore, a crash while starting, and another restore. 1 seed in about 60,000. | The new stamp is random. |
+| **A device showed no values at all (promise 2).** A copy from the middle of a repair had lost a page of its index, and only the vault had known that a repair was under way. | Rot in the index, a crash in the repair, a copy, and a restore. 1 seed in about 90,000. | A phone that has ever repaired its store repairs every older one that it is given. |
 | A pruned mailbox with no room for a refill said nothing, so a recovery waited on it for good. | A relay within an eighth of its total. It came with the [bound on that total](disk-bounds.md). 1 seed in 3,000. | It says `full` to all who wait. |
 | At `channels_max`, peers with one channel kept asking for a second. So they never looked idle, and the rest starved. | Two journals, and fewer channels than phones. 23 of the first 600 `narrow` seeds failed from this or the next. | Only a message that a channel takes keeps a link in use. |
 | * A relay queued `full` before it looked whether the link was crowded, and so answered `busy` for ever. | A window of 1 byte. | It says `full` last. |

@@ -58,7 +58,7 @@ struct Secrets {
     local: DataKey,
     seats: BTreeMap<SeatKey, SigningSecret>,
     /// A repair has begun, so the store may lack rows.
-    repairing: bool,
+    repair: Repair,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -77,10 +77,18 @@ struct Stamp {
 /// One change to [`Bound`]: the stamps before and after, and the parts that changed.
 type Binding<R, O> = (Stamp, Stamp, Vec<(JournalId, R)>, O);
 
+/// The last repair of the store. The first two are encoded as 0.1.0's `false` and `true`.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Repair {
+    Never,
+    Begun,
+    Ended,
+}
+
 impl Keeper {
     pub fn new(vault: Option<Box<dyn Vault>>, rng: &mut Rng) -> Self {
         let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
-        let secrets = Secrets { phone, local, seats: BTreeMap::new(), repairing: false };
+        let secrets = Secrets { phone, local, seats: BTreeMap::new(), repair: Repair::Never };
         Self::with(vault, secrets, Bound::default(), encode(&Bound::default()))
     }
 
@@ -184,18 +192,24 @@ impl Keeper {
     }
 
     pub fn is_repairing(&self) -> bool {
-        self.secrets.repairing
+        self.secrets.repair == Repair::Begun
+    }
+
+    pub fn was_repaired(&self) -> bool {
+        self.secrets.repair == Repair::Ended
     }
 
     /// Notes, before any row goes, that the store is about to lose some.
     pub fn begin_repair(&mut self) -> Result<()> {
-        self.secrets.repairing = true;
+        self.secrets.repair = Repair::Begun;
         self.store_vault()
     }
 
     /// Takes effect with the next commit.
     pub fn end_repair(&mut self) {
-        self.secrets.repairing = false;
+        if self.is_repairing() {
+            self.secrets.repair = Repair::Ended;
+        }
     }
 
     /// Whether this vault was lately found stale, so that seats may exist which it does not name.

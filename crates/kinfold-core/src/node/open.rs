@@ -35,8 +35,13 @@ impl Node {
             node.keeper.begin_repair()?;
         }
         node.open_store(repair)?;
-        node.keeper.end_repair();
         let standing = node.keeper.compare(&mut node.rows)?;
+        // A copy from the middle of a repair lacks rows, and nothing in it says so.
+        if standing != Standing::InStep && node.keeper.was_repaired() {
+            node.keeper.begin_repair()?;
+            node.open_store(true)?;
+        }
+        node.keeper.end_repair();
         if standing == Standing::VaultStale {
             node.keeper.begin_search();
             node.lose_all_seats()?;

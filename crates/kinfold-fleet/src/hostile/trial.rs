@@ -236,6 +236,10 @@ impl<'a> Trial<'a> {
                 self.durable.survey(&self.world, *phone, self.journal);
             }
         }
+        // So may a guardian whose notice runs out.
+        for phone in &self.resigned {
+            self.durable.survey(&self.world, *phone, self.journal);
+        }
         for (from, to, frame) in std::mem::take(&mut self.world.weather.sent) {
             self.sent(from, to, &frame).with_context(|| self.name(from))?;
         }
