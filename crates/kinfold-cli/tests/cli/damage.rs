@@ -1,6 +1,7 @@
 //! A phone that starts on a damaged store repairs it and carries on.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use kinfold::{Phone, PhoneOptions};
@@ -18,12 +19,7 @@ fn serve_starts_whichever_page_is_damaged() {
 
 #[test]
 fn an_app_opens_online_whichever_page_is_damaged() {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    damage_each_page(|world| {
-        let open =
-            async { Phone::open(PhoneOptions::new(world.home(GUARDIAN))).await?.close().await };
-        runtime.block_on(open).is_ok()
-    });
+    damage_each_page(|world| open_and_close(world, true).is_ok());
 }
 
 #[test]
@@ -34,10 +30,14 @@ fn a_wake_goes_on_whichever_page_is_damaged() {
 /// Runs `starts` on a guardian once for each page of its store, with a bit flipped in that page.
 fn damage_each_page(starts: impl Fn(&mut World) -> bool) {
     let mut world = World::founded(1);
-    // Enough that the journal's rows lie on other pages than those that opening reads.
-    world.ok(OWNER, &["put", "note", &"x".repeat(3 * PAGE_BYTES), "--wait"]);
     world.ok(OWNER, &["rotate", "--wait"]);
     world.until(GUARDIAN, &["status", OWNER], |status| status["epoch"] == 1).unwrap();
+    // A later journal, whose summary lies far from the rows that opening reads. Its saves are too
+    // large for the recent commits, and take those along into the database.
+    let value = "x".repeat(10 * PAGE_BYTES);
+    world.ok(OWNER, &["put", "note", &value, "--wait"]);
+    world.ok(GUARDIAN, &["create"]);
+    world.ok(GUARDIAN, &["put", "note", &value]);
     world.kill(GUARDIAN).unwrap();
     // After a kill, opening moves the log into the store.
     world.ok(GUARDIAN, &["status"]);
@@ -45,15 +45,35 @@ fn damage_each_page(starts: impl Fn(&mut World) -> bool) {
 
     let store = world.home(GUARDIAN).join("data/store");
     let whole = fs::read(&store).unwrap();
-    let fails = |page: &usize| {
+    let pages = 0..whole.len() / PAGE_BYTES;
+    let damage = |page: usize| {
         snapshot.put_back();
         let mut bytes = whole.clone();
         bytes[page * PAGE_BYTES + 2000] ^= 1;
         fs::write(&store, bytes).unwrap();
+    };
+    let fails = |page: &usize| {
+        damage(*page);
         !starts(&mut world)
     };
-    let failed: Vec<_> = (0..whole.len() / PAGE_BYTES).filter(fails).collect();
+    let failed: Vec<_> = pages.clone().filter(fails).collect();
     assert!(failed.is_empty(), "damage in pages {failed:?} stopped the phone");
+
+    // A repair replaces the file.
+    let repairs = |page, online| {
+        damage(page);
+        let inode = store.metadata().unwrap().ino();
+        open_and_close(&world, online).unwrap();
+        store.metadata().unwrap().ino() != inode
+    };
+    let mut late = pages.filter(|page| repairs(*page, true) && !repairs(*page, false));
+    assert!(late.next().is_some(), "no page is read first on going online, so this tests nothing");
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn open_and_close(world: &World, online: bool) -> kinfold::Result<()> {
+    let options = PhoneOptions { online, ..PhoneOptions::new(world.home(GUARDIAN)) };
+    Phone::open(options).await?.close().await
 }
 
 /// A home's files with their inodes, as a snapshot of the disk would keep them. A phone notices a
