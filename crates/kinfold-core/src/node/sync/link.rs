@@ -20,6 +20,9 @@ const SWEEP_LINKS: usize = 32;
 const CONFIRM_MS: u64 = 2_000;
 /// A node asks for a confirmation at once when this much is unconfirmed.
 const UNCONFIRMED_BYTES_MAX: u64 = 16 << 10;
+/// However small its window, a node has this much more for small transfers. Otherwise its `busy`
+/// answers and the comparisons that follow them could fill the window for good.
+const RESERVE_BYTES_MIN: usize = 8 << 10;
 /// A peer that lets this much pile up is asking without reading.
 const QUEUE_BYTES_MAX: usize = 16 * LINK_QUEUE_BYTES_FULL;
 
@@ -300,7 +303,8 @@ impl Node {
         let (mut frame, open) = self.take_queue(link);
         let (now_ms, mut serves) = (self.now.monotonic_ms, false);
         let window_bytes = self.config.limits.window_bytes;
-        let has_reserve = self.net.in_flight_bytes < window_bytes.saturating_add(window_bytes / 4);
+        let reserve_bytes = (window_bytes / 4).max(RESERVE_BYTES_MIN);
+        let has_reserve = self.net.in_flight_bytes < window_bytes.saturating_add(reserve_bytes);
         while open
             && frame.len() < FRAME_BYTES_FULL
             && let Some(state) =
