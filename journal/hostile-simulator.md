@@ -52,13 +52,14 @@ These came later, from fresh seeds and from the `narrow` kind:
 
 | Bug | Needed | Fix |
 | --- | --- | --- |
-| **A home that was put back twice got its seat back (R15).** A copied vault inverted its stamp so that no store would match it. A second copy inverted it back, and a store from between two syncs then restored the old record. | A torn copy, a restore, a crash while starting, and another restore. 1 seed in about 60,000. | The new stamp is random. |
+| **A home that was put back twice got its seat back (R15).** A copied vault inverted its stamp so that no store would match it. A second copy inverted it back, and a store from between two syncs then restored the old record. | A torn copy, a restore, a crash while starting, and another restore. 1 seed in about 90,000. | The new stamp is random. |
 | **A device showed no values at all (promise 2).** A copy from the middle of a repair had lost a page of its index, and only the vault had known that a repair was under way. | Rot in the index, a crash in the repair, a copy, and a restore. 1 seed in about 90,000. | A phone that has ever repaired its store repairs every older one that it is given. |
 | A pruned mailbox with no room for a refill said nothing, so a recovery waited on it for good. | A relay within an eighth of its total. It came with the [bound on that total](disk-bounds.md). 1 seed in 3,000. | It says `full` to all who wait. |
 | At `channels_max`, peers with one channel kept asking for a second. So they never looked idle, and the rest starved. | Two journals, and fewer channels than phones. 23 of the first 600 `narrow` seeds failed from this or the next. | Only a message that a channel takes keeps a link in use. |
 | * A relay queued `full` before it looked whether the link was crowded, and so answered `busy` for ever. | A window of 1 byte. | It says `full` last. |
 | A phone at `channels_max` did not try again to open a journal. | 2 `narrow` seeds in 4,000. | A timer. That alone made it worse, 34 in 4,000: each phone spent its channels on asking others that had done the same. Now a `busy` answer does not keep a link in use. |
 | A full relay's vain pull took its only transfer at each comparison, so the phone's own pull was always answered `busy`. | A quota, and `transfers_max` of 1. 1 `narrow` seed in 4,000. | A pull that ended in `full` sits out one comparison. |
+| * Comparisons and their `busy` answers filled a phone's window for good, so no fact left. | A window of 1 byte, and seven peers. 1 `narrow` seed in 4,000. | The reserve for small transfers is at least 8 KiB. |
 
 The first took four faults on one disk, so the `disks` kind now draws little else.
 
@@ -80,6 +81,13 @@ Each was of `kinfold fleet hostile --seeds 0..100000`, in ten parts, and was sta
 Each long run found something that the one before had not, at about one failure in 25,000 seeds. A
 clean run of 100,000 therefore does not mean that no such stall is left.
 
+The next round ran fresh seeds on each new commit, 4,000 to 6,000 at a time: about 90,000 `honest`
+seeds from 100,000 on, and about 20,000 of each other kind. The first 25,000, on 0.1.0, were clean. The
+later table above has what the rest found. Seven more faults were the simulator's own, three of them a true
+statement that left after its facts had been dropped. Two faults broke a rule, and both
+needed a copy taken in the middle of something. The `disks` kind was built after the first, and
+has found nothing, not even the second. So it is still true that such faults turn up by volume.
+
 ## What it missed
 
 A backup taken between the store's sync and the vault's, and put back after a wipe, could release a
@@ -95,24 +103,28 @@ awake to copy the last saves. A move that lets them confirm and then sleep catch
 
 ## Planted bugs
 
-`tools/planted_bugs.py --seeds 0..2500` at `66385df`. Seeds run in parallel, so each is the first to
-be reported, and not always the lowest.
+`tools/planted_bugs.py` at `8027321`. Seeds run in parallel, so each is the first to be reported, and
+not always the lowest.
 
 | Bug | Seed | Caught by |
 | --- | --- | --- |
-| `receipt-before-fsync` | 0 | `words`: it vouches for a fact that is not durable |
-| `acknowledge-at-two` | 2 | `durable` |
-| `trust-a-copied-vault` | 2 | `forward`: a log went back |
-| `sign-while-behind` | 32 | `words`: a closing names less than a receipt did |
-| `base-without-receipts` | 50 | `forward`: the same holdings show two states |
-| `skip-take-over` | 148 | `words` |
-| `release-unremembered-words` | 207 | `words`: two statements with one version |
-| `forgotten-vote` | 854 | `words`: a vote fell |
-| `one-receipt-a-guardian` | 1183 | `forward`: the same holdings show two states |
-| `count-later-receipts` | 1358 | `forward`: the same holdings show two states |
-| `lock-leavers-out` | 1677 | the calm: a recovery never ends |
+| `halt-for-one-liar` | 1 of `liars` | a replica stops |
+| `receipt-before-fsync` | 2 | `words`: it vouches for a fact that is not durable |
+| `forget-later-seats`, `trust-a-copied-vault` | 2 | `told` |
+| `uncounted-statements` | 4 | `bounded`: a relay holds more than it counts |
+| `acknowledge-at-two` | 5 | `durable` |
+| `release-unremembered-words` | 10 | `words`: two statements with one version |
+| `skip-take-over` | 72 | `words` |
+| `count-later-receipts` | 144 | `recovery`: an acknowledged save is missing |
+| `take-back-a-receipt` | 167 of `liars` | `forward`: the same holdings show two states |
+| `forgotten-vote` | 287 | `words`: a vote fell |
+| `lock-leavers-out` | 306 | the calm: a recovery never ends |
+| `never-give-way` | 320 of `narrow` | set-up never ends |
+| `base-without-receipts` | 322 | `durable` |
+| `one-receipt-a-guardian` | 389 | `forward`: the same holdings show two states |
+| `sign-while-behind` | 638 | `words`: a closing names less than a receipt did |
 
-Six need more than 120 seeds, and the test suite runs 200.
+Seven need more seeds than the test suite runs: 200 `honest` ones, and 30 of each other kind.
 
 The script's first run "caught" several bugs with a seed that failed without them too. It now runs
 each failing seed on the sound build.
