@@ -183,8 +183,13 @@ class Owner:
 
     def race(self, guardians: list[Phone]) -> None:
         """Three new phones ask: two rivals with a quorum each, and one with too few."""
-        links = [link for one in guardians if (link := one.call("link", self.name))]
-        links.append(guardians[-1].insist("link", self.name))
+        links: list[Any] = []
+
+        def has_quorum_of_links() -> bool:
+            links[:] = [link for one in guardians if (link := one.call("link", self.name))]
+            return len(links) >= THRESHOLD
+
+        until(f"a quorum gives links for {self.name}", has_quorum_of_links)
         link = max(links, key=lambda link: link["generation"])
         short, *rivals = phones = [self._new_phone() for _ in range(3)]
         requests = {phone: phone.insist("recover", link["link"]) for phone in phones}
