@@ -29,7 +29,7 @@ def main() -> int:
     parser.add_argument("--identities", type=int, default=3)
     parser.add_argument("--large-mib", type=int, default=8, help="the size of the first value")
     parser.add_argument("--narrow", action="store_true", help="tiny limits and more clients")
-    parser.add_argument("--rot", action="store_true", help="damage files five times as often")
+    parser.add_argument("--rot", action="store_true", help="damage files about ten times as often")
     parser.add_argument("--upgrade-from", type=Path, help="begin on this older program")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     arguments = parser.parse_args()
