@@ -34,7 +34,7 @@ and then on the guardians. The full one has the 9 that the rules ask for. Millis
 
 The first guess was that 4 syncs were all. But each write of the vault takes two (R15), and showing
 an acknowledgement is showing a view, which the vault must remember first. On a quiet disk the p99
-ratio to the strict floor would probably be near the p50's, so above 3.
+ratio to the strict floor was indeed above 3, until [cost-of-a-fact.md](cost-of-a-fact.md).
 
 Waiters were first checked after the flush that stored the third receipt, which cost a second flush.
 They are now checked before it. The gain was too small to see in this noise. Not built: putting off

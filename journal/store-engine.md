@@ -28,7 +28,8 @@ An empty store takes 12 KiB with SQLite and 20 KiB with redb.
 
 SQLite in WAL mode, with the log kept between opens. A commit is then one sync, and closing costs
 nothing until the log passes 256 KiB. As shipped, SQLite makes the log at each open, and moves and
-deletes it at each close, which nearly doubles the cost of a wake that writes.
+deletes it at each close, which nearly doubles the cost of a wake that writes. Small commits have
+since moved to a file of their own, and reach SQLite in batches: [cost-of-a-fact.md](cost-of-a-fact.md).
 
 redb wins on a relay and on large rows. It loses on the wake, which is the unit of cost here: even
 an idle one waits for the disk. And it returned wrong rows for 561 of 1,000 flipped bits
