@@ -59,6 +59,7 @@ These came later, from fresh seeds and from the `narrow` kind:
 | * A relay queued `full` before it looked whether the link was crowded, and so answered `busy` for ever. | A window of 1 byte. | It says `full` last. |
 | A phone at `channels_max` did not try again to open a journal. | 2 `narrow` seeds in 4,000. | A timer. That alone made it worse, 34 in 4,000: each phone spent its channels on asking others that had done the same. Now a `busy` answer does not keep a link in use. |
 | A full relay's vain pull took its only transfer at each comparison, so the phone's own pull was always answered `busy`. | A quota, and `transfers_max` of 1. 1 `narrow` seed in 4,000. | A pull that ended in `full` sits out one comparison. |
+| * Two peers each spent their only transfer on a pull from the other, and answered each other `busy` for ever. | `transfers_max` of 1 on both. 1 `narrow` seed in 4,000. | The one that is asked to compare again sits out, as above. |
 | * Comparisons and their `busy` answers filled a phone's window for good, so no fact left. | A window of 1 byte, and seven peers. 1 `narrow` seed in 4,000. | The reserve for small transfers is at least 8 KiB. |
 
 The first took four faults on one disk, so the `disks` kind now draws little else.

@@ -42,7 +42,8 @@ impl Node {
     ) -> Result<()> {
         let (id, peer) = (journal.id, self.net.links.get(&link).map(|link| link.peer));
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
-        let yields = std::mem::take(&mut channel.passed_over) && !channel.deferred;
+        let yields =
+            std::mem::take(&mut channel.passed_over) && (channel.declined || !channel.deferred);
         (channel.declined, channel.paused, channel.deferred) =
             (false, channel.paused && yields, false);
         if let Some(claim) = claim

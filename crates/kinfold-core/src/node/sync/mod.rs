@@ -96,7 +96,7 @@ struct Channel {
     paused: bool,
     /// It was `Busy`, so what the peer offered is still to come.
     deferred: bool,
-    /// The peer's last pull found no room, so one that ended in `Full` must not go first again.
+    /// The peer's last pull found no room, so this node's must not go first again if it was in vain.
     passed_over: bool,
     /// Statements may have been missed, so compare again once the facts are in.
     incomplete: bool,
