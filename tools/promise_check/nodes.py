@@ -175,14 +175,15 @@ class Relay(Node):
         self.key = contact.split("@")[0]
         self.start()
 
-    def count_busy(self) -> None:
-        """Records how often it has answered `busy` since its start, if it is up."""
+    def read_metrics(self) -> None:
+        """Records them, if it is up."""
         connection = http.client.HTTPConnection("127.0.0.1", self._metrics_port, timeout=1)
         with closing(connection), suppress(OSError, http.client.HTTPException):
             connection.request("GET", "/metrics")
             text = connection.getresponse().read().decode()
-            for count in re.findall(r"^kinfold_busy_sent_total (\d+)", text, re.MULTILINE):
-                self.world.record.add("busy", node=self.name, count=int(count))
+            metrics = dict(re.findall(r"^kinfold_(\w+) (\d+)", text, re.MULTILINE))
+            count = int(metrics.get("busy_sent_total", 0))
+            self.world.record.add("busy", node=self.name, count=count, metrics=metrics)
 
 
 class Phone(Node):

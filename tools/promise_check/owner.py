@@ -121,9 +121,10 @@ class Owner:
         return True
 
     def is_held_by(self, guardian: Phone) -> bool:
+        """Receipts count too: without them a wiped device cannot show its last view again."""
         own = self.lead.insist("status")["own"]
         held = [one for one in guardian.insist("status")["held"] if one["owner"] == self.name]
-        return [(one["epoch"], one["facts"]) for one in held] == [(own["epoch"], own["facts"])]
+        return [_holdings(one) for one in held] == [_holdings(own)]
 
     def deal_against_a_rival(self) -> None:
         """Two yeses before a rival commit and one after it must not add up to three."""
@@ -315,6 +316,11 @@ class Owner:
 def wards(guardian: Phone) -> set[str]:
     held = guardian.insist("status")["held"]
     return {journal["owner"] for journal in held if journal["phase"] == "active"}
+
+
+def _holdings(journal: dict[str, Any]) -> list[Any]:
+    receipts = {member["name"]: member["receipted_facts"] for member in journal["members"]}
+    return [journal["epoch"], journal["facts"], journal["pending_facts"], receipts]
 
 
 def _soon(look: Callable[[], Any]) -> Any:

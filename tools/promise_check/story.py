@@ -80,6 +80,9 @@ class Story:
         self.faults.is_rotting = is_rotting
         self._storm(seconds)
         self._each(self._calm)
+        # Replicas must come to hold the same before any restart can help them to.
+        for guardian in self.pool:
+            self._wait_until_held(guardian)
         for guardian in self.pool:
             self._leave_only(guardian)
         self._disaster()
@@ -97,7 +100,7 @@ class Story:
         for _ in range(3 if faults.is_rotting else 1):
             crew.add(faults.harm_other, 0.5 if faults.is_rotting else 2.5)
         crew.add(faults.leave_two, 12)
-        crew.add(lambda draw: draw.choice(self.world.relays).count_busy(), 0.3)
+        crew.add(lambda draw: draw.choice(self.world.relays).read_metrics(), 0.3)
         if self.world.limits:
             self.world.record.add("narrow")
         time.sleep(seconds)
@@ -125,11 +128,17 @@ class Story:
         for device in owner.devices:
             owner.read_everything(device)
 
-    def _leave_only(self, guardian: Phone) -> None:
-        """Wiped devices must get everything from this one, so no other replica hides its damage."""
+    def _wait_until_held(self, guardian: Phone) -> list[Owner]:
+        start = self.world.record.now()
         owners = [owner for owner in self.owners if guardian.name in owner.members]
         for owner in owners:
             until(f"{guardian.name} holds all of {owner.name}", partial(owner.is_held_by, guardian))
+        self.world.record.add("held", node=guardian.name, start=start)
+        return owners
+
+    def _leave_only(self, guardian: Phone) -> None:
+        """Wiped devices must get everything from this one, so no other replica hides its damage."""
+        owners = self._wait_until_held(guardian)
         time.sleep(1)
         leads = [owner.lead for owner in owners]
         others = [phone for phone in self.world.phones if phone not in (guardian, *leads)]
@@ -143,6 +152,11 @@ class Story:
                     shutil.rmtree(node.home / "data")
             self.world.record.add("alone", node=guardian.name)
             self._each(lambda owner: owner.read_everything(owner.lead) if owner in owners else None)
+            # After a stall, these show how far each had come.
+            for phone in (guardian, *leads):
+                phone.call("status")
+            for relay in self.world.relays:
+                relay.read_metrics()
 
     def _disaster(self) -> None:
         """It strikes mid-save and mid-rotation, while the newest saves have the fewest holders."""
