@@ -23,9 +23,9 @@ mailboxes. Each member woke, checked it and synced its store. Only the owner's d
 The first row is `fleet bench`, three alternating runs of each commit on an idle 32-core machine. Its
 on-time share went from 98.7-99.0% to 98.9-99.2%.
 
-It is safe because a statement by someone else binds nobody here. Whatever does bind, a fact, a
+It is safe because a statement by someone else binds nobody here. Whatever does bind, an own fact, a
 commit, an own statement or a view, still forces the sync, and takes the hearsay with it. After a
-crash, peers send the rest again.
+crash, peers send the rest again. Facts in the middle of a pull [wait likewise](catch-up.md).
 
 ## What went wrong
 

@@ -59,7 +59,8 @@ freed pages hold deleted rows, which would come back.
 
 - Damage to an inner page of the table loses the rows below it, and damage to the first page or to
   the table's root loses them all. Peers refill them.
-- Salvage needs room for a second copy.
+- Salvage needs room for a second copy of the database. Large values stay in their own file, each
+  under a checksum in its row, and damage there costs that value.
 - A disk that reports a sync and then keeps a page's *older* contents is not noticed here. Nor is a
   copy of the two files taken at different moments while the store is open.
 - Freed pages are used again, but the file never shrinks.

@@ -37,7 +37,7 @@ an idle one waits for the disk. And it returned wrong rows for 561 of 1,000 flip
 Two engines were not worth a quarter of a relay's commit time.
 
 The rollback journals write new pages once, not twice, so they win at bulk. But they double the
-commit, which every save waits for on four phones.
+commit, which every save waits for on four phones. Large values now [bypass the log](catch-up.md) instead.
 
 ## Wrong guesses
 
