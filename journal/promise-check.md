@@ -6,8 +6,11 @@ actor reports. So this check was written from the manual, and sees only what a u
 
 ```sh
 cargo build --release -p kinfold-cli
-python3 -m tools.promise_check --seed 1 --seconds 60    # 2 to 3 minutes, about 2 GB in $TMPDIR
-python3 tools/odd_scripts.py --seeds 1 200              # add --real for `fleet run`
+python3 -m tools.promise_check --seed 1                       # 3 to 4 minutes, up to 4 GB in $TMPDIR
+python3 -m tools.promise_check --seed 2 --narrow              # overload
+python3 -m tools.promise_check --seed 3 --rot                 # some 270 damaged folders
+python3 -m tools.promise_check --seed 4 --upgrade-from OLD    # OLD is the program built at c41de0f
+python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `fleet run`
 ```
 
 ## What is promised, and what would refute it
@@ -18,24 +21,38 @@ python3 tools/odd_scripts.py --seeds 1 200              # add --real for `fleet 
 | One state, never backward | A settled list that lacks what that phone had shown or reported, unless a later write may have replaced it. A replaced value that returns. Bytes that nobody saved. A falling epoch. Devices that still differ once it is calm. |
 | One commit for each prior state | Two proposals on one prior state in any phones' chains. Two operations done on one. One both done and refused. |
 | Recovery is whole or refused | A recovered phone's first or last list lacks an acknowledged save. A read before it is done. Two winners from one link. A phone with two yeses that holds one fact. |
-| Bounded memory | A peak of over 64 MiB in a phone, or 256 MiB in a relay. |
-| Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, or a failed guardian that its owner still counts on. |
+| A yes fits one proposal | A request that counts more yeses than guardians typed its code. A deal done on two yeses from before a rival commit and one from after. |
+| Many keys read back whole | In a list or export of imported keys: a wrong byte, size or order, fewer keys than before, or a gap in an acknowledged batch. |
+| Bounded memory, and `busy` loses nothing | A peak of over 64 MiB in a phone, or 256 MiB in a relay. Any other row, under `--narrow`. |
+| Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, or a guardian that has been failed for 40 s with no `trouble` in its owner's `status`. |
 
 ## Method
 
 Two relays, six guardians and three owners with two devices each run as `kinfold relay` and
 `kinfold serve`. Each phone reaches each relay through a wire of its own, which can swallow bytes.
 Twelve threads put, delete, list and get through the client, and one call in ten comes from a
-removed device or an unfinished recovery. Each owner meanwhile races rotations, swaps devices and
-guardians, and is recovered while its old devices go on saving. Every recovery has two rivals, and
-a third phone with only two yeses.
+removed device or an unfinished recovery. Values have up to 9 MiB, and gather round 32 and 64 KiB,
+where their path changes. Each owner also imports 3,600 keys, races rotations, swaps devices and
+guardians, deals, compacts, and is recovered while its old devices go on saving. Every recovery has
+two rivals, and a third phone with only two yeses.
 
 Any node may be killed, paused or cut off at any time. At most two guardians at once, and any
-device or relay, are wiped, bit-flipped or put back from a backup of the data folder or the home.
+device or relay, are wiped or put back from a backup of the data folder or the home, or have any of
+their files bit-flipped, cut short or deleted. One backup of each guardian is from before its first seat.
+
+Once it is calm, every device reads every value. Then each guardian in turn is left alone with its
+friends' wiped devices and wiped relays, and the devices must read everything again. Without that,
+four good replicas hide whatever the fifth has lost.
 
 The disaster comes mid-save and mid-rotation, with two other guardians cut off so that the newest
 saves have as few holders as possible. It destroys every device and two guardians, and wipes both
 relays. The owners then recover, and read back every value.
+
+| Option | Changes |
+| --- | --- |
+| `--narrow` | Twice the clients, and on every node 2 transfers, a window of 128 KiB and 2 cached journals. It fails unless a relay answered `busy`. |
+| `--rot` | Every harm to a disk is a damaged file, and they come about ten times as often. |
+| `--upgrade-from` | The first 20 s run on the old program. Every node is then killed amid saves and changes, and started on the new one. The old backups stay in use. |
 
 `odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
 5 up to 5 of 9, clocks 30 years out, and 0 to 3 relays. After `check_history.py` it asks what that
@@ -43,72 +60,54 @@ does not: has everything ended that can? There were also 70 scripts made by hand
 
 ## Can it fail?
 
-- A run that passes then has eight lies told in its own record, and fails unless each is caught.
+- A run that passes then has ten lies told in its own record, and fails unless each is caught.
 - A build that acknowledges at two guardians gave 85 violations of the first promise in 30 s. Its
   two final recoveries also never ended, which was not looked into.
+- Version 0.1.0 fails it on both of the faults that it is known to have: three owners counted on a
+  guardian that had been put back, and no deal was asked for again after a rival commit (seed 108).
 
 ## Runs
 
-On one 32-core Linux VM, shared and often at a load of 100 to 700. Faults last 60 s, with three
-identities, unless noted. Memory is the largest phone's and relay's peak.
+On one 32-core Linux VM, shared and at a load of 20 to 60. Faults last 60 s, with three
+identities. Memory is the largest phone's and relay's peak.
 
-| Build | Seed | Calls | Acknowledged | Commits | Recoveries | MiB | Findings |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| a825a8e | 1, 40 s | 5,468 | 950 | 39 | 9 | 23, 82 | 7 (no violation) |
-| a825a8e | 2, 40 s | 4,234 | 891 | 38 | 6 | 26, 90 | 1 |
-| a825a8e | 3 | 5,608 | 1,257 | 66 | 5 | 24, 93 | 1 |
-| a825a8e | 4 | 4,517 | 868 | 40 | 6 | 23, 72 | |
-| a825a8e | 5 | 6,514 | 1,350 | 49 | 8 | 24, 89 | 7 (no violation) |
-| 0301665 | 6, a 100 MiB value | stopped at the stall | | | | | 9 |
-| 0301665 | 7, 150 s | stopped at the stall | | | | | 10 |
-| 0301665 | 8, two identities | 4,681 | 745 | 40 | 7 | 26, 74 | |
-| 4faf5ec | 2 | 10,649 | 2,506 | 76 | 12 | 26, 95 | |
-| 4faf5ec | 3 | 23,735 | 5,343 | 215 | 21 | 26, 100 | 10, 12 |
-| 4faf5ec | 6, a 100 MiB value | stopped at the stall | | | | | 10, 11 |
-| 4faf5ec | 9 | 10,833 | 2,332 | 79 | 13 | 26, 100 | |
-| cfbc93c | 10 | 9,565 | 2,299 | 76 | 10 | 25, 96 | |
-| cfbc93c | 11 | stopped at the stall | | | | | 10, 13 |
-| cfbc93c | 12, a 100 MiB value | 11,004 | 2,400 | 86 | 9 | 39, 94 | 10, 12 |
-| cfbc93c | 13 | 11,739 | 2,676 | 102 | 12 | 25, 94 | 10 |
-| 82b1850 | 1 | 9,643 | 2,236 | 70 | 13 | 26, 96 | 10 |
-| 82b1850 | 14 | 8,455 | 1,996 | 71 | 8 | 26, 95 | |
-| 82b1850 | 15 | 13,963 | 3,400 | 120 | 14 | 27, 96 | 10 |
-| 82b1850 | 16 | 13,869 | 3,215 | 119 | 13 | 27, 100 | 10 |
-| a58fc2f | 1 | 9,356 | 2,195 | 72 | 13 | 26, 94 | |
-| a58fc2f | 2 | 10,421 | 2,451 | 67 | 12 | 26, 94 | |
-| a58fc2f | 3 | 9,556 | 2,449 | 88 | 7 | 26, 95 | |
-| a58fc2f | 4 | 9,837 | 2,243 | 71 | 9 | 26, 96 | |
-| a58fc2f | 21 | 10,268 | 2,580 | 78 | 10 | 26, 97 | |
-| a58fc2f | 22 | 10,604 | 2,733 | 77 | 8 | 28, 97 | |
-| a58fc2f | 23 | 10,080 | 2,333 | 77 | 13 | 27, 94 | |
-| a58fc2f | 24 | 9,526 | 2,132 | 73 | 11 | 26, 96 | |
-| a58fc2f | 25 | 9,504 | 2,298 | 71 | 9 | 27, 98 | |
-| a58fc2f | 26 | 9,806 | 1,962 | 62 | 13 | 27, 94 | 14 |
-| a58fc2f | 27 | 12,282 | 3,059 | 109 | 9 | 26, 98 | 14 |
-| a58fc2f | 28 | 9,426 | 2,071 | 78 | 12 | 26, 99 | |
-| e5edf1b | 1 | 9,927 | 2,376 | 79 | 13 | 27, 95 | |
-| e5edf1b | 2 | 12,029 | 2,877 | 78 | 14 | 27, 95 | |
-| e5edf1b | 3 | 10,853 | 2,948 | 93 | 6 | 26, 97 | |
-| e5edf1b | 4 | 10,893 | 2,378 | 84 | 9 | 26, 94 | The check was wrong (see below) |
-| e5edf1b | 29 | 12,818 | 3,283 | 90 | 12 | 27, 98 | |
-| e5edf1b | 30 | 12,876 | 2,867 | 95 | 8 | 26, 99 | 14, and one owner not restored |
-| e5edf1b | 31 | 10,904 | 2,752 | 87 | 9 | 26, 95 | |
-| e5edf1b | 32 | 11,867 | 2,986 | 83 | 8 | 27, 96 | |
-| e5edf1b | 1, corrected check | 13,796 | 3,334 | 96 | 16 | 26, 96 | |
-| e5edf1b | 2, corrected check | 12,302 | 3,117 | 76 | 13 | 27, 97 | |
-| e5edf1b | 3, corrected check | 13,761 | 3,701 | 109 | 8 | 27, 97 | |
-| e5edf1b | 4, corrected check | 11,826 | 3,113 | 87 | 9 | 26, 98 | |
+| Build | Seed | Calls | Acknowledged | Commits | Recoveries | Harmed disks | MiB | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c27d009 | 101 | 18,129 | 3,634 | 92 | 9 | 34 | 32, 101 | Passed |
+| c27d009 | 102, `--upgrade-from` | 25,299 | 4,497 | 120 | 15 | 32 | 35, 101 | Failed: the check was wrong |
+| c27d009 | 103, `--narrow` | 22,489 | 4,136 | 69 | 12 | 31 | 40, 95 | Passed |
+| 9cf248e | 104 | 25,287 | 3,581 | 89 | 10 | 33 | 35, 32 | Passed |
+| 9cf248e | 105, `--upgrade-from` | 36,801 | 4,839 | 133 | 14 | 31 | 36, 94 | Passed |
+| 9cf248e | 106, `--rot` | 18,755 | 2,347 | 65 | 9 | 270 | 30, 33 | Passed |
+| 9cf248e | 107, `--narrow` | 30,570 | 4,430 | 78 | 7 | 31 | 37, 33 | Passed |
+| 922e4c8 | 109, `--upgrade-from` | 30,184 | 4,122 | 99 | 14 | 30 | 39, 90 | Passed |
+| 922e4c8 | 110, `--rot` | 25,862 | 3,516 | 82 | 11 | 271 | 30, 36 | Passed |
+| 922e4c8 | 111, `--narrow` | 38,326 | 5,424 | 75 | 9 | 33 | 33, 35 | Passed |
+| 922e4c8 | 112 | 25,365 | 3,826 | 79 | 14 | 33 | 35, 35 | Passed |
+| 922e4c8 | 113 | 29,573 | 4,364 | 95 | 9 | 32 | 32, 35 | Passed |
+| 922e4c8 | 114 | 21,352 | 3,144 | 72 | 6 | 32 | 31, 31 | Passed |
+| 91ff538 | 115, `--narrow` | 33,391 | 4,561 | 83 | 14 | 29 | 37, 32 | Failed: finding 15, and the check was wrong |
+| 91ff538 | 116, `--upgrade-from` | 33,830 | 4,453 | 124 | 15 | 28 | 39, 94 | Passed |
+| 91ff538 | 117, `--rot` | 22,945 | 3,232 | 78 | 8 | 262 | 30, 37 | Passed |
+| b4172a5 | 115, `--narrow` | 37,047 | 5,414 | 73 | 12 | 32 | 47, 32 | Passed |
+| b4172a5 | 119 | 26,536 | 3,950 | 78 | 12 | 40 | 41, 28 | Passed |
+| b4172a5 | 120, `--narrow` | 25,443 | 3,449 | 73 | 8 | 31 | 38, 26 | Passed |
+| b4172a5 | 121, `--narrow`, 45 s | 21,657 | 2,996 | 77 | 5 | 27 | 43, 26 | Passed |
 
-After the fixes for findings 9 to 13, 10 of 12 runs passed on a58fc2f and 10 of 12 on e5edf1b, at a
-load of 35 to 50. Three of the four failures are finding 14, and one was the check's own.
+Guardians were not yet left alone in seeds 101 to 103. A relay's peak under `--upgrade-from` includes
+the old program's.
+
+Before 0.1.0, a smaller check made 48 runs on seven builds, and found the faults below. After the fixes
+for findings 9 to 13, 24 of 28 passed. Three of the failures were finding 14, and one the check's own.
 
 Fleet scripts: 2,100 random ones in `sim` and 12 in `run`. Five left the orphans of finding 8, and
 the rest were clean. The well-formed hand-made ones ran in both, with 2 relays and with none, and got the same
-answers in both. Seeds 1 to 200 were clean again in `sim` on a58fc2f, and 1 to 400 on e5edf1b.
+answers in both. Seeds 1 to 200 were clean again in `sim` on a58fc2f, 1 to 400 on e5edf1b, and
+401 to 700 on 922e4c8.
 
 ## Findings
 
-No acknowledged value was lost, no view went backward and no prior state had two commits. What
+All but the last are from before 0.2.0. No acknowledged value was lost, no view went backward and no prior state had two commits. What
 broke was what owners are told, and what they wait for. Once that cost an identity, whose owner had
 three failed guardians and knew of two (finding 14).
 
@@ -128,6 +127,7 @@ three failed guardians and knew of two (finding 14).
 | 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Fixed, and confirmed by `tests/cli/damage.rs`, which flips a bit in each page in turn. It also found that `sync` and an online `Phone::open` failed in the same way. All three now carry on through the repair. |
 | 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Fixed: the steps that always stalled now finish. |
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
+| 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Seen once, and the cause is not known. Nothing was lost. The calm now fails if replicas still differ after 120 s. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -145,8 +145,16 @@ nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the
   a phone whose recovery was refused for an early one, so such phones are not added later.
 - At first a guardian that said `removed` counted as healed. That hid finding 10 and let three
   guardians fail at once, and the stall that followed is what showed it.
-- It can still count a guardian as healed if it was seated a moment ago, since it goes by the roster
-  that the owner last read. That is how seed 30 came to have three failed guardians.
+- It then went by the roster that the owner last read, so a guardian that was being seated counted as
+  healed. That is how seed 30 came to have three failed guardians. Now a guardian counts from its
+  invitation on, and its whole half of the pool must be well before the next harm.
+- The check of yeses failed the first upgrade (seed 102), on "5 of 0". A change that is open at the
+  upgrade gets a new code, and the five had approved that very proposal under its old one. The check
+  now carries them over to that one code.
+- It left a guardian alone once that had every fact. In seed 115 the guardian still lacked receipts
+  (finding 15), so the wiped device could not show its last view again, and rightly said `busy` for
+  120 s. The first guess was a livelock between transfers, and 77 repeats of the step on the same homes all
+  took under 4 s. The check now waits for equal receipts too. The second run of 115 is with that.
 - In the calm, an owner looked for lost seats only once. In seed 4 on e5edf1b a device was put back
   0.4 s before that look, and the check then waited for values from a phone that rightly asked for
   a new seat. Since 5b0ede3 the owner looks again, but only if a device's vault really was put back.
@@ -154,12 +162,9 @@ nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the
 
 ## Not covered
 
-A power loss, since `kill -9` keeps what the kernel has. Lying peers, compaction, full disks and
-waiting periods. Phones that dial each other, except in fleet scripts. Memory is checked against a
+A power loss, since `kill -9` keeps what the kernel has: `tools/power_cuts.py` does that. Lying peers,
+full disks, and all that takes days: waiting periods, silence and a compaction's release. Damage to a
+guardian that never scrubs. Phones that sleep or dial each other, except in fleet scripts. Under
+`--narrow` it is the limits that answer `busy`, and not a slow machine. Memory is checked against a
 fixed bound for minutes, which shows no slow growth. A seed fixes the draws but not the timing, so
 a failed run keeps its folder, and `--record FILE` checks it again.
-
-## After the last fix
-
-At `5c19c85`, seeds 1 to 4 ran once each for 60 s, and all passed: 36,805 calls, 8,497 acknowledged
-saves, 286 commits and 37 recoveries. Finding 14 was still open; these four did not meet it.
