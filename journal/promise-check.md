@@ -97,7 +97,7 @@ identities. Memory is the largest phone's and relay's peak.
 Guardians were not yet left alone in seeds 101 to 103. A relay's peak under `--upgrade-from` includes
 the old program's.
 
-Before 0.1.0, a smaller check made 48 runs on seven builds, and found the faults below. After the fixes
+Before 0.1.0, a smaller check made 48 runs on eight builds, and found the faults below. After the fixes
 for findings 9 to 13, 24 of 28 passed. Three of the failures were finding 14, and one the check's own.
 
 Fleet scripts: 2,100 random ones in `sim` and 12 in `run`. Five left the orphans of finding 8, and
