@@ -52,6 +52,19 @@ each a routed wake of 45 links. That was estimated at 300 s for a full host, and
 relays. Now a band's devices and guardians are online together, and one turn ends everything: 4,050
 identities with 455,000 open facts drained in under 5 s.
 
+## No relays
+
+A host's phones share one port, and their seats name it. `cohort.toml` on 9 hosts of one machine, with
+wakes of 0.8 s, which is the true share of a day:
+
+| | 3 relays | None |
+| --- | --- | --- |
+| On time, of 14,200 | 99.44% | 0.18% |
+| CPU for each fact saved | 3.4 ms | 4.3 ms, though few were delivered |
+| Sent in the drain that followed | 63 MB | 1,028 MB |
+
+Both audits were clean. A storm cannot run with no relays, since its backlog would have nowhere to wait.
+
 ## What a thousand machines would have broken
 
 Found by reading, and tried with 50 and 300 processes on one machine:

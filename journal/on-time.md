@@ -71,16 +71,28 @@ with `--slack 0.1`, on a shared 32-core machine whose load average was above 50.
 All 23 late saves with relays needed a contact of under half a second, and 21 of them under 0.1 s.
 The share without relays is flattered by the short gaps, in which phones meet 12 times as often.
 
-At the true 20 minutes a day, 6 wall minutes gave under 100 due saves, too few to show 99%. Three runs
-of 29 minutes followed, with 300 identities, real relays and wakes of 10 wall seconds. They ran
-together, on a build from before `e63336b`, at a load average of 50 to 250.
+At the true 20 minutes a day, 6 wall minutes gave under 100 due saves, too few to show 99%. So each of
+these runs of `scenarios/day.toml` lasts 29 minutes, with `--hosts 4` and wakes of 10 wall seconds. The
+five of a row ran together, on a machine whose load average went from 5 to over 250.
 
-| | 1 wake | 4 wakes | 20 wakes |
-| --- | --- | --- | --- |
-| `--speed`, `--slack` | 120, 12 | 30, 3 | 6, 0.6 |
-| `days`, `quiet_days` | 1, 1.4 | 0.25, 0.35 | 0.05, 0.07 |
-| Saves due | 14,359 | 3,545 | 206 |
-| On time | 99.89% | 99.80% | 100% |
+| | 1 wake | 4 wakes | 20 wakes | 4, a relay dies | 4, no relays |
+| --- | --- | --- | --- | --- | --- |
+| `identities` | 300 | 300 | 2,000 | 300 | 300 |
+| `--speed`, `--slack` | 120, 12 | 30, 3 | 6, 0.6 | 30, 3 | 30, 3 |
+| `days`, `quiet_days` | 1, 1.4 | 0.25, 0.35 | 0.06, 0.06 | 0.25, 0.35 | 0.25, 0.35 |
+| Saves due | 14,431 | 3,575 | 4,865 | 3,575 | 3,575 |
+| On time, `bd0e5f1` | 99.91% | 99.97% | 100% | 99.94% | 0.50% |
+| **On time, `ea221de`** | 99.97% | 99.97% | 100% | 100% | 0.50% |
+| Identities that change guardians, `ea221de` | 100% of 1,037 | 100% of 16 | 100% of 13 | 100% of 16 | 0 of 16 |
+
+The relay dies at `down_day = 0.125`. On `ea221de`, each of the 6 late saves with relays needed a contact
+of under 0.1 wall seconds. Three of the earlier row's were traced to a save that took 0.16 to 0.7 s
+while the machine was busy, and so ended after its window. Most operations had not finished when these
+runs ended, so they say little about operations. A first run at 20 wakes, with 300 identities, had only
+206 saves due.
+
+The simulator's table above came out the same on `ea221de`, except that 99.92% were on time by their
+slowest set's floor at 20 wakes.
 
 ## What the runner got wrong
 
