@@ -101,7 +101,10 @@ def main() -> int:
         cuts = cut_at_random(machines, scenario["phase"][0]["seconds"], random.Random(options.seed))
         failed = [machine.process.wait(PATIENCE_S) for machine in machines]
 
-    report = subprocess.run([options.binary, "fleet", "report", folder / "out"], check=False)
+    report = subprocess.run(
+        [options.binary, "fleet", "report", folder / "out", "--html", folder / "report.html"],
+        check=False,
+    )
     print(f"power_cuts={cuts}")
     return int(any(failed) or report.returncode != 0)
 
