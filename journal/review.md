@@ -123,3 +123,27 @@ power loss during the next start. After the fixes, 600 seeds pass: 92,995 folder
 Left: a bad sector anywhere in `store-recent` drops all its records, which the vault notices. A
 `store-bulk` of the right length from another time is noticed only when a value is read. The tool takes
 sectors to be written whole, as SQLite's settings here do, and does not model the vault or a sync that fails.
+
+## Were the last checks loosened?
+
+A third reader went through the tests and checkers that changed late in 0.2.0.
+
+| Change | Verdict |
+| --- | --- |
+| `words` counts a guardian's own closing before it has been sent | **Looser for every seed, though only the smallest windows need it. Narrowed** to `narrow` seeds. |
+| The simulator's set-up stops waiting for silence after 600 s | **Looser for every seed, and for `fleet sim`. Narrowed** to lowered link or channel limits. |
+| Ground truth is also read from rotten, resigned and lying phones | As strict. It reads the synced disk more often, and adds only facts that were there. |
+| A `done` on a device put back at block level is no removal | Looser, but right: the phone reuses the operation's number. Only calls that a harm overtook are excused. |
+| A relay's bytes are not counted while it is down | As strict. They are counted when it is up again. |
+| `liars` seeds allow 17/8 of the bytes of facts, and a larger last statement | Only in that new kind, and no more than [limits.md](../docs/limits.md#disk) allows. |
+| Holders open once before their first backup | Drops a copy from before the phone had a key. That is a lost phone, which `lose` covers. |
+| `tests/cli/damage.rs` has a new set-up | Stricter. It now fails unless some page is first read on going online. |
+| The half-moved log is set up with 64 rows of 16 KiB | As strict. `strace` shows the write to the database failing in all 8 rounds, as intended. |
+| `tests/node/disks.rs` compares facts and commits | As strict for a phone. A relay's bytes may differ by 2,000, with values of 81,000. |
+| The oracle in `merge.rs` leaves out heads of removed devices | Follows R3, and is still exact. |
+| The promise check carries yeses over an upgrade | Looser, once for each request that was open then. It knows a request by its asker and subject, so it would not see that one being dealt again. Kept. |
+| It waits for equal receipts before leaving a guardian alone | Stricter in the calm. A device whose only peer lacks receipts is no longer tried. |
+| It takes recovery links from a quorum | As strict: three must answer, in place of one that may have failed. |
+
+With the two narrowed, 1,500 `honest` seeds pass, 2,000 `narrow`, and 400 each of `liars` and `disks`.
+The planted `skip-take-over`, `receipt-before-fsync` and `acknowledge-at-two` are still caught.

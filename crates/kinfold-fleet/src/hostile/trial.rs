@@ -101,7 +101,7 @@ impl<'a> Trial<'a> {
             forward: Forward::default(),
             one_commit: OneCommit::default(),
             recovery: Recovery::default(),
-            words: Words::default(),
+            words: Words::new(kind == Kind::Narrow),
             recovered: BTreeMap::new(),
             lines: 0,
             steps: 0,

@@ -96,6 +96,11 @@ impl<W: Weather> World<W> {
             }
         }
         members.iter().for_each(|member| self.set_online(*member, true));
+        let is_below = |limits: &Limits, roomy: Limits| {
+            limits.links_max < roomy.links_max || limits.channels_max < roomy.channels_max
+        };
+        let takes_turns = is_below(&self.settings.phone.limits, Limits::phone())
+            || is_below(&self.settings.relay_limits, Limits::relay());
         let mut waiting = members.clone();
         for second in 1.. {
             while self.step_before(second * SECOND_US).is_some() {}
@@ -104,10 +109,11 @@ impl<W: Weather> World<W> {
                     bail!("in set-up, {}: {why}", self.name(host));
                 }
             }
+            let may_chatter = takes_turns && second > SET_UP_IDLE_S;
             waiting.retain(|member| {
                 let actor = self.hosts[*member].actor.clone();
                 self.call(*member, |node| {
-                    Ok((node.is_idle() || second > SET_UP_IDLE_S) && actor.is_ready(node)?)
+                    Ok((node.is_idle() || may_chatter) && actor.is_ready(node)?)
                 }) != Some(Ok(true))
             });
             match waiting.first() {

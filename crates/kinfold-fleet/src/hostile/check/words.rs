@@ -15,9 +15,15 @@ pub(in crate::hostile) struct Words {
     honest: BTreeMap<SeatKey, BTreeMap<u64, Said>>,
     /// A liar's closings, by version. Nothing is required of them, but a take-over may use one.
     lies: BTreeMap<u64, Said>,
+    /// Whether windows are so small that a guardian's closings may leave out of order.
+    is_narrow: bool,
 }
 
 impl Words {
+    pub(in crate::hostile) fn new(is_narrow: bool) -> Self {
+        Self { is_narrow, ..Self::default() }
+    }
+
     /// Whether nobody has sent `said` before. If so, its sender is its author.
     pub(in crate::hostile) fn is_new(&self, said: &Said) -> bool {
         self.honest.get(&said.author).and_then(|all| all.get(&said.version)) != Some(said)
@@ -49,7 +55,8 @@ impl Words {
                 let mut whole: BTreeSet<_> = whole.map(|closing| closing.author).collect();
                 // Its own closing of that epoch may still be in a queue, if it had a seat then.
                 let mut own = self.honest.get(&said.author).into_iter().flat_map(BTreeMap::values);
-                whole.extend(own.any(|earlier| earlier.epoch <= before).then_some(said.author));
+                let may_be_queued = self.is_narrow && own.any(|earlier| earlier.epoch <= before);
+                whole.extend(may_be_queued.then_some(said.author));
                 ensure!(
                     whole.len() >= threshold,
                     "promise 1: it closes an epoch that it has not taken over"
