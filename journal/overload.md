@@ -2,6 +2,7 @@
 
 **Decision:** a node admits a transfer by how long its work has been waiting, serves one link to the
 end of its window, lets small transfers pass, and books a time for each peer that it turns away.
+A gateway also lets whole phones in only as fast as the relays answer.
 
 ## The problem
 
@@ -20,7 +21,7 @@ to a relay, on a fast link. There, with default limits, no peer was ever answere
 | 100 Mbit/s each | 600 | The links ran full, with almost nothing sent twice. |
 | 100 Mbit/s each | 1,600 | **706 bytes for each fact where 430 do**, and 168 s where 101 would do. |
 
-So the first guess, that relays lacked CPU, was wrong. A relay admitted 16,384 transfers and gave each
+So relays did not lack CPU there. (On real machines they did: see [below](#when-packets-are-the-limit).) A relay admitted 16,384 transfers and gave each
 link one frame of 128 KiB in turn. A phone gives a pull 10 s. Once *links × frame / bandwidth* passed
 that, every phone moved to its other mailbox, joined the end of that line, and was sent the same facts
 by both. Those answered `busy` came back every second, each time with a full comparison.
@@ -69,6 +70,49 @@ journal is in, so no save waits for a phone to finish.
 - Kept offers went stale. A slow pull was given up, the other mailbox said `busy`, and then the first
   one's facts came after all: 305 of 1,600 guardians held everything and never said so. After the first
   fix 1 still did, whose `busy` had come just *after* the late facts. No simulator had noticed either.
+
+## When packets are the limit
+
+**That cure failed on real machines.** On 100 of one core, 10,350 guardians returned to 10 relays within
+10 s, five times the best pace of 20 a second for each relay. It should have taken about 55 s. After
+300 s only 272 had caught up, with about 87% of the facts delivered: about 15% of the best throughput.
+Nothing was lost, and memory stayed flat.
+
+The relays' machines were at 100%, a quarter of it the relay and the rest a network tunnel that costs
+about 100 µs a packet. Each guardian took about 1,700 packets each way, against 150 in a calm storm, and
+there were 2.5 million `busy` answers. Frames waited 5 to 10 s for the node, so pulls timed out and
+moved. All five guardians of a journal were online throughout, so each receipt was pushed to the others
+and set off comparisons. Pacing *transfers* does not help when talk about them is the load.
+
+To repeat it on one machine, `overload.toml` ran with 8 hosts and 10 relays. For the storm the relays
+shared one core, and a preloaded library made each of their socket writes burn CPU. The best time is from
+the same guardians spread over 55 s or 110 s, which also fills the core. One run each, on a busy machine.
+
+| Until 1,600 guardians have caught up | No added cost | 200 µs a write | 600 µs a write |
+| --- | --- | --- | --- |
+| Best | Not measured | about 59 s | about 128 s |
+| All in 3 s, without the gate | 34 s | 92 s | **835 of them after 300 s** |
+| First gate | 21 s | 93 s | Not measured |
+| The gate as it is | 20 s | 87 s | 182 s |
+| The median guardian, without and with it | 30 s, 8 s | 84 s, 48 s | 300 s, 93 s |
+
+So the collapse is gone there, but 66 to 70% of the best misses the aim of 80%. Once the first 25 s are over,
+in which every phone shakes hands, the rate is 75 to 80%. Spread over 13 s, which is ten times the best pace,
+the last column took 194 s, or 66%. The loss was not traced:
+waiting phones dial again every 50 s, and a phone's second gateway lets it in after the first.
+On a minute of `cohort.toml` with 10 relays, 769 of 773 saves were on time both with and without the gate.
+**It has not run on many machines.**
+
+| Option | Verdict |
+| --- | --- |
+| Each relay turns new links away with a booked time | Not built. A guardian needs nearly every relay, so it would stay online, half served, until the last. Each refusal costs a handshake, and booking needs a rate. |
+| Go by the wait in the node's own queue | Not built. The delay may be in a tunnel or a socket, or at the relays behind the gateway. |
+| Time a phone's own first answers | Not built. One slow phone could then close the gate on all. |
+| First gate: a waiting connection is not read, and rounds are 100 ms | It had to be pinged every 3 s, and a phone's two gateways let it in at different times. |
+| **A waiting connection is silent, and comes in when its phone speaks** | A phone that one gateway has served sends receipts by the other, so the two need not agree. |
+
+Left open: in the overloaded runs a few guardians said that they had caught up with facts missing, 9 and
+3 without the gate and 1 or 2 with it. The cause was not found.
 
 ## One mailbox at a time
 

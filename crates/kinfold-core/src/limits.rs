@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// The largest frame. A peer that sends more is disconnected.
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
+/// The longest that a busy gateway keeps a new connection waiting, once it has said so.
+pub const HELD_MS_MAX: u64 = 50_000;
 /// A frame takes no further messages once it is this large.
 pub const FRAME_BYTES_FULL: usize = 128 << 10;
 /// The largest statement, commit or run of facts.

@@ -341,6 +341,10 @@ impl World {
         }
     }
 
+    pub fn newest_link(&self) -> LinkId {
+        LinkId(self.serial)
+    }
+
     pub fn counters(&self, index: usize) -> Counters {
         self.peers[index].node.as_ref().unwrap().counters()
     }

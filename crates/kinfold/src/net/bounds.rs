@@ -21,6 +21,17 @@ pub const UNUSED: Duration = Duration::from_secs(10);
 /// The longest that a gateway holds a first answer back, so that it leaves with the others.
 pub const LINGER: Duration = Duration::from_millis(20);
 
+/// The shortest round of a gateway's gate.
+pub const ROUND: Duration = Duration::from_millis(200);
+/// How many phones its first round may let in.
+pub const ROUND_PHONES_FIRST: usize = 16;
+/// How many other relays each round asks for an echo.
+pub const ECHO_TRUNKS: usize = 2;
+/// Relays are behind if echoes take longer than this.
+pub const ECHO_SLOW: Duration = Duration::from_millis(500);
+/// A round waits no longer for them.
+pub const ECHO_LOST: Duration = Duration::from_secs(3);
+
 /// Connections of one listener that are not yet authenticated, up to 70 KiB each. At it, further
 /// ones wait in the kernel's backlog.
 pub const HANDSHAKES_MAX: usize = 256;

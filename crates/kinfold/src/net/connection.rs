@@ -152,11 +152,14 @@ impl Connection {
     /// Takes no more links, and returns those of the node without telling it.
     pub fn abandon(&self) -> Vec<LinkId> {
         let mut state = self.state.lock();
+        let links = state.node_links();
         state.closed = true;
-        let links = std::mem::take(&mut state.routes).into_values();
+        state.routes.clear();
         links
-            .filter_map(|route| if let Route::Node(link) = route { Some(link) } else { None })
-            .collect()
+    }
+
+    pub fn node_links(&self) -> Vec<LinkId> {
+        self.state.lock().node_links()
     }
 
     /// Whether the peer has left so much unread that it may not ask for more answers. Frames alone
@@ -258,6 +261,11 @@ impl Drop for Guard {
 }
 
 impl State {
+    fn node_links(&self) -> Vec<LinkId> {
+        let link = |route: &Route| if let Route::Node(link) = route { Some(*link) } else { None };
+        self.routes.values().filter_map(link).collect()
+    }
+
     /// Whether `more` bytes would take this connection past its share of `bytes_max`.
     fn exceeds(&self, host: &Host, bytes_max: usize, more: usize) -> bool {
         let bytes = self.queued_bytes + more;

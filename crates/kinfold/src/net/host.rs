@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::bounds::{Bounds, DIAL, ITEM_BYTES};
 use super::connection::End;
 use super::directory::Directory;
+use super::gate::Gate;
 use super::tls::{self, Credentials, Socket};
 use super::traffic::Meter;
 use super::trunks::Trunks;
@@ -50,6 +51,10 @@ pub enum Arrival {
     Unroutable(LinkId),
     /// These links are down because their gateway failed, through no fault of their relays.
     GatewayLost(Vec<LinkId>),
+    /// These links wait for their turn at their gateway.
+    Held(Vec<LinkId>),
+    /// To be called when the node has got this far.
+    Echo(Box<dyn FnOnce() + Send>),
     /// A relay list, not yet checked.
     List(Box<RelayList>),
 }
@@ -73,6 +78,7 @@ pub struct Host {
     pub meter: Arc<Meter>,
     /// On a relay.
     pub trunks: Option<Trunks>,
+    pub gate: Gate,
     /// A permit for each accepted connection.
     pub connections: Arc<Semaphore>,
     /// A permit for each byte of large frames that are still arriving.
@@ -100,6 +106,7 @@ impl Host {
             directory: settings.directory.clone(),
             meter: settings.meter.clone(),
             trunks: (settings.role == Role::Relay).then(Trunks::default),
+            gate: Gate::new(),
             connections: Arc::new(Semaphore::new(bounds.connections_max)),
             arriving: Semaphore::new(bounds.arriving_bytes_max),
             outbound_bytes: AtomicUsize::new(0),

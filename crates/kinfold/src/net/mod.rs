@@ -12,6 +12,7 @@ mod bounds;
 mod connection;
 mod dialer;
 mod directory;
+mod gate;
 mod host;
 mod listener;
 mod liveness;

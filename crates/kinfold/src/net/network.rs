@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::Listener;
 use super::connection::{Connection, End};
 use super::dialer::{Dialer, Routing};
+use super::gate::Gate;
 use super::host::{Arrival, Delivery, Host, Role, Settings};
 use super::record::Kind;
 use super::tls::Credentials;
@@ -49,7 +50,10 @@ impl Network {
         }
         let routing = match settings.role {
             Role::Phone(routing) => routing,
-            Role::Relay => Routing::EachRelay,
+            Role::Relay => {
+                host.spawn(Gate::run(host.clone()));
+                Routing::EachRelay
+            }
         };
         Self {
             dialer: Dialer::new(host.clone(), routing),
@@ -98,6 +102,8 @@ impl Network {
                     }
                 }
             }
+            Arrival::Held(links) => links.into_iter().for_each(|link| node.link_held(link)),
+            Arrival::Echo(answer) => answer(),
             Arrival::Frame(..) | Arrival::List(_) => {}
         }
         Ok(())

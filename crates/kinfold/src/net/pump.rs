@@ -17,7 +17,7 @@ use super::bounds::{FRAME_BYTES_PER_S_MIN, LINGER, SILENCE, SMALL_BYTES, UNREAD,
 use super::connection::{Connection, End, Route, Side, Step};
 use super::host::{Arrival, unique};
 use super::liveness::{Duty, Liveness};
-use super::record::{Header, Kind, PLAIN_PING, Prefix, malformed, prefix};
+use super::record::{ECHO_FIRST, HELD, Header, Kind, PLAIN_PINGS, Prefix, malformed, prefix};
 use super::tls::Socket;
 
 /// Runs a connection until it fails or has no more use.
@@ -35,6 +35,7 @@ pub async fn run(
         targets: BTreeMap::new(),
         list_version: None,
         vouched: false,
+        past_gate: false,
         used: now,
     };
     let ended = tokio::select! {
@@ -56,7 +57,7 @@ async fn write(
     loop {
         match connection.next_step() {
             Step::Write(chunk) => {
-                liveness.lock().send(chunk == PLAIN_PING, Instant::now());
+                liveness.lock().send(PLAIN_PINGS.contains(&&chunk[..]), Instant::now());
                 // A peer that is alive but behind may take its time: that is backpressure.
                 timeout(UNREAD, output.write_all(&chunk)).await??;
                 // rustls may keep the end of a write until it is flushed.
@@ -110,6 +111,8 @@ struct Reader<'a> {
     list_version: Option<u64>,
     /// The peer is a listed relay that opens links for phones.
     vouched: bool,
+    /// It has waited at the gate, or carried a frame. Either way it is not held again.
+    past_gate: bool,
     /// When the connection was last seen to have a link.
     used: Instant,
 }
@@ -120,10 +123,26 @@ impl Reader<'_> {
         mut input: impl AsyncRead + Unpin,
         liveness: &Mutex<Liveness>,
     ) -> io::Result<()> {
+        let mut unread = self.read_to_gate(&mut input, liveness).await?;
+        self.connection
+            .host
+            .gate
+            .enter(self.peer, self.connection, &mut input, &mut unread)
+            .await?;
+        self.past_gate = true;
+        self.read_to_gate(io::Cursor::new(unread).chain(input), liveness).await.map(drop)
+    }
+
+    /// Handles records, but returns one that must first wait at the gate.
+    async fn read_to_gate(
+        &mut self,
+        mut input: impl AsyncRead + Unpin,
+        liveness: &Mutex<Liveness>,
+    ) -> io::Result<Vec<u8>> {
         let host = &self.connection.host;
         loop {
             let header = Header::read(&mut input).await?;
-            let is_ping = (header.kind, header.number) == (Kind::Ping, 0);
+            let is_ping = matches!((header.kind, header.number), (Kind::Ping, 0 | HELD));
             liveness.lock().start_reading(is_ping, Instant::now());
             // Only strangers come in numbers, and a trunk must not wait behind slow ones.
             let crowd = self.connection.side == Side::Accepted && !self.vouched;
@@ -132,6 +151,15 @@ impl Reader<'_> {
                 false => None,
             };
             let body = read_body(&mut input, header.bytes).await?;
+            // A phone with one journal needs no trunk, so it never waits.
+            let gated = self.connection.side == Side::Accepted && host.trunks.is_some();
+            let onward = header.kind == Kind::Open && body != prefix(host.credentials.key);
+            if gated && onward && !self.past_gate {
+                liveness.lock().finish_reading(Instant::now());
+                let mut record = Vec::new();
+                header.write(&mut record);
+                return Ok([record, body].concat());
+            }
             self.handle(header, body).await?;
             liveness.lock().finish_reading(Instant::now());
             if self.connection.side == Side::Accepted {
@@ -143,8 +171,11 @@ impl Reader<'_> {
     async fn handle(&mut self, header: Header, body: Vec<u8>) -> io::Result<()> {
         let Header { kind, number, .. } = header;
         match (kind, self.connection.side) {
-            (Kind::Ping, _) => {}
-            (Kind::Frame, _) => self.take_frame(number, body).await,
+            (Kind::Ping, _) => self.take_ping(number).await,
+            (Kind::Frame, _) => {
+                self.past_gate = true;
+                self.take_frame(number, body).await;
+            }
             (Kind::Close | Kind::Unroutable, _) => self.connection.closed_by_peer(number, kind),
             (Kind::Open, Side::Accepted) => self.open(number, &body).await?,
             (Kind::Vouch, Side::Accepted) => self.open_vouched(number, &body).await?,
@@ -159,6 +190,23 @@ impl Reader<'_> {
             _ => return Err(malformed("a record came from the wrong side")),
         }
         Ok(())
+    }
+
+    async fn take_ping(&mut self, number: u64) {
+        let (connection, host) = (self.connection.clone(), &self.connection.host);
+        match (connection.side, number) {
+            (Side::Dialled, HELD) if !std::mem::replace(&mut self.past_gate, true) => {
+                host.tell(Arrival::Held(connection.node_links()));
+            }
+            (Side::Trunk, ECHO_FIRST..) => host.gate.hear(number),
+            (Side::Accepted, ECHO_FIRST..)
+                if host.trunks.is_some() && host.directory.lists(self.peer) =>
+            {
+                let answer = move || connection.push(Kind::Ping, number, &[]);
+                host.admit(0).await(Arrival::Echo(Box::new(answer)));
+            }
+            _ => {}
+        }
     }
 
     async fn take_frame(&self, number: u64, frame: Vec<u8>) {

@@ -18,12 +18,17 @@ pub fn prefix(key: PeerKey) -> Prefix {
     [a, b, c, d]
 }
 
-/// A ping that asks for nothing, encoded.
-pub const PLAIN_PING: &[u8] = &[0, 0];
+/// The pings that ask for nothing, encoded.
+pub const PLAIN_PINGS: [&[u8]; 2] = [&[0, 0], &[0, HELD as u8]];
+/// The ping by which a gateway tells a phone that its links wait their turn.
+pub const HELD: u64 = 2;
+/// On a trunk, a ping from this number on is sent back once it has been through the node's queue.
+pub const ECHO_FIRST: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The sender is alive. With the number 1 it asks for a ping back.
+    /// The sender is alive. With the number 1 it asks for a ping back. See also [`HELD`] and
+    /// [`ECHO_FIRST`].
     Ping,
     /// Opens a link to the [`Prefix`] in the body: the receiver, or a relay that it can reach.
     Open,

@@ -13,9 +13,10 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::bounds::{HANDSHAKES_MAX, SILENCE};
+use super::bounds::{HANDSHAKES_MAX, ROUND_PHONES_FIRST, SILENCE};
 use super::connection::End;
 use super::dialer::Dialer;
+use super::gate::Gate;
 use super::host::Host;
 use super::record::{Header, Kind, prefix};
 use super::*;
@@ -197,6 +198,39 @@ async fn a_phone_that_needs_two_relays_uses_no_trunk() {
     let mut ann = Peer::phone(1, &relays);
     let _links = (ann.meet(&mut relays[2]).await, ann.meet(&mut relays[5]).await);
     assert!(relays.iter().all(|relay| relay.host.trunks.as_ref().unwrap().count() == 0));
+}
+
+#[tokio::test]
+async fn a_full_gate_holds_a_phone_that_needs_a_trunk_until_echoes_return_and_passes_the_rest() {
+    let mut relays = Peer::relays(3, Bounds::RELAY);
+    let contacts: Vec<_> = relays.iter().map(Peer::contact).collect();
+    let mut phones: Vec<_> =
+        (0..ROUND_PHONES_FIRST as u8 + 2).map(|seed| Peer::phone(seed, &relays)).collect();
+    for phone in &mut phones {
+        phone.dialer.gateway_at(&contacts[0]);
+        phone.dialer.gateway_at(&contacts[1]);
+    }
+    // Only the first relay is a gateway: a link that would go by the second is switched.
+    for phone in phones.iter_mut().filter(|it| (it.key().0[31] ^ contacts[2].key.0[31]) % 2 == 1) {
+        phone.dialer.link_failed(contacts[2].key);
+    }
+    let [late, owner, early @ ..] = &mut phones[..] else { panic!() };
+    for phone in early {
+        phone.meet(&mut relays[2]).await;
+    }
+    let (link, _end) = late.dial(contacts[2].clone()).await;
+    assert!(matches!(late.next().await, Arrival::Held(links) if links == [link]));
+    owner.meet(&mut relays[0]).await;
+    assert!(relays[2].deliveries.is_empty());
+
+    relays[0].host.spawn(Gate::run(relays[0].host.clone()));
+    let Arrival::Echo(answer) = relays[2].next().await else { panic!("no echo came") };
+    answer();
+    let mut arrival = relays[2].next().await;
+    while let Arrival::Echo(_) = arrival {
+        arrival = relays[2].next().await;
+    }
+    assert!(matches!(arrival, Arrival::Accepted(_, peer, _) if peer == late.key()));
 }
 
 #[tokio::test]

@@ -46,6 +46,17 @@ impl Trunks {
         self.0.lock().values().filter(|trunk| trunk.connection.strong_count() > 0).count()
     }
 
+    /// Up to `count` trunks, which differ with `turn`.
+    pub fn sample(&self, turn: usize, count: usize) -> Vec<Arc<Connection>> {
+        let trunks = self.0.lock();
+        let up = trunks.values().filter(|trunk| !trunk.silent);
+        let mut up: Vec<_> = up.filter_map(|trunk| trunk.connection.upgrade()).collect();
+        let first = turn.wrapping_mul(count).checked_rem(up.len()).unwrap_or(0);
+        up.rotate_left(first);
+        up.truncate(count);
+        up
+    }
+
     fn trunk(&self, host: &Arc<Host>, relay: Contact) -> Option<Arc<Connection>> {
         let mut trunks = self.0.lock();
         let trunk = trunks.entry(relay.key).or_default();

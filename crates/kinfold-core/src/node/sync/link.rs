@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::ids::encode;
 use crate::journal::Cut;
-use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_QUEUE_BYTES_FULL};
+use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, HELD_MS_MAX, LINK_QUEUE_BYTES_FULL};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::wire::{Addressed, Awaits, Header, WIRE_VERSION};
@@ -105,6 +105,13 @@ impl Node {
             self.dial_failed(peer);
         } else {
             self.connected(link, peer);
+        }
+    }
+
+    /// Reports that a gateway is keeping a new link waiting, so that its silence is no failure yet.
+    pub fn link_held(&mut self, link: LinkId) {
+        if let Some(state) = self.net.links.get_mut(&link).filter(|state| state.received == 0) {
+            state.heard_ms = self.now.monotonic_ms + HELD_MS_MAX;
         }
     }
 
