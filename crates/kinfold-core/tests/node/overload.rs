@@ -167,3 +167,28 @@ fn a_phone_that_a_gateway_keeps_waiting_is_neither_done_nor_cut_off_until_the_wa
         assert!(is_caught_up(&mut world, 2));
     }
 }
+
+#[test]
+fn a_late_answer_to_a_pull_that_was_given_up_does_not_count_as_catching_up() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.run();
+    world.only(&[]);
+    world.frames.clear();
+    world.set_online(2, true);
+    let pulls =
+        |(from, _, frame): &(_, _, Vec<u8>)| *from == 2 && tap::describe(frame).contains("pull");
+    while !world.frames.iter().any(pulls) {
+        world.run_frames(1);
+    }
+    world.hold_frames(RELAY);
+    world.run_for(12_000);
+    world.release_frames();
+    while world.status(2).bytes < 3_000_000 {
+        assert!(!is_caught_up(&mut world, 2));
+        world.run_frames(1);
+    }
+    world.run_for(15_000);
+    assert!(is_caught_up(&mut world, 2));
+}

@@ -90,7 +90,7 @@ struct Channel {
     offered: Vec<Head>,
     /// `Open` and `Summary` messages that the peer has not answered.
     asking: u32,
-    /// The peer's last answer was `Denied` or `Busy`.
+    /// The peer's last answer was `Denied` or `Busy`, or a pull from it has stalled.
     declined: bool,
     /// One side said `Busy` or `Full`, so no facts are pulled until the next comparison.
     paused: bool,

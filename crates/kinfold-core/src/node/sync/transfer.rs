@@ -262,6 +262,8 @@ impl Node {
             self.timers.arm(Timer::Pull(journal.id), facts_ms + PULL_STALL_MS);
             return Ok(());
         }
+        // Its answer may yet come, and must not pass for a comparison that left nothing to fetch.
+        self.net.channel(journal.id, link).into_iter().for_each(|channel| channel.declined = true);
         self.arm(Timer::Reopen(journal.id, link), PULL_STALL_MS);
         self.abandon_pull(journal, link)
     }
