@@ -37,10 +37,33 @@ The closing stays in the vault, because a take-over may need it after the data f
 A deeper tree and the closings in the store were blamed for the wake. A wake reads no closing, and the
 depth costs 14 reads in all.
 
-## Open: peak memory with 30 friends
+## Open: peak memory
 
-With 130 friends the peak is now 2 to 6% higher for the long history. With 30 it is 13% higher online,
-and 17% when fetching all at once. Both peaks are lower than in 0.1.0, but the short history's fell more.
-A page cache of 256 KiB in place of 1 MiB removed the second difference and not the first. The likely
-cause of that one is that the short history is written in under a second, too soon for the buffers
-of frames to reach their bound. That was not isolated.
+The long history's peak is 1 to 2 MiB higher, which is more than a tenth. One run had put 130 friends at
+2 to 6%, but three more on a busy machine gave 10 to 18%. The same peak moves by up to 1 MiB between runs.
+
+`/proc/PID/smaps`, read every 20 ms with 30 friends, shows where it goes. Code and stacks do not differ.
+
+| Where | A hundredth, then all, while online | Cause |
+| --- | --- | --- |
+| The node thread's heap | 1.0 and 2.3 MiB | 0.9 MiB is SQLite's cache, which the short history never fills: with 128 KiB of cache it is 1.0 and 1.4. The rest was not traced. |
+| The network thread's heap | 0.3 to 1.3, and 1.3 to 1.5 MiB | Frames that wait for the node, up to a link's window. With room for 256 KiB of them it is 0.5 and 0.8. |
+
+Commit `e07176e` gave a phone with no identity of its own a cache of 128 KiB. Medians in MiB, of three runs
+without it and four with it, on a busy machine:
+
+| | Cache of 1 MiB | Cache of 128 KiB |
+| --- | --- | --- |
+| 30 friends, online | 10.3, 12.2 (+18%) | 10.1, 11.1 (+10%; runs from 6 to 15%) |
+| 30 friends, one wake | 10.9, 12.4 (+14%) | 10.5, 11.0 (+5%) |
+| 130 friends, online | 11.7, 12.9 (+11%) | 10.6, 11.8 (+11%) |
+| 130 friends, one wake | 11.8, 13.2 (+12%) | 11.0, 12.1 (+10%) |
+| A guardian's catch-up, facts a second, five runs in turns | 851,000 | 825,000 |
+| A device's | 476,000 | 468,000 |
+
+It was removed. It does not bring the gap reliably under a tenth, because with 130 friends the short
+history's peak falls as far. It does nothing for a guardian that also has an identity. And a device was
+up to 2% slower in all five pairs, for a reason that was not found.
+
+A cache of 256 KiB for every phone was worse: in one run under heavy load, a device caught up at 57% of
+its speed. Less room for frames was not tried against catch-up or overload.

@@ -27,11 +27,6 @@ pub trait Store: Send {
 
     /// Discards uncommitted writes and rows that cannot be read, and leaves the store sound.
     fn salvage(&mut self) -> Result<(), DiskError>;
-
-    /// A hint: whether a small cache will do, because rows are mostly appended and seldom read again.
-    fn set_small_cache(&mut self, _small: bool) -> Result<(), DiskError> {
-        Ok(())
-    }
 }
 
 /// One small secret blob that the platform keeps out of backups.

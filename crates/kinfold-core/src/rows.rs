@@ -272,10 +272,6 @@ impl Rows {
         Ok(self.store.salvage()?)
     }
 
-    pub fn set_small_cache(&mut self, small: bool) -> Result<()> {
-        Ok(self.store.set_small_cache(small)?)
-    }
-
     pub fn growth(&self, number: u64) -> Growth {
         self.growth.get(&number).copied().unwrap_or_default()
     }

@@ -220,8 +220,6 @@ impl Node {
 
     fn commit(&mut self) -> Result<()> {
         self.timers.cancel(Timer::Commit);
-        // On a phone, only a device's index returns to old pages.
-        self.rows.set_small_cache(!self.is_relay() && self.own_journal().is_none())?;
         while let Some(id) = self.unsaved.pop_first() {
             if let Some((_, journal)) = self.cache.get_mut(&id) {
                 journal.save(&mut self.rows)?;

@@ -112,8 +112,4 @@ impl Store for SqliteStore {
         self.engine.salvage()?;
         self.read_recent()
     }
-
-    fn set_small_cache(&mut self, small: bool) -> Result<(), DiskError> {
-        self.engine.set_small_cache(small)
-    }
 }

@@ -45,8 +45,6 @@ const BULK_TRANSACTIONS_MAX: u64 = 64;
 /// The log is emptied on closing if it is longer than this, because each open reads all of it.
 /// A store that wrote enough to empty it while open can afford to, whatever its length.
 const CLOSED_LOG_BYTES_MAX: usize = 256 << 10;
-/// The cache is no larger than this while a small one will do.
-const SMALL_CACHE_BYTES: usize = 128 << 10;
 
 /// The database with its log.
 struct Engine {
@@ -54,7 +52,6 @@ struct Engine {
     connection: Result<Connection, DiskError>,
     bulk: Bulk,
     cache_bytes: usize,
-    small_cache: bool,
     /// Whether the lock file says that a commit may be unsynced.
     marked: bool,
     /// How many were begun since the store was opened or its log emptied.
@@ -87,7 +84,6 @@ impl Engine {
             connection,
             bulk: Bulk::default(),
             cache_bytes,
-            small_cache: false,
             marked,
             transactions: 0,
             moved_log: false,
@@ -250,16 +246,7 @@ impl Store for Engine {
             salvage::copy_rows(&self.folder, &damaged, &log_in(&self.folder), target)
         })?;
         self.connection = Ok(connect(&self.folder, self.cache_bytes, false)?);
-        self.small_cache = false;
         Ok(())
-    }
-
-    fn set_small_cache(&mut self, small: bool) -> Result<(), DiskError> {
-        if std::mem::replace(&mut self.small_cache, small) == small {
-            return Ok(());
-        }
-        let bytes = if small { self.cache_bytes.min(SMALL_CACHE_BYTES) } else { self.cache_bytes };
-        self.run(|connection| database::set_cache(connection, bytes))
     }
 }
 
