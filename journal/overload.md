@@ -111,8 +111,10 @@ On a minute of `cohort.toml` with 10 relays, 769 of 773 saves were on time both 
 | First gate: a waiting connection is not read, and rounds are 100 ms | It had to be pinged every 3 s, and a phone's two gateways let it in at different times. |
 | **A waiting connection is silent, and comes in when its phone speaks** | A phone that one gateway has served sends receipts by the other, so the two need not agree. |
 
-Left open: in the overloaded runs a few guardians said that they had caught up with facts missing, 9 and
-3 without the gate and 1 or 2 with it. The cause was not found.
+In the overloaded runs a few guardians said that they had caught up with facts missing: 9 and 3 without
+the gate, 1 or 2 with it, and 12 on 1,000 machines. A phone gave up a stalled pull and forgot the offer.
+The answer then came after all, and passed for a comparison that had left nothing to fetch. `73b5d54`
+mends that, with a test that failed before. The storms were not run again, so there may be other causes.
 
 ## One mailbox at a time
 
