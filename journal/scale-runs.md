@@ -19,10 +19,12 @@ had taken 85. The fleet was then restarted to skip the two cohort phases, and ag
 at 900 identities a host, for a storm of 135,000 guardians at the full pace. The two hosts that lost power
 in the storm never came back: their edited copy of the scenario had not been synced. The drain had 100 s
 and left 1.3 million phones waiting, so the audit covers the 38% of saves that were acknowledged by then.
-Of 1,997 recoveries begun at the end, 99 finished in time. All 100 sampled histories pass `check_history.py`.
+Of 1,997 recoveries begun at the end, 99 finished in time. The first cohort's saves had
+been scheduled when the fleet was killed, so the report's 0.6% on time for that phase means nothing.
+All 100 sampled histories pass `check_history.py`.
 
 The network was not a plain one. Past 256 machines a packet to a peer that has been quiet for half a minute
-can wait for seconds, and up to five relays at a time were reported as unreachable from many hosts.
+can wait for seconds, and up to six relays at a time were reported as unreachable from many hosts.
 
 ### The cost of a fact
 

@@ -14,15 +14,22 @@ fn clogged() -> World {
     world.only(&[OWNER]);
     world.put(OWNER, "photo", &bytes(1, 3_000_000));
     world.run();
-    world.frames.clear();
-    world.set_online(2, true);
-    let pulls =
-        |(from, _, frame): &(_, _, Vec<u8>)| *from == 2 && tap::describe(frame).contains("pull");
-    while !world.frames.iter().any(pulls) {
-        world.run_frames(1);
-    }
+    wake_until_it_pulls(&mut world, 2);
     world.vanish(2);
     world
+}
+
+/// Returns the peer that has just got the phone's first pull.
+fn wake_until_it_pulls(world: &mut World, phone: usize) -> usize {
+    world.frames.clear();
+    world.set_online(phone, true);
+    loop {
+        let mut sent = world.frames.iter().filter(|(from, ..)| *from == phone);
+        if let Some((_, to, _)) = sent.find(|(.., frame)| tap::describe(frame).contains("pull")) {
+            return *to;
+        }
+        world.run_frames(1);
+    }
 }
 
 fn is_caught_up(world: &mut World, phone: usize) -> bool {
@@ -83,18 +90,7 @@ fn facts_that_come_after_their_pull_was_given_up_still_end_the_wait_for_a_busy_m
         world.put(OWNER, "photo", &bytes(1, 300_000));
         world.run();
         world.only(&[]);
-        world.frames.clear();
-        world.set_online(2, true);
-        let pulled = |world: &World| {
-            let mut frames = world.frames.iter();
-            frames
-                .find(|(from, _, frame)| *from == 2 && tap::describe(frame).contains("pull"))
-                .cloned()
-        };
-        while pulled(&world).is_none() {
-            world.run_frames(1);
-        }
-        let (_, slow, _) = pulled(&world).unwrap();
+        let slow = wake_until_it_pulls(&mut world, 2);
         let other = RELAY + RELAY + 1 - slow;
         world.peers[other].config.limits.transfers_max = 0;
         world.restart(other);
@@ -175,13 +171,7 @@ fn a_late_answer_to_a_pull_that_was_given_up_does_not_count_as_catching_up() {
     world.put(OWNER, "photo", &bytes(1, 3_000_000));
     world.run();
     world.only(&[]);
-    world.frames.clear();
-    world.set_online(2, true);
-    let pulls =
-        |(from, _, frame): &(_, _, Vec<u8>)| *from == 2 && tap::describe(frame).contains("pull");
-    while !world.frames.iter().any(pulls) {
-        world.run_frames(1);
-    }
+    wake_until_it_pulls(&mut world, 2);
     world.hold_frames(RELAY);
     world.run_for(12_000);
     world.release_frames();
