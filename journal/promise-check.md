@@ -105,6 +105,22 @@ the rest were clean. The well-formed hand-made ones ran in both, with 2 relays a
 answers in both. Seeds 1 to 200 were clean again in `sim` on a58fc2f, 1 to 400 on e5edf1b, and
 401 to 700 on 922e4c8.
 
+## After the last fix
+
+Someone who had written neither the code nor the check repeated it on `1a6c0ad`, a release build without
+link-time optimisation. The four runs went at once, and each was made once.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Harmed disks | MiB | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 201 | 22,098 | 3,214 | 74 | 7 | 28 | 33, 31 | Passed |
+| 202, `--narrow` | 26,322 | 3,774 | 70 | 8 | 28 | 33, 31 | Passed |
+| 203, `--rot` | 19,113 | 2,564 | 63 | 10 | 253 | 30, 33 | Passed |
+| 204, `--upgrade-from` | 30,734 | 4,271 | 97 | 15 | 32 | 29, 94 | Passed |
+
+`odd_scripts.py --seeds 701 900` was clean, and so were seeds 0 to 1,499 of each of the hostile
+simulator's four kinds. With two relays no phone needs a trunk, so these runs say nothing of the
+gateways' [gate](../docs/limits.md#overload).
+
 ## Findings
 
 All but the last are from before 0.2.0. No acknowledged value was lost, no view went backward and no prior state had two commits. What
