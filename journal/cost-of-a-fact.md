@@ -93,3 +93,8 @@ The p99 of a save is now 2.7 to 2.9 times the 4-sync floor, direct or routed, in
   last one wake. It gave relays half of all CPU, where they have 30%.
 - Keeping small commits out of the database made the test of a damaged page pass without its fix.
   It now fails unless some page is first read on going online.
+
+## Against the baseline, at the end
+
+`fleet bench` on an idle machine, three alternating runs: `baseline` 98.9 to 100.3 acknowledged facts per
+CPU second, and `1a6c0ad` 123.5 to 126.5. That is 25% more, of which 0.1.0 had about 10.

@@ -130,6 +130,11 @@ Seven need more seeds than the test suite runs: 200 `honest` ones, and 30 of eac
 The script's first run "caught" several bugs with a seed that failed without them too. It now runs
 each failing seed on the sound build.
 
+## The last long runs
+
+Seeds 0 to 99,999, and 0 to 4,999 of each of `liars`, `narrow` and `disks`, were clean on `8d131f7` and
+again on `1a6c0ad`. The simulator has no sockets, so it does not run the gateways' gate.
+
 ## Wrong guesses
 
 - I expected safety bugs in the ballots, and none turned up. The bugs were in sync, and in what a

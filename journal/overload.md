@@ -114,7 +114,8 @@ On a minute of `cohort.toml` with 10 relays, 769 of 773 saves were on time both 
 In the overloaded runs a few guardians said that they had caught up with facts missing: 9 and 3 without
 the gate, 1 or 2 with it, and 12 on 1,000 machines. A phone gave up a stalled pull and forgot the offer.
 The answer then came after all, and passed for a comparison that had left nothing to fetch. `73b5d54`
-mends that, with a test that failed before. The storms were not run again, so there may be other causes.
+mends that, with a test that failed before. One more run of the last column and one on slow links then
+showed none, and the former took 170 s. That is little evidence against other causes.
 
 ## One mailbox at a time
 
