@@ -7,6 +7,14 @@ use crate::world::*;
 
 const NEW: usize = SPARE[0];
 
+/// The owner proposes a compaction, and every guardian says yes.
+fn compact(world: &mut World) {
+    world.propose(OWNER, Operation::Compact);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+}
+
 fn pass_days(world: &mut World, seconds: u64, phones: &[usize]) {
     world.only(&[]);
     world.peers.iter_mut().for_each(|peer| peer.clock_s += seconds as i64);
@@ -144,10 +152,7 @@ fn a_recovery_cancels_a_compaction_that_still_waits() {
     world.put(OWNER, "photo", &bytes(1, 200_000));
     world.put(OWNER, "photo", b"overwritten by a thief");
     world.run();
-    world.propose(OWNER, Operation::Compact);
-    world.run();
-    world.approve_all(&GUARDIANS);
-    world.run();
+    compact(&mut world);
     world.recover(NEW, &[2, 3, 4]);
     world.run();
     pass_days(&mut world, 2 * GRACE_S, &[2, 3, 4, NEW]);
@@ -166,10 +171,7 @@ fn it_takes_a_quorums_clocks_to_release_a_compaction() {
     world.put(OWNER, "photo", &bytes(1, 200_000));
     world.put(OWNER, "photo", b"small");
     world.run();
-    world.propose(OWNER, Operation::Compact);
-    world.run();
-    world.approve_all(&GUARDIANS);
-    world.run();
+    compact(&mut world);
     for (ahead, released) in [(&[OWNER, 2, 3, PHONES][..], false), (&[4], true)] {
         world.only(&[]);
         ahead.iter().for_each(|host| world.peers[*host].clock_s = GRACE_S as i64 + 10);
@@ -186,10 +188,7 @@ fn a_change_that_was_cancelled_does_not_hold_up_a_release_for_good() {
         world.put(OWNER, "photo", &bytes(1, 200_000));
         world.put(OWNER, "photo", b"small");
         world.run();
-        world.propose(OWNER, Operation::Compact);
-        world.run();
-        world.approve_all(&GUARDIANS);
-        world.run();
+        compact(&mut world);
         let change = crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
         world.run();
         world.call(OWNER, |node| node.cancel(change)).unwrap();
@@ -206,10 +205,7 @@ fn a_new_replica_takes_no_body_as_dropped_that_a_recovery_saved() {
     world.put(OWNER, "photo", &bytes(1, 200_000));
     world.put(OWNER, "photo", b"overwritten by a thief");
     world.run();
-    world.propose(OWNER, Operation::Compact);
-    world.run();
-    world.approve_all(&GUARDIANS);
-    world.run();
+    compact(&mut world);
     // Guardian 6 misses the recovery. Whatever it drops, it looks like a peer that lies.
     world.only(&[2, 3, 4]);
     world.recover(NEW, &[2, 3, 4]);
@@ -362,10 +358,7 @@ fn a_compaction_frees_the_chunks_of_an_abandoned_save_but_not_of_an_open_one() {
         world.put(OWNER, "after", &bytes(3, 100_000));
         let upload = open.then_some(upload);
         world.run();
-        world.propose(OWNER, Operation::Compact);
-        world.run();
-        world.approve_all(&GUARDIANS);
-        world.run();
+        compact(&mut world);
         if let Some(upload) = upload {
             world.call(OWNER, |node| node.finish_put(upload)).unwrap();
         }

@@ -336,9 +336,13 @@ impl Node {
     }
 
     fn answer_busy(&mut self, link: LinkId, id: JournalId) {
+        let retry_ms = BUSY_MS + self.rng.below(2 * BUSY_MS);
+        self.send_busy(link, id, retry_ms);
+    }
+
+    fn send_busy(&mut self, link: LinkId, id: JournalId, retry_ms: u64) {
         self.counters.busy_sent += 1;
-        let retry_ms = (BUSY_MS + self.rng.below(2 * BUSY_MS)) as u32;
-        self.send(link, id, &Message::Busy { retry_ms });
+        self.send(link, id, &Message::Busy { retry_ms: retry_ms as u32 });
     }
 
     /// Compares the journal with this peer again soon.

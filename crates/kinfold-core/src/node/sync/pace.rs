@@ -7,7 +7,6 @@
 use super::BUSY_MS;
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::wire::Message;
 use crate::{JournalId, LinkId};
 
 /// A transfer of at most this many facts, none of them a chunk, is small.
@@ -161,9 +160,8 @@ impl Node {
             let jitter_ms = self.rng.below(2 * BUSY_MS + spread_ms);
             state.retry_ms = now_ms + BUSY_MS + booked_ms - spread_ms + jitter_ms;
         }
-        let retry_ms = (state.retry_ms - now_ms) as u32;
-        self.counters.busy_sent += 1;
-        self.send(link, id, &Message::Busy { retry_ms });
+        let retry_ms = state.retry_ms - now_ms;
+        self.send_busy(link, id, retry_ms);
     }
 }
 

@@ -41,11 +41,8 @@ impl Net {
         let Some(Topic { pull: Some(pull), channels, .. }) = self.topics.get(&journal.id) else {
             return false;
         };
-        let held = |head: &Head| {
-            journal.branches().any(|(tip, b)| b.tip.log == head.log && tip.seq >= head.seq)
-        };
         let mut offered = channels.iter().filter(|c| c.link == pull.link).flat_map(|c| &c.offered);
-        offered.any(|head| head.log.lane == lane && !held(head))
+        offered.any(|head| head.log.lane == lane && highest_held(journal, head) < Some(head.seq))
     }
 }
 
@@ -103,7 +100,7 @@ impl Node {
                     break;
                 }
                 Verdict::Known => {}
-                // A mailbox that forges runs, or whose clock made it compact early, cannot serve.
+                // A mailbox that forges runs cannot serve.
                 Verdict::Refused => {
                     self.net.channel(id, link).into_iter().for_each(|channel| channel.full = true);
                     self.due.insert(id);
@@ -387,11 +384,7 @@ impl Node {
     fn offers_little(&mut self, journal: &Journal, link: LinkId) -> bool {
         let offered = self.net.channel(journal.id, link).into_iter().flat_map(|c| &c.offered);
         is_small(offered.map(|head| {
-            let held = journal.branches().filter(|(_, branch)| branch.tip.log == head.log);
-            (
-                head.log.lane,
-                head.seq.saturating_sub(held.map(|(tip, _)| tip.seq).max().unwrap_or(0)),
-            )
+            (head.log.lane, head.seq.saturating_sub(highest_held(journal, head).unwrap_or(0)))
         }))
     }
 
@@ -434,6 +427,12 @@ impl Node {
     fn pulled_link(&self, id: JournalId) -> Option<LinkId> {
         Some(self.net.topics.get(&id)?.pull.as_ref()?.link)
     }
+}
+
+/// The highest position that the journal holds in any branch of `head`'s log.
+fn highest_held(journal: &Journal, head: &Head) -> Option<u64> {
+    let branches = journal.branches().filter(|(_, branch)| branch.tip.log == head.log);
+    branches.map(|(tip, _)| tip.seq).max()
 }
 
 /// Whether a transfer of these counts of facts is small.
