@@ -5,6 +5,7 @@
 //! pulled from one peer at a time, and small news is pushed.
 
 mod access;
+mod admission;
 mod announce;
 mod compare;
 mod dial;

@@ -1,19 +1,17 @@
 //! Pulling facts from one peer at a time, and serving the pulls of others.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 use super::link::Serving;
 use super::pace::SMALL_FACTS_MAX;
 use super::{Access, BUSY_MS, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
-use crate::journal::{Admission, Journal, Place, Verdict};
+use crate::journal::{Journal, Place, Verdict};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::rows::Dirty;
-use crate::statement::Body;
 use crate::wire::Message;
 use crate::{Head, JournalId, Lane, LinkId, Result};
 
@@ -296,26 +294,6 @@ impl Node {
             self.counters.full_sent += 1;
             self.send(link, id, &Message::Full);
         }
-    }
-
-    pub(super) fn admission(&self, journal: &Journal, link: LinkId) -> Admission {
-        // A phone that is catching up has to take back all that it held, whatever came in since.
-        let behind = self.keeper.records().get(&journal.id).is_some_and(|record| record.behind);
-        let from_holder = self.net.links.get(&link).is_some_and(|link| {
-            let mut holders = journal.epoch.circle.seats().chain(&journal.epoch.leavers);
-            holders.any(|seat| seat.phone() == link.peer) || self.is_own_relay(link.peer)
-        });
-        Admission { from_holder, owed: behind, ..self.fact_terms(journal) }
-    }
-
-    /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that
-    /// came first would keep an acknowledged one out.
-    fn is_vouched_for(&self, journal: &Journal, run: &Run) -> bool {
-        let parked = self.net.topics.get(&journal.id).into_iter().flat_map(|topic| &topic.parked);
-        let names = |head: &Head| head.log == run.log && head.seq >= run.first;
-        let vouching = parked.filter(|receipt| matches!(&receipt.body, Body::Receipt { heads, .. } if heads.iter().any(names)));
-        vouching.map(|receipt| receipt.author).collect::<BTreeSet<_>>().len()
-            >= journal.epoch.quorum().max(1)
     }
 
     pub(super) fn pull_next(&mut self, journal: &Journal) -> Result<()> {
