@@ -11,6 +11,7 @@ mod index;
 mod links;
 mod mailboxes;
 mod overload;
+mod quiet;
 mod room;
 mod saves;
 mod seats;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::*;
@@ -38,6 +39,8 @@ pub struct World {
     pub frames: Vec<(usize, usize, Vec<u8>)>,
     /// After this many more frames, every link is cut once.
     pub cut_after: Option<usize>,
+    /// Makes frames take time, and those of different links pass each other.
+    pub disorder: Option<Rng>,
     links: BTreeMap<u64, (usize, usize)>,
     wire: VecDeque<Carried>,
     /// A node whose frames are being held back, and those frames.
@@ -89,6 +92,7 @@ impl World {
             now_ms: 0,
             frames: Vec::new(),
             cut_after: None,
+            disorder: None,
             links: BTreeMap::new(),
             wire: VecDeque::new(),
             held: None,
@@ -246,7 +250,7 @@ impl World {
     fn step(&mut self, ms: u64, steps: usize) -> bool {
         let end_ms = self.now_ms + ms;
         for _ in 0..steps {
-            if let Some((link, to, frame)) = self.wire.pop_front() {
+            if let Some((link, to, frame)) = self.next_carried() {
                 self.deliver(link, to, frame);
                 continue;
             }
@@ -263,6 +267,17 @@ impl World {
             self.poke(index, |_| {});
         }
         false
+    }
+
+    fn next_carried(&mut self) -> Option<Carried> {
+        let Some(rng) = &mut self.disorder else { return self.wire.pop_front() };
+        let mut timers = self.peers.iter().filter_map(|peer| peer.node.as_ref()?.next_timer());
+        if timers.any(|at_ms| at_ms <= self.now_ms) {
+            return None;
+        }
+        let &(link, to, _) = self.wire.get(rng.below(self.wire.len() as u64) as usize)?;
+        self.now_ms += rng.below(6).pow(3) / self.wire.len() as u64;
+        self.wire.remove(self.wire.iter().position(|first| (first.0, first.1) == (link, to))?)
     }
 
     pub fn put(&mut self, phone: usize, key: &str, value: &[u8]) -> Head {

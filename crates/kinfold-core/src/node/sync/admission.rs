@@ -23,6 +23,7 @@ impl Node {
     /// came first would keep an acknowledged one out.
     pub(super) fn is_vouched_for(&self, journal: &Journal, run: &Run) -> bool {
         let parked = self.net.topics.get(&journal.id).into_iter().flat_map(|topic| &topic.parked);
+        let parked = parked.map(|(receipt, _)| receipt);
         let names = |head: &Head| head.log == run.log && head.seq >= run.first;
         let vouching = parked.filter(|receipt| matches!(&receipt.body, Body::Receipt { heads, .. } if heads.iter().any(names)));
         vouching.map(|receipt| receipt.author).collect::<BTreeSet<_>>().len()

@@ -42,8 +42,11 @@ impl Node {
     ) -> Result<()> {
         let (id, peer) = (journal.id, self.net.links.get(&link).map(|link| link.peer));
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
-        let yields =
-            std::mem::take(&mut channel.passed_over) && (channel.declined || !channel.deferred);
+        let equal = chain == journal.root.chain && holds == journal.holds().short().to_le_bytes();
+        // Equal replicas do not compare again, so nothing would end a pause.
+        let yields = std::mem::take(&mut channel.passed_over)
+            && (channel.declined || !channel.deferred)
+            && !equal;
         (channel.declined, channel.paused, channel.deferred) =
             (false, channel.paused && yields, false);
         if let Some(claim) = claim
@@ -59,7 +62,7 @@ impl Node {
             self.reopen(journal, link)?;
         } else if access == Access::None {
             self.send(link, id, &Message::Denied);
-        } else if chain == journal.root.chain && holds == journal.holds().short().to_le_bytes() {
+        } else if equal {
             self.timers.cancel(Timer::Reopen(id, link));
             self.mark_fetched(id);
             self.note_holdings(journal, link, None)?;
@@ -212,15 +215,22 @@ impl Node {
         Ok(())
     }
 
-    /// Stores the receipts whose facts have arrived.
-    pub(super) fn unpark(&mut self, journal: &mut Journal) -> Result<()> {
+    /// Stores the receipts whose facts have arrived on `link`.
+    pub(super) fn unpark(&mut self, journal: &mut Journal, link: LinkId) -> Result<()> {
         let Some(topic) = self.net.topics.get_mut(&journal.id) else { return Ok(()) };
-        for receipt in std::mem::take(&mut topic.parked) {
-            if journal.keep_statement(&mut self.rows, &receipt)? == Verdict::NeedsFacts {
-                topic.parked.push(receipt);
-            } else {
-                self.net.parked -= 1;
+        let mut from_elsewhere = false;
+        for (receipt, source) in std::mem::take(&mut topic.parked) {
+            match journal.keep_statement(&mut self.rows, &receipt)? {
+                Verdict::NeedsFacts => topic.parked.push((receipt, source)),
+                verdict => {
+                    self.net.parked -= 1;
+                    from_elsewhere |= verdict == Verdict::Stored && source != link;
+                }
             }
+        }
+        // They count as news from `link`, whose peer is therefore not told, and may lack them.
+        if from_elsewhere {
+            self.reopen_soon(journal.id, link, super::REOPEN_MS);
         }
         Ok(())
     }
@@ -231,11 +241,11 @@ impl Node {
         let (slot, small) = (receipt.slot(), heads <= OFFERED_HEADS_MAX);
         let room = topic.parked.len() < PARKED_RECEIPTS_MAX
             && self.net.parked < self.config.limits.transfers_max.max(PARKED_RECEIPTS_MAX) * 2;
-        match topic.parked.iter_mut().find(|parked| parked.slot() == slot) {
-            Some(parked) if parked.version >= receipt.version => {}
-            Some(parked) if small => *parked = receipt,
+        match topic.parked.iter_mut().find(|(parked, _)| parked.slot() == slot) {
+            Some((parked, _)) if parked.version >= receipt.version => {}
+            Some(parked) if small => *parked = (receipt, link),
             None if small && room => {
-                topic.parked.push(receipt);
+                topic.parked.push((receipt, link));
                 self.net.parked += 1;
             }
             _ => self.net.channel(journal.id, link).into_iter().for_each(|c| c.incomplete = true),

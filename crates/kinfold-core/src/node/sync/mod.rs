@@ -71,8 +71,8 @@ struct Topic {
     refill: Option<(LinkId, u64)>,
     /// When a closing stops waiting for the pull.
     closing_due_ms: Option<u64>,
-    /// Receipts that wait for the facts that they name.
-    parked: Vec<Statement>,
+    /// Receipts that wait for the facts that they name, each with the link that brought it.
+    parked: Vec<(Statement, LinkId)>,
     /// Whether a peer has sent the statements that this node lacked, in this wake.
     fetched: bool,
     /// A pull was cut off, and no comparison or other pull has ended since.

@@ -106,7 +106,7 @@ impl Node {
             }
         }
         if progress {
-            self.unpark(journal)?;
+            self.unpark(journal, link)?;
             // What another peer offered may have come from this one.
             let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
             let others = channels.filter(|c| c.link != link && !c.offered.is_empty());

@@ -1,0 +1,156 @@
+//! Phones that stay online come to hold the same, with no new wake to make them compare again.
+
+use std::ops::Range;
+
+use kinfold_core::crypto::Rng;
+use kinfold_core::*;
+
+use crate::world::*;
+
+const OTHER_OWNER: usize = SPARE[0];
+
+/// Two identities with the same guardians, under limits that the seed draws.
+struct Storm {
+    world: World,
+    rng: Rng,
+    other: JournalId,
+}
+
+impl Storm {
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::new(Hash::of("storm", &seed).0);
+        let (relays, transfers) = (pick(&mut rng, &[0, 1, 1, 2, 2]), pick(&mut rng, &[1, 2, 512]));
+        let mut world = World::with_limits(relays, |limits| {
+            (limits.transfers_max, limits.window_bytes) = (transfers, 128 << 10);
+        });
+        let other = world.found(OTHER_OWNER, &[], &GUARDIANS, 0);
+        world.disorder = Some(Rng::new(rng.bytes()));
+        Self { world, rng, other }
+    }
+
+    /// A save, a rotation or a fault, and then some frames.
+    fn strike(&mut self) {
+        let Self { world, rng, .. } = self;
+        let (device, phone) = (pick(rng, &[OWNER, SECOND, OTHER_OWNER]), pick(rng, &ROSTER));
+        match rng.below(12) {
+            0..4 => {
+                let value = bytes(0, pick(rng, &[100, 100, 70_000, 200_000]));
+                drop(world.call(device, |node| node.put(&"key".into(), &value)));
+            }
+            4 => drop(world.call(device, |node| node.propose(Operation::Rotate))),
+            5..7 => {
+                for node in
+                    [pick(rng, &GUARDIANS[3..])].into_iter().chain(PHONES..world.peers.len())
+                {
+                    if rng.below(3) > 0 {
+                        world.peers[node].disk.wipe();
+                        world.restart(node);
+                    }
+                }
+            }
+            7..10 => world.set_online(phone, false),
+            10 => world.set_online(phone, true),
+            _ => {
+                world.hold_frames(rng.below(world.peers.len() as u64) as usize);
+                world.run_for(pick(rng, &[100, 2_000, 12_000]));
+                world.release_frames();
+            }
+        }
+        world.run_frames(rng.below(8).pow(3) as usize);
+    }
+
+    /// Wakes all that sleep, waits, and asserts that each journal's phones hold the same.
+    fn calm(&mut self, seed: u64) {
+        let world = &mut self.world;
+        for phone in ROSTER {
+            world.set_online(phone, true);
+            world.run_frames(self.rng.below(20) as usize);
+        }
+        world.run_for(120_000);
+        for (journal, owner) in [(world.journal, OWNER), (self.other, OTHER_OWNER)] {
+            let holds = |node: &mut Node| Ok((node.view(journal)?.holds, node.is_caught_up()));
+            let expected = Ok((world.call(owner, holds).unwrap().0, true));
+            let devices = if owner == OWNER { &[OWNER, SECOND][..] } else { &[owner] };
+            for &phone in devices.iter().chain(&GUARDIANS) {
+                assert_eq!(world.call(phone, holds), expected, "seed {seed}, phone {phone}");
+            }
+        }
+    }
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.below(choices.len() as u64) as usize]
+}
+
+fn search(seeds: Range<u64>) {
+    for seed in seeds {
+        let mut storm = Storm::new(seed);
+        for _ in 0..8 {
+            (0..storm.rng.below(12)).for_each(|_| storm.strike());
+            storm.calm(seed);
+        }
+    }
+}
+
+#[test]
+fn replicas_hold_the_same_after_each_of_a_few_storms() {
+    search(32..40);
+}
+
+#[test]
+#[ignore = "takes about a quarter of an hour"]
+fn replicas_hold_the_same_after_each_of_many_storms() {
+    search(0..3_000);
+}
+
+#[test]
+fn receipts_that_waited_for_their_facts_also_reach_the_peer_that_brought_those() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run();
+    world.wake(&[2, 3]);
+    world.only(&[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    // The empty mailbox hears of the receipts from a guardian, whose facts then never come.
+    world.frames.clear();
+    world.set_online(3, true);
+    while !world.frames.iter().any(|(.., frame)| tap::describe(frame).contains("Receipt")) {
+        world.run_frames(1);
+    }
+    world.hold_frames(3);
+    world.set_online(OWNER, true);
+    world.run_for(15_000);
+    world.release_frames();
+    world.run_for(120_000);
+    world.assert_equal(&[OWNER, 3]);
+}
+
+#[test]
+fn peers_that_were_busy_with_each_other_pull_again_though_a_third_made_them_equal() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    for (device, guardian) in [(OWNER, 2), (SECOND, 3)] {
+        world.put(device, "photo", &bytes(device as u8, 300_000));
+        world.only(&[device, guardian]);
+    }
+    world.only(&[2, 3]);
+    world.only(&[]);
+    for device in [OWNER, SECOND] {
+        world.peers[device].config.limits.transfers_max = 1;
+        world.peers[device].online = true;
+        world.restart(device);
+    }
+    world.run_for(50);
+    assert!(world.counters(OWNER).busy_received > 0 && world.counters(SECOND).busy_received > 0);
+    world.set_online(2, true);
+    world.run_for(300);
+    world.assert_equal(&[OWNER, SECOND]);
+    world.only(&[OWNER, SECOND]);
+    for device in [OWNER, SECOND] {
+        world.put(device, "film", &bytes(2, 300_000));
+        world.run_for(60_000);
+        world.assert_equal(&[OWNER, SECOND]);
+    }
+}
