@@ -111,11 +111,8 @@ impl Node {
 
     fn report(&mut self, journal: &mut Journal, news: &News, foreign: bool) -> Result<()> {
         let id = journal.id;
-        if self.is_relay()
-            && let News::Epoch { .. } | News::Statement(Statement { body: Body::Proposal(_), .. }) =
-                news
-        {
-            self.index_seats(journal)?;
+        if self.is_relay() {
+            self.index_seats(journal, news)?;
         }
         match news {
             News::Epoch { number: 0, .. } | News::Settled => self.emit(Event::Settled(id)),

@@ -4,11 +4,11 @@
 //! the phone asks every relay, and each peer that it meets, which seats name that key. It disowns
 //! those that it cannot sign for. It stores nothing about them, because anyone can name its key.
 
-use crate::journal::Journal;
+use crate::journal::{Journal, News};
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::proposal::Change;
-use crate::roster::Seat;
+use crate::proposal::{Change, Proposal};
+use crate::roster::{Epoch, Seat};
 use crate::rows::{RowKey, Table};
 use crate::statement::{Body, Statement};
 use crate::wire::{Message, Seating};
@@ -98,10 +98,21 @@ impl Node {
         self.with(id, |node, journal| node.on_statement(journal, link, statement))
     }
 
-    /// On a relay: lists the journal under each phone that it seats or may be about to.
-    pub(super) fn index_seats(&mut self, journal: &mut Journal) -> Result<()> {
-        for (seat, _) in self.seatings(journal)? {
-            let key = index_key(seat.phone()).bytes(&journal.id.0);
+    /// On a relay: lists the journal under each phone that `news` seats or may be about to.
+    pub(super) fn index_seats(&mut self, journal: &mut Journal, news: &News) -> Result<()> {
+        let phones = match news {
+            News::Epoch { .. } => journal.epoch.seats().map(|(_, seat)| seat.phone()).collect(),
+            News::Statement(Statement { body: Body::Proposal(proposal), .. }) => {
+                newcomers(&journal.epoch, proposal).map(Seat::phone).collect()
+            }
+            _ => return Ok(()),
+        };
+        self.list_under(journal, phones)
+    }
+
+    fn list_under(&mut self, journal: &mut Journal, phones: Vec<PeerKey>) -> Result<()> {
+        for phone in phones {
+            let key = index_key(phone).bytes(&journal.id.0);
             if self.rows.get::<()>(&key)?.is_none() {
                 self.rows.put(&key, &())?;
                 journal.charge(key.row_bytes(&()) as i64);
@@ -117,15 +128,12 @@ impl Node {
         }
         let lists = RowKey::new(0, Table::Seats);
         self.rows.delete_range(&lists, &lists.clone().end())?;
-        let roots = RowKey::new(0, Table::Root);
-        let (mut from, to) = (roots.clone(), roots.clone().end());
-        while let Some((key, ())) = self.rows.scan(&from, &to, 1)?.pop() {
-            if let Some(id) = journal_in(&key, &roots) {
-                self.with(id, Self::index_seats)?;
-            }
-            from = key.end();
-        }
-        Ok(())
+        self.for_each_root(|node, _, id| {
+            node.with(id, |node, journal| {
+                let phones = node.seatings(journal)?.into_iter().map(|(seat, _)| seat.phone());
+                node.list_under(journal, phones.collect())
+            })
+        })
     }
 
     /// One more than a page of the journals that may name `phone`.
@@ -138,7 +146,10 @@ impl Node {
         let list = index_key(phone);
         let (from, to) = (list.clone().bytes(&from.0), list.clone().end());
         let rows = self.rows.scan::<()>(&from, &to, PAGE_JOURNALS + 1)?;
-        Ok(rows.iter().filter_map(|(key, ())| journal_in(key, &list)).collect())
+        Ok(rows
+            .iter()
+            .filter_map(|(key, ())| key.after(&list).try_into().ok().map(JournalId))
+            .collect())
     }
 
     /// The seats of `phone` that it has not disowned.
@@ -168,13 +179,20 @@ impl Node {
         };
         let mut seatings: Vec<_> = epoch.seats().map(|(_, seat)| seating(seat, None)).collect();
         for (id, proposal) in journal.poll(&mut self.rows)?.proposals {
-            if let Some(Change::Deal { circle, .. }) = proposal.change() {
-                let new = circle.guardians.iter().filter(|seat| epoch.seat(seat.key).is_none());
-                seatings.extend(new.map(|seat| seating(seat, Some((epoch.number, id)))));
-            }
+            let change = Some((epoch.number, id));
+            seatings.extend(newcomers(epoch, &proposal).map(|seat| seating(seat, change)));
         }
         Ok(seatings)
     }
+}
+
+/// The guardians' seats that `proposal` would add.
+fn newcomers<'a>(epoch: &'a Epoch, proposal: &'a Proposal) -> impl Iterator<Item = &'a Seat> {
+    let guardians = match proposal.change() {
+        Some(Change::Deal { circle, .. }) => &circle.guardians[..],
+        _ => &[],
+    };
+    guardians.iter().filter(|seat| epoch.seat(seat.key).is_none())
 }
 
 /// What a phone signs to say that it does not have the key of a seat.
@@ -187,8 +205,4 @@ fn disowning(seating: &Seating) -> Statement {
 
 fn index_key(phone: PeerKey) -> RowKey {
     RowKey::new(0, Table::Seats).bytes(&phone.0)
-}
-
-fn journal_in(key: &RowKey, prefix: &RowKey) -> Option<JournalId> {
-    key.after(prefix).try_into().ok().map(JournalId)
 }
