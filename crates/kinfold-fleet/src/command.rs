@@ -53,7 +53,7 @@ pub enum Command {
     Relay,
 }
 
-/// Runs a command. It exits 2 for a malformed script, and 1 for any other failure.
+/// Runs a command. It exits 2 for a malformed script or scenario, and 1 for any other failure.
 pub fn run(command: Command) -> ExitCode {
     let Err(error) = dispatch(command) else { return ExitCode::SUCCESS };
     eprintln!("{error:#}");
@@ -73,9 +73,10 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Host => run::host::serve(),
         Command::Relay => run::relays::serve(),
         Command::Generate { scenario, seed, settings } => {
-            let mut scenario = Scenario::load(&scenario, &settings)?;
-            scenario.seed = seed.unwrap_or(scenario.seed);
-            match generate(&scenario)?.write(io::stdout().lock()) {
+            let script = Scenario::load(&scenario, &settings).and_then(|scenario| {
+                generate(&Scenario { seed: seed.unwrap_or(scenario.seed), ..scenario })
+            });
+            match script.map_err(ScriptError::Scenario)?.write(io::stdout().lock()) {
                 Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
                 written => Ok(written?),
             }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
@@ -27,6 +27,44 @@ fn a_malformed_script_exits_2_and_touches_nothing() {
     assert_eq!(output.status.code(), Some(2));
     assert_eq!(String::from_utf8_lossy(&output.stderr), "line 9: phone \"zed\" is not declared\n");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_malformed_scenario_exits_2() {
+    let dir = TempDir::new().unwrap();
+    let scenario = dir.path().join("scenario.toml");
+    for (text, cause) in
+        [("wakes = ", "line 1"), ("wokes = 4", "wokes"), ("delete_share = 2", "0 to 1")]
+    {
+        fs::write(&scenario, text).unwrap();
+        let output = Command::new(PROGRAM).args(["fleet", "generate"]).arg(&scenario).output();
+        let Output { status, stderr, .. } = output.unwrap();
+        assert_eq!(status.code(), Some(2), "{text}");
+        assert!(String::from_utf8_lossy(&stderr).contains(cause), "{text}");
+    }
+}
+
+#[test]
+fn a_lost_phone_refuses_all_but_the_operation_that_may_still_take_effect() {
+    let steps = r#"{"at": 0, "do": "lose", "phone": "bob-1"}
+{"at": 0, "do": "lose", "phone": "cy-1"}
+{"at": 0, "do": "lose", "phone": "di-1"}
+{"at": 0.2, "do": "rotate", "identity": "ann", "phone": "ann-1"}
+{"at": 0.2, "do": "rotate", "identity": "ann", "phone": "ann-1"}
+{"at": 0.3, "do": "lose", "phone": "ann-1"}
+{"at": 0.3, "do": "read", "identity": "ann", "phone": "ann-1"}
+{"at": 0.4, "do": "end"}"#;
+    let dir = TempDir::new().unwrap();
+    let (script, history) = (write_script(&dir, steps), dir.path().join("history.jsonl"));
+    let mut sim = Command::new(PROGRAM);
+    sim.args(["fleet", "sim"]).arg(&script).arg("--history").arg(&history);
+    for mut fleet in [sim, fleet_run(&script, dir.path())] {
+        succeed(&mut fleet);
+        let history = fs::read_to_string(&history).unwrap();
+        let events = history.lines().map(|line| line.parse::<serde_json::Value>().unwrap());
+        let refused = events.filter(|event| event["event"] == "refused");
+        assert_eq!(refused.map(|event| event["line"].clone()).collect::<Vec<_>>(), [12, 14]);
+    }
 }
 
 #[test]

@@ -166,11 +166,16 @@ impl Actor {
         Ok(turn.effects)
     }
 
-    /// Ends the actor of a lost phone, and returns the letters that tell those who wait for it.
-    pub fn lose(&mut self) -> Vec<Letter> {
-        let inbox = std::mem::replace(self, Self::new(&self.phone)).inbox;
+    /// Ends the actor of a lost phone. It refuses the operations that had yet to begin, and tells
+    /// those who wait for a letter.
+    pub fn lose(&mut self) -> Effects {
+        let Self { inbox, operations, .. } = std::mem::replace(self, Self::new(&self.phone));
         let bounce = |input| if let Input::Letter(letter) = input { letter.bounce() } else { None };
-        inbox.into_iter().filter_map(bounce).collect()
+        let refuse = |line| Event::Refused { line, why: LOST.into() };
+        Effects {
+            events: operations.waiting().map(refuse).collect(),
+            letters: inbox.into_iter().filter_map(bounce).collect(),
+        }
     }
 
     /// Whether it still has an identity to set up. Letters alone end that.

@@ -91,6 +91,14 @@ impl Operations {
         self.due
     }
 
+    /// The lines that wait behind the first. That one may take effect even if the phone is lost.
+    pub(super) fn waiting(&self) -> impl Iterator<Item = Line> {
+        self.queue.iter().skip(1).filter_map(|job| match job.task {
+            Task::Call(line, _) => Some(line),
+            Task::Found(_) => None,
+        })
+    }
+
     pub(super) fn is_founding(&self) -> bool {
         self.queue.iter().any(|job| matches!(job.task, Task::Found(_)))
     }

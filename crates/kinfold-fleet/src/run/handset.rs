@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::folder;
-use crate::actor::{Actor, Input, LOST, Letter};
+use crate::actor::{Actor, Effects, Input, LOST, Letter};
 use crate::history::Event;
 use crate::script::{Action, Fault, Identity, Step};
 
@@ -248,9 +248,13 @@ impl Task {
         }
         let (phone, shared) = (self.open().await?, self.shared.clone());
         let effects = phone.call(move |node| Ok(shared.actor.lock().act(node)?)).await?;
+        self.pass_on(effects);
+        Ok(())
+    }
+
+    fn pass_on(&self, effects: Effects) {
         effects.events.into_iter().for_each(|event| self.record(event));
         self.post(effects.letters);
-        Ok(())
     }
 
     /// Connects in a window, and closes the phone outside one.
@@ -316,8 +320,8 @@ impl Task {
             Fault::Backup { .. } => {}
             Fault::Lose => {
                 self.lost = true;
-                let letters = self.shared.actor.lock().lose();
-                self.post(letters);
+                let effects = self.shared.actor.lock().lose();
+                self.pass_on(effects);
             }
             _ => self.shared.actor.lock().restarted(),
         }

@@ -32,7 +32,7 @@ impl Fields {
     }
 
     pub fn optional<T: DeserializeOwned>(&mut self, field: &str) -> Checked<Option<T>> {
-        let value = self.0.remove(field).map(serde_json::from_value).transpose();
+        let value = self.0.remove(field).map(whole).map(serde_json::from_value).transpose();
         value.map_err(|error| format!("`{field}`: {error}"))
     }
 
@@ -42,16 +42,14 @@ impl Fields {
 
     /// The declared name in `field`.
     pub fn name(&mut self, field: &str, names: &Names) -> Checked<String> {
-        names.check(self.required(field)?)
+        let name: String = self.required(field)?;
+        names.check(&name).map(|()| name)
     }
 
-    /// The declared, distinct names in `field`.
+    /// The declared names in `field`.
     pub fn names(&mut self, field: &str, names: &Names) -> Checked<Vec<String>> {
         let listed: Vec<String> = self.required(field)?;
-        if let Some(name) = repeated(listed.iter().collect()) {
-            return Err(format!("`{field}` lists {name:?} twice"));
-        }
-        listed.into_iter().map(|name| names.check(name)).collect()
+        listed.iter().try_for_each(|name| names.check(name)).map(|()| listed)
     }
 }
 
@@ -70,11 +68,19 @@ impl Names {
         }
     }
 
-    fn check(&self, name: String) -> Checked<String> {
-        match self.declared.contains(&name) {
-            true => Ok(name),
+    pub fn check(&self, name: &str) -> Checked<()> {
+        match self.declared.contains(name) {
+            true => Ok(()),
             false => Err(format!("{} {name:?} is not declared", self.kind)),
         }
+    }
+}
+
+/// JSON has one kind of number, so `10.0` and `1e6` are whole numbers too.
+fn whole(value: Value) -> Value {
+    match value.as_f64().filter(|_| value.is_f64()) {
+        Some(number) if number as u64 as f64 == number => (number as u64).into(),
+        _ => value,
     }
 }
 

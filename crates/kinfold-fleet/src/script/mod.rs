@@ -150,6 +150,9 @@ pub enum ScriptError {
     /// The file cannot be opened.
     #[error("cannot open the script {0:?}: {1}")]
     Unreadable(PathBuf, io::Error),
+    /// None follows from the scenario.
+    #[error("{0:#}")]
+    Scenario(anyhow::Error),
 }
 
 impl Script {

@@ -1,6 +1,6 @@
 //! Reads a script line by line, and stops at the first that is malformed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::BufRead;
 
 use kinfold_core::limits::{DEVICES_MAX, HOLDERS_MAX};
@@ -16,6 +16,7 @@ pub fn script(reader: impl BufRead) -> Result<Script, ScriptError> {
         script: Script::default(),
         phones: Names::new("phone"),
         identities: Names::new("identity"),
+        identity_lines: Vec::new(),
         owners: HashMap::new(),
     };
     let mut last = 1;
@@ -24,6 +25,9 @@ pub fn script(reader: impl BufRead) -> Result<Script, ScriptError> {
         let text = text.trim_start_matches('\u{feff}').trim();
         if !text.is_empty() {
             parser.line(line, text).map_err(|why| ScriptError::Malformed(line, why))?;
+            if !parser.script.steps.is_empty() {
+                parser.check_members()?;
+            }
             last = line;
         }
     }
@@ -37,12 +41,23 @@ struct Parser {
     script: Script,
     phones: Names,
     identities: Names,
+    /// Where each identity was declared, until its members have been checked.
+    identity_lines: Vec<Line>,
     owners: HashMap<String, String>,
 }
 
 impl Parser {
     fn ended(&self) -> bool {
         self.script.steps.last().is_some_and(|step| step.action == Action::End)
+    }
+
+    /// It waits for the last declaration, because an identity may come before its phones.
+    fn check_members(&mut self) -> Result<(), ScriptError> {
+        for (line, identity) in self.identity_lines.drain(..).zip(&self.script.identities) {
+            let checked = identity.members().try_for_each(|phone| self.phones.check(phone));
+            checked.map_err(|why| ScriptError::Malformed(line, why))?;
+        }
+        Ok(())
     }
 
     fn line(&mut self, line: Line, text: &str) -> Checked<()> {
@@ -54,6 +69,7 @@ impl Parser {
         } else if !self.script.steps.is_empty() {
             Err("declarations must come before the first event".into())
         } else if fields.has("identity") {
+            self.identity_lines.push(line);
             self.identity(fields)
         } else if fields.has("phone") {
             self.phone(fields)
@@ -82,18 +98,15 @@ impl Parser {
     fn identity(&mut self, mut fields: Fields) -> Checked<()> {
         let identity = Identity {
             name: fields.required("identity")?,
-            devices: fields.names("devices", &self.phones)?,
-            guardians: fields.names("guardians", &self.phones)?,
-            friends: match fields.has("friends") {
-                true => fields.names("friends", &self.phones)?,
-                false => Vec::new(),
-            },
+            devices: fields.required("devices")?,
+            guardians: fields.required("guardians")?,
+            friends: fields.optional("friends")?.unwrap_or_default(),
             threshold: fields.optional("threshold")?.unwrap_or(3),
         };
         self.identities.declare(&identity.name)?;
         check_sizes(&identity)?;
         if let Some(phone) = repeated(identity.members().collect()) {
-            return Err(format!("phone {phone:?} has two roles"));
+            return Err(format!("phone {phone:?} is listed twice"));
         }
         for device in &identity.devices {
             if let Some(other) = self.owners.insert(device.clone(), identity.name.clone()) {
@@ -145,8 +158,19 @@ impl Parser {
             "rotate" => Call::Rotate,
             "add_device" => Call::AddDevice { device: fields.name("device", phones)? },
             "remove_device" => Call::RemoveDevice { device: fields.name("device", phones)? },
-            "set_guardians" => Call::SetGuardians { guardians: fields.names("guardians", phones)? },
-            "recover" => Call::Recover { approvers: fields.names("approvers", phones)? },
+            "set_guardians" => {
+                let guardians = fields.names("guardians", phones)?;
+                if let Some(phone) = repeated(guardians.iter().collect()) {
+                    return Err(format!("`guardians` lists {phone:?} twice"));
+                }
+                Call::SetGuardians { guardians }
+            }
+            "recover" => {
+                let (mut approvers, mut seen) =
+                    (fields.names("approvers", phones)?, HashSet::new());
+                approvers.retain(|phone| seen.insert(phone.clone()));
+                Call::Recover { approvers }
+            }
             _ => return Err(format!("`do`: {verb:?} is not an event")),
         };
         let identity = fields.name("identity", &self.identities)?;
@@ -201,6 +225,32 @@ mod tests {
     }
 
     #[test]
+    fn an_identity_may_come_before_its_phones() {
+        let mut lines: Vec<_> = EXAMPLE.lines().collect();
+        lines[..8].rotate_right(1);
+        assert_eq!(Script::parse(&lines.join("\n")).unwrap(), Script::parse(EXAMPLE).unwrap());
+    }
+
+    #[test]
+    fn a_whole_number_may_be_written_with_a_point_or_an_exponent() {
+        for bytes in ["300.0", "3e2"] {
+            let text = EXAMPLE.replace(r#""bytes": 300}"#, &format!(r#""bytes": {bytes}}}"#));
+            assert!(text != EXAMPLE);
+            assert_eq!(Script::parse(&text).unwrap(), Script::parse(EXAMPLE).unwrap());
+        }
+    }
+
+    #[test]
+    fn an_approver_who_is_named_twice_counts_once() {
+        let recover = r#""recover", "approvers": ["cy-1", "bob-1", "cy-1"]"#;
+        let script = Script::parse(&EXAMPLE.replace(r#""delete""#, recover)).unwrap();
+        let once = Call::Recover { approvers: vec!["cy-1".into(), "bob-1".into()] };
+        assert!(
+            matches!(&script.step(14).unwrap().action, Action::Call { call, .. } if *call == once)
+        );
+    }
+
+    #[test]
     fn blank_lines_are_counted() {
         let script = Script::parse(&format!("\n\n{EXAMPLE}")).unwrap();
         let call = Call::Put { key: "notes/1".into(), bytes: 300 };
@@ -222,9 +272,10 @@ mod tests {
             ("[700, 780]", "[70, 780]", "line 1: `online`: windows must be sorted"),
             ("[700, 780]", "[780, 700]", "line 1: `online`: the window"),
             (r#", "flo-1"]"#, "]", "line 8: a threshold of 3 does not fit 4"),
-            (r#", "flo-1"]"#, r#", "ann-1"]"#, "line 8: phone \"ann-1\" has two roles"),
+            (r#", "flo-1"]"#, r#", "ann-1"]"#, "line 8: phone \"ann-1\" is listed twice"),
             (r#", "flo-1"]"#, r#", "zed"]"#, "line 8: phone \"zed\" is not declared"),
             (r#""bytes": 300"#, r#""bytes": -1"#, "line 9: `bytes`"),
+            (r#""bytes": 300"#, r#""bytes": 300.5"#, "line 9: `bytes`"),
             (r#""key": "photo", "#, "", "line 10: `key` is missing"),
             (r#""at": 30,"#, r#""at": 3,"#, "line 11: `at` goes back"),
             (r#""delete""#, r#""erase""#, "line 14: `do`: \"erase\""),

@@ -12,7 +12,7 @@ use kinfold_core::{Config, Contact, DiskError, Error, Hash, Node, Output, PeerKe
 use super::agenda::{MILLISECOND_US, SECOND_US};
 use super::host::{Host, HostId};
 use super::network::{Arrival, Network, Weather, address};
-use crate::actor::{Actor, Input, LOST, Letter};
+use crate::actor::{Actor, Effects, Input, LOST, Letter};
 use crate::history::Event;
 use crate::script::{Action, Fault, Identity, PhoneSpec, RelayState, Step};
 
@@ -187,7 +187,9 @@ impl<W: Weather> World<W> {
                 None => {}
             },
             Fault::Lose => {
-                self.letters.extend(host.actor.lose());
+                let Effects { events, letters } = host.actor.lose();
+                self.reports.extend(events.into_iter().map(|event| (id, Report::History(event))));
+                self.letters.extend(letters);
                 *host =
                     Host { name: std::mem::take(&mut host.name), lost: true, ..Host::default() };
                 self.network.detach(id, false);
