@@ -27,6 +27,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="how long the faults last")
     parser.add_argument("--identities", type=int, default=3)
+    parser.add_argument("--relays", type=int, default=2, help="with 3 or more they use trunks")
     parser.add_argument("--large-mib", type=int, default=8, help="the size of the first value")
     parser.add_argument("--narrow", action="store_true", help="tiny limits and more clients")
     parser.add_argument("--rot", action="store_true", help="damage files about ten times as often")
@@ -35,6 +36,8 @@ def main() -> int:
     arguments = parser.parse_args()
     if arguments.record:
         return report(arguments.record)
+    if min(arguments.relays, arguments.identities) < 1:
+        parser.error("a run needs a relay and an identity")
     first = arguments.upgrade_from or arguments.binary
     for binary in (arguments.binary, first):
         if not binary.is_file():
@@ -45,6 +48,7 @@ def main() -> int:
     print(f"running in {folder}", flush=True)
     world = World(str(first.resolve()), folder, arguments.narrow)
     try:
+        world.add_relays(arguments.relays)
         story = Story(world, arguments.seed, arguments.identities)
         story.begin(max(1, arguments.large_mib << 20))
         if arguments.upgrade_from:

@@ -222,6 +222,11 @@ class Checker:
                 yield f"{_where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
         for event in self.events["untold"]:
             yield f"{_where(event)} has long been failed, yet {event['owner']} counts on it"
+        for event in self.events["late"]:
+            yield f"{_where(event)}: a wake of every phone did not acknowledge {event['key']}"
+        has_trunks = any(int(event["metrics"].get("trunks", 0)) for event in self.events["busy"])
+        if any(event["count"] > 2 for event in self.events["relays"]) and not has_trunks:
+            yield "no relay had a trunk, so the run says nothing of gateways"
         restored = {event["owner"] for event in self.events["restored"]}
         for owner in {event["owner"] for event in self.events["founded"]} - restored:
             yield f"{owner} was not restored"

@@ -18,6 +18,7 @@ class Faults:
     def __init__(self, world: World, pool: list[Phone], owners: list[Owner]) -> None:
         self.world, self.pool, self.owners = world, pool, owners
         self.is_rotting = False
+        self.has_trunks = len(world.relays) > 2
         self._first_harms = {1: "restore_unseated"}
 
     def back_up_unseated(self) -> None:
@@ -39,7 +40,7 @@ class Faults:
                 node.send(signal.SIGSTOP)
                 time.sleep(draw.uniform(0.2, 3))
                 node.send(signal.SIGCONT)
-            elif kind == "cut" and isinstance(node, Phone):
+            elif kind == "cut" and (isinstance(node, Phone) or self.has_trunks):
                 node.cut()
                 time.sleep(draw.uniform(0.2, 4))
                 node.mend()
@@ -47,6 +48,26 @@ class Faults:
                 node.kill()
                 time.sleep(draw.uniform(0, 1.5))
                 node.start()
+
+    def doze(self, draw: random.Random) -> None:
+        """A phone sleeps, but for a few wakes, some too short for their work."""
+        phone = draw.choice([*self.pool, *draw.choice(self.owners).devices])
+        with phone.asleep():
+            self._note("sleep", phone)
+            for _ in range(draw.randint(1, 3)):
+                time.sleep(draw.uniform(0, 1.5))
+                phone.call("sync", "--at-most", draw.choice(["50ms", "500ms", "5s"]))
+
+    def cut_trunks(self, draw: random.Random) -> None:
+        """With most of them cut, echoes are lost, and gateways keep the phones that come waiting."""
+        trunks = [wire for relay in self.world.relays for wire in relay.wires]
+        trunks = draw.sample(trunks, draw.randint(1, len(trunks)))
+        self.world.record.add("fault", kind="cut_trunks", node="relays")
+        for wire in trunks:
+            wire.is_cut = True
+        time.sleep(draw.choice([0.5, 2, 5, 12]))
+        for wire in trunks:
+            wire.mend()
 
     def harm_guardian(self, draw: random.Random, half: int) -> None:
         """Each half of the pool has one victim at a time, until it has healed."""

@@ -36,7 +36,7 @@ def until(what: str, is_done: Callable[[], object]) -> None:
 
 
 class Wire:
-    """One phone's path to one relay. A cut one swallows bytes, and drops its sockets when mended."""
+    """One node's path to one relay. A cut one swallows bytes, and drops its sockets when mended."""
 
     def __init__(self, port: int) -> None:
         self._target = ("127.0.0.1", port)
@@ -88,12 +88,26 @@ class Node:
         self.world, self.name, self.home = world, name, world.folder / name
         self.is_gone = False
         self.vault_restored_s = -1.0
+        self.wires: list[Wire] = []
         self.faulting = threading.RLock()
         self._command = command
         self._process: subprocess.Popen[bytes] | None = None
         self._users = 0
         self._is_shut = False
         self._door = threading.Condition()
+
+    def lay_wires(self) -> list[str]:
+        """Gives the contacts by which this node, and no other, reaches the relays."""
+        self.wires = [Wire(relay.port) for relay in self.world.relays]
+        return [f"{r.key}@127.0.0.1:{w.port}" for r, w in zip(self.world.relays, self.wires)]
+
+    def cut(self) -> None:
+        for wire in self.wires:
+            wire.is_cut = True
+
+    def mend(self) -> None:
+        for wire in self.wires:
+            wire.mend()
 
     def start(self) -> None:
         if self._process is None and not self.is_gone:
@@ -160,8 +174,8 @@ class Node:
 
 class Relay(Node):
     def __init__(self, world: "World", name: str) -> None:
-        config = world.folder / name / "relay.toml"
-        super().__init__(world, name, ["relay", "--config", str(config)])
+        self._config = world.folder / name / "relay.toml"
+        super().__init__(world, name, ["relay", "--config", str(self._config)])
         # Holding the ports, unlistened, keeps others from taking them while the relay is down.
         self._reserved = [socket.socket(), socket.socket()]
         for reserved in self._reserved:
@@ -170,9 +184,14 @@ class Relay(Node):
         self.port, self._metrics_port = (int(one.getsockname()[1]) for one in self._reserved)
         self.home.mkdir()
         ports = f'listen = "127.0.0.1:{self.port}"\nmetrics = "127.0.0.1:{self._metrics_port}"\n'
-        config.write_text(ports + world.limits)
+        self._config.write_text(ports + world.limits)
         contact = subprocess.check_output([world.binary, *self._command, "--contact"], text=True)
         self.key = contact.split("@")[0]
+
+    def join(self) -> None:
+        """Lists all the relays, so that it carries its phones' links to them, and starts."""
+        relays = f"relays = {json.dumps(self.lay_wires())}\n"
+        self._config.write_text(relays + self._config.read_text())
         self.start()
 
     def read_metrics(self) -> None:
@@ -190,19 +209,19 @@ class Phone(Node):
     def __init__(self, world: "World", name: str, owner: str | None) -> None:
         super().__init__(world, name, ["--home", str(world.folder / name), "serve"])
         self.owner = owner
-        self.wires = [Wire(relay.port) for relay in world.relays]
-        contacts = [f"{r.key}@127.0.0.1:{w.port}" for r, w in zip(world.relays, self.wires)]
-        self.insist("init", name, *(f"--relay={contact}" for contact in contacts))
+        self.insist("init", name, *(f"--relay={contact}" for contact in self.lay_wires()))
         with (self.home / "phone.toml").open("a") as settings:
             settings.write(world.limits)
 
-    def cut(self) -> None:
-        for wire in self.wires:
-            wire.is_cut = True
-
-    def mend(self) -> None:
-        for wire in self.wires:
-            wire.mend()
+    @contextmanager
+    def asleep(self) -> Iterator[None]:
+        """Nothing serves it. Each client opens it, and it is online only while one waits."""
+        with self.faulting:
+            self.kill()
+            try:
+                yield
+            finally:
+                self.start()
 
     def call(
         self,
@@ -255,6 +274,12 @@ class World:
         self.record = Record(folder / "record.jsonl")
         self.relays: list[Relay] = []
         self.phones: list[Phone] = []
+
+    def add_relays(self, count: int) -> None:
+        self.relays.extend(Relay(self, f"relay-{index}") for index in range(count))
+        self.record.add("relays", count=count)
+        for relay in self.relays:
+            relay.join()
 
     def add_phone(self, name: str, owner: str | None = None) -> Phone:
         with self._adding:

@@ -10,10 +10,11 @@ from contextlib import ExitStack
 from functools import partial
 
 from .faults import Faults
-from .nodes import Phone, Relay, Stalled, World, until
+from .nodes import Phone, Stalled, World, until
 from .owner import Owner, wards
 
 Step = Callable[[random.Random], object]
+TURN_BYTES = (100, 300_000)
 
 
 class Crew:
@@ -50,7 +51,6 @@ class Crew:
 class Story:
     def __init__(self, world: World, seed: int, identities: int) -> None:
         self.world, self.seed = world, seed
-        world.relays.extend(Relay(world, f"relay-{index}") for index in range(2))
         self.pool = [world.add_phone(f"guardian-{index}") for index in range(6)]
         self.owners = [Owner(world, f"owner{n}", self.pool, seed) for n in range(identities)]
         self.faults = Faults(world, self.pool, self.owners)
@@ -83,6 +83,7 @@ class Story:
         # Replicas must come to hold the same before any restart can help them to.
         for guardian in self.pool:
             self._wait_until_held(guardian)
+        self._take_turns()
         for guardian in self.pool:
             self._leave_only(guardian)
         self._disaster()
@@ -101,6 +102,10 @@ class Story:
             crew.add(faults.harm_other, 0.5 if faults.is_rotting else 2.5)
         crew.add(faults.leave_two, 12)
         crew.add(lambda draw: draw.choice(self.world.relays).read_metrics(), 0.3)
+        for _ in range(2):
+            crew.add(faults.doze, 1)
+        if faults.has_trunks:
+            crew.add(faults.cut_trunks, 5)
         if self.world.limits:
             self.world.record.add("narrow")
         time.sleep(seconds)
@@ -135,6 +140,24 @@ class Story:
             until(f"{guardian.name} holds all of {owner.name}", partial(owner.is_held_by, guardian))
         self.world.record.add("held", node=guardian.name, start=start)
         return owners
+
+    def _take_turns(self) -> None:
+        """No two phones are online together, and one wake of each must acknowledge a save."""
+        draw = random.Random(f"{self.seed} turns")
+        saves = [
+            (owner.lead, f"turns/{size}", size) for owner in self.owners for size in TURN_BYTES
+        ]
+        leads = [owner.lead for owner in self.owners]
+        with ExitStack() as night:
+            for phone in self.world.phones:
+                night.enter_context(phone.asleep())
+            for lead, key, size in saves:
+                lead.call("put", key, value=draw.randbytes(size))
+            for phone in (*leads, *self.pool, *leads):
+                phone.insist("sync")
+            for lead, key, _ in saves:
+                if lead.call("get", key, "--settled") is None:
+                    self.world.record.add("late", node=lead.name, key=key)
 
     def _leave_only(self, guardian: Phone) -> None:
         """Wiped devices must get everything from this one, so no other replica hides its damage."""
