@@ -16,10 +16,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+
+from check_history import value_digest
 
 Line = dict[str, Any]
 STORM_S, CALM_S = 600, 3000
@@ -132,19 +133,14 @@ def unfinished(script: Script, history: list[Line]) -> Iterator[str]:
         if "line" in event:
             heard[event["line"]][event["event"]] = event
     last = {(s["identity"], s["phone"]): heard[n] for n, s in steps.items() if s["do"] == "read"}
-    done = [step for number, step in steps.items() if "done" in heard[number]]
-    seats = Counter(device for identity in script.identities for device in identity["devices"])
-    seats.update(step["device"] for step in done if step["do"] == "add_device")
-    seats.update(step["phone"] for step in done if step["do"] == "recover")
     for number, step in steps.items():
         if "identity" not in step or step["phone"] in harmed:
             continue
         events, where = heard[number], f"line {number}: the {step['do']} on {step['phone']}"
-        is_device = "values" in last[step["identity"], step["phone"]].get("view", {})
-        # A device that was removed and added again may have left orphans behind (R5).
-        is_device &= seats[step["phone"]] == 1
-        if "saved" in events and is_device and not events.keys() & {"acked", "refused"}:
-            yield f"{where} was never acknowledged"
+        values = last[step["identity"], step["phone"]].get("view", {}).get("values")
+        if "saved" in events and values is not None and not events.keys() & {"acked", "refused"}:
+            problem = judge_orphan(number, steps, heard, history, values.get(step["key"], []))
+            yield from [f"{where} {problem}"] if problem else []
         if step["do"] in OPERATIONS and not events.keys() & ENDS:
             queue = [n for n, s in steps.items() if n <= number and s.get("phone") == step["phone"]]
             open_steps = [steps[n] for n in queue if not heard[n].keys() & ENDS]
@@ -158,6 +154,34 @@ def unfinished(script: Script, history: list[Line]) -> Iterator[str]:
         for view in views:
             if states and view["epoch"] > max(states)[0]:
                 yield f"the devices of {name} end behind {view['phone']}"
+
+
+def judge_orphan(
+    number: int,
+    steps: dict[int, Line],
+    heard: dict[int, dict[str, Line]],
+    history: list[Line],
+    shown: list[str],
+) -> str | None:
+    """Only a save from an earlier seat may go unacknowledged, and the phone saves that again."""
+    step, saved_s = steps[number], heard[number]["saved"]["t"]
+    adds = [n for n, s in steps.items() if s["do"] == "add_device" and s["device"] == step["phone"]]
+    proposals = [heard[n]["proposed"] for n in adds if "done" in heard[n]]
+    commits = [e for e in history if e["event"] == "commit" and e["phone"] == step["phone"]]
+    added = max(proposals, key=lambda proposal: proposal["t"], default=None)
+    if not added or any(e["prior"] == added["prior"] and e["t"] < saved_s for e in commits):
+        return "was never acknowledged"
+    # A phone that hears of its removal before it is invited back leaves its orphans alone (R11).
+    if any(saved_s <= commit["t"] <= added["t"] for commit in commits):
+        return None
+    last_words = {
+        value_digest(n, s["bytes"]) if s["do"] == "put" else None
+        for n, s in steps.items()
+        if (s.get("identity"), s.get("key")) == (step["identity"], step["key"])
+        and "saved" in heard[n]
+        and (n >= number or s["phone"] != step["phone"])
+    }
+    return None if last_words.issuperset(shown or [None]) else "was not saved again"
 
 
 def may_wait(step: Line, lost: set[str], pool: list[str]) -> bool:

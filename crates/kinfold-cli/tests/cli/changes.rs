@@ -61,6 +61,34 @@ fn devices_come_and_go_and_the_chain_shows_it() {
 }
 
 #[test]
+fn a_device_that_is_removed_and_added_again_while_offline_keeps_its_saves() {
+    let mut world = World::founded(2);
+    world.add_phone("laptop").unwrap();
+    let add_laptop = |world: &World| {
+        let (acceptance, code) = world.accept(OWNER, "laptop", "device").unwrap();
+        world.ok(OWNER, &["devices", "add", &acceptance, "--code", &code, "--wait"]);
+    };
+    add_laptop(&world);
+    world.ok(OWNER, &["put", "note", "old", "--wait"]);
+    world.start("laptop").unwrap();
+    world.until("laptop", &["get", "note", "--settled"], |_| true).unwrap();
+    world.kill("laptop").unwrap();
+
+    world.ok(OWNER, &["devices", "remove", "laptop", "--wait"]);
+    add_laptop(&world);
+    world.ok("laptop", &["put", "note", "mine"]);
+    world.ok("laptop", &["put", "plan", "mine"]);
+    world.ok(OWNER, &["put", "plan", "newer", "--wait"]);
+    world.start("laptop").unwrap();
+    let is_mine = |now: &Value| now["version"]["bytes"] == 4;
+    world.until(OWNER, &["get", "note", "--settled"], is_mine).unwrap();
+    for device in [OWNER, "laptop"] {
+        assert_eq!(world.value(device, "note"), b"mine");
+        assert_eq!(world.value(device, "plan"), b"newer");
+    }
+}
+
+#[test]
 fn all_five_guardians_change_at_once_and_the_new_ones_restore() {
     const NEW: [&str; 5] = ["gus", "hal", "ida", "jo", "kit"];
     let mut world = World::founded(2);

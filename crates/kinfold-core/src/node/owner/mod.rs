@@ -6,6 +6,7 @@ mod index;
 mod indexing;
 mod keys;
 mod operations;
+mod orphans;
 mod read;
 mod wards;
 mod write;
@@ -50,6 +51,7 @@ impl Node {
             if self.keeper.record(journal.id)?.device.ready {
                 self.note_wards(journal)?;
                 if may_sign {
+                    self.save_orphans(journal, &device)?;
                     self.challenge_when_due(journal)?;
                     self.propose_release(journal, &device)?;
                 }

@@ -157,7 +157,12 @@ impl Node {
         Ok(value)
     }
 
-    fn chunk(&mut self, journal: &Journal, save: &Head, index: u64) -> Result<Option<Vec<u8>>> {
+    pub(super) fn chunk(
+        &mut self,
+        journal: &Journal,
+        save: &Head,
+        index: u64,
+    ) -> Result<Option<Vec<u8>>> {
         let gone = || Error::NotFound("this phone no longer holds that value".into());
         let place = match self.read_last.filter(|(head, _)| head == save) {
             Some((_, place)) => place,

@@ -223,7 +223,12 @@ impl Node {
     }
 
     /// The journal's room after a save of `bytes`.
-    fn check_room(&self, journal: &Journal, bytes: u64, slack_bytes: u64) -> Result<Room> {
+    pub(super) fn check_room(
+        &self,
+        journal: &Journal,
+        bytes: u64,
+        slack_bytes: u64,
+    ) -> Result<Room> {
         let used_bytes = journal.root.bytes + self.unsigned.as_ref().map_or(0, |u| u.weight_bytes);
         let (limits, weight_bytes) = (&self.config.limits, bytes + FACT_OVERHEAD_BYTES);
         let quota_bytes = limits.journal_bytes_max;
@@ -235,7 +240,7 @@ impl Node {
     }
 
     /// What this phone wrote from seats that it gave up for a new one. What it wrote before it was
-    /// removed stays an orphan even if it comes back, or a recovery would not have restored it all.
+    /// removed is not adopted if it comes back, or a recovery would not have restored it all.
     pub(super) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
         for head in &self.keeper.record(journal.id)?.device.written {

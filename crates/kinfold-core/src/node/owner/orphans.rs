@@ -1,0 +1,89 @@
+//! Saving again what a phone wrote from a seat that it had lost without knowing.
+//!
+//! A phone that accepts a new seat before it hears of its removal goes on saving under the old one,
+//! and its user has no reason to doubt those saves. The orphans themselves never settle (R11), so
+//! it makes new facts of them. A phone that heard of its removal first has forgotten its logs.
+
+use std::cmp::Reverse;
+
+use super::body::{Mutation, Value};
+use crate::ids::decode;
+use crate::journal::{Journal, Place};
+use crate::node::Node;
+use crate::proposal::Span;
+use crate::roster::Device;
+use crate::{Error, Key, Lane, Result};
+
+impl Node {
+    pub(super) fn save_orphans(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
+        let mut tips = self.keeper.record(journal.id)?.device.written.clone();
+        tips.retain(|tip| tip.log.seat != device.number);
+        if tips.is_empty() || !self.sees_newer_writes(journal, device)? {
+            return Ok(());
+        }
+        let adopted = self.adopted(journal)?;
+        tips.sort_by_key(|tip| Reverse(tip.log.seat));
+        for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
+            let Some(last) = journal.find(&mut self.rows, &tip)? else { continue };
+            let mut seqs = journal.root.settled.get(last.branch) + 1..=last.seq;
+            let saved = seqs.try_for_each(|seq| self.save_again(journal, Place { seq, ..last }));
+            if let Err(Error::Disk(_)) = saved {
+                return saved;
+            }
+            self.seal(journal)?;
+            // A journal that is full may have room on a later wake.
+            if saved.is_err() {
+                break;
+            }
+            self.keeper.record_mut(journal.id)?.device.written.retain(|head| *head != tip);
+        }
+        Ok(())
+    }
+
+    /// Whether its index has all that was acknowledged while it was out, and all that a peer has.
+    fn sees_newer_writes(&mut self, journal: &mut Journal, device: &Device) -> Result<bool> {
+        if !self.net.has_drained(journal.id) || journal.root.local.keys <= journal.root.chain {
+            return Ok(false);
+        }
+        self.index(journal)?;
+        Ok(journal.live_branches().all(|(tip, _)| journal.root.local.indexed.has(tip))
+            && journal.take_over(&mut self.rows, device.joined)?.is_some())
+    }
+
+    /// Repeats the put or delete at `place`, if that is one and is its key's last word.
+    fn save_again(&mut self, journal: &mut Journal, place: Place) -> Result<()> {
+        let plain = self.plaintext(journal, place)?.unwrap_or_default();
+        let Some(Mutation { context, name, value }) = decode(&plain) else { return Ok(()) };
+        let key = Key::new(context, name);
+        if !self.is_last_word(journal, &key, place)? {
+            return Ok(());
+        }
+        let Value::Chunks { bytes, .. } = value else {
+            return self.write_mutation(journal, &key, Lane::Main, value).map(drop);
+        };
+        self.check_room(journal, bytes, 0)?;
+        let (save, mut spans) = (journal.head_at(&mut self.rows, place)?, Vec::new());
+        for index in 0.. {
+            let Some(chunk) = self.chunk(journal, &save, index)? else { break };
+            let copy = self.write_fact(journal, Lane::Bulk, true, &chunk, Vec::new(), 0)?;
+            Span::extend(&mut spans, copy.seq);
+            // Or the whole value would wait in memory as news.
+            self.announce(journal, None)?;
+        }
+        self.write_mutation(journal, &key, Lane::Bulk, Value::Chunks { bytes, spans }).map(drop)
+    }
+
+    /// Whether `place` holds a write of `key` that replaces all others but other seats' orphans.
+    fn is_last_word(&mut self, journal: &Journal, key: &Key, place: Place) -> Result<bool> {
+        let seat_of = |place: Place| journal.root.branches[place.branch].tip.log.seat;
+        let mut writes = Vec::new();
+        for write in self.newest(journal, key)? {
+            let seat = seat_of(write.place);
+            match seat == seat_of(place) || journal.epoch.has_device(seat) {
+                true => writes.push(write),
+                false => writes.extend(self.settled_write(journal, key, &write)?),
+            }
+        }
+        Ok(matches!(&self.rank(journal, writes)?.0[..], [only] if only.place == place))
+    }
+}

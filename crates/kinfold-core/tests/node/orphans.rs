@@ -1,0 +1,125 @@
+//! What becomes of the saves that a removed device makes, once its phone is a device again.
+
+use kinfold_core::memory::{Fault, Point};
+use kinfold_core::*;
+
+use crate::world::*;
+
+const OTHERS: [usize; 6] = [OWNER, 2, 3, 4, 5, 6];
+
+/// The second device is removed while it sleeps. Each key has the value `old`.
+fn removed_while_away(keys: &[&str]) -> World {
+    let mut world = World::new(1);
+    for key in keys {
+        world.put(OWNER, key, b"old");
+    }
+    world.run();
+    world.only(&OTHERS);
+    let phone = world.peers[SECOND].key;
+    world.propose(OWNER, Operation::RemoveDevice(phone));
+    world.run();
+    world
+}
+
+fn add_again(world: &mut World, by: usize) {
+    let phone = world.enlist(by, Role::Device, &[SECOND])[0];
+    let added = world.propose(by, Operation::AddDevice(phone));
+    world.run();
+    assert!(world.done(by, added));
+}
+
+fn delete(world: &mut World, phone: usize, key: &str) {
+    world.call(phone, |node| node.delete(&key.into())).unwrap();
+}
+
+#[test]
+fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
+    let mut world = removed_while_away(&["changed", "deleted"]);
+    add_again(&mut world, OWNER);
+    let photo = bytes(1, 300_000);
+    world.put(SECOND, "changed", &photo);
+    world.put(SECOND, "changed", b"new");
+    world.put(SECOND, "photo", b"a draft");
+    world.put(SECOND, "photo", &photo);
+    delete(&mut world, SECOND, "deleted");
+    world.only(&ROSTER);
+    for phone in [OWNER, SECOND] {
+        for scope in [Scope::Settled, Scope::Latest] {
+            assert_eq!(world.get(phone, "changed", scope).unwrap(), [b"new"]);
+            assert_eq!(world.get(phone, "photo", scope).unwrap(), [&photo[..]]);
+            assert!(world.get(phone, "deleted", scope).unwrap().is_empty());
+        }
+    }
+    let facts = world.status(SECOND).facts;
+    world.restart(SECOND);
+    world.run();
+    assert_eq!(world.status(SECOND).facts, facts);
+    world.assert_equal(&ROSTER);
+}
+
+#[test]
+fn an_orphan_neither_replaces_a_newer_value_nor_undoes_a_delete() {
+    let mut world = removed_while_away(&["changed", "deleted", "kept"]);
+    world.put(SECOND, "changed", b"orphan");
+    world.put(SECOND, "deleted", b"orphan");
+    delete(&mut world, SECOND, "kept");
+    world.put(OWNER, "changed", b"newer");
+    delete(&mut world, OWNER, "deleted");
+    add_again(&mut world, OWNER);
+    world.put(OWNER, "kept", b"newer");
+    world.run();
+    world.only(&ROSTER);
+    assert_eq!(world.settled(SECOND, "changed"), [b"newer"]);
+    assert!(world.settled(SECOND, "deleted").is_empty());
+    assert_eq!(world.settled(SECOND, "kept"), [b"newer"]);
+}
+
+#[test]
+fn what_a_thief_wrote_stays_an_orphan_when_the_phone_is_found_and_added_again() {
+    let mut world = removed_while_away(&["changed", "deleted"]);
+    world.put(SECOND, "changed", b"thief");
+    delete(&mut world, SECOND, "deleted");
+    world.only(&ROSTER);
+    assert_eq!(world.status(SECOND).phase, Phase::Removed);
+    add_again(&mut world, OWNER);
+    let save = world.put(SECOND, "other", b"hello");
+    world.run();
+    assert!(world.acked(SECOND, save));
+    assert_eq!(world.settled(OWNER, "changed"), [b"old"]);
+    assert_eq!(world.settled(OWNER, "deleted"), [b"old"]);
+}
+
+#[test]
+fn the_later_of_two_lost_seats_has_the_last_word() {
+    let mut world = removed_while_away(&["note"]);
+    add_again(&mut world, OWNER);
+    world.put(SECOND, "note", b"first");
+    world.wake(&[SECOND]);
+    world.only(&[]);
+    world.put(SECOND, "note", b"second");
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    assert!(world.done(SPARE[0], recovery));
+    add_again(&mut world, SPARE[0]);
+    world.only(&[SPARE[0], SECOND, 2, 3, 4]);
+    assert_eq!(world.settled(SPARE[0], "note"), [b"second"]);
+}
+
+#[test]
+fn a_crash_at_any_sync_neither_loses_an_orphan_nor_saves_it_twice() {
+    for turn in 0.. {
+        let mut world = removed_while_away(&[]);
+        add_again(&mut world, OWNER);
+        world.put(SECOND, "note", b"mine");
+        world.put(SECOND, "photo", &bytes(1, 70_000));
+        let (after, lands, error) = (turn / 2, turn % 2 == 1, DiskError::Failed("power".into()));
+        world.peers[SECOND].disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands }));
+        world.only(&ROSTER);
+        assert_eq!(world.settled(OWNER, "note"), [b"mine"]);
+        assert_eq!(world.get(OWNER, "note", Scope::History).unwrap().len(), 2);
+        assert_eq!(world.settled(OWNER, "photo"), [bytes(1, 70_000)]);
+        if world.peers[SECOND].failures.is_empty() {
+            break;
+        }
+    }
+}
