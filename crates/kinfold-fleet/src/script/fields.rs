@@ -23,7 +23,9 @@ impl Fields {
         match serde_json::from_str(text) {
             Ok(Value::Object(fields)) => Ok(Self(fields)),
             Ok(_) => Err("not a JSON object".into()),
-            Err(error) => Err(format!("not valid JSON at column {}", error.column())),
+            Err(error) => {
+                Err(format!("not valid JSON: {error}").replace(" at line 1 column", " at column"))
+            }
         }
     }
 

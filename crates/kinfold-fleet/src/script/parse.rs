@@ -267,7 +267,7 @@ mod tests {
     #[test]
     fn errors_name_the_line_and_the_cause() {
         for (from, to, expected) in [
-            (r#"{"phone": "cy-1""#, r#"{phone: "cy-1""#, "line 3: not valid JSON"),
+            (r#"{"phone": "cy-1""#, r#"{phone: "cy-1""#, "line 3: not valid JSON: key must be"),
             (r#"{"phone": "cy-1""#, r#"{"phone": "bob-1""#, "line 3: phone \"bob-1\" is declared"),
             ("[700, 780]", "[70, 780]", "line 1: `online`: windows must be sorted"),
             ("[700, 780]", "[780, 700]", "line 1: `online`: the window"),
