@@ -59,13 +59,15 @@ class Faults:
                 phone.call("sync", "--at-most", draw.choice(["50ms", "500ms", "5s"]))
 
     def cut_trunks(self, draw: random.Random) -> None:
-        """With most of them cut, echoes are lost, and gateways keep the phones that come waiting."""
+        """With most of them cut, echoes are lost, and gateways keep returning guardians waiting."""
         trunks = [wire for relay in self.world.relays for wire in relay.wires]
         trunks = draw.sample(trunks, draw.randint(1, len(trunks)))
         self.world.record.add("fault", kind="cut_trunks", node="relays")
         for wire in trunks:
             wire.is_cut = True
-        time.sleep(draw.choice([0.5, 2, 5, 12]))
+        for _ in range(draw.randint(1, 4)):
+            time.sleep(draw.uniform(0.2, 5))
+            self._wake_together()
         for wire in trunks:
             wire.mend()
 
@@ -101,6 +103,13 @@ class Faults:
         for guardian in away:
             guardian.mend()
             guardian.faulting.release()
+
+    def _wake_together(self) -> None:
+        for guardian in self.pool:
+            if guardian.faulting.acquire(blocking=False):
+                guardian.kill()
+                guardian.start()
+                guardian.faulting.release()
 
     def _harm(self, node: Node, kind: str, draw: random.Random) -> None:
         if self.is_rotting:
