@@ -154,3 +154,26 @@ fn peers_that_were_busy_with_each_other_pull_again_though_a_third_made_them_equa
         world.assert_equal(&[OWNER, SECOND]);
     }
 }
+
+#[test]
+fn a_phone_that_waited_for_a_pruned_mailbox_also_gets_the_statements_of_old_epochs() {
+    for wiped in [SECOND, 6] {
+        let mut world = World::new(1);
+        world.peers[PHONES].config.limits.total_bytes_max = 600_000;
+        world.restart(PHONES);
+        world.put(OWNER, "photo", &bytes(1, 300_000));
+        for _ in 0..3 {
+            world.propose(OWNER, Operation::Rotate);
+            world.run();
+        }
+        world.wake(&ROSTER);
+        assert!(world.counters(PHONES).held_bytes < 300_000);
+        world.only(&[]);
+        world.peers[wiped].disk.wipe();
+        world.restart(wiped);
+        world.only(&[wiped]);
+        world.only(&[wiped, 2]);
+        world.run_for(120_000);
+        world.assert_equal(&[wiped, 2]);
+    }
+}

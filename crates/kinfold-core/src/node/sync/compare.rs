@@ -266,7 +266,7 @@ impl Node {
         Ok(())
     }
 
-    fn send_summary(&mut self, journal: &Journal, link: LinkId, reply: bool) {
+    pub(super) fn send_summary(&mut self, journal: &Journal, link: LinkId, reply: bool) {
         let (root, tips) = (&journal.root, journal.tips());
         let summary = Summary {
             chain: root.chain,

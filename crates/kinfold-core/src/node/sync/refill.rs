@@ -119,10 +119,11 @@ impl Node {
             }
         }
         if progress {
+            // Not only the tips: a peer that gave up its pull has old statements to compare too.
             for other in
                 others.into_iter().filter(|other| !self.is_crowded(*other)).collect::<Vec<_>>()
             {
-                self.send(other, journal.id, &Message::Have(journal.tips()));
+                self.send_summary(journal, other, false);
             }
         } else if let Some(state) = self.net.links.get(&link) {
             // It is not asked again before its next comparison.
