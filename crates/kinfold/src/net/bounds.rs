@@ -62,6 +62,9 @@ pub struct Bounds {
     pub arriving_bytes_max: usize,
     /// Whole frames that wait for the node. At it, connections are read in turn.
     pub inbound_bytes_max: usize,
+    /// What one connection has read and the node has not finished with. Two frames always fit.
+    /// At it, the rest wait in the socket.
+    pub ahead_bytes_max: usize,
     /// Bytes that wait to be written to all connections. Past it, or past a quarter of it on one
     /// connection, the link that adds more is closed.
     pub outbound_bytes_max: usize,
@@ -72,6 +75,7 @@ impl Bounds {
         connections_max: 512,
         arriving_bytes_max: 2 << 20,
         inbound_bytes_max: 2 << 20,
+        ahead_bytes_max: 128 << 10,
         outbound_bytes_max: 32 << 20,
     };
 
@@ -79,6 +83,7 @@ impl Bounds {
         connections_max: 16_384,
         arriving_bytes_max: 64 << 20,
         inbound_bytes_max: 8 << 20,
+        ahead_bytes_max: 8 << 20,
         outbound_bytes_max: 192 << 20,
     };
 

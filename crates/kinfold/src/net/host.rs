@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+use super::body::{Body, Spares};
 use super::bounds::{Bounds, DIAL, ITEM_BYTES};
 use super::connection::End;
 use super::directory::Directory;
@@ -45,7 +46,7 @@ pub enum Arrival {
     /// A dial succeeded.
     Dialled(LinkId, PeerKey, End),
     DialFailed(PeerKey),
-    Frame(LinkId, Vec<u8>),
+    Frame(LinkId, Body),
     Down(LinkId),
     /// The link is down, and no gateway will carry another to that relay.
     Unroutable(LinkId),
@@ -85,6 +86,7 @@ pub struct Host {
     pub arriving: Semaphore,
     /// Bytes that wait to be written, on all connections.
     pub outbound_bytes: AtomicUsize,
+    pub spares: Spares,
     inbound: Arc<Semaphore>,
     deliver: Box<dyn Fn(Delivery) + Send + Sync>,
     runtime: Handle,
@@ -110,6 +112,7 @@ impl Host {
             connections: Arc::new(Semaphore::new(bounds.connections_max)),
             arriving: Semaphore::new(bounds.arriving_bytes_max),
             outbound_bytes: AtomicUsize::new(0),
+            spares: Spares::default(),
             inbound: Arc::new(Semaphore::new(bounds.inbound_bytes_max)),
             deliver: Box::new(deliver),
             runtime: settings.runtime.clone(),

@@ -8,6 +8,7 @@
 //! A node sees only links. A phone's links to any number of relays share two connections, and a
 //! gateway joins each of them to a link on its trunk to that relay.
 
+mod body;
 mod bounds;
 mod connection;
 mod dialer;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::body::{Bodies, Body};
 use super::bounds::{FRAME_BYTES_PER_S_MIN, LINGER, SILENCE, SMALL_BYTES, UNREAD, UNUSED};
 use super::connection::{Connection, End, Route, Side, Step};
 use super::host::{Arrival, unique};
@@ -32,6 +33,7 @@ pub async fn run(
     let mut reader = Reader {
         connection,
         peer,
+        bodies: Bodies::new(&connection.host),
         targets: BTreeMap::new(),
         list_version: None,
         vouched: false,
@@ -105,6 +107,7 @@ async fn watch(connection: &Connection, liveness: &Mutex<Liveness>) -> io::Error
 struct Reader<'a> {
     connection: &'a Arc<Connection>,
     peer: PeerKey,
+    bodies: Bodies,
     /// The newest link to each peer.
     targets: BTreeMap<Prefix, u64>,
     /// The relay list that the peer has, if it wants newer ones.
@@ -150,15 +153,16 @@ impl Reader<'_> {
                 true => host.arriving.acquire_many(header.bytes as u32).await.ok(),
                 false => None,
             };
-            let body = read_body(&mut input, header.bytes).await?;
+            let mut body = self.bodies.next(header.bytes).await;
+            read_body(&mut input, &mut body.bytes, header.bytes).await?;
             // A phone with one journal needs no trunk, so it never waits.
             let gated = self.connection.side == Side::Accepted && host.trunks.is_some();
-            let onward = header.kind == Kind::Open && body != prefix(host.credentials.key);
+            let onward = header.kind == Kind::Open && *body != prefix(host.credentials.key);
             if gated && onward && !self.past_gate {
                 liveness.lock().finish_reading(Instant::now());
                 let mut record = Vec::new();
                 header.write(&mut record);
-                return Ok([record, body].concat());
+                return Ok([&record[..], &body].concat());
             }
             self.handle(header, body).await?;
             liveness.lock().finish_reading(Instant::now());
@@ -168,7 +172,7 @@ impl Reader<'_> {
         }
     }
 
-    async fn handle(&mut self, header: Header, body: Vec<u8>) -> io::Result<()> {
+    async fn handle(&mut self, header: Header, body: Body) -> io::Result<()> {
         let Header { kind, number, .. } = header;
         match (kind, self.connection.side) {
             (Kind::Ping, _) => self.take_ping(number).await,
@@ -209,7 +213,7 @@ impl Reader<'_> {
         }
     }
 
-    async fn take_frame(&self, number: u64, frame: Vec<u8>) {
+    async fn take_frame(&self, number: u64, frame: Body) {
         match self.connection.route(number) {
             // It crossed our closing of the link.
             None => {}
@@ -305,16 +309,19 @@ impl Reader<'_> {
     }
 }
 
-async fn read_body(input: &mut (impl AsyncRead + Unpin), bytes: usize) -> io::Result<Vec<u8>> {
-    let mut body = Vec::with_capacity(bytes);
+async fn read_body(
+    input: &mut (impl AsyncRead + Unpin),
+    body: &mut Vec<u8>,
+    bytes: usize,
+) -> io::Result<()> {
     let mut input = input.take(bytes as u64);
     let start = Instant::now();
     while body.len() < bytes {
         let earned = Duration::from_secs((body.len() / FRAME_BYTES_PER_S_MIN) as u64);
         let deadline = (start + earned).min(Instant::now()) + SILENCE;
-        if timeout_at(deadline, input.read_buf(&mut body)).await?? == 0 {
+        if timeout_at(deadline, input.read_buf(body)).await?? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok(body)
+    Ok(())
 }

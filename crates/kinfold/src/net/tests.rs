@@ -102,7 +102,9 @@ impl Peer {
 
     async fn expect_frame(&mut self, on: LinkId, expected: &[u8]) {
         let arrival = self.next().await;
-        assert!(matches!(arrival, Arrival::Frame(link, frame) if link == on && frame == expected));
+        assert!(
+            matches!(arrival, Arrival::Frame(link, frame) if link == on && *frame == *expected)
+        );
     }
 
     async fn expect_down(&mut self, expected: LinkId) {
@@ -328,10 +330,25 @@ async fn a_node_that_is_behind_slows_its_peer_and_loses_nothing() {
         sent += 1;
         sleep(Duration::from_millis(1)).await;
     }
-    assert!(bob.deliveries.len() * frame(0).len() <= Bounds::PHONE.inbound_bytes_max);
+    assert!(bob.deliveries.len() <= 2);
     for index in 0..sent {
         bob.expect_frame(far, &frame(index)).await;
     }
+}
+
+#[tokio::test]
+async fn large_frames_take_turns_in_two_buffers() {
+    let (mut ann, mut bob) = (Peer::phone(1, &[]), Peer::phone(2, &[]));
+    let [(_, near), _] = ann.meet(&mut bob).await;
+    let frame = |index: u8| vec![index; (64 + usize::from(index) * 37 % 128) << 10];
+    (0..20).for_each(|index| assert!(send(&near, &frame(index))));
+    let mut buffers = std::collections::BTreeSet::new();
+    for index in 0..20 {
+        let Arrival::Frame(_, body) = bob.next().await else { panic!("the link ended") };
+        assert!(*body == frame(index));
+        buffers.insert((body.as_ptr(), body.bytes.capacity()));
+    }
+    assert!(buffers.len() <= 2, "{buffers:?}");
 }
 
 #[tokio::test]

@@ -1,0 +1,82 @@
+//! The memory that a record is read into.
+//!
+//! A connection reads only a little ahead of its node, and large frames take turns in the same two
+//! buffers. So a phone that fetches gigabytes holds no more than one that fetches two frames.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use kinfold_core::limits::{FRAME_BYTES_FULL, RUN_BYTES_FULL};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::bounds::SMALL_BYTES;
+use super::host::Host;
+
+/// Enough for a frame that was nearly full before its last run.
+const SPARE_BYTES: usize = 2 * FRAME_BYTES_FULL + RUN_BYTES_FULL;
+
+/// A host's buffers, while they are not lent. Frames of many sizes would leave holes in the heap.
+#[derive(Clone)]
+pub struct Spares(Arc<Mutex<Vec<Vec<u8>>>>);
+
+/// One connection's source of [`Body`]s.
+pub struct Bodies {
+    spares: Spares,
+    /// A permit for each byte that it may read ahead of the node.
+    ahead: Arc<Semaphore>,
+    ahead_bytes_max: usize,
+}
+
+/// What follows a record's header. It counts against its connection until it is dropped.
+pub struct Body {
+    pub bytes: Vec<u8>,
+    lender: Option<Spares>,
+    _share: Option<OwnedSemaphorePermit>,
+}
+
+impl Default for Spares {
+    /// One is for the frame that the node is working on, and one for the next.
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(vec![Vec::new(); 2])))
+    }
+}
+
+impl Bodies {
+    pub fn new(host: &Host) -> Self {
+        let ahead_bytes_max = host.bounds.ahead_bytes_max;
+        let ahead = Arc::new(Semaphore::new(ahead_bytes_max));
+        Self { spares: host.spares.clone(), ahead, ahead_bytes_max }
+    }
+
+    /// Waits until the connection may read `bytes` more, and returns an empty body with room for them.
+    pub async fn next(&self, bytes: usize) -> Body {
+        let share = bytes.min(self.ahead_bytes_max / 2) as u32;
+        let _share = self.ahead.clone().acquire_many_owned(share).await.ok();
+        let is_large = (SMALL_BYTES + 1..=SPARE_BYTES).contains(&bytes);
+        match is_large.then(|| self.spares.0.lock().pop()).flatten() {
+            Some(mut spare) => {
+                spare.reserve_exact(SPARE_BYTES);
+                Body { bytes: spare, lender: Some(self.spares.clone()), _share }
+            }
+            None => Body { bytes: Vec::with_capacity(bytes), lender: None, _share },
+        }
+    }
+}
+
+impl Deref for Body {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Body {
+    fn drop(&mut self) {
+        if let Some(lender) = &self.lender {
+            self.bytes.clear();
+            lender.0.lock().push(std::mem::take(&mut self.bytes));
+        }
+    }
+}
