@@ -27,6 +27,12 @@ pub trait Store: Send {
 
     /// Discards uncommitted writes and rows that cannot be read, and leaves the store sound.
     fn salvage(&mut self) -> Result<(), DiskError>;
+
+    /// Says whether the rows that are used from now on only pass through, so that caching many of
+    /// them would be a waste. At first they do not.
+    fn set_passing(&mut self, _passing: bool) -> Result<(), DiskError> {
+        Ok(())
+    }
 }
 
 /// One small secret blob that the platform keeps out of backups.

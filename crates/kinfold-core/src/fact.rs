@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Signature;
-use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_MAX};
+use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_FULL, RUN_FACTS_MAX};
 use crate::statement::Statement;
 use crate::{FactId, Hash, Head, JournalId, LogId};
 
@@ -81,7 +81,7 @@ impl Run {
 
     /// Whether a run of this weight and length can take `facts` more.
     pub fn has_room(&self, weight_bytes: u64, facts: usize) -> bool {
-        weight_bytes < RUN_BYTES_FULL as u64 && self.bodies.len() + facts <= RUN_FACTS_MAX
+        weight_bytes < RUN_BYTES_FULL as u64 && self.bodies.len() + facts <= RUN_FACTS_FULL
     }
 
     /// The hash of each fact.

@@ -7,12 +7,14 @@ pub const FRAME_BYTES_MAX: usize = 1 << 20;
 /// The longest that a busy gateway keeps a new connection waiting, once it has said so.
 pub const HELD_MS_MAX: u64 = 50_000;
 /// A frame takes no further messages once it is this large.
-pub const FRAME_BYTES_FULL: usize = 128 << 10;
+pub const FRAME_BYTES_FULL: usize = 64 << 10;
 /// The largest statement, commit or run of facts.
 pub const STATEMENT_BYTES_MAX: usize = 768 << 10;
 /// A run takes no further facts once its bodies are this large.
 pub const RUN_BYTES_FULL: usize = 128 << 10;
-/// The most facts in one run.
+/// Or once it has this many. Decoded, a tiny fact takes about 100 bytes more than its body.
+pub const RUN_FACTS_FULL: usize = 512;
+/// The most facts in a peer's run.
 pub const RUN_FACTS_MAX: usize = 1024;
 /// A device sorts this much of new entries for its index in memory, and then spills them to the store.
 pub const INDEX_BATCH_BYTES: usize = 1 << 20;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::ids::{decode, encode};
+use crate::ids::{decode, encode, encode_into};
 use crate::{DiskError, Error, Result, Store};
 
 /// The version of this layout.
@@ -178,7 +178,7 @@ impl RowKey {
 
     /// The size of a row with this key and `value`.
     pub fn row_bytes(&self, value: &impl Serialize) -> u64 {
-        (self.0.len() + postcard::experimental::serialized_size(value).unwrap_or(0)) as u64
+        (self.0.len() + encoded_bytes(value)) as u64
     }
 
     /// The local number that this key starts with.
@@ -221,12 +221,17 @@ impl Rows {
         Ok(self.store.scan(&from.0, &to.0, 1)?.pop().map(|(key, bytes)| (RowKey(key), bytes)))
     }
 
-    /// Reads rows from `from` on, so that the store checks them. Returns where to go on, if
-    /// `bytes_max` ran out before the end.
-    pub fn read_through(&mut self, mut from: Vec<u8>, bytes_max: u64) -> Result<Option<Vec<u8>>> {
+    /// Reads rows from `from` on, `at_once` at a time, so that the store checks them. Returns where
+    /// to go on, if `bytes_max` ran out before the end.
+    pub fn read_through(
+        &mut self,
+        mut from: Vec<u8>,
+        bytes_max: u64,
+        at_once: usize,
+    ) -> Result<Option<Vec<u8>>> {
         let mut bytes = 0;
         while bytes < bytes_max {
-            let rows = self.store.scan(&from, &[u8::MAX], 8)?;
+            let rows = self.store.scan(&from, &[u8::MAX], at_once)?;
             bytes += rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();
             let Some((last, _)) = rows.into_iter().next_back() else { return Ok(None) };
             from = RowKey(last).next().0;
@@ -235,7 +240,10 @@ impl Rows {
     }
 
     pub fn put(&mut self, key: &RowKey, value: &impl Serialize) -> Result<()> {
-        self.put_bytes(key, &encode(value))
+        // A run is large. A buffer that grew to fit it would leave as much again in holes.
+        let mut bytes = Vec::with_capacity(encoded_bytes(value));
+        encode_into(&mut bytes, value);
+        self.put_bytes(key, &bytes)
     }
 
     pub fn put_bytes(&mut self, key: &RowKey, value: &[u8]) -> Result<()> {
@@ -272,6 +280,10 @@ impl Rows {
         Ok(self.store.salvage()?)
     }
 
+    pub fn set_passing(&mut self, passing: bool) -> Result<()> {
+        Ok(self.store.set_passing(passing)?)
+    }
+
     pub fn growth(&self, number: u64) -> Growth {
         self.growth.get(&number).copied().unwrap_or_default()
     }
@@ -289,14 +301,10 @@ impl Rows {
     pub fn measure(&mut self, number: u64) -> Result<Size> {
         let (mut from, mut size) = (RowKey::journal(number), Growth::default());
         let to = from.clone().end();
-        while let rows = self.store.scan(&from.0, &to.0, 8)?
-            && !rows.is_empty()
-        {
-            for (key, value) in rows {
-                let bytes = (key.len() + value.len()) as i64;
-                size.share(&key).into_iter().for_each(|share| *share += bytes);
-                from = RowKey(key).next();
-            }
+        while let Some((key, value)) = self.first_bytes(&from, &to)? {
+            let bytes = (key.0.len() + value.len()) as i64;
+            size.share(&key.0).into_iter().for_each(|share| *share += bytes);
+            from = key.next();
         }
         Ok(size.apply(Size::default()))
     }
@@ -311,6 +319,10 @@ impl Rows {
         }
         Ok(())
     }
+}
+
+fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).unwrap_or(0)
 }
 
 pub(crate) fn missing() -> Error {

@@ -13,7 +13,7 @@ use zeroize::{Zeroize, Zeroizing};
 use super::DAY_S;
 use super::record::{Own, Record};
 use crate::crypto::{DataKey, Rng, SigningSecret};
-use crate::ids::{decode, encode};
+use crate::ids::{decode, encode, encode_into};
 use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
@@ -305,7 +305,8 @@ impl Keeper {
         let records = self.bound.records.values();
         let named: BTreeSet<_> = records.flat_map(|r| r.seats.iter().chain(&r.founding)).collect();
         self.secrets.seats.retain(|key, _| named.contains(key));
-        self.stored = encode(&self.bound);
+        self.stored.clear();
+        encode_into(&mut self.stored, &self.bound);
         self.store_vault()
     }
 

@@ -156,7 +156,11 @@ impl Node {
     /// Reads about `bytes` of the store, from where the last scrub stopped, and says whether it
     /// reached the end. Damage is an error, after which a repair refetches what was hit.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
-        let rest = self.rows.read_through(std::mem::take(&mut self.totals.scrub_from), bytes)?;
+        self.rows.set_passing(!self.is_relay())?;
+        // Rows can be large. A relay is short of time, and a phone of memory.
+        let at_once = if self.is_relay() { 8 } else { 1 };
+        let from = std::mem::take(&mut self.totals.scrub_from);
+        let rest = self.rows.read_through(from, bytes, at_once)?;
         self.totals.scrubbed_s = self.now.wall_s;
         self.totals.scrub_from = rest.unwrap_or_default();
         Ok(self.totals.scrub_from.is_empty())
@@ -183,6 +187,8 @@ impl Node {
         id: JournalId,
         work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
+        // A phone comes back to its own index. What it holds for others it seldom reads again.
+        self.rows.set_passing(!self.is_relay() && self.own_journal() != Some(id))?;
         let tick = self.cache_order.last_key_value().map_or(0, |(tick, _)| tick + 1);
         let mut journal = match self.cache.remove(&id) {
             Some((used, journal)) => {

@@ -25,7 +25,7 @@ pub struct PhoneOptions {
     pub operator: Option<PeerKey>,
     /// Added to the wall clock.
     pub clock_offset_s: i64,
-    /// The store's cache: 1 MiB.
+    /// The store's cache: 1 MiB. Other people's journals use a quarter of it.
     pub cache_bytes: usize,
     /// Gets every event once it is durable, and before the frames of its flush leave.
     pub on_event: Option<Hook<Event>>,

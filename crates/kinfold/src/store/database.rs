@@ -42,11 +42,13 @@ pub(super) fn configure(connection: &Connection, cache_bytes: usize) -> Result<(
             )));
         }
     }
-    let cache_pages = cache_bytes / PAGE_BYTES;
-    let settings = format!(
-        "PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = {cache_pages}"
-    );
-    connection.execute_batch(&settings).disk()
+    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0").disk()?;
+    set_cache(connection, cache_bytes)
+}
+
+/// A smaller cache frees its spare pages at once, and those of an open transaction with the commit.
+pub(super) fn set_cache(connection: &Connection, bytes: usize) -> Result<(), DiskError> {
+    connection.execute_batch(&format!("PRAGMA cache_size = {}", bytes / PAGE_BYTES)).disk()
 }
 
 /// The edition is kept in SQLite's `application_id`.

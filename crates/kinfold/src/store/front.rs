@@ -18,7 +18,7 @@ pub struct SqliteStore {
 
 impl SqliteStore {
     /// Opens the store in `dir`, making both if they are missing. It keeps about `cache_bytes` of
-    /// pages in memory.
+    /// pages in memory, or a quarter of that while rows [only pass through](Store::set_passing).
     ///
     /// Fails with [`DiskError::InUse`] if it is open already, here or in another process. A damaged
     /// store opens, and every call but [`Store::salvage`] then reports the damage.
@@ -111,5 +111,9 @@ impl Store for SqliteStore {
     fn salvage(&mut self) -> Result<(), DiskError> {
         self.engine.salvage()?;
         self.read_recent()
+    }
+
+    fn set_passing(&mut self, passing: bool) -> Result<(), DiskError> {
+        self.engine.set_passing(passing)
     }
 }

@@ -52,6 +52,8 @@ struct Engine {
     connection: Result<Connection, DiskError>,
     bulk: Bulk,
     cache_bytes: usize,
+    /// Whether it keeps only a quarter of that.
+    passing: bool,
     /// Whether the lock file says that a commit may be unsynced.
     marked: bool,
     /// How many were begun since the store was opened or its log emptied.
@@ -84,6 +86,7 @@ impl Engine {
             connection,
             bulk: Bulk::default(),
             cache_bytes,
+            passing: false,
             marked,
             transactions: 0,
             moved_log: false,
@@ -240,13 +243,21 @@ impl Store for Engine {
     /// Needs room for a second copy of the database. A crash leaves the old store or the new one.
     fn salvage(&mut self) -> Result<(), DiskError> {
         self.connection = Err(DiskError::Failed("the store's salvage did not finish".into()));
-        self.bulk = Bulk::default();
+        (self.bulk, self.passing) = (Bulk::default(), false);
         let damaged = self.folder.path().join(DATABASE);
         replace(&self.folder, |target| {
             salvage::copy_rows(&self.folder, &damaged, &log_in(&self.folder), target)
         })?;
         self.connection = Ok(connect(&self.folder, self.cache_bytes, false)?);
         Ok(())
+    }
+
+    fn set_passing(&mut self, passing: bool) -> Result<(), DiskError> {
+        if std::mem::replace(&mut self.passing, passing) == passing {
+            return Ok(());
+        }
+        let bytes = if passing { self.cache_bytes / 4 } else { self.cache_bytes };
+        self.run(|connection| database::set_cache(connection, bytes))
     }
 }
 

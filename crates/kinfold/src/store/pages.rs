@@ -22,7 +22,7 @@ pub(super) const FRAME_HEADER_BYTES: usize = 24;
 /// A page in the log, with its header.
 pub(super) const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES;
 /// Adjacent writes are gathered until they are this long.
-const GATHERED_BYTES_FULL: usize = 60 << 10;
+const GATHERED_BYTES_FULL: usize = 28 << 10;
 
 /// Which of a store's two files this is.
 #[derive(Clone, Copy, PartialEq)]

@@ -20,6 +20,7 @@ enum Step {
     Commit,
     Reopen,
     Salvage,
+    Passing(bool),
 }
 
 fn key() -> impl Strategy<Value = Vec<u8>> {
@@ -40,6 +41,7 @@ fn step() -> impl Strategy<Value = Step> {
         6 => Just(Step::Commit),
         3 => Just(Step::Reopen),
         1 => Just(Step::Salvage),
+        4 => any::<bool>().prop_map(Step::Passing),
     ]
 }
 
@@ -76,6 +78,7 @@ proptest! {
                     store = open(dir.path());
                     rows = committed.clone();
                 }
+                Step::Passing(passing) => store.set_passing(passing).unwrap(),
                 Step::Salvage => {
                     store.salvage().unwrap();
                     rows = committed.clone();
@@ -83,6 +86,21 @@ proptest! {
             }
         }
         prop_assert!(read_all(&mut store).unwrap() == rows);
+    }
+}
+
+#[test]
+fn rows_that_only_pass_through_get_a_quarter_of_the_cache() {
+    for (passing, kib, cached) in [(false, 600, true), (true, 600, false), (true, 120, true)] {
+        let dir = tempdir().unwrap();
+        let mut store = SqliteStore::open(dir.path(), 1 << 20).unwrap();
+        store.set_passing(!passing).unwrap();
+        store.set_passing(passing).unwrap();
+        (0..kib / 10).for_each(|key| store.put(&[key as u8], &pattern(key, 10 << 10)).unwrap());
+        store.commit().unwrap();
+        // From here on, only the cache can answer.
+        fs::write(dir.path().join("store-wal"), []).unwrap();
+        assert_eq!(read_all(&mut store).is_ok(), cached, "{kib} KiB, passing: {passing}");
     }
 }
 

@@ -218,16 +218,18 @@ impl Node {
     /// Stores the receipts whose facts have arrived on `link`.
     pub(super) fn unpark(&mut self, journal: &mut Journal, link: LinkId) -> Result<()> {
         let Some(topic) = self.net.topics.get_mut(&journal.id) else { return Ok(()) };
-        let mut from_elsewhere = false;
-        for (receipt, source) in std::mem::take(&mut topic.parked) {
-            match journal.keep_statement(&mut self.rows, &receipt)? {
-                Verdict::NeedsFacts => topic.parked.push((receipt, source)),
+        let (mut index, mut from_elsewhere) = (0, false);
+        while let Some((receipt, _)) = topic.parked.get(index) {
+            match journal.keep_statement(&mut self.rows, receipt)? {
+                Verdict::NeedsFacts => index += 1,
                 verdict => {
+                    let (_, source) = topic.parked.remove(index);
                     self.net.parked -= 1;
                     from_elsewhere |= verdict == Verdict::Stored && source != link;
                 }
             }
         }
+        topic.parked.shrink_to_fit();
         // They count as news from `link`, whose peer is therefore not told, and may lack them.
         if from_elsewhere {
             self.reopen_soon(journal.id, link, super::REOPEN_MS);
@@ -245,6 +247,7 @@ impl Node {
             Some((parked, _)) if parked.version >= receipt.version => {}
             Some(parked) if small => *parked = (receipt, link),
             None if small && room => {
+                topic.parked.reserve_exact(1);
                 topic.parked.push((receipt, link));
                 self.net.parked += 1;
             }

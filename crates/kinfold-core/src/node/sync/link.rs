@@ -357,6 +357,9 @@ impl Node {
             state.asked.extend(asks.map(|id| (state.sent + 1, id)));
             frame.extend(message);
         }
+        if state.queue.is_empty() {
+            state.queue.shrink_to(16);
+        }
         (frame, true)
     }
 
