@@ -190,7 +190,12 @@ impl Journal {
         Ok(rows.get::<()>(&self.key(Table::Departed).bytes(&phone.0))?.is_some())
     }
 
-    fn begin(&mut self, rows: &mut Rows, beginning: &Beginning, next: Epoch) -> Result<()> {
+    pub(super) fn begin(
+        &mut self,
+        rows: &mut Rows,
+        beginning: &Beginning,
+        next: Epoch,
+    ) -> Result<()> {
         let number = next.number;
         rows.put(&self.key(Table::Beginning).number(number), beginning)?;
         rows.put(&Self::roster_key(self.id), &next)?;

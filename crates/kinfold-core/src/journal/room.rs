@@ -32,9 +32,9 @@ pub(crate) struct Admission {
     pub base_bytes: u64,
     /// What the node has left for bases, over all journals.
     pub disk_bytes: u64,
-    /// Whether the sender is a holder or a relay, which took these facts within bounds of its own.
+    /// Whether the sender is a guardian or a relay, which took these facts within bounds of its own.
     /// A stolen device has no end of forks, and nothing shows which one a closing waits for.
-    pub from_holder: bool,
+    pub from_source: bool,
     /// Whether this replica held the facts before, or a quorum's receipts wait for them.
     pub owed: bool,
     pub wall_s: u64,
@@ -74,7 +74,7 @@ impl Admission {
         recovery_bytes: u64::MAX,
         base_bytes: STATEMENT_BYTES_MAX as u64,
         disk_bytes: u64::MAX,
-        from_holder: true,
+        from_source: true,
         owed: false,
         wall_s: u64::MAX,
     };
@@ -105,7 +105,7 @@ impl Journal {
         if !crowded && weight_bytes <= terms.room_bytes {
             return Ok(Some(room));
         }
-        if terms.from_holder
+        if terms.from_source
             && weight_bytes <= terms.reserve_bytes
             && (!crowded || self.root.branches.len() < BRANCHES_MAX - BRANCHES_KEPT)
             && (terms.owed || self.is_awaited(rows, run.log, run.first)?)

@@ -61,7 +61,7 @@ impl Node {
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
             base_bytes,
             disk_bytes,
-            from_holder: false,
+            from_source: false,
             owed: false,
             wall_s: self.now.wall_s,
         }

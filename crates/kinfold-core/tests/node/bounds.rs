@@ -370,3 +370,32 @@ fn a_compaction_frees_the_chunks_of_an_abandoned_save_but_not_of_an_open_one() {
         assert_eq!(world.settled(SECOND, "after"), [bytes(3, 100_000)]);
     }
 }
+
+#[test]
+fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_recovery() {
+    let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 256 << 10);
+    world.put(OWNER, "diary", b"mine");
+    world.run();
+    for (device, online) in [(OWNER, &[OWNER, 2][..]), (SECOND, &[SECOND, 3, 4, 5, 6])] {
+        world.only(online);
+        (0..4).for_each(|n| _ = world.put(device, "junk", &bytes(n, 60_000)));
+        world.run();
+    }
+    // Guardian 2 meets no other once it has closed, and is lost when the new device has its facts.
+    world.only(&[]);
+    let first = world.recover(NEW, &[2, 3, 4]);
+    world.only(&[3, 4]);
+    world.only(&[2, 3]);
+    for _ in 0..8 {
+        world.only(&[NEW, 2]);
+        world.only(&[NEW, 3, 4]);
+    }
+    world.only(&[NEW, 3, 4, 5, 6]);
+    world.run_for(600_000);
+    assert_eq!((world.view(3).unwrap().epoch, world.done(NEW, first)), (1, false));
+
+    let second = world.recover(SPARE[1], &[3, 4, 5]);
+    world.only(&[SPARE[1], 3, 4, 5]);
+    assert!(world.done(SPARE[1], second), "{:?}", world.operation(SPARE[1], second));
+    assert_eq!(world.settled(SPARE[1], "diary"), [b"mine"]);
+}

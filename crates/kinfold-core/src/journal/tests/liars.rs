@@ -8,22 +8,13 @@ use crate::limits::{EPOCH_PROPOSALS_MAX, Limits, SEAT_BRANCHES_MAX};
 use crate::proposal::{Compaction, Span};
 use crate::statement::Stance;
 use crate::wire::{Awaits, Header, Message, WIRE_VERSION};
-use crate::{Config, LinkId, Node, RecoveryLink, Request, Time, agreement::Vote};
+use crate::{Config, LinkId, Node, Time, agreement::Vote};
 
 #[test]
 fn naming_a_requests_key_as_a_phone_does_not_use_it_up() {
     let people = People::new(1);
     let (mut replica, [new, thief]) = (people.replica(), [8, 9].map(secret));
-    let link = RecoveryLink {
-        journal: people.id,
-        identity: people.genesis.identity(),
-        owner: String::new(),
-        generation: 0,
-        threshold: 3,
-        bytes: 0,
-        contacts: Vec::new(),
-    };
-    let requests = vec![(Request::new(&link, seat(&new), &new), Some(true))];
+    let requests = vec![(people.request(&replica.journal.epoch, &new), Some(true))];
     for guardian in 0..3 {
         let stance = Stance { requests: requests.clone(), ..Stance::default() };
         replica.statement(&people.say(DEVICES + guardian, 0, 1, Body::Stance(stance)));
@@ -233,7 +224,7 @@ fn a_device_cannot_pour_forks_into_the_reserve_while_a_closing_waits_for_one() {
     let people = People::new(1);
     let (mut replica, (named, head)) = (people.replica(), people.run(1, None, &[], &[255]));
     commit(&people, &mut replica, Change::Rotate, &[head]);
-    let terms = Admission { from_holder: false, ..Admission::UNLIMITED };
+    let terms = Admission { from_source: false, ..Admission::UNLIMITED };
     for fork in 0..100 {
         let (run, _) = people.run(1, None, &[], &[fork]);
         let ids = run.ids(people.id);
@@ -320,7 +311,7 @@ fn a_guardian_cannot_take_back_a_receipt_or_a_closing() {
         // Of two that each name something else it keeps the first, and shows what that counts for.
         let mut old = replica([say(1, &[head]), say(2, &[other])]);
         let rebuilt = Journal::rebuild(&mut old.rows, 1, 2, crate::journal::Kept::ALL).unwrap();
-        let mut rebuilt = Replica { journal: rebuilt.unwrap(), rows: old.rows };
+        let mut rebuilt = Replica { journal: rebuilt.unwrap(), ..old };
         assert!(rebuilt.is_settled(&head));
     }
 }

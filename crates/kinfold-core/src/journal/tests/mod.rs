@@ -2,6 +2,7 @@
 
 mod liars;
 mod merge;
+mod models;
 mod refusals;
 mod thefts;
 
@@ -16,6 +17,7 @@ use crate::roster::{Circle, Deal, Epoch, Genesis, Seat};
 use crate::rows::Rows;
 use crate::statement::{Body, Closing, Statement};
 use crate::{Card, Contact, FactId, Hash, Head, JournalId, Lane, LogId, PeerKey, SeatKey};
+use crate::{RecoveryLink, Request};
 
 const DEVICES: usize = 3;
 
@@ -35,6 +37,7 @@ enum Piece {
 }
 
 struct Replica {
+    disk: MemoryDisk,
     rows: Rows,
     journal: Journal,
 }
@@ -51,6 +54,7 @@ impl People {
             devices: seats[..DEVICES].to_vec(),
             circle: Circle {
                 guardians: seats[DEVICES..][..5].to_vec(),
+                friends: vec![seat(&SigningSecret::generate(&mut rng))],
                 threshold: 3,
                 ..Circle::default()
             },
@@ -62,11 +66,11 @@ impl People {
     }
 
     fn replica(&self) -> Replica {
-        let (mut rows, mut journal) =
-            (Rows::new(MemoryDisk::default().store()), Journal::empty(self.id));
+        let disk = MemoryDisk::default();
+        let (mut rows, mut journal) = (Rows::new(disk.store()), Journal::empty(self.id));
         let genesis = Beginning::Genesis(self.genesis.clone());
         assert_eq!(journal.offer_beginning(&mut rows, 0, &genesis, || 1), Ok(Verdict::Stored));
-        Replica { rows, journal }
+        Replica { disk, rows, journal }
     }
 
     /// A run of `device` after `previous`, with its last head.
@@ -116,6 +120,20 @@ impl People {
         (proposal.clone(), self.say(0, epoch.number, 1, Body::Proposal(Box::new(proposal))))
     }
 
+    /// The request of a new device with the key `secret`.
+    fn request(&self, epoch: &Epoch, secret: &SigningSecret) -> Request {
+        let link = RecoveryLink {
+            journal: self.id,
+            identity: epoch.identity,
+            owner: String::new(),
+            generation: epoch.generation,
+            threshold: 3,
+            bytes: 0,
+            contacts: Vec::new(),
+        };
+        Request::new(&link, seat(secret), secret)
+    }
+
     fn closing(
         &self,
         guardian: usize,
@@ -139,8 +157,12 @@ impl Replica {
     }
 
     fn run(&mut self, run: &Run) -> Verdict {
+        self.take(run, Admission::UNLIMITED)
+    }
+
+    fn take(&mut self, run: &Run, terms: Admission) -> Verdict {
         let ids = run.ids(self.journal.id);
-        self.journal.offer_run(&mut self.rows, run.clone(), ids, Admission::UNLIMITED).unwrap()
+        self.journal.offer_run(&mut self.rows, run.clone(), ids, terms).unwrap()
     }
 
     fn statement(&mut self, statement: &Statement) -> Verdict {

@@ -5,10 +5,9 @@ use crate::fact::Base;
 use crate::journal::Cut;
 use crate::limits::{HEADS_MAX, STATEMENT_BYTES_MAX};
 use crate::statement::Stance;
-use crate::{RecoveryLink, Request};
 
 const GUARDIANS: usize = 5;
-const FROM_DEVICE: Admission = Admission { from_holder: false, ..Admission::UNLIMITED };
+const FROM_DEVICE: Admission = Admission { from_source: false, ..Admission::UNLIMITED };
 
 /// Honest guardians and then relays, and the one device that is in use.
 struct Holders {
@@ -103,7 +102,7 @@ impl Holders {
     }
 
     fn base(&mut self, body: Vec<u8>) -> Run {
-        let Replica { rows, journal } = &mut self.replicas[0];
+        let Replica { rows, journal, .. } = &mut self.replicas[0];
         let epoch = journal.epoch.number;
         let closings = journal.take_over(rows, epoch).unwrap().expect("it cannot take over");
         let parents = journal.base_parents(rows, &closings, 0).unwrap();
@@ -114,7 +113,7 @@ impl Holders {
     fn commit(&mut self, proposal: &Proposal) {
         let epoch = self.epoch();
         let guardians = self.replicas.iter_mut().take(GUARDIANS).enumerate();
-        let closings = guardians.map(|(index, Replica { rows, journal })| {
+        let closings = guardians.map(|(index, Replica { rows, journal, .. })| {
             let taken_over = journal.take_over(rows, epoch.number).unwrap().is_some();
             assert!(taken_over, "guardian {index} cannot close epoch {}", epoch.number);
             self.people.closing(index, &epoch, proposal, &journal.tips())
@@ -148,16 +147,7 @@ impl Holders {
     fn recover(&mut self, terms: Admission) {
         let epoch = self.epoch();
         self.secret = self.new_secret();
-        let link = RecoveryLink {
-            journal: self.people.id,
-            identity: epoch.identity,
-            owner: String::new(),
-            generation: epoch.generation,
-            threshold: 3,
-            bytes: 0,
-            contacts: Vec::new(),
-        };
-        let request = Request::new(&link, seat(&self.secret), &self.secret);
+        let request = self.people.request(&epoch, &self.secret);
         let stance = Stance { requests: vec![(request.clone(), Some(true))], ..Stance::default() };
         self.tell(&self.people.say(DEVICES, 0, epoch.number + 1, Body::Stance(stance)));
         self.commit(&Proposal { prior: epoch.state, motion: Motion::Recover(request) });
@@ -171,11 +161,6 @@ impl Holders {
 }
 
 impl Replica {
-    fn take(&mut self, run: &Run, terms: Admission) -> Verdict {
-        let ids = run.ids(self.journal.id);
-        self.journal.offer_run(&mut self.rows, run.clone(), ids, terms).unwrap()
-    }
-
     fn pull(&mut self, from: &mut Replica) {
         let (mut theirs, tips) = (Cut::default(), self.journal.tips());
         let shared = from.journal.branches().filter(|(_, b)| tips.binary_search(&b.tip).is_ok());

@@ -9,14 +9,15 @@ use crate::statement::Body;
 use crate::{Head, LinkId};
 
 impl Node {
-    pub(super) fn admission(&self, journal: &Journal, link: LinkId) -> Admission {
+    pub(crate) fn admission(&self, journal: &Journal, link: LinkId) -> Admission {
         // A phone that is catching up has to take back all that it held, whatever came in since.
         let behind = self.keeper.records().get(&journal.id).is_some_and(|record| record.behind);
-        let from_holder = self.net.links.get(&link).is_some_and(|link| {
-            let mut holders = journal.epoch.circle.seats().chain(&journal.epoch.leavers);
-            holders.any(|seat| seat.phone() == link.peer) || self.is_own_relay(link.peer)
+        // Not a friend, which could pour in a thief's forks. A guardian holds all that it names.
+        let from_source = self.net.links.get(&link).is_some_and(|link| {
+            let mut guardians = journal.epoch.circle.guardians.iter().chain(&journal.epoch.leavers);
+            guardians.any(|seat| seat.phone() == link.peer) || self.is_own_relay(link.peer)
         });
-        Admission { from_holder, owed: behind, ..self.fact_terms(journal) }
+        Admission { from_source, owed: behind, ..self.fact_terms(journal) }
     }
 
     /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that

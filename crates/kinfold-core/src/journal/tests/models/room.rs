@@ -1,0 +1,315 @@
+//! Shares and the reserve (R16): whatever a thief has given to whom, one replica can take it all,
+//! and then the recovery's base.
+//!
+//! The thief fills the replica and each other source with facts that no other has, as far as the
+//! real terms allow. The other sources then pass theirs on, under a closing, in any order with the
+//! thief's own offers and the commits.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use itertools::Itertools;
+
+use super::stage::Operation::{self, *};
+use super::stage::Stage;
+use super::{Broken, Model, require, search};
+use crate::ids::encode;
+use crate::journal::Starter;
+use crate::journal::tests::*;
+use crate::limits::{Limits, SOURCES_MAX};
+use crate::memory::Snapshot;
+use crate::{Config, LinkId, Node, Time};
+
+const TAKES_OVER: Broken = "a replica has room for all that the closings name";
+const RECOVERS: Broken = "a replica has room for a recovery's base and its first save";
+
+const QUOTA_BYTES: u64 = 128 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sender {
+    Device,
+    Friend,
+    Guardian,
+    Relay,
+}
+
+/// What the thief sends until no more of it is taken.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Junk {
+    Saves,
+    Bases,
+    Logs,
+}
+
+#[derive(Clone, Copy)]
+struct Theft {
+    /// It ends in a recovery. The thief has the key of every device before that.
+    script: &'static [Operation],
+    junk: &'static [Junk],
+    /// Who brings the junk.
+    by: Sender,
+    /// How many replicas, with the one that is checked, take junk that a closing comes to name.
+    sources: usize,
+    trap: fn(Admission) -> Admission,
+}
+
+fn theft(script: &'static [Operation], junk: &'static [Junk]) -> Theft {
+    Theft { script, junk, by: Sender::Device, sources: SOURCES_MAX, trap: |terms| terms }
+}
+
+fn check(theft: Theft) -> Result<(), Broken> {
+    search(Sources::new(theft))
+}
+
+const BYTES: &[Junk] = &[Junk::Saves, Junk::Bases];
+const LOGS: &[Junk] = &[Junk::Logs];
+
+#[test]
+fn a_thiefs_bytes_stop_no_take_over_and_no_base() {
+    assert_eq!(check(theft(&[Rotate, Recover], BYTES)), Ok(()));
+}
+
+#[test]
+fn a_thiefs_logs_stop_no_take_over_and_no_base() {
+    assert_eq!(check(theft(&[Recover], LOGS)), Ok(()));
+}
+
+#[test]
+fn a_friend_that_lies_for_the_thief_stops_none() {
+    for junk in [&[Junk::Saves], LOGS] {
+        assert_eq!(check(Theft { by: Sender::Friend, ..theft(&[Recover], junk) }), Ok(()));
+    }
+}
+
+#[test]
+fn letting_a_device_use_the_reserve_stops_a_take_over() {
+    let trap = |terms| Admission { from_source: true, ..terms };
+    assert_eq!(check(Theft { trap, ..theft(&[Recover], &[Junk::Saves]) }), Err(TAKES_OVER));
+}
+
+#[test]
+fn a_reserve_that_is_two_quotas_short_stops_a_take_over() {
+    let trap = |terms: Admission| Admission {
+        reserve_bytes: terms.reserve_bytes.saturating_sub(2 * QUOTA_BYTES),
+        ..terms
+    };
+    assert_eq!(check(Theft { trap, ..theft(&[Rotate, Recover], BYTES) }), Err(TAKES_OVER));
+}
+
+#[test]
+fn a_recovery_with_no_room_of_its_own_cannot_finish() {
+    let trap = |terms| Admission { base_bytes: 0, recovery_bytes: 0, ..terms };
+    assert_eq!(check(Theft { trap, ..theft(&[Recover], &[Junk::Saves]) }), Err(RECOVERS));
+}
+
+/// The limits of trust that docs/guarantees.md gives.
+#[test]
+fn a_lying_relay_or_guardian_or_a_twelfth_source_can_stop_a_take_over() {
+    for by in [Sender::Relay, Sender::Guardian] {
+        assert_eq!(check(Theft { by, ..theft(&[Recover], &[Junk::Saves]) }), Err(TAKES_OVER));
+    }
+    let sources = SOURCES_MAX + 1;
+    assert_eq!(check(Theft { sources, ..theft(&[Rotate, Recover], BYTES) }), Err(TAKES_OVER));
+}
+
+mod wide {
+    use super::*;
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn every_kind_of_junk_together() {
+        let junk = &[Junk::Saves, Junk::Bases, Junk::Logs];
+        assert_eq!(check(Theft { by: Sender::Friend, ..theft(&[Rotate, Recover], junk) }), Ok(()));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn the_bytes_of_two_thefts() {
+        assert_eq!(check(theft(&[Rotate, Recover, Recover], BYTES)), Ok(()));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn the_logs_of_two_thefts() {
+        assert_eq!(check(theft(&[Recover, Add, Recover], LOGS)), Ok(()));
+    }
+}
+
+#[derive(Clone, Default)]
+struct State {
+    steps: Vec<String>,
+    /// The replica that is checked, once it holds anything.
+    replica: Option<Snapshot>,
+    /// The sources that have passed theirs on, and what the replica counts.
+    key: (usize, Vec<u8>),
+}
+
+struct Sources {
+    theft: Theft,
+    stage: Stage,
+    /// A phone with a link to each sender. It only gives the terms.
+    node: Node,
+    serial: u32,
+    /// By epoch and by its place among the sources: what one may hold, for each order of the junk.
+    holdings: BTreeMap<(usize, usize), Vec<Vec<Run>>>,
+}
+
+impl Model for Sources {
+    type State = State;
+    type Key = (usize, Vec<u8>);
+
+    fn key(&self, state: &State) -> Self::Key {
+        state.key.clone()
+    }
+
+    fn visit(&mut self, state: &State) -> Result<Vec<State>, Broken> {
+        let start = state.replica.clone().unwrap_or_else(|| self.waiting_replica(0).snapshot());
+        let (epoch, passed) = (self.stage.open(&start).journal.epoch.number as usize, state.key.0);
+        let mut next = Vec::new();
+        if epoch == self.stage.last() {
+            require(self.recovers(self.stage.open(&start)), RECOVERS)?;
+        } else {
+            let mut replica = self.stage.open(&start);
+            self.stage.advance(&mut replica, epoch + 1);
+            next.push(state.after("a commit".into(), passed, replica));
+        }
+        for junk in self.theft.junk {
+            let mut replica = self.stage.open(&start);
+            self.fill(&mut replica, *junk);
+            next.push(state.after(format!("{junk:?}"), passed, replica));
+        }
+        for runs in self.holdings(epoch, passed + 1) {
+            let mut replica = self.stage.open(&start);
+            let sender = [Sender::Guardian, Sender::Relay][passed % 2];
+            require(runs.iter().all(|run| self.offer(&mut replica, run, sender)), TAKES_OVER)?;
+            next.push(state.after(format!("{} runs of a source", runs.len()), passed + 1, replica));
+        }
+        Ok(next)
+    }
+}
+
+impl Sources {
+    fn new(theft: Theft) -> Self {
+        let (stage, disk) = (Stage::new(theft.script), MemoryDisk::default());
+        let relay = Contact { key: PeerKey([7; 32]), address: None };
+        let limits = Limits { journal_bytes_max: QUOTA_BYTES, ..Limits::phone() };
+        let config = Config { limits, relays: vec![relay.clone()], ..Config::default() };
+        let node =
+            Node::open_phone(disk.store(), disk.vault(), config, [0; 32], Time::default(), false);
+        let (mut node, Epoch { devices, circle, .. }) = (node.unwrap(), &stage.epochs[0]);
+        node.set_online(true);
+        for (sender, peer) in [
+            (Sender::Device, devices[0].seat.phone()),
+            (Sender::Friend, circle.friends[0].phone()),
+            (Sender::Guardian, circle.guardians[0].phone()),
+            (Sender::Relay, relay.key),
+        ] {
+            node.link_up(LinkId(sender as u64), peer);
+        }
+        Self { theft, stage, node, serial: 0, holdings: BTreeMap::new() }
+    }
+
+    /// The logs that the thief writes in, of all seats that it has had by `epoch`.
+    fn logs(&self, epoch: usize) -> Vec<LogId> {
+        let seats = 0..self.stage.epochs[epoch.min(self.stage.last() - 1)].devices_seated;
+        seats.rev().map(|seat| LogId { seat, stream: 0, lane: Lane::Main }).collect()
+    }
+
+    /// A replica that waits in each of those logs, for a fact that a lost guardian alone held.
+    fn waiting_replica(&self, epoch: usize) -> Replica {
+        let mut replica = self.stage.replica(epoch);
+        let lost = |log| Head { log, seq: u32::MAX.into(), fact: FactId([9; 32]) };
+        let streams = self.logs(self.stage.last()).into_iter().cartesian_product(0..4);
+        let heads = streams.map(|(log, stream)| lost(LogId { stream, ..log })).collect();
+        assert_eq!(replica.hear(&self.stage.closing(4, 0, heads)), Verdict::Stored);
+        replica
+    }
+
+    fn offer(&self, replica: &mut Replica, run: &Run, sender: Sender) -> bool {
+        replica.journal.tally(&mut replica.rows);
+        let terms = self.node.admission(&replica.journal, LinkId(sender as u64));
+        let verdict = replica.take(run, (self.theft.trap)(terms));
+        assert!(matches!(verdict, Verdict::Stored | Verdict::Full), "{verdict:?}");
+        verdict == Verdict::Stored
+    }
+
+    /// Offers `junk` in ever smaller pieces until none fits, and returns what was taken.
+    fn fill(&mut self, replica: &mut Replica, junk: Junk) -> Vec<Run> {
+        let (epoch, mut taken) = (replica.journal.epoch.number as usize, Vec::new());
+        let based = epoch.min(self.stage.last() - 1);
+        let logs = self.logs(epoch);
+        let pieces = match junk {
+            Junk::Logs => logs.into_iter().map(|log| (log, 4)).collect(),
+            Junk::Bases if based == 0 => Vec::new(),
+            _ => [2, 8].map(|part| (logs[0], QUOTA_BYTES / part - 256)).to_vec(),
+        };
+        for (log, bytes) in pieces {
+            loop {
+                self.serial += 1;
+                let mut body = self.serial.to_le_bytes().to_vec();
+                body.resize(bytes as usize, 0);
+                let tip = replica.journal.tips().into_iter().find(|tip| tip.log == log);
+                let (run, _) = match junk {
+                    Junk::Saves => self.stage.fact(log, tip, Vec::new(), body),
+                    Junk::Bases => self.stage.base(replica, based, &[], body),
+                    Junk::Logs => self.stage.fact(log, None, Vec::new(), body),
+                };
+                if !self.offer(replica, &run, self.theft.by) {
+                    break;
+                }
+                taken.push(run);
+            }
+        }
+        taken
+    }
+
+    /// What source number `place` may have taken by `epoch`, having heard from no other.
+    fn holdings(&mut self, epoch: usize, place: usize) -> Vec<Vec<Run>> {
+        if place < self.theft.sources && !self.holdings.contains_key(&(epoch, place)) {
+            let orders = self.theft.junk.iter().permutations(self.theft.junk.len());
+            let holdings = orders.map(|order| {
+                let (mut source, mut runs) = (self.waiting_replica(0), Vec::new());
+                for (epoch, junk) in (0..=epoch).cartesian_product(order) {
+                    self.stage.advance(&mut source, epoch);
+                    runs.extend(self.fill(&mut source, *junk));
+                }
+                runs
+            });
+            let holdings = holdings.collect();
+            self.holdings.insert((epoch, place), holdings);
+        }
+        self.holdings.get(&(epoch, place)).cloned().unwrap_or_default()
+    }
+
+    fn recovers(&self, mut replica: Replica) -> bool {
+        let tips = replica.journal.tips();
+        let (base, Head { log, .. }) =
+            self.stage.base(&mut replica, self.stage.last(), &tips, Vec::new());
+        let (save, _) = self.stage.fact(
+            LogId { lane: Lane::Bulk, ..log },
+            None,
+            Vec::new(),
+            vec![0; QUOTA_BYTES as usize / 8],
+        );
+        [base, save].iter().all(|run| {
+            replica.journal.has_room_for_branch(&mut replica.rows, log.seat, Starter::Here).unwrap()
+                && self.offer(&mut replica, run, Sender::Device)
+        })
+    }
+}
+
+impl State {
+    fn after(&self, step: String, passed: usize, mut replica: Replica) -> Self {
+        let (snapshot, root) = (replica.snapshot(), &replica.journal.root);
+        let seats = root.branches.iter().map(|branch| branch.tip.log.seat).sorted().collect_vec();
+        let counts = encode(&(root.chain, root.bytes, root.room, seats));
+        let steps = [&self.steps[..], &[step]].concat();
+        Self { steps, replica: Some(snapshot), key: (passed, counts) }
+    }
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.steps.fmt(f)
+    }
+}
