@@ -132,7 +132,7 @@ impl Journal {
         rows.put(&self.segment_key(last), &segment)?;
         let first = segment.run.first;
         self.news.push(News::Facts(segment.run, segment.index.ids));
-        self.credit_arrived(rows, first, tip)?;
+        self.credit_arrived(rows, first, last)?;
         Ok(last)
     }
 

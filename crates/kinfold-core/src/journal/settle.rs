@@ -91,14 +91,21 @@ impl Journal {
         Ok(())
     }
 
-    /// Counts the closings that waited for the facts from position `first` to `tip`.
-    pub(super) fn credit_arrived(&mut self, rows: &mut Rows, first: u64, tip: Head) -> Result<()> {
-        let mut from = self.waiting_key(tip.log, first);
-        let to = self.waiting_key(tip.log, tip.seq + 1);
+    /// Counts the closings that waited for the facts of one branch, from position `first` to `last`.
+    pub(super) fn credit_arrived(
+        &mut self,
+        rows: &mut Rows,
+        first: u64,
+        last: Place,
+    ) -> Result<()> {
+        let log = self.root.branches[last.branch].tip.log;
+        let (mut from, to) = (self.waiting_key(log, first), self.waiting_key(log, last.seq + 1));
         while self.root.waiting > 0
             && let Some((key, (epoch, guardian, head))) = rows.scan::<Awaited>(&from, &to, 1)?.pop()
         {
-            if let Some(held) = self.find_all(rows, &[head])? {
+            let place = Place { seq: head.seq, ..last };
+            if self.head_at(rows, place)? == head {
+                let held = self.closure(rows, place)?;
                 rows.delete(&key)?;
                 self.root.waiting -= 1;
                 self.credit(rows, epoch, guardian, &held.ancestors)?;
