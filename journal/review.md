@@ -63,7 +63,7 @@ fixed: [a thief who used up the logs](room-for-recovery.md), [a yes that fitted 
 The simulator now has [phones that lie](lying-phones.md).
 [guarantees.md](../docs/guarantees.md) states each of the rest.
 
-- A thief together with a lying holder or relay can still fill each guardian's reserve with different
+- A thief together with a lying guardian or relay can still fill each guardian's reserve with different
   facts. [room-for-recovery.md](room-for-recovery.md) says what a cure needs.
 - A guardian that leaves a save out of its closing can lose it, if only a bare quorum holds it. Two
   quorums of 3 in 5 may share just that guardian. This was argued, not reproduced.

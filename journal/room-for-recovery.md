@@ -27,9 +27,10 @@ A thief can give each replica different facts, so a replica needs room for the *
 replica takes a fact in one of two ways:
 
 1. on a device's word, within a share;
-2. from a holder or its own relay, for a closing or a quorum's receipts. That adds nothing to the union.
+2. from a guardian or its own relay, for a closing or a quorum's receipts. That adds nothing to the union.
 
-With 11 sources the union is at most 11 shares. The old share of logs grew by 2 with each seat, and that
+With 11 sources, nine guardians and two mailboxes, the union is at most 11 shares. [A model](journal-models.md)
+checks that on the real terms. The old share of logs grew by 2 with each seat, and that
 of bytes by a base with each epoch, and a thief gets both unasked. Now a share grows only with a new
 generation, which takes a quorum's yes:
 
@@ -74,19 +75,63 @@ more than the other half, so the recovery stopped partway along the chain, with 
 (`a_recovery_gets_through_commits_whose_closings_name_many_logs`). A phone now leaves those rows out of
 that bound. They still count toward its total.
 
-## What is left: a thief with a lying holder or relay
+## A thief with a sender that lies
 
 Step 2 trusts the sender. A liar can pour a thief's forks into the reserve, different ones for each
-guardian, whose honest closings then name more than any replica can hold. That was reproduced on the new
-code, by giving each replica of the lying guardian's test its own forks. If it fills all alike the
-recovery now works, because the reserve leaves the last 16 branches. No choice of numbers mends the rest:
-whatever room honest closings need, the liar can fill first, and an honest holder that passes junk on
-looks just like it. A cure needs both of these:
+guardian, whose honest closings then name more than any replica can hold. The model finds it in one step.
+If the liar fills all alike the recovery works, because the reserve leaves the last 16 branches. No choice
+of numbers mends the rest: whatever room honest closings need, the liar can fill first, and an honest
+holder that passes junk on looks just like it.
 
-- A closing names only what its guardian has vouched for, within its share, so that junk is not passed
-  on. That changes R9 and R10, and needs a model of take-over, which the model check lacks.
-- The reserve takes a run only with proof that a closing names it, on the account of that closing's
-  author. Hashes prove that only backward from the head, so it needs a second pass in the transfer.
+**A friend is shut out:** its facts use only the share, as a device's do. Whoever signed a closing holds
+all that it names, so a take-over never needs a friend, and a friend's own share stays out of the union.
+The price is that, with no relay, facts past the quota move only when guardians meet.
 
-That would shut out a lying relay or friend. A lying guardian could still stall the recovery's epoch,
-since a thief can always make a second proposal eligible ([two-closings.md](two-closings.md)).
+**A relay is not.** Guardians may have no inbound port, so a mailbox must be able to carry the reserve.
+
+| Option | Why not |
+| --- | --- |
+| Only guardians use the reserve | A thief alone then blocks guardians that meet only through mailboxes, which is worse. |
+| Relays fill one reserve, and guardians a second that holds nine of those | 99 shares: 28 GiB, and 7 logs for a generation. |
+| Each sender has an account, and a closing names only its guardian's share and what it took over | Junk that an honest mailbox passes on fills the honest account. |
+| Take a relay's run only once hashes prove that a closing names it | Unsound: see below. This file used to propose it. |
+| The same, and the run must *end* at or below the named head | It shuts the liar out, but an honest relay may not have such a run. |
+
+The proof fails because a run has one signature, on its last fact. A liar sends the named facts with a
+tail that the thief signed, another for each guardian. The run cannot be cut, so the tail is stored and
+the next closing names it. Five real journals were given only runs that contain a named head, after one
+theft of 32 logs for each:
+
+| Branches at one guardian, after commit | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Runs that end at the head | 160 | 160 | 160 |
+| Runs with a tail of one fact | 160 | 640 | 1,392, and no guardian can take over |
+
+Refusing tails hands a thief alone the same weapon: it gives a guardian five facts, and the mailboxes
+those five in a run of ten. An allowance for tails does not help, since the thief can use it up that way.
+So a cure needs all of these, and none is built:
+
+- The device's signature on each head that a closing names must travel with the closing. That is a new
+  statement, which 0.2.0 cannot decode. The same goes for the heads of receipts that wait for their facts.
+- Hashes prove only backward from the head, so a relay's runs wait on disk, apart from the journal and
+  from other senders' runs, until the head arrives. A pull must resume there after a short wake.
+- Up to a whole quota then moves into the journal, in steps that keep memory bounded.
+
+A lying guardian could still stall the recovery's epoch, since it can name junk in its own closing, and a
+thief can always make a second proposal eligible ([two-closings.md](two-closings.md)).
+
+That experiment did not finish its second commit in two minutes at first. Each arriving run searched
+every fork of its log for every awaited head. It now looks only in the branch that grew, and takes 5 s.
+
+## What the argument had left out
+
+- **Sources are counted over the whole theft.** A newcomer, or a guardian or mailbox that was wiped, has
+  an empty share for the thief to fill. The model fails at the twelfth. A reserve of bytes could grow with
+  each guardian change, but the logs cannot, and nobody can count wipes.
+- **The shares of logs halve only at a replica that has caught up.** One that holds just the commits
+  takes 64, 61, 58. If all 11 are like that, two thefts fit and a third does not.
+- **A new device is no source.** If its base names facts that only a lost guardian could pass on, no other
+  guardian with a full quota takes it, and it takes a second recovery
+  (`a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_recovery`). Trusting that
+  device until its base arrives is unsound: whoever steals it later can show a new replica the chain up to
+  the recovery, and hold the base back. The cure above would mend this too.

@@ -43,5 +43,4 @@ They are in `crates/kinfold-core/tests/agreement`. Run them with
   only `tests/node` and the simulator tie them to the code. The code's own stall, where a cancelled
   change held up a release, was found by reading.
 - In the two models of epochs, progress means that an end stays reachable, not that it comes in some number of wakes.
-- No model has take-over, or the changed R3 and R16. R3 is held to an independent reducer in
-  `src/journal/tests/merge.rs`, and R16 to the thefts in `src/journal/tests/thefts.rs`.
+- Take-overs, and the changed R3 and R16, have [models of their own](journal-models.md).

@@ -125,7 +125,9 @@ mod wide {
     #[test]
     #[ignore = "takes minutes"]
     fn the_bytes_of_two_thefts() {
-        assert_eq!(check(theft(&[Rotate, Recover, Recover], BYTES)), Ok(()));
+        for junk in [&[Junk::Saves], &[Junk::Bases]] {
+            assert_eq!(check(theft(&[Rotate, Recover, Recover], junk)), Ok(()));
+        }
     }
 
     #[test]

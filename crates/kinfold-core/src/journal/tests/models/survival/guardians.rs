@@ -35,7 +35,7 @@ pub(super) enum Said {
     Closing,
 }
 
-type Key = (Vec<(usize, Vec<Word>)>, [Option<Facts>; 2]);
+type Key = (Vec<(usize, Vec<Word>)>, Vec<usize>, [Option<Facts>; 2]);
 
 pub(super) struct Guardians {
     story: Story,
@@ -49,7 +49,8 @@ impl Model for Guardians {
     type State = History;
     type Key = Key;
 
-    /// An honest guardian's last word in an epoch stands for its earlier ones.
+    /// An honest guardian's last word in an epoch stands for its earlier ones. Which of a liar's
+    /// receipts a replica keeps depends on whether the first had begun to count.
     fn key(&self, history: &History) -> Key {
         let words = self.peers.iter().enumerate().map(|(guardian, peer)| {
             let mut words = Vec::from_iter(history.by(guardian));
@@ -60,7 +61,9 @@ impl Model for Guardians {
             }
             (*peer, words)
         });
-        (words.sorted().collect(), history.bases)
+        let lies = history.words.iter().positions(|(by, _)| self.lies(*by));
+        let epochs = lies.map(|index| history.before(index).epoch());
+        (words.sorted().collect(), epochs.collect(), history.bases)
     }
 
     fn visit(&mut self, history: &History) -> Result<Vec<History>, Broken> {
@@ -219,6 +222,11 @@ impl History {
     /// The first epoch that no quorum has closed.
     pub fn epoch(&self) -> usize {
         (0..).find(|epoch| self.closings(*epoch).count() < QUORUM).unwrap()
+    }
+
+    /// What had been said before word number `index`.
+    pub fn before(&self, index: usize) -> Self {
+        Self { words: self.words[..index].to_vec(), bases: self.bases }
     }
 
     fn by(&self, guardian: usize) -> impl Iterator<Item = Word> {

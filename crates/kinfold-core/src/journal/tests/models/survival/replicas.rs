@@ -100,7 +100,7 @@ impl Replicas {
     pub fn settled(&mut self, history: &History) -> Result<Facts, Broken> {
         let written = self.written(history.bases);
         let (mut old, mut kept) = (self.stage.replica(0), Vec::new());
-        let (mut so_far, mut given) = (History::default(), 0);
+        let mut given = 0;
         for (version, &(by, word)) in (1..).zip(&history.words) {
             let statement = self.statement(&written, by, word, version);
             if word.kind != Said::Closing {
@@ -110,8 +110,7 @@ impl Replicas {
             let verdict = self.tell(&mut old, &statement);
             require(verdict == Verdict::Stored || self.story.liar, ACCEPTED)?;
             kept.push(statement);
-            so_far.words.push((by, word));
-            self.stage.advance(&mut old, so_far.epoch());
+            self.stage.advance(&mut old, history.before(kept.len()).epoch());
         }
         written.give(&mut old, !given);
 
