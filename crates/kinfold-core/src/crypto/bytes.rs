@@ -13,6 +13,18 @@ pub(super) struct Public<const N: usize>(pub [u8; N]);
 #[derive(Clone, Zeroize, ZeroizeOnDrop, Serialize, Deserialize)]
 pub(super) struct Secret(#[serde(with = "array")] pub [u8; 32]);
 
+/// Many bytes that are erased when dropped. `Zeroizing` writes each byte on its own and twice,
+/// which for a vault takes longer than to encode it.
+pub struct Erased(pub Vec<u8>);
+
+impl Drop for Erased {
+    fn drop(&mut self) {
+        self.0.clear();
+        self.0.resize(self.0.capacity(), 0);
+        zeroize::optimization_barrier(&self.0[..]);
+    }
+}
+
 impl<const N: usize> fmt::Debug for Public<N> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:.8}", hex::encode(self.0))

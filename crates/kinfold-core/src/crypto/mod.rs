@@ -10,6 +10,7 @@ mod seal;
 mod signing;
 pub mod threshold;
 
+pub use bytes::Erased;
 pub use data_key::DataKey;
 pub use rng::Rng;
 pub use seal::{SealKey, Sealed};

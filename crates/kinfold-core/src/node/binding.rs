@@ -12,7 +12,7 @@ use zeroize::{Zeroize, Zeroizing};
 
 use super::DAY_S;
 use super::record::{Own, Record};
-use crate::crypto::{DataKey, Rng, SigningSecret};
+use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
 use crate::ids::{decode, encode, encode_into};
 use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Vault, VaultContents};
@@ -312,8 +312,13 @@ impl Keeper {
 
     fn store_vault(&mut self) -> Result<()> {
         let Some(vault) = &mut self.vault else { return Ok(()) };
-        let secrets = Zeroizing::new(encode(&(VAULT_VERSION, self.search, &self.secrets)));
-        Ok(vault.store(&Zeroizing::new([&secrets[..], &self.stored].concat()))?)
+        let start = (VAULT_VERSION, self.search, &self.secrets);
+        // A vector that grew would leave copies of the secrets behind.
+        let start_bytes = postcard::experimental::serialized_size(&start).unwrap_or(0);
+        let mut blob = Erased(Vec::with_capacity(start_bytes + self.stored.len()));
+        encode_into(&mut blob.0, &start);
+        blob.0.extend_from_slice(&self.stored);
+        Ok(vault.store(&blob.0)?)
     }
 }
 

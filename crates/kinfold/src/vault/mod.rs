@@ -75,7 +75,7 @@ impl FileVault {
     fn write(&self, current: &Current, serial: u64, blob: &[u8]) -> Result<(), DiskError> {
         let bytes = Slot::encode(serial, current.origin, blob)?;
         let offset = serial % 2 * current.half_bytes as u64;
-        current.file.write_all_at(&bytes, offset).at(self.folder.path())
+        current.file.write_all_at(&bytes.0, offset).at(self.folder.path())
     }
 
     fn origin(&self, file: &Metadata) -> Result<Origin, DiskError> {

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use kinfold_core::DiskError;
+use kinfold_core::crypto::Erased;
 use xxhash_rust::xxh3::xxh3_64;
 use zeroize::Zeroizing;
 
@@ -42,13 +43,9 @@ impl Slot {
         HEADER_BYTES + blob.len() + CHECKSUM_BYTES
     }
 
-    pub(super) fn encode(
-        serial: u64,
-        origin: Origin,
-        blob: &[u8],
-    ) -> Result<Zeroizing<Vec<u8>>, DiskError> {
+    pub(super) fn encode(serial: u64, origin: Origin, blob: &[u8]) -> Result<Erased, DiskError> {
         let length = u32::try_from(blob.len()).map_err(|_| DiskError::Full)?;
-        let mut bytes = Zeroizing::new(Vec::with_capacity(Self::length(blob)));
+        let mut bytes = Vec::with_capacity(Self::length(blob));
         bytes.extend_from_slice(MAGIC);
         bytes.extend_from_slice(&FORMAT.to_le_bytes());
         bytes.extend_from_slice(&length.to_le_bytes());
@@ -57,7 +54,7 @@ impl Slot {
         bytes.extend_from_slice(blob);
         let checksum = xxh3_64(&bytes);
         bytes.extend_from_slice(&checksum.to_le_bytes());
-        Ok(bytes)
+        Ok(Erased(bytes))
     }
 
     /// The newest slot in the two halves of `file` that is not torn or damaged. An error if a later
