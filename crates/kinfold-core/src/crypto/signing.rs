@@ -1,9 +1,10 @@
 //! Ed25519 keys for seats and peers.
 
 use std::fmt;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signer, SigningKey, Verifier, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -11,6 +12,10 @@ use super::bytes::{Public, Secret};
 use super::seal::SealSecret;
 use super::{Rng, SealKey, Sealed};
 use crate::Hash;
+
+/// The canonical bytes of each point of small order.
+static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
 
 /// The secret of one seat or peer. It signs, and opens what is sealed to it.
 ///
@@ -85,17 +90,23 @@ impl Signature {
     pub const NONE: Self = Self(Public([0; 64]));
 
     /// Whether `key` signed `digest`. The check is strict, so all replicas give the same answer.
+    ///
+    /// It gives that of `verify_strict`, which spends a tenth of its time on decoding R to find its
+    /// order. The equation holds only for R's canonical bytes, so those can be compared instead.
     #[must_use]
     pub fn verify(&self, key: &[u8; 32], digest: &Hash) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&self.0.0);
-        VerifyingKey::from_bytes(key)
-            .and_then(|key| key.verify_strict(&digest.0, &signature))
-            .is_ok()
+        !SMALL_ORDER.contains(signature.r_bytes())
+            && VerifyingKey::from_bytes(key)
+                .is_ok_and(|key| !key.is_weak() && key.verify(&digest.0, &signature).is_ok())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use ring::digest::{SHA512, digest};
+
     use super::*;
     use crate::ids::{decode, encode};
 
@@ -116,6 +127,25 @@ mod tests {
         (key[0], signature[0]) = (1, 1);
         assert!(!Signature(Public(signature)).verify(&key, &Hash::default()));
         assert!(!Signature::NONE.verify(&[0; 32], &Hash::default()));
+    }
+
+    #[test]
+    fn a_signature_whose_r_has_small_order_is_refused() {
+        // With a key of mixed order, the lax equation holds for each such R on some messages.
+        let secret = Scalar::from(7u8);
+        let key = VerifyingKey::from(EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[1]);
+        for r in *SMALL_ORDER {
+            let mut signed = (0..=u8::MAX).map(|byte| {
+                let hash = digest(&SHA512, &[r, key.to_bytes(), [byte; 32]].concat());
+                let challenge =
+                    Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap());
+                let s = (challenge * secret).to_bytes();
+                ([byte; 32], ed25519_dalek::Signature::from_components(r, s))
+            });
+            let (message, lax) = signed.find(|(m, lax)| key.verify(m, lax).is_ok()).unwrap();
+            assert!(key.verify_strict(&message, &lax).is_err());
+            assert!(!Signature(Public(lax.to_bytes())).verify(key.as_bytes(), &Hash(message)));
+        }
     }
 
     #[test]
