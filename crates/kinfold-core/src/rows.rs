@@ -98,8 +98,8 @@ pub(crate) struct Growth {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) enum Dirty {
     No,
-    /// Only statements of other phones, and facts in the middle of a pull. They bind nobody here,
-    /// and peers would send them again.
+    /// Only facts and statements of other phones. They bind nobody here, and peers would send them
+    /// again.
     Hearsay,
     Yes,
 }

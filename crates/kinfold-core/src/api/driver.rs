@@ -73,7 +73,7 @@ pub struct Time {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);
 
-/// What a node asks of its runtime. Everything behind it is already durable.
+/// What a node asks of its runtime. Everything that binds the node is already durable.
 #[derive(Debug)]
 pub enum Output {
     /// Tell the app. Events come before the frames of the same flush.
@@ -89,6 +89,9 @@ pub enum Output {
 }
 
 /// Something that an app may want to show or act on.
+///
+/// `Settled`, `Changed` and `Asked` may come before their cause is on disk. After a crash, that is
+/// fetched and announced again. The other events are durable when they come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {

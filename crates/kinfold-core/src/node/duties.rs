@@ -4,6 +4,7 @@ use super::Node;
 use super::record::Record;
 use super::timers::Timer;
 use crate::journal::Journal;
+use crate::rows::Dirty;
 use crate::statement::{Body, Kind, Slot, Statement};
 use crate::{Event, JournalId, Result, Role, SeatKey};
 
@@ -19,7 +20,7 @@ impl Node {
         self.plan(journal)?;
         if self.own_journal() == Some(journal.id) {
             self.gather_keys(journal)?;
-            self.index_in_batches(journal)?;
+            self.index_hearsay(journal)?;
         }
         self.catch_up(journal)?;
         if self.keeper.record(journal.id)?.behind {
@@ -36,6 +37,16 @@ impl Node {
             self.serve_owner(journal, may_sign)?;
         }
         self.retire_if_free(journal)
+    }
+
+    /// Indexes the new facts. If they wait for a commit, then so does their index, until it is read.
+    fn index_hearsay(&mut self, journal: &mut Journal) -> Result<()> {
+        let before = self.rows.dirty;
+        self.index_in_batches(journal)?;
+        if before == Dirty::Hearsay && self.rows.dirty == Dirty::Yes {
+            (self.rows.dirty, self.index_unsynced) = (before, true);
+        }
+        Ok(())
     }
 
     /// What a phone may do though it lacks what its seat vouched for, and may never get it: take a
@@ -110,6 +121,9 @@ impl Node {
 
     /// Makes the vault remember the view that is about to be shown.
     pub(super) fn bind_view(&mut self, journal: &Journal) -> Result<()> {
+        if self.index_unsynced {
+            self.rows.dirty = Dirty::Yes;
+        }
         let shown = journal.heads(&mut self.rows, &journal.root.settled)?;
         let record = self.keeper.record(journal.id)?;
         if (&record.shown, record.chain) != (&shown, journal.root.chain) {

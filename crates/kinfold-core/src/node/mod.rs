@@ -37,8 +37,8 @@ use crate::{Config, Counters, Error, Event, Head, JournalId, LinkId, Output, Res
 /// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
 /// It does nothing else during a sync, so this must be long against a slow disk's.
 const RELAY_COMMIT_MS: u64 = 1_000;
-/// A phone syncs other phones' statements with its next real change, at the end of its wake, or
-/// after this long.
+/// A phone syncs other phones' facts and statements with its next real change, when it shows them,
+/// at the end of its wake, or after this long.
 const HEARSAY_COMMIT_MS: u64 = 10_000;
 /// A node scrubs its store once in this long: a part each day, or on a relay each minute.
 const SCRUB_PASS_S: u64 = 30 * DAY_S;
@@ -74,6 +74,8 @@ pub struct Node {
     unsigned: Option<owner::Unsigned>,
     /// Whether stored facts may be missing from the index for no reason but batching.
     index_waits: bool,
+    /// Whether the index has facts of other devices that wait for a commit.
+    index_unsynced: bool,
     indexing: Option<owner::Indexing>,
     /// Each open upload holds a reference.
     uploads: Arc<()>,
@@ -81,6 +83,8 @@ pub struct Node {
     opened: Vec<owner::Opened>,
     read_last: Option<(Head, Place)>,
     events: Vec<Event>,
+    /// Each [`Event::Held`] that waits for a commit.
+    held: Vec<Event>,
     outputs: Vec<Output>,
     counters: Counters,
 }
@@ -118,9 +122,8 @@ impl Node {
             }
         }
         self.write_frames()?;
-        commit |= self.events.iter().any(|event| matches!(event, Event::Held(..)));
         let waits =
-            self.net.is_online() && self.rows.dirty < Dirty::Yes && !self.keeper.is_changed();
+            self.rows.dirty < Dirty::Yes && !self.keeper.is_changed() && !self.is_wake_over();
         if commit || !(waits || self.is_relay()) {
             self.commit()?;
         } else if self.rows.dirty > Dirty::No || !self.unsaved.is_empty() {
@@ -235,6 +238,8 @@ impl Node {
             self.rows.put(&RowKey::new(0, Table::Totals), &self.totals)?;
             self.totals_stored.clone_from(&self.totals);
         }
+        self.index_unsynced = false;
+        self.events.append(&mut self.held);
         self.keeper.commit(&mut self.rows, &mut self.rng, &mut self.counters)
     }
 

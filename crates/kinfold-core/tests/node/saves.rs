@@ -149,6 +149,41 @@ fn holders_see_no_key_name_or_value() {
 }
 
 #[test]
+fn a_device_syncs_the_save_of_another_only_when_it_shows_it() {
+    let mut world = World::new(2);
+    world.only(&[OWNER, SECOND]);
+    world.run_for(20_000);
+    let before = world.counters(SECOND);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    assert_eq!(world.counters(SECOND).facts_stored, before.facts_stored + 1);
+    assert_eq!(world.counters(SECOND).store_commits, before.store_commits);
+
+    for _ in 0..2 {
+        assert_eq!(world.get(SECOND, "note", Scope::Latest), Ok(vec![b"hello".to_vec()]));
+        world.peers[SECOND].online = false;
+        world.restart(SECOND);
+    }
+}
+
+#[test]
+fn a_device_hears_at_once_of_the_receipt_that_completes_a_quorum_and_of_others_later() {
+    let mut world = World::new(2);
+    world.only(&[OWNER]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.run();
+    let before = world.counters(OWNER).statements_stored;
+    for (guardian, heard) in [(2, 0), (3, 0), (4, 3), (5, 3)] {
+        world.set_online(guardian, true);
+        world.run_for(0);
+        assert_eq!(world.counters(OWNER).statements_stored - before, heard);
+    }
+    assert!(world.acked(OWNER, save));
+    world.run_for(1_000);
+    assert_eq!(world.counters(OWNER).statements_stored - before, 4);
+}
+
+#[test]
 fn an_idle_wake_writes_nothing_and_takes_one_round_trip() {
     let mut world = World::new(2);
     world.put(OWNER, "note", b"hello");

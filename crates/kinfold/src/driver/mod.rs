@@ -34,7 +34,7 @@ const REOPEN_MAX: Duration = Duration::from_secs(5);
 pub trait Owner: Send + 'static {
     /// Opens the disks and the node on them.
     fn open(&mut self, start: Start) -> Result<(Node, Credentials)>;
-    /// An event is durable. The frames of its flush have not left.
+    /// An event has been flushed, and the frames of that flush have not left.
     fn event(&mut self, _event: Event) {}
     /// The node was opened again after a disk error.
     fn reopened(&mut self) {}
@@ -198,9 +198,11 @@ impl Driver {
         }
         self.answers.drain(..).for_each(|answer| answer(None));
         let ended = self.waiters.end_wakes(self.node.as_ref().ok(), &self.settings.meter);
-        // Offline first, so that whoever gets a report finds the phone as the wake left it.
-        self.update_online();
-        ended.into_iter().for_each(|answer| answer(None));
+        // Whoever gets a report finds the phone offline, with all that it fetched on disk.
+        if !ended.is_empty() {
+            self.flush();
+            ended.into_iter().for_each(|answer| answer(None));
+        }
     }
 
     fn update_online(&mut self) {

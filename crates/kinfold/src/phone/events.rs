@@ -14,7 +14,7 @@ pub struct Events(pub(super) Option<broadcast::Receiver<Notice>>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Notice {
-    /// This happened, and is durable.
+    /// This happened.
     Event(Event),
     /// The reader fell 256 events behind, or the disk was reopened. Read again what you show.
     Missed,

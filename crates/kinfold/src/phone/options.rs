@@ -27,7 +27,7 @@ pub struct PhoneOptions {
     pub clock_offset_s: i64,
     /// The store's cache: 1 MiB. Other people's journals use a quarter of it.
     pub cache_bytes: usize,
-    /// Gets every event once it is durable, and before the frames of its flush leave.
+    /// Gets every event, before the frames of its flush leave.
     pub on_event: Option<Hook<Event>>,
 }
 

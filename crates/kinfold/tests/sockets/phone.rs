@@ -165,6 +165,23 @@ async fn disconnecting_cuts_the_links_of_a_phone_that_is_busy() {
 }
 
 #[tokio::test]
+async fn what_a_wake_fetched_is_on_disk_when_it_returns() {
+    let cluster = Cluster::start(1).await;
+    let (ann, guardians, _) = cluster.family().await;
+    for phone in guardians.iter().chain([&ann]) {
+        phone.disconnect().await.unwrap();
+    }
+    let save = ann.put(&"note".into(), b"milk").await.unwrap();
+    for phone in [&ann].into_iter().chain(&guardians) {
+        assert!(phone.sync(Duration::from_secs(60)).await.unwrap().idle);
+    }
+    assert!(ann.sync(Duration::from_secs(60)).await.unwrap().idle);
+    ann.kill().await;
+    let ann = cluster.phone("ann").await;
+    assert_eq!(ann.save_state(&save).await, Ok(kinfold::SaveState::Acknowledged));
+}
+
+#[tokio::test]
 async fn a_wake_ends_when_its_time_is_up() {
     let cluster = Cluster::start(1).await;
     let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -39,13 +39,10 @@ impl Node {
         // The other peers of a phone have usually heard from the same source.
         let pushes = !others.is_empty() && (self.is_relay() || source.is_none());
         let (mut push, mut agreement, mut urgent) = (Push::default(), false, false);
-        let only_receipts = journal.news.iter().all(|news| {
-            matches!(
-                news,
-                News::Settled | News::Statement(Statement { body: Body::Receipt { .. }, .. })
-            )
-        });
-        for news in std::mem::take(&mut journal.news) {
+        let news = std::mem::take(&mut journal.news);
+        let unhurried = [Role::Device, Role::Guardian, Role::Friend]
+            .map(|role| news.iter().all(|news| can_wait(news, role)).then_some(role));
+        for news in news {
             self.report(journal, &news, source.is_some())?;
             match &news {
                 News::Epoch { .. } => agreement = true,
@@ -71,8 +68,9 @@ impl Node {
         for link in others.into_iter().filter(|link| !risen.contains(link)) {
             let access = self.net.channel(id, link).map_or(Access::None, |channel| channel.access);
             let Some(peer) = self.net.links.get(&link).map(|link| link.peer) else { continue };
-            let holder = || journal.epoch.circle.seats().any(|seat| seat.phone() == peer);
-            let waits = only_receipts && self.is_relay() && holder();
+            let seat = journal.epoch.seats().find(|(_, seat)| seat.phone() == peer);
+            let waits =
+                self.is_relay() && seat.is_some_and(|(role, _)| unhurried.contains(&Some(role)));
             if pushes && !push.overflows && !self.is_crowded(link) {
                 for (_, message) in push.messages.iter().filter(|(needed, _)| access >= *needed) {
                     self.enqueue(link, message.clone(), None);
@@ -146,7 +144,7 @@ impl Node {
                 if foreign && own && run.log.stream >= record.device.stream {
                     self.lose_seats(id)?;
                 } else if self.config.report_held && record.role != Role::Device {
-                    self.events.push(Event::Held(id, ids.clone()));
+                    self.held.push(Event::Held(id, ids.clone()));
                 } else if foreign && self.own_journal() == Some(id) {
                     self.open_arrived(journal, run, ids)?;
                 }
@@ -195,5 +193,15 @@ impl Node {
             .filter(|(role, _)| *role != Role::Friend)
             .map(|(_, seat)| seat.phone());
         self.outputs.extend(phones.filter(|phone| !connected(*phone)).map(Output::UrgentMail));
+    }
+}
+
+/// Whether no save is acknowledged sooner if a member in `role` hears `news` at once.
+fn can_wait(news: &News, role: Role) -> bool {
+    match news {
+        News::Statement(statement) => matches!(statement.body, Body::Receipt { .. }),
+        News::Settled => role != Role::Device,
+        News::Facts(..) => role == Role::Friend,
+        News::Epoch { .. } | News::Halted => false,
     }
 }

@@ -31,8 +31,8 @@ use crate::{Head, IdentityId, JournalId, LinkId, PeerKey, Result};
 
 /// How long a phone lets peers hear news from its source before it compares with them again.
 const REOPEN_MS: u64 = 100;
-/// How long news waits when nobody's save waits for it: a receipt on its way from a mailbox to
-/// another holder, and a phone's check that its second mailbox heard what the first did.
+/// How long news waits when nobody's save waits for it: on its way from a mailbox to a member, and
+/// before a phone checks that its second mailbox heard what the first did.
 const UNHURRIED_MS: u64 = 1_000;
 /// The least time that `busy` asks a peer to wait. Up to twice as much is added at random.
 const BUSY_MS: u64 = 500;
@@ -117,10 +117,6 @@ impl Net {
         (self.links.len() as u64, self.channels as u64)
     }
 
-    pub fn is_online(&self) -> bool {
-        self.online
-    }
-
     pub fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.fetched)
     }
@@ -170,6 +166,11 @@ impl Node {
             && self.net.peers.values().all(Peer::is_idle)
             && self.net.links.values().all(Link::is_idle)
             && self.net.topics.iter().all(calm)
+    }
+
+    /// Whether the wake is over or about to end, after which the platform may kill the process.
+    pub(super) fn is_wake_over(&self) -> bool {
+        !self.net.online || (self.net.hurry && self.is_idle())
     }
 
     /// Whether each journal has been compared with a peer in this wake, with nothing left to fetch.

@@ -277,13 +277,14 @@ impl Node {
         true
     }
 
-    /// Facts bind nobody until a receipt or a view names them, and that syncs them. So those that a
-    /// pull has more to add to wait like hearsay, and do not cost a sync for each window.
+    /// Facts bind nobody until a receipt or a view names them, and that syncs them. So they wait
+    /// like hearsay, but not for long while a pull has many more to bring.
     fn delay_sync(&mut self, journal: &Journal) {
-        let expects = [Lane::Main, Lane::Bulk].iter().any(|lane| self.net.expects(journal, *lane));
-        if expects && !self.is_relay() && !journal.root.halted {
+        if !self.is_relay() && !journal.root.halted {
             self.rows.dirty = Dirty::Hearsay;
-            self.arm(Timer::Commit, RECEIPT_WAIT_MS);
+            if [Lane::Main, Lane::Bulk].iter().any(|lane| self.net.expects(journal, *lane)) {
+                self.arm(Timer::Commit, RECEIPT_WAIT_MS);
+            }
         }
     }
 
