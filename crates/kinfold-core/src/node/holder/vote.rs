@@ -9,7 +9,7 @@ use crate::node::record::advance;
 use crate::proposal::{Change, ProposalId};
 use crate::roster::Epoch;
 use crate::statement::{Body, Closing, Statement};
-use crate::{Result, SeatKey};
+use crate::{Lane, Result, SeatKey};
 
 impl Node {
     pub(super) fn vote(&mut self, journal: &mut Journal) -> Result<()> {
@@ -59,8 +59,13 @@ impl Node {
 
     /// Signs the closings that this guardian owes for epochs whose commits it already holds.
     pub(super) fn close_past_epochs(&mut self, journal: &mut Journal) -> Result<()> {
-        let mut owes = false;
+        let (mut owes, pulls) = (false, self.net.expects(journal, Lane::Main));
         for number in self.keeper.record(journal.id)?.guardian.next_closing..journal.epoch.number {
+            // Trying every epoch after each run would make a long catch-up quadratic. They are all
+            // tried when the pull ends, and the last one always is, so a flood cannot put it off.
+            if owes && pulls && number + 1 < journal.epoch.number {
+                continue;
+            }
             let epoch = journal.epoch_at(&mut self.rows, number)?;
             if self.keeper.record(journal.id)?.guardian_in(&epoch.circle).is_some() {
                 let won = journal.winner(&mut self.rows, number)?.id();
