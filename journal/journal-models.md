@@ -17,13 +17,14 @@ rules would have checked the argument again, and not the cuts, slots and awaited
 
 Both take from [the first model](agreement-model-check.md) that one proposal wins each prior state, so
 their commits follow a script. The small bounds run with the other tests, in about 7 s on four cores. The
-rest take about 12 minutes of one core:
+rest take about 14 minutes of one core:
 `cargo test --release -p kinfold-core --lib models -- --include-ignored --nocapture`.
 
 ## Survival: R3 to R5, R9 to R11
 
 Each of five guardians may fetch any facts at any time. It gives any receipt that the rules allow, also
-early or in an epoch that has ended, and closes however late. A device signs a base on any quorum.
+early or in an epoch that has ended, and closes however late. With *skips* it may also close a later
+epoch and so pass over one that it could have closed. A device signs a base on any quorum.
 Guardians with the same seats are sorted, and an honest one's last word in an epoch stands for the rest.
 In every state:
 
@@ -38,14 +39,14 @@ In every state:
 | --- | --- | --- | --- |
 | Nothing | 2 in one log | 1,287 | Always |
 | Nothing, and a guardian takes a receipt back | 1 | 1,350 | Always |
-| A rotation | 1 | 2,859 | Always |
+| A rotation, with skips | 1 | 5,765 | Always |
 | One guardian replaced | 1 | 14,519 | Always |
 | A recovery | None | 1,019 | Always |
 | Nothing | A fork; or 3 in two logs | 6,188; 33,649 | Wide |
 | Nothing, and a receipt taken back | 2 in two logs | 543,480 | Wide |
 | A rotation, and a receipt taken back | 1 | 84,074 | Wide |
 | A rotation | 2 | 120,753 | Wide |
-| Two rotations | 1 | 22,299 | Wide |
+| With skips: two rotations; or one guardian replaced | 1 | 183,802; 24,369 | Wide |
 | A removal; or a recovery | 1 | 74,446 each | Wide |
 | Three guardians replaced; or all five | 1 | 17,247; 1,666 | Wide |
 | One replaced, and a rotation | 1 | 184,048 | Wide |

@@ -124,7 +124,7 @@ impl Guardians {
         let mut words = Vec::new();
         for held in self.replicas.holdings(history) {
             if has(held, before) {
-                words.extend(self.closing(history, guardian, held));
+                words.extend(self.closings(history, guardian, held));
             }
             // It may not have heard of the latest commits, or not have closed the epochs before.
             let on_time = (open.max(heard)..=current).map(|epoch| (Said::Receipt, epoch));
@@ -148,19 +148,21 @@ impl Guardians {
         words
     }
 
-    /// The closing of the first epoch that `guardian` has still to close and has taken over.
-    fn closing(&mut self, history: &History, guardian: usize, held: Facts) -> Option<Word> {
+    /// A closing of each epoch that `guardian` has still to close and has taken over. If it signs a
+    /// later one, it never signs the earlier.
+    fn closings(&mut self, history: &History, guardian: usize, held: Facts) -> Vec<Word> {
         let (current, stage) = (history.epoch(), &self.replicas.stage);
         let seated = |epoch: &usize| stage.guardians[*epoch].contains(&guardian);
         if self.story.trap == Some(Trap::LockLeaversOut) && !seated(&current) {
-            return None;
+            return Vec::new();
         }
         let open = history.next_closing(guardian)..stage.last().min(current + 1);
-        let epoch = Vec::from_iter(open.filter(seated)).into_iter().find(|epoch| {
+        let epochs = Vec::from_iter(open.filter(seated)).into_iter().filter(|epoch| {
             self.story.trap == Some(Trap::SkipTakeOver)
                 || self.replicas.take_over(history, *epoch, held).is_some()
-        })?;
-        Some(Word { epoch: epoch as u8, kind: Said::Closing, held })
+        });
+        let epochs = epochs.take(if self.story.skips { usize::MAX } else { 1 });
+        epochs.map(|epoch| Word { epoch: epoch as u8, kind: Said::Closing, held }).collect()
     }
 
     fn with_a_base(&mut self, history: &History) -> Vec<History> {
@@ -196,8 +198,9 @@ impl Guardians {
     /// Whether a new device can take over the last epoch, with only what `survivors` hold and sign.
     fn finishes(&mut self, mut history: History, survivors: &[usize]) -> bool {
         let held = survivors.iter().fold(0, |all, guardian| all | history.held(*guardian));
-        while let Some(closing) =
-            survivors.iter().find_map(|by| Some((*by, self.closing(&history, *by, held)?)))
+        while let Some(closing) = survivors
+            .iter()
+            .find_map(|by| Some((*by, *self.closings(&history, *by, held).first()?)))
         {
             history.words.push(closing);
         }

@@ -38,6 +38,8 @@ struct Story {
     writes: &'static [Write],
     /// Whether one guardian also signs a second receipt that may take back its first.
     liar: bool,
+    /// Whether a guardian may pass over a closing that it could give, as in a long catch-up.
+    skips: bool,
     trap: Option<Trap>,
 }
 
@@ -52,7 +54,7 @@ enum Trap {
 }
 
 fn story(script: &'static [Operation], writes: &'static [Write]) -> Story {
-    Story { script, writes, liar: false, trap: None }
+    Story { script, writes, liar: false, skips: false, trap: None }
 }
 
 fn check(story: Story) -> Result<(), Broken> {
@@ -70,7 +72,7 @@ fn every_state_of_a_recovery() {
 
 #[test]
 fn every_state_of_a_rotation_and_a_recovery() {
-    assert_eq!(check(story(&[Rotate, Recover], &[FIRST])), Ok(()));
+    assert_eq!(check(Story { skips: true, ..story(&[Rotate, Recover], &[FIRST]) }), Ok(()));
 }
 
 #[test]
@@ -156,7 +158,10 @@ mod wide {
     #[test]
     #[ignore = "takes minutes"]
     fn two_rotations() {
-        assert_eq!(check(story(&[Rotate, Rotate, Recover], &[FIRST])), Ok(()));
+        assert_eq!(
+            check(Story { skips: true, ..story(&[Rotate, Rotate, Recover], &[FIRST]) }),
+            Ok(())
+        );
     }
 
     #[test]
@@ -169,6 +174,12 @@ mod wide {
     #[ignore = "takes minutes"]
     fn two_recoveries() {
         assert_eq!(check(story(&[Recover, Recover], &[FIRST])), Ok(()));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_guardian_change_with_closings_passed_over() {
+        assert_eq!(check(Story { skips: true, ..story(&[Replace(1), Recover], &[FIRST]) }), Ok(()));
     }
 
     #[test]
