@@ -5,9 +5,8 @@
 
 use std::fmt;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
-use std::thread::{self, JoinHandle};
 
 use kinfold_core::DiskError;
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
@@ -16,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::database::Disk;
 use super::pages::{PAGE_BYTES, read_exactly};
+use super::syncer::Syncer;
 use crate::folder::{At, Folder, open_private};
 
 /// A shorter value stays in its row: the second sync would cost more than the second write.
@@ -35,8 +35,7 @@ pub(super) struct Bulk {
     checked: bool,
     /// Written since the last sync began.
     unsynced_bytes: usize,
-    /// A sync that was begun early, so that the disk works while the node does.
-    syncing: Option<JoinHandle<io::Result<()>>>,
+    syncer: Syncer,
     /// These become gaps with the commit. Until then a crash would bring their rows back.
     released: Vec<Extent>,
 }
@@ -111,10 +110,7 @@ impl Bulk {
             Extent { start, bytes, checksum: xxh3_64_with_seed(value, start.cast_unsigned()) };
         occupy(connection, extent)?;
         if self.unsynced_bytes >= EARLY_SYNC_BYTES {
-            join(self.syncing.take()).at(&path)?;
-            let file = file.try_clone().at(&path)?;
-            // Without a thread to spare, the commit does it all.
-            self.syncing = thread::Builder::new().spawn(move || file.sync_data()).ok();
+            self.syncer.begin(file).at(&path)?;
             self.unsynced_bytes = 0;
         }
         self.unsynced_bytes += value.len();
@@ -173,8 +169,7 @@ impl Bulk {
         }
         match &self.file {
             Some(file) if std::mem::take(&mut self.unsynced_bytes) > 0 => {
-                // A failure is reported to one sync only, so the early one's must not be lost.
-                let synced = join(self.syncing.take()).and_then(|()| file.sync_data());
+                let synced = self.syncer.finish().and_then(|()| file.sync_data());
                 synced.at(&folder.path().join(FILE))
             }
             _ => Ok(()),
@@ -277,10 +272,6 @@ fn set_gap(connection: &Connection, start: i64, end: i64) -> Result<(), DiskErro
         connection.prepare_cached(insert).disk()?.execute([start, end - start]).disk()?;
     }
     Ok(())
-}
-
-fn join(sync: Option<JoinHandle<io::Result<()>>>) -> io::Result<()> {
-    sync.map_or(Ok(()), |sync| sync.join().unwrap_or_else(|_| Err(ErrorKind::Other.into())))
 }
 
 /// Extents are whole blocks, so that a torn write never harms a neighbour.

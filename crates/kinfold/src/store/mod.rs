@@ -17,6 +17,7 @@ mod log;
 mod pages;
 mod recent;
 mod salvage;
+mod syncer;
 mod vfs;
 
 use std::path::Path;
@@ -39,8 +40,9 @@ const FINISHED: &str = "store.finished";
 
 /// The log is emptied before a write once it is longer than this, and than the cache.
 const OPEN_LOG_BYTES_MAX: usize = 4 << 20;
-/// Emptying it costs four syncs, so a log of a few large transactions may grow to this.
-const BULK_LOG_BYTES_MAX: usize = 16 << 20;
+/// Emptying it costs four syncs, so a log of a few large transactions may grow to this. Near 16 MiB,
+/// SQLite's index of it would double.
+const BULK_LOG_BYTES_MAX: usize = 14 << 20;
 const BULK_TRANSACTIONS_MAX: u64 = 64;
 /// The log is emptied on closing if it is longer than this, because each open reads all of it.
 /// A store that wrote enough to empty it while open can afford to, whatever its length.
