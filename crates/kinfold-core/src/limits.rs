@@ -34,7 +34,8 @@ pub const DEVICES_MAX: usize = 8;
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
 pub const SEAT_BRANCHES_MAX: usize = 32;
-/// The replicas that may each take different facts and pass them on: the holders and two relays.
+/// The replicas that may each take different facts and pass them on: up to nine guardians and two
+/// mailboxes.
 pub const SOURCES_MAX: usize = HOLDERS_MAX + 2;
 /// The most branches of one generation's seats, of which devices start three quarters. It shrinks
 /// as [`BRANCHES_MAX`] is used up. Further ones are taken only if a closing names them.
