@@ -41,3 +41,23 @@ fn spawn() -> Option<(SyncSender<File>, Receiver<io::Result<()>>)> {
     let work = move || inbox.iter().try_for_each(|file: File| outbox.send(file.sync_data()));
     thread::Builder::new().spawn(work).ok().map(|_| (files, results))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::OwnedFd;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_sync_is_reported_by_whichever_call_comes_next() {
+        let (_reader, writer) = io::pipe().unwrap();
+        let (pipe, file) = (File::from(OwnedFd::from(writer)), tempfile::tempfile().unwrap());
+        let mut syncer = Syncer::default();
+        syncer.begin(&file).unwrap();
+        syncer.begin(&pipe).unwrap();
+        assert!(syncer.finish().is_err());
+        syncer.begin(&pipe).unwrap();
+        assert!(syncer.begin(&file).is_err());
+        syncer.finish().unwrap();
+    }
+}
