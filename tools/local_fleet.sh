@@ -7,12 +7,16 @@ kinfold=${KINFOLD:-kinfold}
 last=$((hosts + relays - 1))
 
 mkdir -p "$dir"
-for index in $(seq 0 $last); do echo "127.0.0.1:$((port + 3 * index))"; done >"$dir/addresses"
+[ -e "$dir/addresses" ] ||
+    for index in $(seq 0 $last); do echo "127.0.0.1:$((port + 3 * index))"; done >"$dir/addresses"
 pids=
 trap 'kill $pids 2>/dev/null' INT TERM
 for index in $(seq 0 $last); do
-    "$kinfold" fleet machine "$scenario" --addresses "$dir/addresses" --index "$index" \
-        --relays "$relays" --data "$dir/data/$index" --out "$dir/out/$index" 2>"$dir/$index.log" &
+    listen=$(sed -n "$((index + 1))s/:.*//p" "$dir/addresses") enter=
+    [ ! -e "/run/netns/kinfold$index" ] || enter="ip netns exec kinfold$index"
+    $enter "$kinfold" fleet machine "$scenario" --addresses "$dir/addresses" --index "$index" \
+        --listen "$listen" --relays "$relays" --data "$dir/data/$index" --out "$dir/out/$index" \
+        2>"$dir/$index.log" &
     pids="$pids $!"
 done
 echo "$pids" >"$dir/pids"
