@@ -11,6 +11,7 @@ use std::{fmt, io};
 use parking_lot::{Mutex, RwLock};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -189,6 +190,10 @@ impl Door {
     }
 
     async fn handshake(&self, stream: TcpStream) -> io::Result<()> {
+        // In a crowd, many have given up or found another gateway by the time that it is their turn.
+        if stream.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
         let socket = self.acceptor.accept(Metered::new(stream)?).await?;
         let host = self.hosts.get(socket.get_ref().1.server_name());
         let host = host.ok_or_else(|| io::Error::other("the dialled phone went offline"))?;
