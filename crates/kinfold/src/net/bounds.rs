@@ -27,10 +27,21 @@ pub const ROUND: Duration = Duration::from_millis(200);
 pub const ROUND_PHONES_FIRST: usize = 16;
 /// How many other relays each round asks for an echo.
 pub const ECHO_TRUNKS: usize = 2;
-/// Relays are behind if echoes take longer than this.
+/// An echo's time counts as waiting beyond its relay's quickest, or beyond this at the latest.
+pub const ECHO_FAR: Duration = Duration::from_millis(100);
+/// The gate narrows if echoes wait longer than this.
 pub const ECHO_SLOW: Duration = Duration::from_millis(500);
 /// A round waits no longer for them.
 pub const ECHO_LOST: Duration = Duration::from_secs(3);
+
+/// Queues are no cause to gather records while echoes wait in them no longer than this.
+pub const QUEUED_CALM: Duration = Duration::from_millis(10);
+/// Past that, a relay's connections gather for this many times as long as the echoes waited.
+pub const GATHER_TIMES: u32 = 4;
+/// The longest time between two writes of a connection that gathers.
+pub const GATHER_MAX: Duration = Duration::from_secs(1);
+/// Phones are told of it in whole steps of this length.
+pub const GATHER_STEP: Duration = Duration::from_millis(100);
 
 /// Connections of one listener that are not yet authenticated, up to 70 KiB each. At it, further
 /// ones wait in the kernel's backlog.
@@ -48,8 +59,9 @@ pub const GATEWAY_TRIES_MAX: usize = 4;
 pub const SMALL_BYTES: usize = 16 << 10;
 /// A larger frame must arrive at this rate after a start of [`SILENCE`], or its sender is dropped.
 pub const FRAME_BYTES_PER_S_MIN: usize = 8 << 10;
-/// Bytes that wait on a trunk before the gateway stops reading from the phones that feed it.
-pub const TRUNK_BYTES_FULL: usize = 256 << 10;
+/// A connection gathers no further once this much waits. On a trunk, the gateway then also stops
+/// reading from the phones that feed it.
+pub const QUEUE_BYTES_FULL: usize = 256 << 10;
 /// What a waiting frame or link costs beyond its bytes.
 pub const ITEM_BYTES: usize = 256;
 

@@ -5,12 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use kinfold_core::LinkId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::bounds::{SMALL_BYTES, TRUNK_BYTES_FULL};
+use super::bounds::{QUEUE_BYTES_FULL, SMALL_BYTES};
 use super::host::{Arrival, Host};
 use super::record::{Header, Kind};
 
@@ -55,10 +56,14 @@ struct State {
     opened: u64,
     /// Links sent onward that have had no frame back yet.
     unanswered: BTreeSet<u64>,
-    /// Encoded records. Small ones share a chunk, and so a TLS record.
+    /// Encoded records. A small one shares a chunk with the next, and so a write.
     chunks: VecDeque<Vec<u8>>,
     /// The bytes of those chunks and of the one being written.
     queued_bytes: usize,
+    /// On a phone: what the relay has asked for.
+    gather: Duration,
+    /// What is queued waits for nothing more.
+    leaving: bool,
     /// It takes no more links or records.
     closed: bool,
 }
@@ -68,6 +73,8 @@ pub enum Step {
     Write(Vec<u8>),
     /// More answers are about to come.
     Linger,
+    /// It has written too lately.
+    Gather,
     Wait,
     Finish,
 }
@@ -171,7 +178,20 @@ impl Connection {
 
     /// Queues a record and wakes the writer.
     pub fn push(&self, kind: Kind, number: u64, body: &[u8]) {
+        self.queue(kind, number, body);
+        self.writable.notify_one();
+    }
+
+    /// Queues a record, to leave with the next.
+    pub fn queue(&self, kind: Kind, number: u64, body: &[u8]) {
         self.state.lock().push(&self.host, kind, number, body);
+    }
+
+    /// Sends an echo, or sends it back. It is not gathered, or it would time the gathering too.
+    pub fn echo(&self, number: u64) {
+        let mut state = self.state.lock();
+        state.push(&self.host, Kind::Ping, number, &[]);
+        state.leaving = true;
         self.writable.notify_one();
     }
 
@@ -187,18 +207,21 @@ impl Connection {
     pub async fn room(&self) {
         loop {
             let freed = self.room.notified();
-            if self.state.lock().queued_bytes < TRUNK_BYTES_FULL {
+            if self.state.lock().queued_bytes < QUEUE_BYTES_FULL {
                 return;
             }
             freed.await;
         }
     }
 
-    pub fn next_step(&self) -> Step {
+    pub fn next_step(&self, gathers: bool) -> Step {
         let mut state = self.state.lock();
         if !state.unanswered.is_empty() && (1..SMALL_BYTES).contains(&state.queued_bytes) {
             Step::Linger
+        } else if gathers && !state.leaving && (1..QUEUE_BYTES_FULL).contains(&state.queued_bytes) {
+            Step::Gather
         } else if let Some(chunk) = state.chunks.pop_front() {
+            state.leaving = !state.chunks.is_empty();
             Step::Write(chunk)
         } else if self.side == Side::Dialled && state.opened > 0 && state.routes.is_empty() {
             state.closed = true;
@@ -206,6 +229,15 @@ impl Connection {
         } else {
             Step::Wait
         }
+    }
+
+    /// The least time between two writes, while there is little to send.
+    pub fn gather(&self) -> Duration {
+        self.host.echoes.gather().max(self.state.lock().gather)
+    }
+
+    pub fn set_gather(&self, gather: Duration) {
+        self.state.lock().gather = gather;
     }
 
     pub fn stop_lingering(&self) {
@@ -217,7 +249,7 @@ impl Connection {
         let mut state = self.state.lock();
         state.queued_bytes -= bytes;
         self.host.outbound_bytes.fetch_sub(bytes, Relaxed);
-        if self.side == Side::Trunk && state.queued_bytes < TRUNK_BYTES_FULL {
+        if self.side == Side::Trunk && state.queued_bytes < QUEUE_BYTES_FULL {
             self.room.notify_waiters();
         }
     }
@@ -277,11 +309,9 @@ impl State {
         if self.closed {
             return;
         }
-        let bytes_max = Header::BYTES_MAX + body.len();
-        let mut chunk = self
-            .chunks
-            .pop_back_if(|last| last.len() + bytes_max <= SMALL_BYTES)
-            .unwrap_or_else(|| Vec::with_capacity(bytes_max));
+        let mut chunk =
+            self.chunks.pop_back_if(|last| last.len() < SMALL_BYTES).unwrap_or_default();
+        chunk.reserve(Header::BYTES_MAX + body.len());
         let before = chunk.len();
         Header { kind, number, bytes: body.len() }.write(&mut chunk);
         chunk.extend_from_slice(body);

@@ -1,8 +1,7 @@
 //! Lets a gateway's phones in only as fast as the relays answer (R16).
 //!
 //! A phone costs least when it is served at once and leaves, so the others wait here, unread. The
-//! gate works in rounds. Each lets some phones in, and then times an echo through a few relays'
-//! queues, which counts delay wherever it builds up: in a network, a socket or a node.
+//! gate works in rounds. Each lets some phones in, and then times an [echo](super::echo).
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,19 +13,16 @@ use kinfold_core::limits::HELD_MS_MAX;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Duration, Instant, sleep_until, timeout};
+use tokio::time::{Duration, Instant, sleep, sleep_until};
 
-use super::bounds::{
-    ECHO_LOST, ECHO_SLOW, ECHO_TRUNKS, PING, ROUND, ROUND_PHONES_FIRST, SMALL_BYTES,
-};
+use super::bounds::{ECHO_SLOW, PING, ROUND, ROUND_PHONES_FIRST, SMALL_BYTES};
 use super::connection::Connection;
-use super::host::{Arrival, Host, unique};
-use super::record::{ECHO_FIRST, HELD, Kind};
+use super::host::{Host, unique};
+use super::record::{HELD, Kind};
 
 pub struct Gate {
     state: Mutex<State>,
     entered: Notify,
-    echoed: Notify,
 }
 
 struct State {
@@ -35,16 +31,12 @@ struct State {
     /// How many phones this round may let in.
     allowed: usize,
     entered: usize,
-    /// The number of this round's echo, and how many have come back.
-    echo: u64,
-    echoes: usize,
 }
 
 impl Gate {
     pub fn new() -> Self {
-        let (waiting, allowed) = (BTreeMap::new(), ROUND_PHONES_FIRST);
-        let state = State { waiting, allowed, entered: 0, echo: ECHO_FIRST, echoes: 0 };
-        Self { state: Mutex::new(state), entered: Notify::new(), echoed: Notify::new() }
+        let state = State { waiting: BTreeMap::new(), allowed: ROUND_PHONES_FIRST, entered: 0 };
+        Self { state: Mutex::new(state), entered: Notify::new() }
     }
 
     /// Waits until `phone` may come in, and tells it if that takes long. What it has sent is added
@@ -87,36 +79,17 @@ impl Gate {
         Ok(())
     }
 
-    /// An echo has been through a node's queue.
-    pub fn hear(&self, echo: u64) {
-        let mut state = self.state.lock();
-        state.echoes += usize::from(echo == state.echo);
-        self.echoed.notify_one();
-    }
-
-    /// Runs rounds for as long as phones come.
+    /// Runs rounds for as long as phones come, or the relays are behind.
     pub async fn run(host: Arc<Host>) {
         let (gate, Some(trunks)) = (&host.gate, &host.trunks) else { return };
         loop {
-            while gate.state.lock().entered == 0 {
+            while host.echoes.gather().is_zero() && gate.state.lock().entered == 0 {
                 gate.entered.notified().await;
             }
-            sleep_until(Instant::now() + ROUND).await;
-            let (start, echo) = (Instant::now(), gate.state.lock().echo);
-            let asked = trunks.sample(echo as usize, ECHO_TRUNKS);
-            asked.iter().for_each(|trunk| trunk.push(Kind::Ping, echo, &[]));
-            // Most of them decide, so that one slow disk or lost relay holds nobody back.
-            let needed = asked.len() / 2 + 1;
-            drop(asked);
-            let echoes = async {
-                let own = host.clone();
-                host.admit(0).await(Arrival::Echo(Box::new(move || own.gate.hear(echo))));
-                while gate.state.lock().echoes < needed {
-                    gate.echoed.notified().await;
-                }
-            };
-            timeout(ECHO_LOST, echoes).await.ok();
-            gate.state.lock().next_round(start.elapsed() > ECHO_SLOW);
+            sleep(ROUND).await;
+            let queued = host.echoes.time(&host, trunks).await;
+            tracing::debug!(?queued, gather = ?host.echoes.gather(), "echo");
+            gate.state.lock().next_round(queued > ECHO_SLOW);
         }
     }
 }
@@ -127,7 +100,7 @@ impl State {
             true => (self.entered / 2).max(1),
             false => self.allowed.max(self.entered + self.entered / 8 + 1),
         };
-        (self.entered, self.echo, self.echoes) = (0, self.echo + 1, 0);
+        self.entered = 0;
         self.waiting.retain(|_, turn| !turn.is_closed());
         self.let_in();
     }

@@ -15,6 +15,7 @@ use super::body::{Body, Spares};
 use super::bounds::{Bounds, DIAL, ITEM_BYTES};
 use super::connection::End;
 use super::directory::Directory;
+use super::echo::Echoes;
 use super::gate::Gate;
 use super::tls::{self, Credentials, Socket};
 use super::traffic::Meter;
@@ -80,6 +81,7 @@ pub struct Host {
     /// On a relay.
     pub trunks: Option<Trunks>,
     pub gate: Gate,
+    pub echoes: Echoes,
     /// A permit for each accepted connection.
     pub connections: Arc<Semaphore>,
     /// A permit for each byte of large frames that are still arriving.
@@ -109,6 +111,7 @@ impl Host {
             meter: settings.meter.clone(),
             trunks: (settings.role == Role::Relay).then(Trunks::default),
             gate: Gate::new(),
+            echoes: Echoes::default(),
             connections: Arc::new(Semaphore::new(bounds.connections_max)),
             arriving: Semaphore::new(bounds.arriving_bytes_max),
             outbound_bytes: AtomicUsize::new(0),

@@ -13,6 +13,7 @@ mod bounds;
 mod connection;
 mod dialer;
 mod directory;
+mod echo;
 mod gate;
 mod host;
 mod listener;

@@ -14,11 +14,15 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::body::{Bodies, Body};
-use super::bounds::{FRAME_BYTES_PER_S_MIN, LINGER, SILENCE, SMALL_BYTES, UNREAD, UNUSED};
+use super::bounds::{
+    FRAME_BYTES_PER_S_MIN, GATHER_MAX, GATHER_STEP, LINGER, SILENCE, SMALL_BYTES, UNREAD, UNUSED,
+};
 use super::connection::{Connection, End, Route, Side, Step};
 use super::host::{Arrival, unique};
 use super::liveness::{Duty, Liveness};
-use super::record::{ECHO_FIRST, HELD, Header, Kind, PLAIN_PINGS, Prefix, malformed, prefix};
+use super::record::{
+    ECHO_FIRST, GATHER_FIRST, HELD, Header, Kind, PLAIN_PINGS, Prefix, malformed, prefix,
+};
 use super::tls::Socket;
 
 /// Runs a connection until it fails or has no more use.
@@ -38,6 +42,7 @@ pub async fn run(
         list_version: None,
         vouched: false,
         past_gate: false,
+        gather_steps: 0,
         used: now,
     };
     let ended = tokio::select! {
@@ -55,9 +60,9 @@ async fn write(
     mut output: impl AsyncWrite + Unpin,
     liveness: &Mutex<Liveness>,
 ) -> io::Result<()> {
-    let mut linger_until = None;
+    let (mut linger_until, mut gather_until) = (None, Instant::now());
     loop {
-        match connection.next_step() {
+        match connection.next_step(Instant::now() < gather_until) {
             Step::Write(chunk) => {
                 liveness.lock().send(PLAIN_PINGS.contains(&&chunk[..]), Instant::now());
                 // A peer that is alive but behind may take its time: that is backpressure.
@@ -65,8 +70,9 @@ async fn write(
                 // rustls may keep the end of a write until it is flushed.
                 timeout(UNREAD, output.flush()).await??;
                 connection.wrote(chunk.len());
-                linger_until = None;
+                (linger_until, gather_until) = (None, Instant::now() + connection.gather());
             }
+            Step::Gather => drop(timeout_at(gather_until, connection.writable.notified()).await),
             Step::Linger => {
                 let until = *linger_until.get_or_insert_with(|| Instant::now() + LINGER);
                 if timeout_at(until, connection.writable.notified()).await.is_err() {
@@ -116,6 +122,8 @@ struct Reader<'a> {
     vouched: bool,
     /// It has waited at the gate, or carried a frame. Either way it is not held again.
     past_gate: bool,
+    /// How long the peer was last told to gather.
+    gather_steps: u64,
     /// When the connection was last seen to have a link.
     used: Instant,
 }
@@ -202,11 +210,15 @@ impl Reader<'_> {
             (Side::Dialled, HELD) if !std::mem::replace(&mut self.past_gate, true) => {
                 host.tell(Arrival::Held(connection.node_links()));
             }
-            (Side::Trunk, ECHO_FIRST..) => host.gate.hear(number),
+            (Side::Dialled, GATHER_FIRST..) => {
+                let steps = u32::try_from(number - GATHER_FIRST).unwrap_or(u32::MAX);
+                connection.set_gather((GATHER_STEP * steps).min(GATHER_MAX));
+            }
+            (Side::Trunk, ECHO_FIRST..) => host.echoes.hear(number, self.peer),
             (Side::Accepted, ECHO_FIRST..)
                 if host.trunks.is_some() && host.directory.lists(self.peer) =>
             {
-                let answer = move || connection.push(Kind::Ping, number, &[]);
+                let answer = move || connection.echo(number);
                 host.admit(0).await(Arrival::Echo(Box::new(answer)));
             }
             _ => {}
@@ -300,6 +312,14 @@ impl Reader<'_> {
             self.used = Instant::now();
         } else if self.used.elapsed() > UNUSED {
             return Err(io::Error::other("the peer has no link"));
+        }
+        let steps = self.connection.host.echoes.gather().div_duration_f32(GATHER_STEP) as u64;
+        // A phone that waits at the gate would answer this, and so come in.
+        if self.past_gate
+            && std::mem::replace(&mut self.gather_steps, steps) != steps
+            && !directory.lists(self.peer)
+        {
+            self.connection.queue(Kind::Ping, GATHER_FIRST + steps, &[]);
         }
         if let Some((version, list)) = self.list_version.and_then(|has| directory.newer_than(has)) {
             self.list_version = Some(version);

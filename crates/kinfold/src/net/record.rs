@@ -24,11 +24,13 @@ pub const PLAIN_PINGS: [&[u8]; 2] = [&[0, 0], &[0, HELD as u8]];
 pub const HELD: u64 = 2;
 /// On a trunk, a ping from this number on is sent back once it has been through the node's queue.
 pub const ECHO_FIRST: u64 = 3;
+/// To a phone, a ping from this number on says for how many steps of time to gather its records.
+pub const GATHER_FIRST: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The sender is alive. With the number 1 it asks for a ping back. See also [`HELD`] and
-    /// [`ECHO_FIRST`].
+    /// The sender is alive. With the number 1 it asks for a ping back. See also [`HELD`],
+    /// [`ECHO_FIRST`] and [`GATHER_FIRST`].
     Ping,
     /// Opens a link to the [`Prefix`] in the body: the receiver, or a relay that it can reach.
     Open,

@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::bounds::{HANDSHAKES_MAX, ROUND_PHONES_FIRST, SILENCE};
-use super::connection::End;
+use super::bounds::{HANDSHAKES_MAX, QUEUE_BYTES_FULL, ROUND_PHONES_FIRST, SILENCE};
+use super::connection::{Connection, End, Side, Step};
 use super::dialer::Dialer;
 use super::gate::Gate;
 use super::host::Host;
@@ -233,6 +233,50 @@ async fn a_full_gate_holds_a_phone_that_needs_a_trunk_until_echoes_return_and_pa
         arrival = relays[2].next().await;
     }
     assert!(matches!(arrival, Arrival::Accepted(_, peer, _) if peer == late.key()));
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_behind_has_its_phones_gather_and_still_carries_every_frame_in_order() {
+    let mut relays = Peer::relays(3, Bounds::RELAY);
+    let mut ann = Peer::phone(1, &relays);
+    let last = ann.ranking(&relays)[2];
+    let [(link, near), (_, far)] = ann.meet(&mut relays[last]).await;
+    assert!(near.connection.gather().is_zero());
+
+    // No node answers these echoes.
+    for relay in relays.iter().filter(|it| it.host.trunks.as_ref().unwrap().count() > 0) {
+        let (host, trunks) = (&relay.host, relay.host.trunks.as_ref().unwrap());
+        while host.echoes.gather().is_zero() {
+            host.echoes.time(host, trunks).await;
+        }
+    }
+    assert!(send(&near, b"anything"));
+    while near.connection.gather().is_zero() {
+        let frames = [1, 0, QUEUE_BYTES_FULL, 2].map(|bytes| vec![bytes as u8; bytes]);
+        assert!(frames.iter().all(|frame| send(&far, frame)));
+        for frame in &frames {
+            ann.expect_frame(link, frame).await;
+        }
+    }
+    near.close(Kind::Close);
+    while !matches!(relays[last].next().await, Arrival::Down(_)) {}
+}
+
+#[tokio::test]
+async fn gathering_holds_small_records_back_but_neither_an_echo_nor_a_full_queue() {
+    let relay = Peer::new(9, Role::Relay, Bounds::RELAY);
+    let trunk = Connection::new(&relay.host, Side::Trunk);
+    let writes = |gathers| {
+        let chunk = || if let Step::Write(it) = trunk.next_step(gathers) { Some(it) } else { None };
+        std::iter::from_fn(chunk).inspect(|chunk| trunk.wrote(chunk.len())).count()
+    };
+    (1..100).for_each(|link| trunk.push(Kind::Frame, link, b"small"));
+    assert_eq!([writes(true), writes(false)], [0, 1]);
+    trunk.echo(9);
+    assert_eq!(writes(true), 1);
+    trunk.push(Kind::Frame, 1, &vec![0; QUEUE_BYTES_FULL]);
+    trunk.push(Kind::Close, 1, &[]);
+    assert_eq!(writes(true), 2);
 }
 
 #[tokio::test]
