@@ -61,12 +61,12 @@ class Faults:
     def cut_trunks(self, draw: random.Random) -> None:
         """With most of them cut, echoes are lost, and gateways keep returning guardians waiting."""
         trunks = [wire for relay in self.world.relays for wire in relay.wires]
-        trunks = draw.sample(trunks, draw.randint(1, len(trunks)))
+        trunks = draw.choice([trunks, draw.sample(trunks, draw.randint(1, len(trunks)))])
         self.world.record.add("fault", kind="cut_trunks", node="relays")
         for wire in trunks:
             wire.is_cut = True
-        for _ in range(draw.randint(1, 4)):
-            time.sleep(draw.uniform(0.2, 5))
+        for _ in range(draw.randint(1, 6)):
+            time.sleep(draw.uniform(0.5, 3.5))
             self._wake_together()
         for wire in trunks:
             wire.mend()
