@@ -9,7 +9,8 @@ cargo build --release -p kinfold-cli
 python3 -m tools.promise_check --seed 1                       # 3 to 4 minutes, up to 4 GB in $TMPDIR
 python3 -m tools.promise_check --seed 2 --narrow              # overload
 python3 -m tools.promise_check --seed 3 --rot                 # some 270 damaged folders
-python3 -m tools.promise_check --seed 4 --upgrade-from OLD    # OLD is the program built at c41de0f
+python3 -m tools.promise_check --seed 4 --upgrade-from OLD    # OLD is the program of an earlier release
+python3 -m tools.promise_check --seed 5 --relays 5            # gateways, trunks and the gate
 python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `fleet run`
 ```
 
@@ -24,7 +25,7 @@ python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `
 | A yes fits one proposal | A request that counts more yeses than guardians typed its code. A deal done on two yeses from before a rival commit and one from after. |
 | Many keys read back whole | In a list or export of imported keys: a wrong byte, size or order, fewer keys than before, or a gap in an acknowledged batch. |
 | Bounded memory, and `busy` loses nothing | A peak of over 64 MiB in a phone, or 256 MiB in a relay. Any other row, under `--narrow`. |
-| Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, or a guardian that has been failed for 40 s with no `trouble` in its owner's `status`. |
+| Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, a save that one wake of each phone does not acknowledge, or a guardian that has been failed for 40 s with no `trouble` in its owner's `status`. |
 
 ## Method
 
@@ -39,8 +40,11 @@ two rivals, and a third phone with only two yeses.
 Any node may be killed, paused or cut off at any time. At most two guardians at once, and any
 device or relay, are wiped or put back from a backup of the data folder or the home, or have any of
 their files bit-flipped, cut short or deleted. One backup of each guardian is from before its first seat.
+Two phones at a time sleep: nothing serves them, clients open the home themselves, and `sync` wakes them
+for 50 ms to 5 s.
 
-Once it is calm, every device reads every value. Then each guardian in turn is left alone with its
+Once it is calm, every device reads every value. All phones then sleep and wake one at a time, and one
+round must acknowledge a note and a photo. Then each guardian in turn is left alone with its
 friends' wiped devices and wiped relays, and the devices must read everything again. Without that,
 four good replicas hide whatever the fifth has lost.
 
@@ -51,18 +55,20 @@ relays. The owners then recover, and read back every value.
 | Option | Changes |
 | --- | --- |
 | `--narrow` | Twice the clients, and on every node 2 transfers, a window of 128 KiB and 2 cached journals. It fails unless a relay answered `busy`. |
+| `--relays N` | With three or more, phones go through gateways. Each relay has a wire to each other. Every few seconds some or all of those are cut for up to 21 s, while the guardians restart together. It fails unless a relay had a trunk. |
 | `--rot` | Every harm to a disk is a damaged file, and they come about ten times as often. |
 | `--upgrade-from` | The first 20 s run on the old program. Every node is then killed amid saves and changes, and started on the new one. The old backups stay in use. |
 
 `odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
 5 up to 5 of 9, clocks 30 years out, and 0 to 3 relays. After `check_history.py` it asks what that
-does not: has everything ended that can? There were also 70 scripts made by hand, half malformed.
+does not: has everything ended that can, and are a returned phone's orphans saved again? There were also 70 scripts made by hand, half malformed.
 
 ## Can it fail?
 
 - A run that passes then has ten lies told in its own record, and fails unless each is caught.
 - A build that acknowledges at two guardians gave 85 violations of the first promise in 30 s. Its
   two final recoveries also never ended, which was not looked into.
+- With only two guardians in the round of wakes, all six of its saves are reported.
 - Version 0.1.0 fails it on both of the faults that it is known to have: three owners counted on a
   guardian that had been put back, and no deal was asked for again after a rival commit (seed 108).
 
@@ -121,6 +127,27 @@ link-time optimisation. The four runs went at once, and each was made once.
 simulator's four kinds. With two relays no phone needs a trunk, so these runs say nothing of the
 gateways' [gate](../docs/limits.md#overload).
 
+## With trunks and sleeping phones
+
+Release builds without link-time optimisation, on the same VM at a load of 40 to 1,100. Each run was
+made once. "Kept waiting" counts the phones that a gateway told to wait, by a log line that only these
+builds had.
+
+| Build | Seed | Relays | Calls | Acknowledged | Commits | Recoveries | Sleeps | Kept waiting | MiB | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 76db0ec | 301 | 5 | 15,965 | 2,192 | 69 | 6 | 28 | not counted | 34, 27 | Passed |
+| 6b91df4 | 302, `--narrow` | 5 | 18,565 | 2,665 | 50 | 5 | 18 | 2 | 30, 26 | Passed |
+| 6b91df4 | 303 | 5 | 12,957 | 1,747 | 46 | 6 | 26 | 6 | 27, 27 | Passed |
+| 6b91df4 | 304, `--rot` | 6 | 10,550 | 1,350 | 48 | 6 | 26 | 0 | 28, 25 | Passed |
+| 6b91df4 | 305, from 0.2.0 | 5 | 23,631 | 2,971 | 95 | 11 | 31 | 0 | 30, 31 | Passed |
+| 6b91df4 | 306, `--narrow` | 2 | 19,037 | 2,748 | 55 | 9 | 23 | 0 | 35, 28 | Passed |
+| 6cd1be5 | 307 | 5 | 13,502 | 1,569 | 58 | 5 | 27 | 57 | 30, 24 | Passed |
+| 6cd1be5 | 308, `--narrow` | 7 | 20,545 | 2,861 | 47 | 8 | 25 | 43 | 42, 25 | Passed |
+
+Cutting a random part of the trunks hardly reached the gate, which goes by most of its echoes. From
+seed 303 on, guardians return together during a cut, and from 307 on half of the cuts take every trunk.
+Nine busy phones are no storm, so this checks that the gate breaks no promise, and not its throughput.
+
 ## Findings
 
 All but the last are from before 0.2.0. No acknowledged value was lost, no view went backward and no prior state had two commits. What
@@ -131,23 +158,45 @@ three failed guardians and knew of two (finding 14).
 | --- | --- | --- |
 | 1 | A removed device was told that its save would "never be acknowledged", and the recovered phone then showed it as acknowledged. | Fixed: it says that it cannot know. |
 | 2 | A script that went from 5 guardians to 7 could never go back to 5. | Fixed. |
-| 3 | A second `recover` on a phone, with enough approvers, waits behind a first with too few. | Left: it is the script's queue. In the program, a second `recover` gives the open request again, and more approvers finish it. |
-| 4 | Steps on a lost phone get no event, not `refused`. | Left: no client is there to answer. |
-| 5 | Scripts were refused for an empty window, an identity before its phones, `10.0` bytes or a repeated approver. | The first is fixed. The rest stay errors. |
+| 3 | A second `recover` on a phone, with enough approvers, waits behind a first with too few. | No fault. The format says: "Operations from one phone queue behind each other", and of `recover`, "With too few it may wait for ever". In the program, a second `recover` gives the open request again, and more approvers finish it. |
+| 4 | Steps on a lost phone get no event, not `refused`. | Fixed: its later steps and the operations in its queue are refused. The one under way and its pending saves are not, because `refused` means "the line will never take effect", and they may. |
+| 5 | Scripts were refused for an empty window, an identity before its phones, `10.0` bytes or a repeated approver. | Fixed: all four are taken. |
 | 6 | R14 let a wiped device save while catching up, but it answers `busy`. | The manual is fixed. |
 | 7 | Two of 15 final recoveries stood still for about 20 s, with every needed phone online. | Cut to 10 s at most. |
-| 8 | A device that is removed and added again while offline saves under its old seat, and those saves stay orphans. | Documented. |
+| 8 | A device that is removed and added again while offline saves under its old seat, and those saves stay orphans. | Fixed: it [saves them again](orphans.md). |
 | 9 | A guardian change waits for ever, without saying for whom, if a newcomer loses its vault after accepting. | Fixed if the phone wakes again: the change is refused, naming it. Otherwise the command names whom it waits for, and the manual says to cancel. |
 | 10 | A guardian put back from a copy older than its present seat says `removed` or `seat lost`, while the owner's `status` shows a good seat. One that catches up for ever (R14) is not shown either. | Fixed, together with finding 14: the owner sees that each needs a new seat. |
 | 11 | Once a guardian's new acceptance is admitted and its key is lost, every later change that keeps that guardian waits for ever. Cancelling does not clear it. | Fixed as finding 9 is. Cancelling also clears it now. |
 | 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Fixed, and confirmed by `tests/cli/damage.rs`, which flips a bit in each page in turn. It also found that `sync` and an online `Phone::open` failed in the same way. All three now carry on through the repair. |
 | 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Fixed: the steps that always stalled now finish. |
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
-| 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Seen once, and the cause is not known. Nothing was lost. The calm now fails if replicas still differ after 120 s. |
+| 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with two more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
 nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the fix.
+
+## Finding 15: statements that nobody sent again
+
+It was seen once, and every new wake heals it, which is why the simulators had not shown it. So the
+sync code was read for each way in which something is dropped with no later comparison armed. Three
+were found, and each has a test in `tests/node/quiet.rs` that failed before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| A receipt from A waits for its facts, and B brings them. All that is stored then counts as news from B, so B is not told. **B has every fact and lacks the receipts.** A wiped relay that several guardians refill does this, more so when it says `busy` to the first. | A waiting receipt remembers its link, and the node compares with B if that was another. |
+| Two peers each say `busy` to the other's pull, and one yields. A third makes them equal, which cancels the comparison that would have ended the pause. The one that yielded pulls nothing more on that link. | Nobody yields to an equal peer. |
+| A phone puts off comparing old epochs until its pull ends, and gives the pull up because the relay has pruned the bodies. After the refill it is told only of tips. A wiped device then has every fact and no keys. | The relay sends its summary after a refill. |
+
+The first has exactly the symptom of finding 15. That run's frames were not recorded, so this is the
+likely cause and not a proven one.
+
+The same file has a seeded search: storms on links that pass each other, each followed by a calm in
+which nobody wakes twice. Before the fix, 1 of 720 seeds ended with the first fault. After it, none of
+5,400 did. A variant with pruning relays, wiped devices, vanishing phones and metered links left
+replicas apart in 1 of 3,200 seeds, where a guardian rightly said that it was behind (R14). An earlier
+search, with one long storm for each seed, passed 3,000 seeds on the faulty code: later comparisons hide
+what earlier ones missed.
 
 ## Where the checks were wrong
 
@@ -155,7 +204,7 @@ nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the
   of a small store does: one that a wake reads and opening does not. The test puts back the same
   inodes for each try, because a phone that notices a copy reads every journal while it opens.
 - An operation behind a recovery that has too few approvers never ends. That is the queue of the
-  script format, so `odd_scripts.py` allows it. It also allows the orphans of finding 8.
+  script format, so `odd_scripts.py` allows it.
 - `check_history.py` takes guardian changes to win in line order, but two devices' changes need
   not (once in 400 scripts). `odd_scripts.py` counts those holders again. It also takes any read on
   a phone whose recovery was refused for an early one, so such phones are not added later.
@@ -180,7 +229,7 @@ nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the
 
 A power loss, since `kill -9` keeps what the kernel has: `tools/power_cuts.py` does that. Lying peers,
 full disks, and all that takes days: waiting periods, silence and a compaction's release. Damage to a
-guardian that never scrubs. Phones that sleep or dial each other, except in fleet scripts. Under
+guardian that never scrubs. Phones that dial each other, except in fleet scripts. A change of the relay list. Under
 `--narrow` it is the limits that answer `busy`, and not a slow machine. Memory is checked against a
 fixed bound for minutes, which shows no slow growth. A seed fixes the draws but not the timing, so
 a failed run keeps its folder, and `--record FILE` checks it again.
