@@ -89,15 +89,15 @@ impl Gate {
             sleep(ROUND).await;
             let queued = host.echoes.time(&host, trunks).await;
             tracing::debug!(?queued, gather = ?host.echoes.gather(), "echo");
-            gate.state.lock().next_round(queued > ECHO_SLOW);
+            gate.state.lock().next_round(queued);
         }
     }
 }
 
 impl State {
-    fn next_round(&mut self, slow: bool) {
-        self.allowed = match slow {
-            true => (self.entered / 2).max(1),
+    fn next_round(&mut self, queued: Duration) {
+        self.allowed = match queued > ECHO_SLOW {
+            true => (self.entered / (2 * queued).div_duration_f32(ECHO_SLOW) as usize).max(1),
             false => self.allowed.max(self.entered + self.entered / 8 + 1),
         };
         self.entered = 0;
@@ -135,9 +135,9 @@ mod tests {
             turn
         });
         let _turns: Vec<_> = turns.collect();
-        (0..20).for_each(|_| state.next_round(false));
+        (0..20).for_each(|_| state.next_round(ECHO_SLOW));
         assert!(state.entered > 150, "{}", state.entered);
-        (0..10).for_each(|_| state.next_round(true));
+        (0..3).for_each(|_| state.next_round(3 * ECHO_SLOW));
         assert_eq!(state.entered, 1);
     }
 }
