@@ -261,6 +261,7 @@ impl Node {
             Timer::Send(link) => self.wake_link(link),
             Timer::Stall(link) => self.check_link(link),
             Timer::Pull(id) => self.with(id, Self::check_pull)?,
+            Timer::Missed(id) => self.forget_missed(id),
             Timer::Refill(id) => self.with(id, |node, journal| node.ask_refill(journal))?,
             Timer::Reopen(id, link) => self.with(id, |node, journal| node.reopen(journal, link))?,
         }

@@ -15,6 +15,7 @@ pub(super) enum Timer {
     Stall(LinkId),
     Send(LinkId),
     Pull(JournalId),
+    Missed(JournalId),
     Refill(JournalId),
     Reopen(JournalId, LinkId),
 }

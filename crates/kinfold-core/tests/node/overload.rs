@@ -182,3 +182,59 @@ fn a_late_answer_to_a_pull_that_was_given_up_does_not_count_as_catching_up() {
     world.run_for(15_000);
     assert!(is_caught_up(&mut world, 2));
 }
+
+#[test]
+fn a_save_that_a_busy_mailbox_holds_is_not_called_lost() {
+    let mut world = World::new(2);
+    world.only(&[OWNER]);
+    world.set_online(RELAY + 1, false);
+    let backup = world.peers[OWNER].disk.snapshot();
+    let save = world.put(OWNER, "note", b"only in the mailbox");
+    world.run_for(2_000);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    world.set_online(RELAY + 1, true);
+    for transfers_max in [0, 1] {
+        world.peers[RELAY].config.limits.transfers_max = transfers_max;
+        world.restart(RELAY);
+        world.set_online(OWNER, true);
+        world.run_for(60_000);
+        assert_eq!(world.call(OWNER, |node| node.save_state(&save)), Ok(SaveState::Pending));
+        assert_eq!(is_caught_up(&mut world, OWNER), transfers_max > 0);
+    }
+}
+
+/// A guardian whose only full mailbox ended mid-pull, before the empty one had answered.
+fn cut_off_from_a_photo() -> World {
+    let mut world = World::new(2);
+    world.only(&[OWNER]);
+    world.set_online(RELAY + 1, false);
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.run_for(2_000);
+    world.only(&[]);
+    world.set_online(RELAY + 1, true);
+    world.hold_frames(RELAY + 1);
+    wake_until_it_pulls(&mut world, 2);
+    world.set_online(RELAY, false);
+    world.run_for(100);
+    world.release_frames();
+    world.run_for(5_000);
+    assert!(!is_caught_up(&mut world, 2));
+    world
+}
+
+#[test]
+fn what_a_lost_peer_offered_is_awaited_until_another_brings_it() {
+    let mut world = cut_off_from_a_photo();
+    world.set_online(OWNER, true);
+    world.run_for(2_000);
+    assert!(world.status(2).bytes > 3_000_000 && is_caught_up(&mut world, 2));
+}
+
+#[test]
+fn what_only_a_lost_peer_had_is_not_awaited_for_ever() {
+    let mut world = cut_off_from_a_photo();
+    world.run_for(30_000);
+    assert!(is_caught_up(&mut world, 2));
+}

@@ -117,7 +117,8 @@ impl Phone {
         wait.await
     }
 
-    /// Waits until the phone is online and has reconciled every journal with a peer.
+    /// Waits until the phone is online and has reconciled every journal with a peer. It also waits
+    /// for facts that another peer has offered, and for 30 s if that peer has gone.
     pub async fn wait_caught_up(&self) -> Result<()> {
         let wait = self.handle.wait(|driver, reply| {
             driver.waiters.add_catching_up(reply);

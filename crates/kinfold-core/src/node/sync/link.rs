@@ -128,6 +128,7 @@ impl Node {
         let relay = self.is_relay();
         for id in state.journals {
             self.timers.cancel(Timer::Reopen(id, link));
+            self.miss_offer(id, link);
             if self.drop_pull(id, link) {
                 self.arm(Timer::Pull(id), 0);
             }
@@ -231,7 +232,6 @@ impl Node {
     }
 
     pub(super) fn mark_fetched(&mut self, id: JournalId) {
-        self.net.set_cut_short(id, false);
         if let Some(topic) = self.net.topics.get_mut(&id)
             && !std::mem::replace(&mut topic.fetched, true)
         {

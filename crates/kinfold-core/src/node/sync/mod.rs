@@ -75,8 +75,8 @@ struct Topic {
     parked: Vec<(Statement, LinkId)>,
     /// Whether a peer has sent the statements that this node lacked, in this wake.
     fetched: bool,
-    /// A pull was cut off, and no comparison or other pull has ended since.
-    cut_short: bool,
+    /// On a phone: heads that it lacks, from peers that have since stalled or gone.
+    missed: Vec<Head>,
     /// On a phone: the journal's mailboxes, and all the peers that it wants links to.
     mailboxes: Vec<PeerKey>,
     wanted: Vec<PeerKey>,
@@ -91,7 +91,7 @@ struct Channel {
     offered: Vec<Head>,
     /// `Open` and `Summary` messages that the peer has not answered.
     asking: u32,
-    /// The peer's last answer was `Denied` or `Busy`, or a pull from it has stalled.
+    /// The peer's last answer was `Denied` or `Busy`.
     declined: bool,
     /// One side said `Busy` or `Full`, so no facts are pulled until the next comparison.
     paused: bool,
@@ -108,7 +108,7 @@ struct Channel {
 impl Topic {
     /// Whether a peer is known to have facts that no pull is bringing.
     fn is_short(&self) -> bool {
-        self.cut_short || self.channels.iter().any(|c| c.deferred && !c.offered.is_empty())
+        !self.missed.is_empty() || self.channels.iter().any(|c| c.deferred && !c.offered.is_empty())
     }
 }
 
@@ -121,13 +121,9 @@ impl Net {
         self.topics.get(&id).is_some_and(|topic| topic.fetched)
     }
 
-    /// Whether a peer has sent all that it has of this journal.
+    /// Whether a peer has sent all that it has of this journal, and none is known to have more.
     pub fn has_drained(&self, id: JournalId) -> bool {
-        self.topics.get(&id).is_some_and(|topic| topic.fetched && topic.pull.is_none())
-    }
-
-    fn set_cut_short(&mut self, id: JournalId, cut_short: bool) {
-        self.topics.get_mut(&id).into_iter().for_each(|topic| topic.cut_short = cut_short);
+        self.topics.get(&id).is_some_and(|it| it.fetched && it.pull.is_none() && !it.is_short())
     }
 
     fn channel(&mut self, id: JournalId, link: LinkId) -> Option<&mut Channel> {
@@ -176,12 +172,7 @@ impl Node {
     /// Whether each journal has been compared with a peer in this wake, with nothing left to fetch.
     pub fn is_caught_up(&self) -> bool {
         let mut followed = self.keeper.records().iter().filter(|(id, _)| self.follows(**id));
-        self.net.online
-            && followed.all(|(id, record)| {
-                !record.behind
-                    && self.net.has_drained(*id)
-                    && self.net.topics.get(id).is_some_and(|topic| !topic.is_short())
-            })
+        self.net.online && followed.all(|(id, record)| !record.behind && self.net.has_drained(*id))
     }
 
     /// Whether this phone syncs the journal when it wakes.

@@ -11,12 +11,14 @@ use crate::journal::{Journal, Place, Verdict};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::rows::Dirty;
+use crate::rows::{Dirty, Rows};
 use crate::wire::Message;
 use crate::{Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
 const PULL_STALL_MS: u64 = 10_000;
+/// How long a phone has not caught up for lack of what a lost peer offered.
+const MISSED_MS: u64 = 30_000;
 /// While a pull has more of a lane to bring, that lane's receipts and syncs wait this long at most.
 const RECEIPT_WAIT_MS: u64 = 250;
 
@@ -113,6 +115,9 @@ impl Node {
             for other in others.map(|c| c.link).collect::<Vec<_>>() {
                 self.wants(journal, other)?;
             }
+            if let Some(topic) = self.net.topics.get_mut(&id) {
+                drop_held(journal, &mut self.rows, &mut topic.missed)?;
+            }
             if dirty < Dirty::Yes {
                 self.delay_sync(journal);
             }
@@ -132,7 +137,6 @@ impl Node {
             return self.on_have(journal, link, &offered);
         }
         self.end_pull(id);
-        self.net.set_cut_short(id, false);
         self.net.pace.count_finished(self.now.monotonic_ms);
 
         if !self.wants(journal, link)? || progress {
@@ -222,12 +226,30 @@ impl Node {
         self.pull_next(journal)
     }
 
+    /// Remembers that what `link` offered exists, though it will not come from there.
+    pub(super) fn miss_offer(&mut self, id: JournalId, link: LinkId) {
+        let offered = self.net.channel(id, link).map(|c| std::mem::take(&mut c.offered));
+        if let Some(offered) = offered.filter(|offered| !offered.is_empty() && !self.is_relay())
+            && let Some(topic) = self.net.topics.get_mut(&id)
+        {
+            topic.missed.splice(..0, offered);
+            topic.missed.truncate(OFFERED_HEADS_MAX);
+            self.timers.cancel(Timer::Missed(id));
+            self.arm(Timer::Missed(id), MISSED_MS);
+        }
+    }
+
+    /// Stops waiting for facts that may exist nowhere else, as a new wake would.
+    pub(in crate::node) fn forget_missed(&mut self, id: JournalId) {
+        self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.missed.clear());
+        self.due.insert(id);
+    }
+
     /// Ends the journal's pull if it is from `link`, and says whether it was.
     pub(super) fn drop_pull(&mut self, id: JournalId, link: LinkId) -> bool {
         let pulled = self.pulled_link(id) == Some(link);
         if pulled {
             self.end_pull(id);
-            self.net.set_cut_short(id, true);
         }
         pulled
     }
@@ -257,8 +279,7 @@ impl Node {
             self.timers.arm(Timer::Pull(journal.id), facts_ms + PULL_STALL_MS);
             return Ok(());
         }
-        // Its answer may yet come, and must not pass for a comparison that left nothing to fetch.
-        self.net.channel(journal.id, link).into_iter().for_each(|channel| channel.declined = true);
+        self.miss_offer(journal.id, link);
         self.arm(Timer::Reopen(journal.id, link), PULL_STALL_MS);
         self.abandon_pull(journal, link)
     }
@@ -350,13 +371,8 @@ impl Node {
     fn wants(&mut self, journal: &Journal, link: LinkId) -> Result<bool> {
         let metered = self.net.metered;
         let Some(channel) = self.net.channel(journal.id, link) else { return Ok(false) };
-        for head in std::mem::take(&mut channel.offered) {
-            if !(metered && head.log.lane == Lane::Bulk)
-                && journal.find(&mut self.rows, &head)?.is_none()
-            {
-                channel.offered.push(head);
-            }
-        }
+        channel.offered.retain(|head| !(metered && head.log.lane == Lane::Bulk));
+        drop_held(journal, &mut self.rows, &mut channel.offered)?;
         Ok(!channel.offered.is_empty())
     }
 
@@ -406,6 +422,15 @@ impl Node {
     fn pulled_link(&self, id: JournalId) -> Option<LinkId> {
         Some(self.net.topics.get(&id)?.pull.as_ref()?.link)
     }
+}
+
+fn drop_held(journal: &Journal, rows: &mut Rows, heads: &mut Vec<Head>) -> Result<()> {
+    for head in std::mem::take(heads) {
+        if journal.find(rows, &head)?.is_none() {
+            heads.push(head);
+        }
+    }
+    Ok(())
 }
 
 /// The highest position that the journal holds in any branch of `head`'s log.
