@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{JournalId, LinkId, PeerKey};
 
+/// Work that is in no hurry is done on a beat of this length, so that it shares a wake-up.
+const BEAT_MS: u64 = 250;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Timer {
     Commit,
@@ -55,4 +58,9 @@ impl Timers {
         self.cancel(timer);
         Some(timer)
     }
+}
+
+/// The last beat that is not after `at_ms`.
+pub(super) fn on_beat(at_ms: u64) -> u64 {
+    at_ms - at_ms % BEAT_MS
 }

@@ -184,6 +184,17 @@ fn a_device_hears_at_once_of_the_receipt_that_completes_a_quorum_and_of_others_l
 }
 
 #[test]
+fn a_save_that_was_confirmed_leaves_no_timer_to_wake_the_phone() {
+    let mut world = World::new(2);
+    world.only(&[OWNER]);
+    world.run_for(60_000);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    let next_ms = world.call(OWNER, |node| Ok(node.next_timer())).unwrap();
+    assert!(next_ms.is_none_or(|at_ms| at_ms > world.now_ms + 3_600_000), "{next_ms:?}");
+}
+
+#[test]
 fn an_idle_wake_writes_nothing_and_takes_one_round_trip() {
     let mut world = World::new(2);
     world.put(OWNER, "note", b"hello");

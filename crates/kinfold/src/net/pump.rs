@@ -11,7 +11,7 @@ use std::time::Duration;
 use kinfold_core::{LinkId, PeerKey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::body::{Bodies, Body};
 use super::bounds::{
@@ -21,7 +21,7 @@ use super::connection::{Connection, End, Route, Side, Step};
 use super::host::{Arrival, unique};
 use super::liveness::{Duty, Liveness};
 use super::record::{
-    ECHO_FIRST, GATHER_FIRST, HELD, Header, Kind, PLAIN_PINGS, Prefix, malformed, prefix,
+    ECHO_FIRST, GATHER_FIRST, HELD, Header, Kind, PLAIN_PINGS, PROBING, Prefix, malformed, prefix,
 };
 use super::tls::Socket;
 
@@ -86,14 +86,15 @@ async fn write(
 }
 
 /// Does the duties of `liveness`. It shares a task with the reader and the writer, so it is polled
-/// after each change, and one timer serves the connection however many records pass.
+/// after each change, and one timer serves the connection.
 async fn watch(connection: &Connection, liveness: &Mutex<Liveness>) -> io::Error {
     let mut timer = pin!(sleep(SILENCE));
     poll_fn(|context| {
         loop {
             let (due, duty) = liveness.lock().next();
-            if due < timer.deadline() || (timer.is_elapsed() && due != timer.deadline()) {
-                timer.as_mut().reset(due);
+            if due != timer.deadline() {
+                // A timer that is only reset to a later time still wakes its thread at the old one.
+                timer.set(sleep_until(due));
             }
             ready!(timer.as_mut().poll(context));
             let now = Instant::now();
@@ -101,7 +102,7 @@ async fn watch(connection: &Connection, liveness: &Mutex<Liveness>) -> io::Error
                 _ if now < due => {}
                 Duty::GiveUp => return Poll::Ready(io::ErrorKind::TimedOut.into()),
                 Duty::Ping | Duty::Probe => {
-                    connection.push(Kind::Ping, u64::from(duty == Duty::Probe), &[]);
+                    connection.push(Kind::Ping, if duty == Duty::Probe { PROBING } else { 0 }, &[]);
                     liveness.lock().send(duty == Duty::Ping, now);
                 }
             }
@@ -207,6 +208,8 @@ impl Reader<'_> {
     async fn take_ping(&mut self, number: u64) {
         let (connection, host) = (self.connection.clone(), &self.connection.host);
         match (connection.side, number) {
+            // A probe comes when all is quiet, so no other record would carry its answer.
+            (Side::Accepted, PROBING) => connection.push(Kind::Ping, 0, &[]),
             (Side::Dialled, HELD) if !std::mem::replace(&mut self.past_gate, true) => {
                 host.tell(Arrival::Held(connection.node_links()));
             }

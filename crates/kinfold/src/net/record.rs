@@ -20,6 +20,8 @@ pub fn prefix(key: PeerKey) -> Prefix {
 
 /// The pings that ask for nothing, encoded.
 pub const PLAIN_PINGS: [&[u8]; 2] = [&[0, 0], &[0, HELD as u8]];
+/// The ping that asks for one back.
+pub const PROBING: u64 = 1;
 /// The ping by which a gateway tells a phone that its links wait their turn.
 pub const HELD: u64 = 2;
 /// On a trunk, a ping from this number on is sent back once it has been through the node's queue.
@@ -29,8 +31,7 @@ pub const GATHER_FIRST: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The sender is alive. With the number 1 it asks for a ping back. See also [`HELD`],
-    /// [`ECHO_FIRST`] and [`GATHER_FIRST`].
+    /// The sender is alive. See also [`PROBING`], [`HELD`], [`ECHO_FIRST`] and [`GATHER_FIRST`].
     Ping,
     /// Opens a link to the [`Prefix`] in the body: the receiver, or a relay that it can reach.
     Open,

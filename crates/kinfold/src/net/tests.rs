@@ -18,7 +18,7 @@ use super::connection::{Connection, End, Side, Step};
 use super::dialer::Dialer;
 use super::gate::Gate;
 use super::host::Host;
-use super::record::{Header, Kind, prefix};
+use super::record::{Header, Kind, PROBING, prefix};
 use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -414,6 +414,17 @@ async fn a_peer_that_breaks_the_format_is_dropped() {
             }
         };
         timeout(PATIENCE, pinging).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn each_probe_gets_a_ping_of_its_own() {
+    let (ann, bob) = (Peer::phone(1, &[]), Peer::phone(2, &[]));
+    let mut socket = ann.host.dial(&bob.contact()).await.unwrap();
+    socket.write_all(&record(Kind::Ping, PROBING, b"").repeat(2)).await.unwrap();
+    for _ in 0..2 {
+        let Header { kind, number, .. } = Header::read(&mut socket).await.unwrap();
+        assert_eq!((kind, number), (Kind::Ping, 0));
     }
 }
 

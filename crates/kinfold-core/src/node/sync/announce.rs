@@ -5,7 +5,7 @@ use crate::ids::encode;
 use crate::journal::{Journal, News};
 use crate::limits::PUSH_BYTES_MAX;
 use crate::node::Node;
-use crate::node::timers::Timer;
+use crate::node::timers::{Timer, on_beat};
 use crate::statement::{Body, Kind, Statement};
 use crate::wire::Message;
 use crate::{Event, JournalId, Lane, LinkId, Output, Result, Role};
@@ -76,7 +76,8 @@ impl Node {
                     self.enqueue(link, message.clone(), None);
                 }
                 if waits {
-                    self.arm(Timer::Send(link), UNHURRIED_MS);
+                    self.timers
+                        .arm(Timer::Send(link), on_beat(self.now.monotonic_ms + UNHURRIED_MS));
                 } else {
                     self.wake_link(link);
                 }

@@ -6,7 +6,7 @@ use crate::ids::encode;
 use crate::journal::Cut;
 use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, HELD_MS_MAX, LINK_QUEUE_BYTES_FULL};
 use crate::node::Node;
-use crate::node::timers::Timer;
+use crate::node::timers::{Timer, on_beat};
 use crate::wire::{Addressed, Awaits, Header, WIRE_VERSION};
 use crate::{JournalId, LinkId, Output, PeerKey, Result};
 
@@ -170,7 +170,9 @@ impl Node {
         match header.awaits {
             Awaits::No => {}
             Awaits::Now => state.confirm_ms = Some(now_ms),
-            Awaits::Soon => state.confirm_ms = state.confirm_ms.or(Some(now_ms + CONFIRM_MS)),
+            Awaits::Soon => {
+                state.confirm_ms = state.confirm_ms.or(Some(on_beat(now_ms + CONFIRM_MS)))
+            }
         }
         self.wake_link(link);
 
@@ -190,6 +192,9 @@ impl Node {
             && let Some(state) = self.net.links.get_mut(&link)
         {
             state.answered = header.received_bytes;
+            if state.answered >= state.awaited {
+                self.timers.cancel(Timer::Stall(link));
+            }
             let Some((_, id)) = state.asked.pop_front_if(|(end, _)| *end <= header.received_bytes)
             else {
                 break;
@@ -401,6 +406,9 @@ impl Node {
             state.awaited = state.sent;
             self.net.in_flight_bytes += state.in_flight_bytes();
             self.arm(Timer::Stall(link), STALL_MS);
+        }
+        if answered {
+            self.timers.cancel(Timer::Send(link));
         }
         self.counters.frames_sent += 1;
         self.counters.bytes_sent += frame.len() as u64;
