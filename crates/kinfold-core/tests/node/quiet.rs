@@ -177,3 +177,30 @@ fn a_phone_that_waited_for_a_pruned_mailbox_also_gets_the_statements_of_old_epoc
         world.assert_equal(&[wiped, 2]);
     }
 }
+
+#[test]
+fn a_wiped_device_commits_when_its_own_proposal_is_all_that_the_closings_lacked() {
+    let mut world = World::new(1);
+    let sent = |world: &World, to: Range<usize>, kind: &str| {
+        let frames = world.frames.iter().filter(|frame| to.contains(&frame.1));
+        frames.filter(|(.., frame)| tap::describe(frame).contains(kind)).count()
+    };
+    // The proposal goes round the mailbox, and the closings through it.
+    let relays = std::mem::take(&mut world.peers[OWNER].config.relays);
+    world.restart(OWNER);
+    world.only(&[OWNER, 2, 3, 4]);
+    let rotation = world.propose(OWNER, Operation::Rotate);
+    while sent(&world, 2..5, "Proposal") < 3 {
+        world.run_frames(1);
+    }
+    world.set_online(OWNER, false);
+    while sent(&world, PHONES..PHONES + 1, "Closing") < 3 {
+        world.run_frames(1);
+    }
+    world.only(&[]);
+    world.peers[OWNER].config.relays = relays;
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    world.wake(&[OWNER]);
+    assert!(world.done(OWNER, rotation));
+}

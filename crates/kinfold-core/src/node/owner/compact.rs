@@ -9,7 +9,6 @@ use crate::limits::{DEVICE_PROPOSALS_MAX, GRACE_S};
 use crate::node::Node;
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::roster::Device;
-use crate::statement::Body;
 use crate::{Lane, Result};
 
 /// Keeps a compaction within the size of a proposal. The rest of the bodies stay.
@@ -81,8 +80,7 @@ impl Node {
         let has_room = poll.made_by(proposer).count() < DEVICE_PROPOSALS_MAX;
         if self.keeper.own().open.is_empty() && has_room && !gives_way {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Release(epoch) };
-            let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
-            self.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal))?;
+            self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
         }
         Ok(())
     }

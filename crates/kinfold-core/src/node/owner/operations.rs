@@ -8,6 +8,7 @@ use crate::proposal::{Change, Motion, Proposal};
 use crate::statement::{Body, Kind, Section};
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Request, Result, Role,
+    SeatKey,
 };
 
 impl Node {
@@ -246,12 +247,23 @@ impl Node {
             Err(why) => self.set_state(id, OperationState::Refused(why)),
             Ok(proposal) => {
                 let number = journal.epoch.number;
-                self.say(journal, proposer, number, Body::Proposal(Box::new(proposal)))?;
+                self.say_proposal(journal, proposer, proposal)?;
                 self.keeper.own_mut().open[0].proposed = Some((number, proposer));
                 self.set_state(id, OperationState::Proposed(prior));
             }
         }
         Ok(())
+    }
+
+    /// A device that lost its data folder proposes again, and may hold the closings by then.
+    pub(super) fn say_proposal(
+        &mut self,
+        journal: &mut Journal,
+        proposer: SeatKey,
+        proposal: Proposal,
+    ) -> Result<()> {
+        self.say(journal, proposer, journal.epoch.number, Body::Proposal(Box::new(proposal)))?;
+        journal.try_commit(&mut self.rows)
     }
 
     /// Withdraws the first operation if it is a guardian change with a newcomer that has lost its key.
