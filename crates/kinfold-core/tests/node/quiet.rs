@@ -14,6 +14,8 @@ struct Storm {
     world: World,
     rng: Rng,
     other: JournalId,
+    /// The phones that get wiped. With a device and a guardian, a receipted fact could be lost.
+    frail: &'static [usize],
 }
 
 impl Storm {
@@ -24,24 +26,29 @@ impl Storm {
             (limits.transfers_max, limits.window_bytes) = (transfers, 128 << 10);
         });
         let other = world.found(OTHER_OWNER, &[], &GUARDIANS, 0);
+        // Past half of this, a relay drops the bodies that every member holds.
+        let total_bytes_max = pick(&mut rng, &[1 << 20, 3 << 20, 1 << 40]);
+        for relay in PHONES..PHONES + relays {
+            world.peers[relay].config.limits.total_bytes_max = total_bytes_max;
+            world.restart(relay);
+        }
         world.disorder = Some(Rng::new(rng.bytes()));
-        Self { world, rng, other }
+        let frail = pick(&mut rng, &[&[SECOND][..], &[5, 6]]);
+        Self { world, rng, other, frail }
     }
 
     /// A save, a rotation or a fault, and then some frames.
     fn strike(&mut self) {
-        let Self { world, rng, .. } = self;
+        let Self { world, rng, frail, .. } = self;
         let (device, phone) = (pick(rng, &[OWNER, SECOND, OTHER_OWNER]), pick(rng, &ROSTER));
-        match rng.below(12) {
+        match rng.below(15) {
             0..4 => {
                 let value = bytes(0, pick(rng, &[100, 100, 70_000, 200_000]));
                 drop(world.call(device, |node| node.put(&"key".into(), &value)));
             }
             4 => drop(world.call(device, |node| node.propose(Operation::Rotate))),
             5..7 => {
-                for node in
-                    [pick(rng, &GUARDIANS[3..])].into_iter().chain(PHONES..world.peers.len())
-                {
+                for node in [pick(rng, frail)].into_iter().chain(PHONES..world.peers.len()) {
                     if rng.below(3) > 0 {
                         world.peers[node].disk.wipe();
                         world.restart(node);
@@ -50,6 +57,12 @@ impl Storm {
             }
             7..10 => world.set_online(phone, false),
             10 => world.set_online(phone, true),
+            11 => world.vanish(phone),
+            12 => world.cut_after = Some(rng.below(200) as usize),
+            13 => {
+                world.run();
+                drop(world.call(device, |node| node.propose(Operation::Rotate)));
+            }
             _ => {
                 world.hold_frames(rng.below(world.peers.len() as u64) as usize);
                 world.run_for(pick(rng, &[100, 2_000, 12_000]));
@@ -66,6 +79,7 @@ impl Storm {
             world.set_online(phone, true);
             world.run_frames(self.rng.below(20) as usize);
         }
+        world.cut_after = None;
         world.run_for(120_000);
         for (journal, owner) in [(world.journal, OWNER), (self.other, OTHER_OWNER)] {
             let holds = |node: &mut Node| Ok((node.view(journal)?.holds, node.is_caught_up()));
@@ -94,7 +108,7 @@ fn search(seeds: Range<u64>) {
 
 #[test]
 fn replicas_hold_the_same_after_each_of_a_few_storms() {
-    search(32..40);
+    search(0..8);
 }
 
 #[test]
