@@ -181,3 +181,19 @@ fn a_recovery_goes_round_a_mailbox_whose_runs_are_refused() {
     assert!(world.counters(NEW).refused > 0 && world.done(NEW, recovery));
     assert_eq!(world.settled(NEW, "note"), [b"hello"]);
 }
+
+#[test]
+fn a_guardian_that_fetches_from_one_mailbox_sends_the_other_three_frames() {
+    let mut world = World::new(2);
+    world.only(&[OWNER, 3]);
+    let save = world.put(OWNER, "note", b"milk");
+    world.run_for(5_000);
+    world.only(&[]);
+    world.frames.clear();
+    world.set_online(2, true);
+    world.run_for(10_000);
+    let sent = |to| world.frames.iter().filter(|frame| (frame.0, frame.1) == (2, to)).count();
+    assert_eq!([PHONES, PHONES + 1].map(sent), [3, 3]);
+    world.wake(&[4, OWNER]);
+    assert!(world.acked(OWNER, save));
+}

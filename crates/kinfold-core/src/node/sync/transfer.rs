@@ -113,7 +113,10 @@ impl Node {
             let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
             let others = channels.filter(|c| c.link != link && !c.offered.is_empty());
             for other in others.map(|c| c.link).collect::<Vec<_>>() {
-                self.wants(journal, other)?;
+                // It needs no time to hear of them, so the comparison can leave with the receipt.
+                if !self.wants(journal, other)? && !self.is_relay() {
+                    self.reopen_soon(id, other, 0);
+                }
             }
             if let Some(topic) = self.net.topics.get_mut(&id) {
                 drop_held(journal, &mut self.rows, &mut topic.missed)?;
