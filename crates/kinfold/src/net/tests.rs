@@ -18,7 +18,7 @@ use super::connection::{Connection, End, Side, Step};
 use super::dialer::Dialer;
 use super::gate::Gate;
 use super::host::Host;
-use super::record::{Header, Kind, PROBING, prefix};
+use super::record::{HELD, Header, Kind, PROBING, prefix};
 use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -109,6 +109,13 @@ impl Peer {
 
     async fn expect_down(&mut self, expected: LinkId) {
         assert!(matches!(self.next().await, Arrival::Down(link) if link == expected));
+    }
+
+    /// Sends echoes that no node answers, until this relay gathers.
+    async fn fall_behind(&self) {
+        while self.host.echoes.gather().is_zero() {
+            self.host.echoes.time(&self.host, self.host.trunks.as_ref().unwrap()).await;
+        }
     }
 
     /// Opens a link, and sends a frame each way.
@@ -243,13 +250,8 @@ async fn a_gateway_that_is_behind_has_its_phones_gather_and_still_carries_every_
     let [(link, near), (_, far)] = ann.meet(&mut relays[last]).await;
     assert!(near.connection.gather().is_zero());
 
-    // No node answers these echoes.
-    for relay in relays.iter().filter(|it| it.host.trunks.as_ref().unwrap().count() > 0) {
-        let (host, trunks) = (&relay.host, relay.host.trunks.as_ref().unwrap());
-        while host.echoes.gather().is_zero() {
-            host.echoes.time(host, trunks).await;
-        }
-    }
+    let gateway = relays.iter().find(|it| it.host.trunks.as_ref().unwrap().count() > 0);
+    gateway.unwrap().fall_behind().await;
     assert!(send(&near, b"anything"));
     while near.connection.gather().is_zero() {
         let frames = [1, 0, QUEUE_BYTES_FULL, 2].map(|bytes| vec![bytes as u8; bytes]);
@@ -260,6 +262,27 @@ async fn a_gateway_that_is_behind_has_its_phones_gather_and_still_carries_every_
     }
     near.close(Kind::Close);
     while !matches!(relays[last].next().await, Arrival::Down(_)) {}
+}
+
+#[tokio::test]
+async fn a_phone_at_the_gate_hears_nothing_that_it_would_answer() {
+    let mut relays = Peer::relays(2, Bounds::RELAY);
+    relays[0].fall_behind().await;
+    let [own, onward] =
+        [0, 1].map(|it| record(Kind::Open, it as u64 + 1, &prefix(relays[it].key())));
+    let opening = [own, onward, record(Kind::Frame, 2, b"hello")].concat();
+    let mut sockets = Vec::new();
+    for seed in 0..=ROUND_PHONES_FIRST {
+        let phone = Peer::phone(seed as u8, &[]);
+        sockets.push(phone.host.dial(&relays[0].contact()).await.unwrap());
+        sockets[seed].write_all(&opening).await.unwrap();
+        if seed < ROUND_PHONES_FIRST {
+            let (link, _) = relays[1].accept(phone.key()).await;
+            relays[1].expect_frame(link, b"hello").await;
+        }
+    }
+    let first = Header::read(&mut sockets[ROUND_PHONES_FIRST]).await.unwrap();
+    assert_eq!((first.kind, first.number), (Kind::Ping, HELD));
 }
 
 #[tokio::test]
