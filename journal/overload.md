@@ -47,7 +47,7 @@ one vanished phone does not look like overload.
 
 ## Result
 
-`unshare -rn tools/slow_relays.sh scenarios/machines/overload.toml DIR 100`, one run each, on a busy
+`tools/slow_relays.sh` as of `4d24fc9`, with three links of 100 Mbit/s, one run each, on a busy
 machine. The links, not the cores, are the limit.
 
 | | `c41de0f` | `be9439b` with the fixes below |
