@@ -129,7 +129,7 @@ gateways' [gate](../docs/limits.md#overload).
 
 ## With trunks and sleeping phones
 
-Release builds without link-time optimisation, on the same VM at a load of 40 to 1,100. Each run was
+Release builds without link-time optimisation, on the same VM at a load of 40 to 2,300. Each run was
 made once. "Kept waiting" counts the phones that a gateway told to wait, by a log line that only these
 builds had.
 
@@ -143,6 +143,9 @@ builds had.
 | 6b91df4 | 306, `--narrow` | 2 | 19,037 | 2,748 | 55 | 9 | 23 | 0 | 35, 28 | Passed |
 | 6cd1be5 | 307 | 5 | 13,502 | 1,569 | 58 | 5 | 27 | 57 | 30, 24 | Passed |
 | 6cd1be5 | 308, `--narrow` | 7 | 20,545 | 2,861 | 47 | 8 | 25 | 43 | 42, 25 | Passed |
+| 541fc45 | 309, `--narrow` | 5 | 19,454 | 2,500 | 47 | 6 | 21 | 21 | 35, 23 | Passed |
+| 1eea7b5 | 310 | 5 | 15,203 | 1,807 | 56 | 5 | 24 | 27 | 30, 23 | Passed |
+| 1eea7b5 | 311, from 0.2.0 | 5 | 22,551 | 2,899 | 75 | 10 | 22 | 11 | 32, 25 | Passed |
 
 Cutting a random part of the trunks hardly reached the gate, which goes by most of its echoes. From
 seed 303 on, guardians return together during a cut, and from 307 on half of the cuts take every trunk.
@@ -170,7 +173,7 @@ three failed guardians and knew of two (finding 14).
 | 12 | `serve` exits if its own first calls meet a damaged page, though the repair has begun. | Fixed, and confirmed by `tests/cli/damage.rs`, which flips a bit in each page in turn. It also found that `sync` and an online `Phone::open` failed in the same way. All three now carry on through the repair. |
 | 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Fixed: the steps that always stalled now finish. |
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
-| 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with two more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
+| 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -179,24 +182,33 @@ nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the
 ## Finding 15: statements that nobody sent again
 
 It was seen once, and every new wake heals it, which is why the simulators had not shown it. So the
-sync code was read for each way in which something is dropped with no later comparison armed. Three
-were found, and each has a test in `tests/node/quiet.rs` that failed before its fix.
+sync code was read for each way in which something is dropped with no later comparison armed. That
+found three, and a seeded search the fourth. Each has a test in `tests/node/quiet.rs` that failed before its fix.
 
 | Fault | Fix |
 | --- | --- |
 | A receipt from A waits for its facts, and B brings them. All that is stored then counts as news from B, so B is not told. **B has every fact and lacks the receipts.** A wiped relay that several guardians refill does this, more so when it says `busy` to the first. | A waiting receipt remembers its link, and the node compares with B if that was another. |
 | Two peers each say `busy` to the other's pull, and one yields. A third makes them equal, which cancels the comparison that would have ended the pause. The one that yielded pulls nothing more on that link. | Nobody yields to an equal peer. |
 | A phone puts off comparing old epochs until its pull ends, and gives the pull up because the relay has pruned the bodies. After the refill it is told only of tips. A wiped device then has every fact and no keys. | The relay sends its summary after a refill. |
+| A wiped device proposes again, and its mailbox has the closings but not the proposal. The commit counts as news from the device, which never tries to make it itself. | A device tries to commit after it proposes. |
 
 The first has exactly the symptom of finding 15. That run's frames were not recorded, so this is the
 likely cause and not a proven one.
 
-The same file has a seeded search: storms on links that pass each other, each followed by a calm in
-which nobody wakes twice. Before the fix, 1 of 720 seeds ended with the first fault. After it, none of
-5,400 did. A variant with pruning relays, wiped devices, vanishing phones and metered links left
-replicas apart in 1 of 3,200 seeds, where a guardian rightly said that it was behind (R14). An earlier
-search, with one long storm for each seed, passed 3,000 seeds on the faulty code: later comparisons hide
-what earlier ones missed.
+The search is in the same file: storms on links that pass each other, each followed by a calm in
+which nobody wakes twice. `cargo test -p kinfold-core --test node -- --ignored quiet` runs 3,000 seeds.
+
+| Search | Code | Seeds | Ended apart |
+| --- | --- | --- | --- |
+| One long storm for each seed | 0.2.0 | 3,000 | None: later comparisons hide what earlier ones missed. |
+| Eight short storms | 0.2.0 | 720 | One, by the first fault. |
+| | First fix | 5,400 | None. |
+| Also pruning relays, wiped devices, vanishing phones and metered links | Three fixes | 4,800 | One by the fourth fault. One with a guardian that was rightly behind, because every copy of a fact that it had receipted was wiped (R14). |
+| | Four fixes | 1,600 | None. |
+| As in the file, which never wipes both a device and a guardian | 1eea7b5 | 1,600 | None. |
+
+In 4 of 400 seeds with vanishing phones, replicas were equal but one never said that it had caught up.
+That was cured by keeping the heads that a lost peer had offered, and the search in the file checks it.
 
 ## Where the checks were wrong
 
