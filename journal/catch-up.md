@@ -19,7 +19,7 @@ running both versions in turn and by `perf`, so only the figures within a row co
 | A device put each fact in its index on arrival, at a page read and a page write each. | It indexed 16,384 facts at a time, sorted by key. | Device CPU from 1.9 to 1.2 s |
 | The `poly1305` crate's AVX2 intrinsics were function calls, not inlined. | ring's ChaCha20-Poly1305, which TLS needs anyway. It does not wipe its copy of the key on the stack. | 2.4 to 0.39 microseconds for 290 bytes |
 | A guardian signed a receipt and wrote its vault for every window: 114 of its 206 syncs. | While a pull has more of a lane to bring, that lane's receipt waits up to 250 ms. | 16 such syncs |
-| The store moved its log nine times, with four syncs and a truncation each. | A log of a few large commits may grow to 16 MiB. | With the row above, a guardian's time from 1.25 to 0.68 s |
+| The store moved its log nine times, with four syncs and a truncation each. | A log of a few large commits may grow to 16 MiB (now 14). | With the row above, a guardian's time from 1.25 to 0.68 s |
 
 Overwriting the log in place, instead of truncating it, gained nothing that could be measured.
 

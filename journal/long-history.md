@@ -5,9 +5,9 @@
 No start or wake may cost more because a journal is long. `cargo bench -p kinfold --bench history --
 guardian 130` has real owners write 5 million facts with 1,000 rotations, and compares a guardian's
 process with one that has a hundredth of that. In 0.1.0 a start took 11 to 30% longer, and an idle wake
-42% longer.
+42% longer. In 0.2.0 the peak memory was 8 to 21% higher.
 
-## Causes
+## Start-up and an idle wake
 
 Each was found by running the same process on both stores under `strace` and `callgrind`.
 
@@ -27,43 +27,71 @@ Medians of 201 starts in turns, on a busy 32-core AMD EPYC virtual machine, in m
 | With the first and fourth changes | 1,059 and 1,155 (+9%) | 4,601 and 5,796 (+26%) |
 | With the first four | 1,027 and 1,055 (+3%) | 4,374 and 4,597 (+5%) |
 
-Other runs gave the wake up to +13%. What is left is a step and not a slope: a summary lists the
-statements of two epochs, and most of the short journals have had only one.
+Other runs gave the wake up to +15%. With 130 friends it takes 13.5 and 14.4 million instructions. Of
+the difference, 0.4 million is the store's deeper trees, and 0.3 million is decoding: a summary lists the
+statements of two epochs, and most of the short journals have had only one. Both were left.
 
 The closing stays in the vault, because a take-over may need it after the data folder is lost.
 
-## Wrong guesses
+A deeper tree and the closings in the store were blamed for the wake's 42%. A wake reads no closing, and
+the depth costs 14 reads in all.
 
-A deeper tree and the closings in the store were blamed for the wake. A wake reads no closing, and the
-depth costs 14 reads in all.
+## Peak memory
 
-## Open: peak memory
+`heaptrack` gave what was live at each history's peak, `/proc/PID/smaps` what was resident, and `strace`
+when the heap moved. Sizes are in KiB, for a hundredth and then for all.
 
-The long history's peak is 1 to 2 MiB higher, which is more than a tenth. One run had put 130 friends at
-2 to 6%, but three more on a busy machine gave 10 to 18%. The same peak moves by up to 1 MiB between runs.
+| Found | Change |
+| --- | --- |
+| SQLite's cache: 190 to 330 against 1,100, with 30 friends. | Other people's journals and the scrub get a quarter of it. A phone's own journal still gets all. |
+| A link's whole window waited in the heap: 1,180 live in both. The holes between frames made that 1,300 resident against as much as 2,500. | A connection reads two frames ahead of the node. The rest waits in the socket, which is the kernel's memory. |
+| Even two frames of changing sizes made the heap shrink and grow 40 times a second: 390 against 640 to 720. | Large frames take turns in two buffers. |
+| A run is in memory three times: in its frame, decoded, and encoded for the store. A long history has full runs. | A frame is full at 64 KiB, not 128, and a run at 512 facts. A row is encoded into a buffer of its exact size. |
+| Receipts that wait for their facts moved to a new vector after each run: 135 against 268, with 130 friends. | They stay in place, with no spare room. The vault's bytes keep their buffer too. |
+| Each 4 MiB started a thread to sync them. Its ending paged in 190 of the C library. | One thread stays. |
+| The scrub read 8 rows at once, which can be 8 runs. This was found by reading: the benchmark is too short to scrub. | A phone reads one. |
 
-`/proc/PID/smaps`, read every 20 ms with 30 friends, shows where it goes. Code and stacks do not differ.
+Medians in MiB on a busy machine, of three runs of 0.2.0 and five since:
 
-| Where | A hundredth, then all, while online | Cause |
-| --- | --- | --- |
-| The node thread's heap | 1.0 and 2.3 MiB | 0.9 MiB is SQLite's cache, which the short history never fills: with 128 KiB of cache it is 1.0 and 1.4. The rest was not traced. |
-| The network thread's heap | 0.3 to 1.3, and 1.3 to 1.5 MiB | Frames that wait for the node, up to a link's window. With room for 256 KiB of them it is 0.5 and 0.8. |
+| | 0.2.0 | Since | Each run since |
+| --- | --- | --- | --- |
+| 30 friends, online | 10.4, 11.7 (+12%) | 9.2, 9.7 (+5%) | +2.4 to +6.5% |
+| 30 friends, one wake | 11.0, 12.0 (+10%) | 9.5, 9.7 (+2%) | -0.2 to +4.7% |
+| 130 friends, online | 11.8, 12.9 (+10%) | 10.3, 10.8 (+4%) | +1.7 to +5.5% |
+| 130 friends, one wake | 12.0, 13.4 (+12%) | 10.4, 10.9 (+5%) | +1.5 to +6.9% |
 
-Commit `e07176e` gave a phone with no identity of its own a cache of 128 KiB. Medians in MiB, of three runs
-without it and four with it, on a busy machine:
+With the benchmark changed to give each measured guardian an identity and 20,000 saves of its own, the
+eight figures of four runs were -0.7 to +6.4%.
 
-| | Cache of 1 MiB | Cache of 128 KiB |
-| --- | --- | --- |
-| 30 friends, online | 10.3, 12.2 (+18%) | 10.1, 11.1 (+10%; runs from 6 to 15%) |
-| 30 friends, one wake | 10.9, 12.4 (+14%) | 10.5, 11.0 (+5%) |
-| 130 friends, online | 11.7, 12.9 (+11%) | 10.6, 11.8 (+11%) |
-| 130 friends, one wake | 11.8, 13.2 (+12%) | 11.0, 12.1 (+10%) |
-| A guardian's catch-up, facts a second, five runs in turns | 851,000 | 825,000 |
-| A device's | 476,000 | 468,000 |
+What is left is about 250 KiB with 30 friends and 550 KiB with 130. It is a step for each journal that has
+had a rotation and a full run: two epochs' receipts and inventory, and a closing in the vault.
 
-It was removed. It does not bring the gap reliably under a tenth, because with 130 friends the short
-history's peak falls as far. It does nothing for a guardian that also has an identity. And a device was
-up to 2% slower in all five pairs, for a reason that was not found.
+The measure is noisy. Resident code moves by 200 KiB with the address layout. And once a process has freed
+memory, the kernel's `VmHWM` was as much as 5% under the peak that `smaps` showed, mostly in short runs.
 
-A cache of 256 KiB for every phone was worse: in one run under heavy load, a device caught up at 57% of
-its speed. Less room for frames was not tried against catch-up or overload.
+A phone that dials its friends, with no relay, has two frames for each connection, up to 4 MiB in all.
+
+### Options that lost
+
+| Option | Result |
+| --- | --- |
+| 256 KiB of cache for everything | A device's catch-up read the same number of pages, but saves in batches were 5 to 12% slower. |
+| 128 KiB for a phone with no identity (`e07176e`) | It left +5 to +11%, and did nothing for a guardian that is also an owner. |
+| A smaller budget for the frames of all connections together | Not built. A phone sees that it is behind by how long frames wait, so it would stop answering `busy`. |
+| Buffers that grow by powers of two | Each size that they outgrew left a hole: 290 KiB while online. |
+| Writing a new vault file's zeros in blocks | They were the live peak, but nothing resident changed. |
+
+### Speed
+
+The smaller cache costs reads: 1,057 against 744 when 130 short journals are fetched. Eleven such wakes in
+turns took 420 ms before and 449 after, with ranges of 379 to 485 and 355 to 503. With 30 friends they
+took 184 and 181. Overload and recovery did not change by more than their noise.
+
+Reading only two frames ahead probably costs a wake-up for each: a catch-up of one journal takes 7 to 8% more CPU,
+with its relay's. In medians of 45 in turns, a guardian's took 210 ms before and 208 after, and a device's
+388 and 401, with lower quartiles of 373 and 371. With a faster signature check and the one sync thread
+as well, they took 203 and 393.
+
+The profile of a long wake also showed a cost that grew with epochs times runs. After each run a guardian
+tried every closing that it owed, although none can be given before its facts have come. That was about a fifth
+of the wake with 130 friends. While a pull has more to bring, it now tries only the first and the last.

@@ -7,8 +7,9 @@ a hundred times the hashing of a 256-byte fact, and a row costs an index entry, 
 
 ## Options
 
-A *run* is up to 1,024 consecutive facts, or 128 KiB, in one row under the signature of the last.
-Setting `RUN_FACTS_MAX` to 1 in `limits.rs` gives a row and a signature for each fact, with nothing
+A *run* is up to 512 consecutive facts ([1,024 at first](long-history.md#peak-memory)), or 128 KiB, in one
+row under the signature of the last.
+Setting `RUN_FACTS_FULL` to 1 in `limits.rs` gives a row and a signature for each fact, with nothing
 else changed. Both at commit `e6ae184`, with `cargo bench -p kinfold --bench history`: a guardian
 fetches 100,000 facts of 256 bytes from a relay. CPU is that of the guardian's node thread under
 `perf`, the median of five, on a shared AMD EPYC virtual machine that was overloaded at the time.
