@@ -171,8 +171,8 @@ def judge_orphan(
     added = max(proposals, key=lambda proposal: proposal["t"], default=None)
     if not added or any(e["prior"] == added["prior"] and e["t"] < saved_s for e in commits):
         return "was never acknowledged"
-    # A phone that hears of its removal before it is invited back leaves its orphans alone (R11).
-    if any(saved_s <= commit["t"] <= added["t"] for commit in commits):
+    # What it saved before it was invited back may be a thief's, and is left alone (R11).
+    if saved_s <= added["t"]:
         return None
     last_words = {
         value_digest(n, s["bytes"]) if s["do"] == "put" else None

@@ -66,6 +66,8 @@ pub(crate) enum Table {
     Liar = 23,
     /// On a device: sorted writes on their way into those pages.
     Spill = 24,
+    /// On a device: the seat that it last awaited, and the tips of its own logs at that time.
+    Awaited = 25,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -52,8 +52,8 @@ pub enum SaveState {
     /// Durable on a quorum of guardians.
     Acknowledged,
     /// Readable, but its author was removed before it was acknowledged. It may still settle, as
-    /// an ancestor of another device's fact (R11), and its author is not told. A phone that took
-    /// a new seat before it heard of the removal saves the value again, as a new fact.
+    /// an ancestor of another device's fact (R11), and its author is not told. If its phone had
+    /// accepted a new seat before the save, it saves the value again, as a new fact.
     Orphaned,
     /// It was pending in a data folder that was lost, and no peer has supplied it.
     Lost,

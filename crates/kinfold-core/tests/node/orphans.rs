@@ -60,12 +60,12 @@ fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
 #[test]
 fn an_orphan_neither_replaces_a_newer_value_nor_undoes_a_delete() {
     let mut world = removed_while_away(&["changed", "deleted", "kept"]);
-    world.put(SECOND, "changed", b"orphan");
-    world.put(SECOND, "deleted", b"orphan");
-    delete(&mut world, SECOND, "kept");
     world.put(OWNER, "changed", b"newer");
     delete(&mut world, OWNER, "deleted");
     add_again(&mut world, OWNER);
+    world.put(SECOND, "changed", b"orphan");
+    world.put(SECOND, "deleted", b"orphan");
+    delete(&mut world, SECOND, "kept");
     world.put(OWNER, "kept", b"newer");
     world.run();
     world.only(&ROSTER);
@@ -76,17 +76,24 @@ fn an_orphan_neither_replaces_a_newer_value_nor_undoes_a_delete() {
 
 #[test]
 fn what_a_thief_wrote_stays_an_orphan_when_the_phone_is_found_and_added_again() {
-    let mut world = removed_while_away(&["changed", "deleted"]);
-    world.put(SECOND, "changed", b"thief");
-    delete(&mut world, SECOND, "deleted");
-    world.only(&ROSTER);
-    assert_eq!(world.status(SECOND).phase, Phase::Removed);
-    add_again(&mut world, OWNER);
-    let save = world.put(SECOND, "other", b"hello");
-    world.run();
-    assert!(world.acked(SECOND, save));
-    assert_eq!(world.settled(OWNER, "changed"), [b"old"]);
-    assert_eq!(world.settled(OWNER, "deleted"), [b"old"]);
+    for hears_first in [true, false] {
+        let mut world = removed_while_away(&["changed", "deleted"]);
+        world.put(SECOND, "changed", b"thief");
+        delete(&mut world, SECOND, "deleted");
+        if hears_first {
+            world.only(&ROSTER);
+            assert_eq!(world.status(SECOND).phase, Phase::Removed);
+        }
+        add_again(&mut world, OWNER);
+        world.put(SECOND, "other", b"hello");
+        world.only(&ROSTER);
+        let save = world.put(SECOND, "last", b"hello");
+        world.run();
+        assert!(world.acked(SECOND, save));
+        assert_eq!(world.settled(OWNER, "other"), [b"hello"]);
+        assert_eq!(world.settled(OWNER, "changed"), [b"old"]);
+        assert_eq!(world.settled(OWNER, "deleted"), [b"old"]);
+    }
 }
 
 #[test]
@@ -96,11 +103,11 @@ fn the_later_of_two_lost_seats_has_the_last_word() {
     world.put(SECOND, "note", b"first");
     world.wake(&[SECOND]);
     world.only(&[]);
-    world.put(SECOND, "note", b"second");
     let recovery = world.recover(SPARE[0], &[2, 3, 4]);
     world.only(&[SPARE[0], 2, 3, 4]);
     assert!(world.done(SPARE[0], recovery));
     add_again(&mut world, SPARE[0]);
+    world.put(SECOND, "note", b"second");
     world.only(&[SPARE[0], SECOND, 2, 3, 4]);
     assert_eq!(world.settled(SPARE[0], "note"), [b"second"]);
 }

@@ -2,7 +2,7 @@
 //!
 //! A phone that accepts a new seat before it hears of its removal goes on saving under the old one,
 //! and its user has no reason to doubt those saves. The orphans themselves never settle (R11), so
-//! it makes new facts of them. A phone that heard of its removal first has forgotten its logs.
+//! it makes new facts of them. What it wrote before it accepted may be a thief's, and is left alone.
 
 use std::cmp::Reverse;
 
@@ -12,20 +12,34 @@ use crate::journal::{Journal, Place};
 use crate::node::Node;
 use crate::proposal::Span;
 use crate::roster::Device;
-use crate::{Error, Key, Lane, Result};
+use crate::rows::Table;
+use crate::{Error, Head, Key, Lane, Result, SeatKey};
 
 impl Node {
+    /// Notes where the writes begin that this phone makes while it waits for `seat`.
+    pub(in crate::node) fn note_awaited(&mut self, journal: &Journal, seat: SeatKey) -> Result<()> {
+        let written = self.keeper.record(journal.id)?.device.written.clone();
+        if self.device(journal).is_some() && self.written_before(journal, seat)?.is_none() {
+            self.rows.put(&journal.key(Table::Awaited), &(seat, written))?;
+        }
+        Ok(())
+    }
+
     pub(super) fn save_orphans(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
         let mut tips = self.keeper.record(journal.id)?.device.written.clone();
         tips.retain(|tip| tip.log.seat != device.number);
         if tips.is_empty() || !self.sees_newer_writes(journal, device)? {
             return Ok(());
         }
-        let adopted = self.adopted(journal)?;
+        let (adopted, before) =
+            (self.adopted(journal)?, self.written_before(journal, device.seat.key)?);
         tips.sort_by_key(|tip| Reverse(tip.log.seat));
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
             let Some(last) = journal.find(&mut self.rows, &tip)? else { continue };
-            let mut seqs = journal.root.settled.get(last.branch) + 1..=last.seq;
+            let earlier = before.as_ref().map_or(last.seq, |before| {
+                before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
+            });
+            let mut seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
             let saved = seqs.try_for_each(|seq| self.save_again(journal, Place { seq, ..last }));
             if let Err(Error::Disk(_)) = saved {
                 return saved;
@@ -38,6 +52,12 @@ impl Node {
             self.keeper.record_mut(journal.id)?.device.written.retain(|head| *head != tip);
         }
         Ok(())
+    }
+
+    /// The tips of its logs when it began to wait for `seat`, unless the store has lost them.
+    fn written_before(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<Vec<Head>>> {
+        let noted = self.rows.get::<(SeatKey, Vec<Head>)>(&journal.key(Table::Awaited))?;
+        Ok(noted.filter(|(awaited, _)| *awaited == seat).map(|(_, heads)| heads))
     }
 
     /// Whether its index has all that was acknowledged while it was out, and all that a peer has.

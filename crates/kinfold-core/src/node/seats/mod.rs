@@ -103,7 +103,10 @@ impl Node {
         } else if self.own_journal() == Some(id) {
             self.keeper.own_mut().journal = None;
         }
-        self.with(id, |node, journal| node.reopen_all(journal))
+        self.with(id, |node, journal| {
+            node.note_awaited(journal, seat)?;
+            node.reopen_all(journal)
+        })
     }
 
     fn add_record(&mut self, id: JournalId, record: Record) -> Result<&mut Record> {
