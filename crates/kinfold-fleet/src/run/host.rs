@@ -10,6 +10,7 @@ use anyhow::Context;
 use kinfold::{Config, Listener};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Builder;
 
 use super::child;
 use super::clock::Clock;
@@ -17,6 +18,9 @@ use super::handset::{self, Handset, Site};
 use super::usage::{Meter, Usage};
 use crate::history::Writer;
 use crate::script::Step;
+
+/// Phones that share one network thread. Spare threads wake each other for every frame.
+const PHONES_PER_THREAD: usize = 500;
 
 /// What the runner tells a host. [`Order::Load`] comes first.
 #[derive(Serialize, Deserialize)]
@@ -88,7 +92,8 @@ type Handsets = HashMap<String, Handset>;
 pub fn serve() -> anyhow::Result<()> {
     let mut orders = child::orders();
     let Some(Order::Load(mut load)) = orders.next() else { anyhow::bail!("no script came") };
-    let runtime = tokio::runtime::Runtime::new()?;
+    let threads = load.phones.len() / PHONES_PER_THREAD + 1;
+    let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let _entered = runtime.enter();
     let writer = Mutex::new(Writer::create(&load.history)?);
     let log = Arc::new(Log { clock: OnceLock::new(), writer });
