@@ -26,7 +26,7 @@ seq -f 10.0.1.1:%g 7500 3 7524 >>"$dir/addresses"
 
 "$(dirname "$0")/local_fleet.sh" "$scenario" "$dir" 9 "$relays" &
 fleet=$!
-trap 'kill $fleet 2>/dev/null' EXIT
+trap 'kill $fleet 2>/dev/null || true' EXIT
 until grep -qs storm "$dir/$relays.log"; do
     kill -0 $fleet
     sleep 0.2
