@@ -75,6 +75,22 @@ fn an_orphan_neither_replaces_a_newer_value_nor_undoes_a_delete() {
 }
 
 #[test]
+fn an_orphan_does_not_replace_a_newer_value_that_only_a_pending_base_names() {
+    let mut world = removed_while_away(&["note"]);
+    add_again(&mut world, OWNER);
+    world.put(SECOND, "note", b"orphan");
+    world.only(&[OWNER]);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.run();
+    world.only(&GUARDIANS);
+    let newer = world.put(OWNER, "note", b"newer");
+    world.wake(&[OWNER, SECOND]);
+    assert!(!world.acked(OWNER, newer));
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "note"), [b"newer"]);
+}
+
+#[test]
 fn what_a_thief_wrote_stays_an_orphan_when_the_phone_is_found_and_added_again() {
     for hears_first in [true, false] {
         let mut world = removed_while_away(&["changed", "deleted"]);
@@ -94,6 +110,20 @@ fn what_a_thief_wrote_stays_an_orphan_when_the_phone_is_found_and_added_again() 
         assert_eq!(world.settled(OWNER, "changed"), [b"old"]);
         assert_eq!(world.settled(OWNER, "deleted"), [b"old"]);
     }
+}
+
+#[test]
+fn a_thief_gains_nothing_by_accepting_the_invitation_first() {
+    let mut world = removed_while_away(&["note"]);
+    // Anyone may use an invitation, and it is not signed, so a thief can also guess it.
+    let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+    world.call(SECOND, |node| node.accept(&invitation)).unwrap();
+    delete(&mut world, SECOND, "note");
+    add_again(&mut world, OWNER);
+    world.put(SECOND, "other", b"hello");
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "other"), [b"hello"]);
+    assert_eq!(world.settled(OWNER, "note"), [b"old"]);
 }
 
 #[test]

@@ -22,16 +22,31 @@ impl Node {
         key: &Key,
         newest: &Write,
     ) -> Result<Option<Write>> {
-        let Place { branch, seq } = newest.place;
-        let settled = journal.root.settled.get(branch);
-        if seq <= settled {
+        self.write_within(journal, key, newest, &journal.root.settled)
+    }
+
+    /// The last write of `key` that `cut` has in the branch of `newest`.
+    pub(super) fn write_within(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: &Write,
+        cut: &Cut,
+    ) -> Result<Option<Write>> {
+        if cut.has(newest.place) {
             return Ok(Some(newest.clone()));
         }
-        let mut found = None;
-        visit_older(journal, &mut self.rows, key, Place { branch, seq: settled }, |write| {
-            found = Some(write);
-            false
-        })?;
+        let (mut found, branch) = (None, newest.place.branch);
+        visit_older(
+            journal,
+            &mut self.rows,
+            key,
+            Place { branch, seq: cut.get(branch) },
+            |write| {
+                found = Some(write);
+                false
+            },
+        )?;
         Ok(found)
     }
 

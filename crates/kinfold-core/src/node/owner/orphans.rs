@@ -8,18 +8,19 @@ use std::cmp::Reverse;
 
 use super::body::{Mutation, Value};
 use crate::ids::decode;
-use crate::journal::{Journal, Place};
+use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::proposal::Span;
 use crate::roster::Device;
-use crate::rows::Table;
+use crate::rows::{Table, missing};
 use crate::{Error, Head, Key, Lane, Result, SeatKey};
 
 impl Node {
-    /// Notes where the writes begin that this phone makes while it waits for `seat`.
+    /// Notes where the writes begin that this phone makes while it waits for `seat`. The last
+    /// acceptance counts, because a thief can make an earlier one.
     pub(in crate::node) fn note_awaited(&mut self, journal: &Journal, seat: SeatKey) -> Result<()> {
-        let written = self.keeper.record(journal.id)?.device.written.clone();
-        if self.device(journal).is_some() && self.written_before(journal, seat)?.is_none() {
+        if self.device(journal).is_some() {
+            let written = &self.keeper.record(journal.id)?.device.written;
             self.rows.put(&journal.key(Table::Awaited), &(seat, written))?;
         }
         Ok(())
@@ -33,6 +34,7 @@ impl Node {
         }
         let (adopted, before) =
             (self.adopted(journal)?, self.written_before(journal, device.seat.key)?);
+        let followed = self.followed(journal)?;
         tips.sort_by_key(|tip| Reverse(tip.log.seat));
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
             let Some(last) = journal.find(&mut self.rows, &tip)? else { continue };
@@ -40,7 +42,11 @@ impl Node {
                 before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
             });
             let mut seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
-            let saved = seqs.try_for_each(|seq| self.save_again(journal, Place { seq, ..last }));
+            let saved = seqs.try_for_each(|seq| {
+                self.save_again(journal, Place { seq, ..last }, &followed)?;
+                // Or all the copies would wait in memory as news.
+                self.announce(journal, None)
+            });
             if let Err(Error::Disk(_)) = saved {
                 return saved;
             }
@@ -70,12 +76,20 @@ impl Node {
             && journal.take_over(&mut self.rows, device.joined)?.is_some())
     }
 
+    /// What is settled, and what settles with this device's next write.
+    fn followed(&mut self, journal: &Journal) -> Result<Cut> {
+        let heads = self.seen(journal, None)?;
+        let mut cut = journal.find_all(&mut self.rows, &heads)?.ok_or_else(missing)?.ancestors;
+        cut.join(&journal.root.settled);
+        Ok(cut)
+    }
+
     /// Repeats the put or delete at `place`, if that is one and is its key's last word.
-    fn save_again(&mut self, journal: &mut Journal, place: Place) -> Result<()> {
+    fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         let Some(Mutation { context, name, value }) = decode(&plain) else { return Ok(()) };
         let key = Key::new(context, name);
-        if !self.is_last_word(journal, &key, place)? {
+        if !self.is_last_word(journal, &key, place, followed)? {
             return Ok(());
         }
         let Value::Chunks { bytes, .. } = value else {
@@ -87,21 +101,27 @@ impl Node {
             let Some(chunk) = self.chunk(journal, &save, index)? else { break };
             let copy = self.write_fact(journal, Lane::Bulk, true, &chunk, Vec::new(), 0)?;
             Span::extend(&mut spans, copy.seq);
-            // Or the whole value would wait in memory as news.
             self.announce(journal, None)?;
         }
         self.write_mutation(journal, &key, Lane::Bulk, Value::Chunks { bytes, spans }).map(drop)
     }
 
-    /// Whether `place` holds a write of `key` that replaces all others but other seats' orphans.
-    fn is_last_word(&mut self, journal: &Journal, key: &Key, place: Place) -> Result<bool> {
+    /// Whether `place` holds a write of `key` that replaces all others. Other seats' orphans
+    /// count only if they are in `followed`, or a thief could block it.
+    fn is_last_word(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        place: Place,
+        followed: &Cut,
+    ) -> Result<bool> {
         let seat_of = |place: Place| journal.root.branches[place.branch].tip.log.seat;
         let mut writes = Vec::new();
         for write in self.newest(journal, key)? {
             let seat = seat_of(write.place);
             match seat == seat_of(place) || journal.epoch.has_device(seat) {
                 true => writes.push(write),
-                false => writes.extend(self.settled_write(journal, key, &write)?),
+                false => writes.extend(self.write_within(journal, key, &write, followed)?),
             }
         }
         Ok(matches!(&self.rank(journal, writes)?.0[..], [only] if only.place == place))

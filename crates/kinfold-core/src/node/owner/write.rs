@@ -259,7 +259,7 @@ impl Node {
     /// The heads that a write names: the main lanes of the current devices, what this phone wrote
     /// from an earlier seat, and the writes of `key` that it replaces. A removed device's later
     /// writes are left out, so that they do not settle (R11).
-    fn seen(&mut self, journal: &Journal, key: Option<&Key>) -> Result<Vec<Head>> {
+    pub(super) fn seen(&mut self, journal: &Journal, key: Option<&Key>) -> Result<Vec<Head>> {
         let main = journal.live_branches().map(|(_, branch)| branch.tip);
         let mut heads: Vec<Head> = main.filter(|tip| tip.log.lane == Lane::Main).collect();
         heads.extend(self.adopted(journal)?);
