@@ -135,9 +135,13 @@ mod tests {
             turn
         });
         let _turns: Vec<_> = turns.collect();
-        (0..20).for_each(|_| state.next_round(ECHO_SLOW));
-        assert!(state.entered > 150, "{}", state.entered);
-        (0..3).for_each(|_| state.next_round(3 * ECHO_SLOW));
-        assert_eq!(state.entered, 1);
+        let barely = ECHO_SLOW + Duration::from_millis(1);
+        for (queued, rounds) in [(barely, 10), (3 * ECHO_SLOW, 3)] {
+            (state.allowed, state.entered) = (ROUND_PHONES_FIRST, 0);
+            (0..20).for_each(|_| state.next_round(ECHO_SLOW));
+            assert!(state.entered > 150, "{}", state.entered);
+            (0..rounds).for_each(|_| state.next_round(queued));
+            assert_eq!(state.entered, 1);
+        }
     }
 }

@@ -389,17 +389,24 @@ async fn a_phone_that_does_not_read_loses_its_link_and_holds_up_no_other() {
 
 #[tokio::test]
 async fn a_node_that_is_behind_slows_its_peer_and_loses_nothing() {
-    let (mut ann, mut bob) = (Peer::phone(1, &[]), Peer::phone(2, &[]));
-    let [(_, near), (far, _)] = ann.meet(&mut bob).await;
     let frame = |index: u32| index.to_le_bytes().repeat(32 << 10);
-    let mut sent = 0;
-    while send(&near, &frame(sent)) {
-        sent += 1;
-        sleep(Duration::from_millis(1)).await;
-    }
-    assert!(bob.deliveries.len() <= 2);
-    for index in 0..sent {
-        bob.expect_frame(far, &frame(index)).await;
+    // One connection meets its own bound first, unless that is lifted.
+    let lifted = Bounds { ahead_bytes_max: 1 << 28, ..Bounds::PHONE };
+    for (bounds, frames_max) in
+        [(Bounds::PHONE, 2), (lifted, lifted.inbound_bytes_max / frame(0).len())]
+    {
+        let mut ann = Peer::phone(1, &[]);
+        let mut bob = Peer::new(2, Role::Phone(Routing::Gateways), bounds);
+        let [(_, near), (far, _)] = ann.meet(&mut bob).await;
+        let mut sent = 0;
+        while bob.deliveries.len() <= frames_max && send(&near, &frame(sent)) {
+            sent += 1;
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert!(bob.deliveries.len() <= frames_max);
+        for index in 0..sent {
+            bob.expect_frame(far, &frame(index)).await;
+        }
     }
 }
 
