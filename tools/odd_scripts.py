@@ -3,6 +3,7 @@
 
     python3 tools/odd_scripts.py --seeds 1 200            # in `fleet sim`
     python3 tools/odd_scripts.py --seeds 1 10 --real      # in `fleet run`
+    python3 tools/odd_scripts.py --returning              # each also adds a removed phone again
 
 Each script ends in a long calm with every phone online, by when all that can finish must have.
 The folder of a failed script is kept.
@@ -16,6 +17,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -32,7 +34,7 @@ OPERATIONS = ("rotate", "add_device", "remove_device", "set_guardians", "recover
 class Script:
     """Only two phones of the pool have their disks harmed, so a quorum always lives."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, is_returning: bool) -> None:
         self.draw = draw = random.Random(seed)
         self.relays = draw.choice([0, 1, 2, 2, 3])
         self.pool = [f"g{index}" for index in range(9)]
@@ -55,6 +57,7 @@ class Script:
         grain = draw.choice([1, 20, 100])
         for at in sorted(draw.randrange(0, STORM_S, grain) for _ in range(draw.randint(8, 70))):
             steps.append({"at": at} | self._step())
+        self.away = self._plant_return(steps) if is_returning else None
         steps.append({"at": STORM_S, "do": "relays", "state": "up"})
         for name, phones in self.known.items():
             for phone in phones + self.pool:
@@ -67,12 +70,30 @@ class Script:
         self.known[identity].append(self.phones[-1])
         return self.phones[-1]
 
+    def _plant_return(self, steps: list[Line]) -> str:
+        """A device sleeps through the storm, saves, and is removed and added again meanwhile."""
+        name, devices = self.identities[0]["identity"], self.identities[0]["devices"]
+        away, draw = self._new_phone(name), self.draw
+        devices.append(away)
+        change = {"identity": name, "phone": devices[0], "device": away}
+        steps.insert(0, {"at": 0, "do": "remove_device"} | change)
+        steps.append({"at": draw.randrange(STORM_S // 4), "do": "add_device"} | change)
+        saves: list[Line] = [{"do": "delete"}, *({"do": "put", "bytes": n} for n in (40, 65537))]
+        for _ in range(8):
+            save = draw.choice(saves)
+            where = {"identity": name, "phone": away, "key": f"k{draw.randrange(8)}"}
+            steps.append({"at": draw.randrange(STORM_S)} | save | where)
+        steps.sort(key=lambda step: step["at"])
+        return away
+
     def _declare(self, phone: str) -> Line:
         line: Line = {
             "phone": phone,
             "clock": self.draw.choice([0, 0, 90, -86400, 10**8, -(10**9)]),
         }
-        if self.draw.random() < 0.6:
+        if phone == self.away:
+            line["online"] = [(STORM_S, 2 * CALM_S)]
+        elif self.draw.random() < 0.6:
             edges = sorted(self.draw.sample(range(0, STORM_S, 10), 2 * self.draw.randint(0, 6)))
             line["online"] = [*zip(edges[::2], edges[1::2]), (STORM_S, 2 * CALM_S)]
         return line
@@ -133,14 +154,20 @@ def unfinished(script: Script, history: list[Line]) -> Iterator[str]:
         if "line" in event:
             heard[event["line"]][event["event"]] = event
     last = {(s["identity"], s["phone"]): heard[n] for n, s in steps.items() if s["do"] == "read"}
+    done = [step for number, step in steps.items() if "done" in heard[number]]
+    seats = Counter(device for identity in script.identities for device in identity["devices"])
+    seats.update(step["device"] for step in done if step["do"] == "add_device")
+    seats.update(step["phone"] for step in done if step["do"] == "recover")
     for number, step in steps.items():
         if "identity" not in step or step["phone"] in harmed:
             continue
         events, where = heard[number], f"line {number}: the {step['do']} on {step['phone']}"
         values = last[step["identity"], step["phone"]].get("view", {}).get("values")
         if "saved" in events and values is not None and not events.keys() & {"acked", "refused"}:
-            problem = judge_orphan(number, steps, heard, history, values.get(step["key"], []))
-            yield from [f"{where} {problem}"] if problem else []
+            if seats[step["phone"]] == 1:
+                yield f"{where} was never acknowledged"
+            elif why := judge_orphan(number, steps, heard, history, values.get(step["key"], [])):
+                yield f"{where} {why}"
         if step["do"] in OPERATIONS and not events.keys() & ENDS:
             queue = [n for n, s in steps.items() if n <= number and s.get("phone") == step["phone"]]
             open_steps = [steps[n] for n in queue if not heard[n].keys() & ENDS]
@@ -205,8 +232,8 @@ def is_excused(problem: str, script: Script, history: list[Line]) -> bool:
     )
 
 
-def play(binary: str, seed: int, is_real: bool) -> list[str]:
-    script = Script(seed)
+def play(binary: str, seed: int, is_real: bool, is_returning: bool) -> list[str]:
+    script = Script(seed, is_returning)
     folder = Path(tempfile.mkdtemp(prefix=f"odd-{seed}-"))
     path, history = folder / "script.jsonl", folder / "history.jsonl"
     path.write_text("".join(json.dumps(line) + "\n" for line in script.lines))
@@ -244,11 +271,12 @@ def main() -> int:
     parser.add_argument("--binary", default="target/release/kinfold")
     parser.add_argument("--seeds", type=int, nargs=2, default=[1, 100], metavar=("FIRST", "LAST"))
     parser.add_argument("--real", action="store_true", help="use `fleet run`, about a minute each")
+    parser.add_argument("--returning", action="store_true", help="make orphans in most scripts")
     arguments = parser.parse_args()
     seeds = range(arguments.seeds[0], arguments.seeds[1] + 1)
     failed = 0
     for seed in seeds:
-        problems = play(arguments.binary, seed, arguments.real)
+        problems = play(arguments.binary, seed, arguments.real, arguments.returning)
         failed += bool(problems)
         for problem in problems[:4]:
             print(problem, flush=True)
