@@ -24,6 +24,8 @@ Two were built.
 | **Note the logs' tips at the acceptance, and repeat only what follows** | |
 
 Whoever accepts the invitation holds the phone with the owner's consent, so that is where trust begins.
+An invitation is not signed and anyone may use it, so a thief can accept the same one earlier. Hence the
+last acceptance counts, and an owner who accepts twice leaves the saves in between as orphans.
 The note is one row in the store. If it is lost with the data folder, nothing is repeated.
 
 The vault's list of own logs is the list of work, and a log leaves it in the
@@ -31,7 +33,8 @@ flush that stores its copies. If a crash comes between the two, each copy is alr
 and is not made twice.
 
 A write is repeated only if every other write of its key is its ancestor. Other seats' orphans do not
-count, or a thief could block it. The phone first waits until it has every key, has taken over the
+count, or a thief could block it, unless a current device's fact names them: the copy would descend from
+those, and so replace them. The phone first waits until it has every key, has taken over the
 epoch that seated it, and has drained a peer.
 
 ## The price
@@ -47,3 +50,6 @@ epoch that seated it, and has drained a peer.
 
 `tests/node/orphans.rs` covers newer values, deletes, a thief, a recovery and a crash at each sync.
 `odd_scripts.py` demands the value in the last view, if it was saved after the phone was proposed again.
+Its ordinary scripts seldom get there: 0.2.0, which repeats nothing, passes seeds 1 to 400. With `--returning`
+it fails 163 of those seeds, all on that demand, and this code fails none. The tool does not check that
+earlier saves stay orphans. Only the tests do.

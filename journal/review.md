@@ -147,3 +147,38 @@ A third reader went through the tests and checkers that changed late in 0.2.0.
 
 With the two narrowed, 1,500 `honest` seeds pass, 2,000 `narrow`, and 400 each of `liars` and `disks`.
 The planted `skip-take-over`, `receipt-before-fsync` and `acknowledge-at-two` are still caught.
+
+## A review of the changes since 0.2.0
+
+By a reader who had written none of `4d24fc9..d401de1`. The faults were all in [orphans](orphans.md), which no release has.
+
+| Who | Met | Because | Now |
+| --- | --- | --- | --- |
+| An owner whose other device had just replaced its key | **A newer value replaced by a repeated orphan.** | The value was from a former seat, and only a pending base named it. So it did not count, yet the copy descended from it. | All that the copy would descend from counts. |
+| An owner who found a stolen phone and invited it back | **The thief's deletes applied.** | Accepting the same invitation again kept the first note, and a thief can make or guess the invitation. | The last acceptance counts. |
+| A phone with many small orphans | All their copies in memory at once. Read, not measured. | Only chunks were announced as they were made. | Every copy is. |
+
+Looked for and not found:
+
+- **A signature that the old check judged differently.** Both compare R's bytes with the canonical bytes of
+  the same point, and parse s and the key with the same code. Nothing is checked in batches.
+- **A missing migration.** With no `Awaited` row, nothing is repeated. The awaited heads of closings are where they were.
+- **A lost failure of an early sync, or a receipt, vote or view ahead of its sync.**
+- **A break between versions.** The promise check, with 3 relays, 2 identities and 40 s of faults, passed once each with phones
+  of 0.2.0 on new relays, with the reverse, and over an upgrade. An old phone answers a request to gather with a ping, and ignores it.
+
+Left: an echo's time past 100 ms counts as waiting, so relays that are further apart than that always gather.
+A wake that runs out of time still reports success if its last sync then fails. What it fetched is fetched again.
+
+| Test or checker | Verdict |
+| --- | --- |
+| `judge_orphan` in `odd_scripts.py` | Stricter for a phone with two seats, which had been excused. **Looser for one that was added once,** unless it had logged its commit strictly before the save. **Restored.** Excusing saves from before the invitation follows R11. It could not tell 0.2.0 from this code, and with `--returning` it can. |
+| `a_node_that_is_behind_slows_its_peer_and_loses_nothing` | Stricter for one connection, but **no test was left for `inbound_bytes_max`. Restored,** and it fails with that bound taken out. |
+| The gate's test of its rounds | Stricter for very late echoes, but **had lost the barely late ones. Restored.** |
+| `int(bytes)` in `check_history.py` | As strict. It raised an error on `10.0`, and the parser refuses a fraction. Nothing else in its logic differs from the original. |
+| The parser's messages | As strict: the same input is refused on the same line. One message is checked further, and one case is new. |
+| `liars.rs`, `thefts.rs` and their set-up | As strict. Helpers moved, a field was renamed, and the roster gained a friend. No assertion changed. |
+| `tests/node/orphans.rs` | As strict. Saves moved to after the acceptance, or the new rule would have passed over them anyway. The thief's case now also covers a phone that never heard of its removal. |
+| `World::step`, `expect_frame`, `local_fleet.sh` | As strict. Frames pass each other only in tests that ask for it. |
+| The promise check | Stricter: two more checks and two more faults. Its default of 2 relays is unchanged. |
+| `slow_relays.sh`, `overload.toml` | A measurement, not a check. The scenario changed only in a comment: a ninth host brings 200 more guardians, and a link now carries both directions. Figures from before and after do not compare. |
