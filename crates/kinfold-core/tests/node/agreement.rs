@@ -390,3 +390,22 @@ fn two_commits_stop_the_journal_and_its_devices_still_read_everything() {
         assert_eq!(world.settled(device, "note"), [b"hello"]);
     }
 }
+
+#[test]
+fn a_newcomer_whose_copy_a_rival_commit_cuts_short_goes_on_without_waiting_for_a_stall() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 8 << 20));
+    let change = change_guardians(&mut world, &GUARDIANS[..4], &[NEW]);
+    (0..10_000).find(|_| {
+        world.run_frames(1);
+        world.counters(NEW).bytes_received > 1 << 20
+    });
+    world.hold_frames(NEW);
+    let rotation = world.propose(SECOND, Operation::Rotate);
+    world.run_for(2_000);
+    assert!(world.done(SECOND, rotation) && world.counters(NEW).bytes_received < 4 << 20);
+    world.release_frames();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    assert!(world.done(OWNER, change));
+}

@@ -3,6 +3,7 @@
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::proposal::{Change, Motion};
+use crate::wire::Message;
 use crate::{IdentityId, LinkId, PeerKey, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,7 +70,10 @@ impl Node {
             if new > old {
                 risen.push(link);
             } else if new < old {
-                self.stop_serving(link, journal.id);
+                // Or the peer would wait for the rest, and not pull again if its access came back.
+                if self.stop_serving(link, journal.id) {
+                    self.send(link, journal.id, &Message::Denied);
+                }
                 self.abandon_pull(journal, link)?;
             }
         }

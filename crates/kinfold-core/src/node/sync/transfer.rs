@@ -211,13 +211,15 @@ impl Node {
         self.net.pace.count_finished(self.now.monotonic_ms);
     }
 
-    pub(super) fn stop_serving(&mut self, link: LinkId, id: JournalId) {
-        if let Some(state) = self.net.links.get_mut(&link)
-            && let Some(index) = state.serving.iter().position(|serving| serving.id == id)
-        {
+    /// Drops the peer's pull of this journal, and says whether there was one.
+    pub(super) fn stop_serving(&mut self, link: LinkId, id: JournalId) -> bool {
+        let Some(state) = self.net.links.get_mut(&link) else { return false };
+        let stopped = state.serving.iter().position(|serving| serving.id == id);
+        if let Some(index) = stopped {
             state.serving.remove(index);
             self.net.transfers -= 1;
         }
+        stopped.is_some()
     }
 
     /// Forgets what `link` offered, and turns to another peer.
