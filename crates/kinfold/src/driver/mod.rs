@@ -200,8 +200,10 @@ impl Driver {
         let ended = self.waiters.end_wakes(self.node.as_ref().ok(), &self.settings.meter);
         // Whoever gets a report finds the phone offline, with all that it fetched on disk.
         if !ended.is_empty() {
+            let was_up = self.node.is_ok();
             self.flush();
-            ended.into_iter().for_each(|answer| answer(None));
+            let failure = self.node.as_ref().err().filter(|_| was_up).map(|down| &down.error);
+            ended.into_iter().for_each(|answer| answer(failure));
         }
     }
 
