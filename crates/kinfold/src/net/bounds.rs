@@ -27,8 +27,9 @@ pub const ROUND: Duration = Duration::from_millis(200);
 pub const ROUND_PHONES_FIRST: usize = 16;
 /// How many other relays each round asks for an echo.
 pub const ECHO_TRUNKS: usize = 2;
-/// An echo's time counts as waiting beyond its relay's quickest, or beyond this at the latest.
-pub const ECHO_FAR: Duration = Duration::from_millis(100);
+/// An echo's time counts as waiting beyond its relay's quickest, or beyond this at the latest. It
+/// is a round trip to the other side of the world.
+pub const ECHO_FAR: Duration = Duration::from_millis(350);
 /// The gate narrows if echoes wait longer than this.
 pub const ECHO_SLOW: Duration = Duration::from_millis(500);
 /// A round waits no longer for them.

@@ -74,11 +74,12 @@ impl Echoes {
 impl State {
     fn finish(&mut self, start: Instant, needed: usize) -> Duration {
         let back = std::mem::take(&mut self.back);
-        let queued = back.get(needed - 1).map_or(ECHO_LOST, |&(relay, at)| {
+        for &(relay, at) in &back {
             let distance = self.distances.entry(relay).or_insert(ECHO_FAR);
             *distance = (at - start).min(*distance);
-            at - start - *distance
-        });
+        }
+        let waited = |&(relay, at): &(PeerKey, Instant)| at - start - self.distances[&relay];
+        let queued = back.get(needed - 1).map_or(ECHO_LOST, waited);
         // One slow echo may be chance. And in proportion, it adds little to a delay that it cannot cure.
         let lasting = queued.min(std::mem::replace(&mut self.queued, queued));
         let aim = (lasting.saturating_sub(QUEUED_CALM) * GATHER_TIMES).min(GATHER_MAX);
@@ -110,6 +111,11 @@ mod tests {
         assert!((150..=200).contains(&gather_ms(&mut state, &[140; 10])));
         assert!((900..=1_000).contains(&gather_ms(&mut state, &[2_000; 10])));
         assert_eq!(gather_ms(&mut state, &[80; 70]), 0);
+    }
+
+    #[test]
+    fn relays_on_other_continents_are_not_taken_to_be_behind() {
+        assert_eq!(gather_ms(&mut State::default(), &[300, 305, 310, 300, 308, 304]), 0);
     }
 
     #[test]

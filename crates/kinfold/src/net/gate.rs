@@ -39,6 +39,11 @@ impl Gate {
         Self { state: Mutex::new(state), entered: Notify::new() }
     }
 
+    /// How many phones wait here.
+    pub fn waiting(&self) -> usize {
+        self.state.lock().waiting.values().filter(|turn| !turn.is_closed()).count()
+    }
+
     /// Waits until `phone` may come in, and tells it if that takes long. What it has sent is added
     /// to `unread`. Once told, it comes in by sending more: it has saved something, or its other
     /// gateway has let it in, and a phone that is half in costs more than one that is all in.

@@ -34,6 +34,8 @@ pub struct Load {
     pub trunks: usize,
     pub inbound_bytes: usize,
     pub outbound_bytes: usize,
+    pub waiting_phones: usize,
+    pub gather_ms: u64,
 }
 
 impl Network {
@@ -164,6 +166,8 @@ impl Network {
             trunks: host.trunks.as_ref().map_or(0, Trunks::count),
             inbound_bytes: host.inbound_bytes(),
             outbound_bytes: host.outbound_bytes.load(Relaxed),
+            waiting_phones: host.gate.waiting(),
+            gather_ms: host.echoes.gather().as_millis() as u64,
         }
     }
 

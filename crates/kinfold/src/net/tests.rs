@@ -231,6 +231,7 @@ async fn a_full_gate_holds_a_phone_that_needs_a_trunk_until_echoes_return_and_pa
     assert!(matches!(late.next().await, Arrival::Held(links) if links == [link]));
     owner.meet(&mut relays[0]).await;
     assert!(relays[2].deliveries.is_empty());
+    assert_eq!(relays[0].host.gate.waiting(), 1);
 
     relays[0].host.spawn(Gate::run(relays[0].host.clone()));
     let Arrival::Echo(answer) = relays[2].next().await else { panic!("no echo came") };
