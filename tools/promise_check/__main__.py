@@ -32,28 +32,35 @@ def main() -> int:
     parser.add_argument("--narrow", action="store_true", help="tiny limits and more clients")
     parser.add_argument("--rot", action="store_true", help="damage files about ten times as often")
     parser.add_argument("--upgrade-from", type=Path, help="begin on this older program")
+    parser.add_argument("--slow", action="store_true", help="slow relays and a returning crowd")
+    parser.add_argument("--old-phones", type=Path, help="run the phones on this older program")
+    parser.add_argument("--old-relays", type=Path, help="run the relays on this older program")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     arguments = parser.parse_args()
     if arguments.record:
         return report(arguments.record)
     if min(arguments.relays, arguments.identities) < 1:
         parser.error("a run needs a relay and an identity")
+    if arguments.slow and arguments.relays < 4:
+        parser.error("--slow needs --relays 4 or more")
     first = arguments.upgrade_from or arguments.binary
-    for binary in (arguments.binary, first):
-        if not binary.is_file():
+    for binary in (arguments.binary, first, arguments.old_phones, arguments.old_relays):
+        if binary and not binary.is_file():
             parser.error(f"{binary} is missing: run `cargo build --release`")
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{arguments.seed}-"))
     print(f"running in {folder}", flush=True)
     world = World(str(first.resolve()), folder, arguments.narrow)
+    world.old_phones = arguments.old_phones and str(arguments.old_phones.resolve())
+    world.old_relays = arguments.old_relays and str(arguments.old_relays.resolve())
     try:
         world.add_relays(arguments.relays)
         story = Story(world, arguments.seed, arguments.identities)
         story.begin(max(1, arguments.large_mib << 20))
         if arguments.upgrade_from:
             story.upgrade(str(arguments.binary.resolve()), arguments.seconds / 3)
-        story.play(arguments.seconds, arguments.rot)
+        story.play(arguments.seconds, arguments.rot, arguments.slow)
     finally:
         world.close()
     code = report(folder / "record.jsonl")

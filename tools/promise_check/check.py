@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
+from .overload import Overload
 from .record import Entry
 
 PHONE_BYTES_MAX = 64 << 20
@@ -15,6 +16,9 @@ HARMS = ("wipe", "flip", "tear", "restore_data", "restore_home")
 # These codes say that nothing was saved. After any other failure, a save may have happened.
 NOT_SAVED = (2, 3, 4, 6)
 NEVER = "never be acknowledged"
+NO_LOGS = "can start no more logs"
+# Each seat and each harm to its disk starts two logs at most, and the lower limit is 32.
+LOG_STARTS_MIN = 16
 
 
 @dataclass(eq=False)
@@ -214,12 +218,18 @@ class Checker:
         if self.events["narrow"] and not any(event["count"] for event in self.events["busy"]):
             yield "no relay answered `busy`, so the run was no overload"
 
+    def overload(self) -> Iterator[str]:
+        return Overload(self.events).violations()
+
     def progress(self) -> Iterator[str]:
         yield from (f"never, by {e['end']:.0f} s: {e['what']}" for e in self.events["stalled"])
         yield from (f"{_where(e)} had exited with {e['code']}" for e in self.events["died"])
-        for call in self.events["call"] + self.events["archive"]:
+        for call in self.events["call"] + self.events["archive"] + self.events["crowd"]:
             if call["code"] not in range(7):
                 yield f"{_where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
+        for call in (call for call in self.calls["put"] if NO_LOGS in call["error"]):
+            if (starts := self._log_starts(call)) < LOG_STARTS_MIN:
+                yield f"{_where(call)} had no logs left after only {starts} seats and harms"
         for event in self.events["untold"]:
             yield f"{_where(event)} has long been failed, yet {event['owner']} counts on it"
         for event in self.events["late"]:
@@ -235,7 +245,7 @@ class Checker:
 
     def violations(self) -> list[str]:
         promises = [self.durable, self.forward, self.one_commit, self.archive, self.consent]
-        promises += [self.recovery, self.bounded, self.progress]
+        promises += [self.recovery, self.bounded, self.overload, self.progress]
         return list(dict.fromkeys(f"{p.__name__}: {text}" for p in promises for text in p()))
 
     def figures(self) -> dict[str, int]:
@@ -250,6 +260,7 @@ class Checker:
         for name, is_relay in (("phone_mib", False), ("relay_mib", True)):
             peaks = [e for e in self.events["memory"] if e["node"].startswith("relay") == is_relay]
             figures[name] = max((event["peak_bytes"] >> 20 for event in peaks), default=0)
+        figures |= Overload(self.events).figures()
         return figures | Counter(sorted(event["kind"] for event in self.events["fault"]))
 
     def _forward_on(self, node: str) -> Iterator[str]:
@@ -290,6 +301,13 @@ class Checker:
             fault["node"] == call["node"] and fault["kind"] in HARMS and fault["end"] < call["end"]
             for fault in self.events["fault"]
         )
+
+    def _log_starts(self, call: Entry) -> int:
+        seats = self.calls["init"] + self.calls["replace-key"]
+        seats = [one for one in seats if one["owner"] == call["owner"]]
+        nodes = {one["node"] for one in seats}
+        harms = [f for f in self.events["fault"] if f["node"] in nodes and f["kind"] in HARMS]
+        return sum(one["end"] < call["end"] for one in seats + harms)
 
     def _born(self, node: str) -> float:
         return float(next(call["end"] for call in self.calls["init"] if call["node"] == node))

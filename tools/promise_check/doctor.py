@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable, Iterator
 
 from .check import Checker
+from .overload import Overload
 from .record import Entry
 
 
@@ -14,7 +15,8 @@ def missed_lies(entries: list[Entry]) -> Iterator[str]:
     dropped = {id(view) for view in lists} - {id(view) for view in last.values()}
     text = json.dumps([entry for entry in entries if id(entry) not in dropped])
     honest = {line.partition(": ")[2] for line in Checker(json.loads(text)).violations()}
-    for lie, promise in LIES:
+    is_slow = any(entry["event"] == "slow" for entry in entries)
+    for lie, promise in LIES + (SLOW_LIES if is_slow else []):
         doctored = json.loads(text)
         lie(Checker(doctored), doctored)
         if not set(getattr(Checker(doctored), promise)()) - honest:
@@ -77,7 +79,27 @@ def carry_a_yes_over(record: Checker, _: list[Entry]) -> None:
             request["approvals"] += 2
 
 
-LIES: list[tuple[Callable[[Checker, list[Entry]], None], str]] = [
+def catch_up_early(record: Checker, _: list[Entry]) -> None:
+    claim = next(one for one in Overload(record.events).claims() if one.before < one.owed)
+    claim.after["facts"] = claim.owed - 1
+
+
+def acknowledge_in_the_crowd(record: Checker, _: list[Entry]) -> None:
+    Overload(record.events).looks["crowd-0"][-1]["out"]["own"]["facts"] += 1
+
+
+def keep_nobody_waiting(record: Checker, _: list[Entry]) -> None:
+    for event in record.events["kept_waiting"]:
+        event["end"] = 0
+
+
+Lies = list[tuple[Callable[[Checker, list[Entry]], None], str]]
+SLOW_LIES: Lies = [
+    (catch_up_early, "overload"),
+    (acknowledge_in_the_crowd, "overload"),
+    (keep_nobody_waiting, "overload"),
+]
+LIES: Lies = [
     (acknowledge_without_quorum, "durable"),
     (lose_a_value, "recovery"),
     (change_bytes, "forward"),

@@ -49,6 +49,14 @@ class Faults:
                 time.sleep(draw.uniform(0, 1.5))
                 node.start()
 
+    def kill_phone(self, draw: random.Random) -> None:
+        phone = draw.choice([*self.pool, *draw.choice(self.owners).devices])
+        with phone.faulting:
+            self._note("kill", phone)
+            phone.kill()
+            time.sleep(draw.uniform(0, 1.5))
+            phone.start()
+
     def doze(self, draw: random.Random) -> None:
         """A phone sleeps, but for a few wakes, some too short for their work."""
         phone = draw.choice([*self.pool, *draw.choice(self.owners).devices])
@@ -67,7 +75,7 @@ class Faults:
             wire.is_cut = True
         for _ in range(draw.randint(1, 6)):
             time.sleep(draw.uniform(0.5, 3.5))
-            self._wake_together()
+            self.wake_together()
         for wire in trunks:
             wire.mend()
 
@@ -104,7 +112,7 @@ class Faults:
             guardian.mend()
             guardian.faulting.release()
 
-    def _wake_together(self) -> None:
+    def wake_together(self) -> None:
         for guardian in self.pool:
             if guardian.faulting.acquire(blocking=False):
                 guardian.kill()

@@ -1,9 +1,10 @@
-"""Relays and phones as child processes, and the wires between them."""
+"""Relays and phones as child processes."""
 
 import base64
 import hashlib
 import http.client
 import json
+import os
 import re
 import shutil
 import signal
@@ -13,13 +14,16 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from .record import Entry, Record
+from .wire import Wire
 
 PATIENCE_S = 120
 CLIENT_TIMEOUT = "8s"
+LOG_FILTER = "info,kinfold::net=debug"
 NARROW_LIMITS = "[limits]\ntransfers_max = 2\nwindow_bytes = 131072\ncached_journals_max = 2\n"
 
 
@@ -35,58 +39,14 @@ def until(what: str, is_done: Callable[[], object]) -> None:
         time.sleep(0.2)
 
 
-class Wire:
-    """One node's path to one relay. A cut one swallows bytes, and drops its sockets when mended."""
-
-    def __init__(self, port: int) -> None:
-        self._target = ("127.0.0.1", port)
-        self._listener = socket.create_server(("127.0.0.1", 0))
-        self._spoiled: set[socket.socket] = set()
-        self.port: int = self._listener.getsockname()[1]
-        self.is_cut = False
-        threading.Thread(target=self._accept, daemon=True).start()
-
-    def mend(self) -> None:
-        self.is_cut = False
-        for end in list(self._spoiled):
-            with suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
-
-    def _accept(self) -> None:
-        while True:
-            near, _ = self._listener.accept()
-            threading.Thread(target=self._carry, args=(near,), daemon=True).start()
-
-    def _carry(self, near: socket.socket) -> None:
-        with near, suppress(OSError), socket.create_connection(self._target) as far:
-            back = threading.Thread(target=self._pump, args=(far, near), daemon=True)
-            back.start()
-            self._pump(near, far)
-            back.join()
-        self._spoiled.discard(near)
-
-    def _pump(self, source: socket.socket, sink: socket.socket) -> None:
-        with suppress(OSError):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 18):
-                if self.is_cut:
-                    self._spoiled.add(source)
-                elif source in self._spoiled:
-                    break
-                else:
-                    sink.sendall(data)
-        self._spoiled.discard(source)
-        for end in (source, sink):
-            with suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
-
-
 class Node:
     """A process with a folder. It is signalled only through its own child handle."""
 
     def __init__(self, world: "World", name: str, command: list[str]) -> None:
         self.world, self.name, self.home = world, name, world.folder / name
+        self.log = world.folder / f"{name}.log"
         self.is_gone = False
+        self.signalled_s = 0.0
         self.vault_restored_s = -1.0
         self.wires: list[Wire] = []
         self.faulting = threading.RLock()
@@ -96,9 +56,14 @@ class Node:
         self._is_shut = False
         self._door = threading.Condition()
 
+    @property
+    def binary(self) -> str:
+        old = self.world.old_relays if isinstance(self, Relay) else self.world.old_phones
+        return old or self.world.binary
+
     def lay_wires(self) -> list[str]:
         """Gives the contacts by which this node, and no other, reaches the relays."""
-        self.wires = [Wire(relay.port) for relay in self.world.relays]
+        self.wires = [Wire(r.port, partial(r.note_told, self)) for r in self.world.relays]
         return [f"{r.key}@127.0.0.1:{w.port}" for r, w in zip(self.world.relays, self.wires)]
 
     def cut(self) -> None:
@@ -111,14 +76,16 @@ class Node:
 
     def start(self) -> None:
         if self._process is None and not self.is_gone:
-            with (self.world.folder / f"{self.name}.log").open("ab") as log:
-                command = [self.world.binary, *self._command]
+            with self.log.open("ab") as log:
+                command = [self.binary, *self._command]
+                env = os.environ | {"KINFOLD_LOG": LOG_FILTER}
                 self._process = subprocess.Popen(
-                    command, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                    command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env
                 )
 
     def send(self, number: signal.Signals) -> None:
         if process := self._process:
+            self.signalled_s = time.monotonic()
             process.send_signal(number)
 
     def kill(self) -> None:
@@ -185,7 +152,7 @@ class Relay(Node):
         self.home.mkdir()
         ports = f'listen = "127.0.0.1:{self.port}"\nmetrics = "127.0.0.1:{self._metrics_port}"\n'
         self._config.write_text(ports + world.limits)
-        contact = subprocess.check_output([world.binary, *self._command, "--contact"], text=True)
+        contact = subprocess.check_output([self.binary, *self._command, "--contact"], text=True)
         self.key = contact.split("@")[0]
 
     def join(self) -> None:
@@ -194,7 +161,12 @@ class Relay(Node):
         self._config.write_text(relays + self._config.read_text())
         self.start()
 
-    def read_metrics(self) -> None:
+    def note_told(self, node: Node, since_s: float) -> None:
+        """A relay that was paused meanwhile may have been late for that reason alone."""
+        if isinstance(node, Phone) and self.signalled_s < since_s:
+            self.world.record.add("kept_waiting", node=node.name, relay=self.name)
+
+    def read_metrics(self) -> bool:
         """Records them, if it is up."""
         connection = http.client.HTTPConnection("127.0.0.1", self._metrics_port, timeout=1)
         with closing(connection), suppress(OSError, http.client.HTTPException):
@@ -203,12 +175,15 @@ class Relay(Node):
             metrics = dict(re.findall(r"^kinfold_(\w+) (\d+)", text, re.MULTILINE))
             count = int(metrics.get("busy_sent_total", 0))
             self.world.record.add("busy", node=self.name, count=count, metrics=metrics)
+            return True
+        return False
 
 
 class Phone(Node):
     def __init__(self, world: "World", name: str, owner: str | None) -> None:
         super().__init__(world, name, ["--home", str(world.folder / name), "serve"])
         self.owner = owner
+        self.last_error = ""
         self.insist("init", name, *(f"--relay={contact}" for contact in self.lay_wires()))
         with (self.home / "phone.toml").open("a") as settings:
             settings.write(world.limits)
@@ -228,16 +203,17 @@ class Phone(Node):
         *words: str,
         value: bytes = b"",
         context: str | None = None,
+        timeout: str = CLIENT_TIMEOUT,
         summarize: Callable[[Any], Any] = lambda out: out,
     ) -> Any:
         """Runs the client once, and records it. Gives its answer, or None if it failed."""
-        options = ["--home", str(self.home), "--json", "--quiet", "--timeout", CLIENT_TIMEOUT]
+        options = ["--home", str(self.home), "--json", "--quiet", "--timeout", timeout]
         options += [*words, "--context", context] if context else words
         with self.in_use():
             if self.is_gone:
                 return None
             entry: Entry = {"start": self.world.record.now(), "out": None}
-            command = [self.world.binary, *options]
+            command = [self.binary, *options]
             try:
                 ran = subprocess.run(
                     command, input=value, capture_output=True, timeout=PATIENCE_S, check=False
@@ -251,6 +227,7 @@ class Phone(Node):
                 entry |= {"code": None, "error": "the client hung"}
             if value:
                 entry |= {"digest": _digest(value), "bytes": len(value)}
+            self.last_error = entry["error"]
             event = context or "call"
             self.world.record.add(event, node=self.name, owner=self.owner, words=words, **entry)
         return entry["out"]
@@ -269,6 +246,8 @@ class Phone(Node):
 class World:
     def __init__(self, binary: str, folder: Path, is_narrow: bool) -> None:
         self.binary, self.folder = binary, folder
+        self.old_phones: str | None = None
+        self.old_relays: str | None = None
         self.limits = NARROW_LIMITS if is_narrow else ""
         self._adding = threading.Lock()
         self.record = Record(folder / "record.jsonl")

@@ -148,6 +148,11 @@ class Owner:
     def compact(self) -> None:
         self._operate("compact")
 
+    def renew_logs(self) -> None:
+        """What the manual asks for when a device can start no more logs."""
+        self._operate("guardians", "deal")
+        self._operate("replace-key")
+
     def rotate(self) -> None:
         """Every device proposes at once, so that they race for one prior state."""
         for device in self.devices[1:]:

@@ -1,51 +1,22 @@
 """One run: load under faults, a calm, each guardian alone, then the loss of nearly everything."""
 
+import itertools
 import random
 import shutil
-import threading
 import time
-import traceback
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 
+from .check import NO_LOGS
+from .crew import Crew
+from .crowd import WAKE, Crowd
 from .faults import Faults
-from .nodes import Phone, Stalled, World, until
+from .nodes import Phone, World, until
 from .owner import Owner, wards
+from .slowness import KINDS, slowed, watching_echoes
 
-Step = Callable[[random.Random], object]
 TURN_BYTES = (100, 300_000)
-
-
-class Crew:
-    """Threads that each repeat one step until they are stopped. With no gap, a step runs once."""
-
-    def __init__(self, world: World, seed: str) -> None:
-        self._world, self._seed = world, seed
-        self._stop = threading.Event()
-        self._threads: list[threading.Thread] = []
-
-    def add(self, step: Step, gap_s: float | None = None) -> None:
-        draw = random.Random(f"{self._seed} {len(self._threads)}")
-        thread = threading.Thread(target=self._work, args=(step, gap_s, draw), daemon=True)
-        self._threads.append(thread)
-        thread.start()
-
-    def stop(self) -> None:
-        self._stop.set()
-        for thread in self._threads:
-            thread.join()
-
-    def _work(self, step: Step, gap_s: float | None, draw: random.Random) -> None:
-        try:
-            if gap_s is None:
-                step(draw)
-            while gap_s is not None and not self._stop.wait(draw.uniform(0, 2 * gap_s)):
-                step(draw)
-        except Stalled as stall:
-            self._world.record.add("stalled", what=str(stall))
-        except Exception:  # noqa: BLE001 - a broken thread must fail the run, not vanish.
-            self._world.record.add("stalled", what=traceback.format_exc())
 
 
 class Story:
@@ -75,15 +46,23 @@ class Story:
         load.stop()
         self._each(self._calm)
 
-    def play(self, seconds: float, is_rotting: bool) -> None:
+    def play(self, seconds: float, is_rotting: bool, is_slow: bool) -> None:
         self._each(Owner.deal_against_a_rival)
         self.faults.is_rotting = is_rotting
-        self._storm(seconds)
+        if is_slow:
+            self._overload(seconds)
+        else:
+            self._storm(seconds)
         self._each(self._calm)
         # Replicas must come to hold the same before any restart can help them to.
         for guardian in self.pool:
             self._wait_until_held(guardian)
-        self._take_turns()
+        if spent := self._take_turns("turns", may_lack_logs=True):
+            for owner in spent:
+                owner.renew_logs()
+            for guardian in self.pool:
+                self._wait_until_held(guardian)
+            self._take_turns("turns-again", may_lack_logs=False)
         for guardian in self.pool:
             self._leave_only(guardian)
         self._disaster()
@@ -113,6 +92,57 @@ class Story:
         changes.stop()
         load.stop()
 
+    def _overload(self, seconds: float) -> None:
+        """The storm, with slow relays and a crowd. Then a rush for each kind of slowness."""
+        self.world.record.add("slow")
+        crowd = Crowd(self.world, self.seed)
+        crowd.found()
+
+        def slow_down(draw: random.Random) -> None:
+            with slowed(self.world, draw.choice(KINDS), draw):
+                time.sleep(draw.uniform(8, 20))
+
+        with watching_echoes(self.world, "storm"):
+            crew = Crew(self.world, f"{self.seed} slow")
+            crew.add(slow_down, 1)
+            crew.add(lambda _: crowd.come_back(crowd.phones, ("500ms", "3s", "15s")), 1)
+            self._storm(seconds)
+            crew.stop()
+        # A gateway that remembers a trunk as silent would put its relay out of reach.
+        for relay in self.world.relays:
+            relay.kill()
+            relay.start()
+        with watching_echoes(self.world, "rushes"):
+            load = self._load("rush")
+            changes = self._for_owners("rush changes", Owner.change, 1.5)
+            crew = Crew(self.world, f"{self.seed} rush faults")
+            crew.add(self.faults.kill_phone, 1)
+            for turn, kind in enumerate(KINDS):
+                self._rush(crowd, turn, kind)
+            crew.stop()
+            changes.stop()
+            load.stop()
+        crowd.settle(crowd.phones)
+
+    def _rush(self, crowd: Crowd, turn: int, kind: str) -> None:
+        """A third of the crowd and one relay miss some saves. Those phones then return first."""
+        draw = random.Random(f"{self.seed} rush {turn}")
+        late, others = crowd.split(turn)
+        stale, start = draw.choice(self.world.relays), self.world.record.now()
+        with stale.stopped():
+            if draw.random() < 0.5:
+                shutil.rmtree(stale.home / "data")
+            crowd.settle(others)
+        until(f"{stale.name} is back", stale.read_metrics)
+        back = self.world.record.now()
+        with slowed(self.world, kind, draw):
+            # Only phones that come in make a gateway send echoes.
+            self.faults.wake_together()
+            time.sleep(4)
+            crowd.come_back(late)
+            crowd.come_back(crowd.phones, ("3s", WAKE, WAKE))
+        self.world.record.add("rush", start=start, back=back, kind=kind, stale=stale.name)
+
     def _calm(self, owner: Owner) -> None:
         def guardians_are_well() -> bool:
             owner.repair()
@@ -141,23 +171,30 @@ class Story:
         self.world.record.add("held", node=guardian.name, start=start)
         return owners
 
-    def _take_turns(self) -> None:
-        """No two phones are online together, and one wake of each must acknowledge a save."""
+    def _take_turns(self, name: str, may_lack_logs: bool) -> list[Owner]:
+        """No two phones are online together, and one wake of each must acknowledge a save.
+
+        Gives the owners whose save was refused because they have used up their logs.
+        """
         draw = random.Random(f"{self.seed} turns")
-        saves = [
-            (owner.lead, f"turns/{size}", size) for owner in self.owners for size in TURN_BYTES
-        ]
+        saves: list[tuple[Phone, str]] = []
+        spent: list[Owner] = []
         leads = [owner.lead for owner in self.owners]
         with ExitStack() as night:
             for phone in self.world.phones:
                 night.enter_context(phone.asleep())
-            for lead, key, size in saves:
-                lead.call("put", key, value=draw.randbytes(size))
+            for owner, size in itertools.product(self.owners, TURN_BYTES):
+                owner.lead.call("put", f"{name}/{size}", value=draw.randbytes(size))
+                if not (may_lack_logs and NO_LOGS in owner.lead.last_error):
+                    saves.append((owner.lead, f"{name}/{size}"))
+                elif owner not in spent:
+                    spent.append(owner)
             for phone in (*leads, *self.pool, *leads):
                 phone.insist("sync")
-            for lead, key, _ in saves:
+            for lead, key in saves:
                 if lead.call("get", key, "--settled") is None:
                     self.world.record.add("late", node=lead.name, key=key)
+        return spent
 
     def _leave_only(self, guardian: Phone) -> None:
         """Wiped devices must get everything from this one, so no other replica hides its damage."""

@@ -1,0 +1,65 @@
+"""Makes the relays slow but never unreachable, and notes what their echoes said."""
+
+import random
+import re
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+
+from .crew import Crew
+from .nodes import Relay, World
+
+KINDS = ("slow_trunks", "slow_relays", "slow_both")
+# Each way. A dial has 5 s and a silent peer 10 s, so neither runs out.
+DELAY_S = (0.25, 1.0)
+STOPPED_S = (0.4, 1.0)
+RUNNING_S = (0.05, 0.2)
+UNITS_MS = {"s": 1e3, "ms": 1.0, "µs": 1e-3, "ns": 1e-6}
+ECHO = re.compile(r"echo queued=([\d.]+)(\w+) gather=([\d.]+)(\w+)")
+
+
+@contextmanager
+def slowed(world: World, kind: str, draw: random.Random) -> Iterator[None]:
+    world.record.add("fault", kind=kind, node="relays")
+    trunks = [wire for relay in world.relays for wire in relay.wires]
+    crew = Crew(world, str(draw.random()))
+    if kind != "slow_relays":
+        for wire in trunks:
+            wire.delay_s = draw.uniform(*DELAY_S)
+    if kind != "slow_trunks":
+        for relay in world.relays:
+            crew.add(partial(_stutter, relay), 0)
+    try:
+        yield
+    finally:
+        crew.stop()
+        for wire in trunks:
+            wire.delay_s = 0
+
+
+@contextmanager
+def watching_echoes(world: World, phase: str) -> Iterator[None]:
+    start = world.record.now()
+    offsets = {relay: relay.log.stat().st_size for relay in world.relays}
+    yield
+    logs = (relay.log.read_bytes()[at:].decode(errors="replace") for relay, at in offsets.items())
+    echoes = [echo for log in logs for echo in ECHO.findall(log)]
+    world.record.add(
+        "echoes",
+        phase=phase,
+        start=start,
+        can_gather=world.old_relays is None,
+        queued_ms=[round(float(echo[0]) * UNITS_MS[echo[1]]) for echo in echoes],
+        gather_ms=[int(float(echo[2]) * UNITS_MS[echo[3]]) for echo in echoes],
+    )
+
+
+def _stutter(relay: Relay, draw: random.Random) -> None:
+    time.sleep(draw.uniform(*RUNNING_S))
+    if relay.faulting.acquire(blocking=False):
+        relay.send(signal.SIGSTOP)
+        time.sleep(draw.uniform(*STOPPED_S))
+        relay.send(signal.SIGCONT)
+        relay.faulting.release()
