@@ -42,17 +42,17 @@ class Overload:
                 yield f"{where} caught up without {lacking} acknowledged facts of {claim.owner}"
         if self.events["slow"] and not any(claim.before < claim.owed for claim in claims):
             yield "no phone that was behind caught up while the relays were slow"
-        for phase in self.events["echoes"]:
+        for phase in self.events["gates"]:
             counts = self._count(phase)
-            needed = ("kept_waiting", "slow_echoes", "gathering")
-            for name in needed if phase["can_gather"] else needed[:1]:
+            # Relays of 0.2.0 do not gather, and say nothing of their gate.
+            for name in ["kept_waiting"] if phase["is_old"] else counts:
                 if not counts[name]:
                     yield f"the {phase['phase']} had no {name}, so it was no overload"
 
     def figures(self) -> dict[str, int]:
         if not self.events["slow"]:
             return {}
-        counts = sum(map(self._count, self.events["echoes"]), Counter[str]())
+        counts = sum(map(self._count, self.events["gates"]), Counter[str]())
         claims = list(self.claims())
         counts["crowd_wakes"] = len(self.syncs)
         counts["claims"] = len(claims)
@@ -96,9 +96,13 @@ class Overload:
         return max(map(_acknowledged, looks), default=0)
 
     def _count(self, phase: Entry) -> Counter[str]:
-        told = (phase["start"] < one["end"] < phase["end"] for one in self.events["kept_waiting"])
+        told, samples = (
+            [one for one in self.events[name] if phase["start"] < one["end"] < phase["end"]]
+            for name in ("kept_waiting", "busy")
+        )
         return Counter(
-            kept_waiting=sum(told),
+            kept_waiting=len(told),
+            seen_waiting=sum(int(one["metrics"].get("waiting_phones", 0)) > 0 for one in samples),
             slow_echoes=sum(ms > NARROWS_AFTER_MS for ms in phase["queued_ms"]),
             gathering=sum(ms >= GATHER_STEP_MS for ms in phase["gather_ms"]),
         )

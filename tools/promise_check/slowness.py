@@ -1,4 +1,4 @@
-"""Makes the relays slow but never unreachable, and notes what their echoes said."""
+"""Makes the relays slow but never unreachable, and notes what their logs and metrics said."""
 
 import random
 import re
@@ -40,17 +40,20 @@ def slowed(world: World, kind: str, draw: random.Random) -> Iterator[None]:
 
 
 @contextmanager
-def watching_echoes(world: World, phase: str) -> Iterator[None]:
+def watching_gates(world: World, phase: str) -> Iterator[None]:
     start = world.record.now()
     offsets = {relay: relay.log.stat().st_size for relay in world.relays}
+    crew = Crew(world, phase)
+    crew.add(lambda draw: draw.choice(world.relays).read_metrics(), 0.1)
     yield
+    crew.stop()
     logs = (relay.log.read_bytes()[at:].decode(errors="replace") for relay, at in offsets.items())
     echoes = [echo for log in logs for echo in ECHO.findall(log)]
     world.record.add(
-        "echoes",
+        "gates",
         phase=phase,
         start=start,
-        can_gather=world.old_relays is None,
+        is_old=world.old_relays is not None,
         queued_ms=[round(float(echo[0]) * UNITS_MS[echo[1]]) for echo in echoes],
         gather_ms=[int(float(echo[2]) * UNITS_MS[echo[3]]) for echo in echoes],
     )

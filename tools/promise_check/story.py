@@ -14,7 +14,7 @@ from .crowd import WAKE, Crowd
 from .faults import Faults
 from .nodes import Phone, World, until
 from .owner import Owner, wards
-from .slowness import KINDS, slowed, watching_echoes
+from .slowness import KINDS, slowed, watching_gates
 
 TURN_BYTES = (100, 300_000)
 
@@ -102,7 +102,7 @@ class Story:
             with slowed(self.world, draw.choice(KINDS), draw):
                 time.sleep(draw.uniform(8, 20))
 
-        with watching_echoes(self.world, "storm"):
+        with watching_gates(self.world, "storm"):
             crew = Crew(self.world, f"{self.seed} slow")
             crew.add(slow_down, 1)
             crew.add(lambda _: crowd.come_back(crowd.phones, ("500ms", "3s", "15s")), 1)
@@ -112,7 +112,7 @@ class Story:
         for relay in self.world.relays:
             relay.kill()
             relay.start()
-        with watching_echoes(self.world, "rushes"):
+        with watching_gates(self.world, "rushes"):
             load = self._load("rush")
             changes = self._for_owners("rush changes", Owner.change, 1.5)
             crew = Crew(self.world, f"{self.seed} rush faults")
