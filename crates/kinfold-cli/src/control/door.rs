@@ -12,7 +12,7 @@ use crate::failure::{About, Kind, Result};
 
 const SOCKET: &str = "serve.sock";
 /// How long to wait for a command that works alone to finish, unless the user says.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
 /// The way in to a home's phone.
 pub enum Entry {
@@ -29,7 +29,7 @@ pub struct Door {
 }
 
 /// Connects to the process that serves `home`, or takes its lock.
-pub fn enter(home: &Path, patience: Option<Duration>) -> Result<Entry> {
+pub fn enter(home: &Path, patience: Duration) -> Result<Entry> {
     let path = home.join("run");
     DirBuilder::new().recursive(true).mode(0o700).create(&path).at(&path)?;
     let folder = File::open(&path).at(&path)?;
@@ -50,7 +50,7 @@ pub fn enter(home: &Path, patience: Option<Duration>) -> Result<Entry> {
             Err(e) if matches!(e.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {}
             Err(error) => return Err(error).at(&path),
         }
-        if start.elapsed() >= patience.unwrap_or(PATIENCE) {
+        if start.elapsed() >= patience {
             let message = "another kinfold command has this phone open; \
                            let it finish, or run `kinfold serve` so that commands can share it";
             return Err(Kind::Busy.because(message)).at(home);

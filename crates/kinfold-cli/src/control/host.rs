@@ -24,10 +24,11 @@ pub struct Host {
 }
 
 impl Host {
-    /// Opens the phone in `home` for all of this user's commands to share.
+    /// Opens the phone in `home` for all of this user's commands to share. Nobody is there to
+    /// start a server again, so it outwaits other commands unless it is given a `patience`.
     pub fn serve(home: &Path, patience: Option<Duration>) -> Result<Self> {
         let settings = Settings::load(home)?;
-        match door::enter(home, patience)? {
+        match door::enter(home, patience.unwrap_or(Duration::MAX))? {
             Entry::Own(door) => Self::open(home, settings, door)?.shared(),
             Entry::Served(_) => {
                 Err(Kind::Refused.because("another process already serves this phone")).at(home)
