@@ -56,6 +56,8 @@ struct State {
     opened: u64,
     /// Links sent onward that have had no frame back yet.
     unanswered: BTreeSet<u64>,
+    /// For each link, the bytes of large frames that have come since an answer was hurried.
+    bulk_bytes: BTreeMap<u64, usize>,
     /// Encoded records. A small one shares a chunk with the next, and so a write.
     chunks: VecDeque<Vec<u8>>,
     /// The bytes of those chunks and of the one being written.
@@ -92,6 +94,11 @@ impl End {
             return false;
         }
         state.unanswered.remove(&self.number);
+        // It reopens the sender's window, and one packet is little beside so many bytes.
+        if state.bulk_bytes.get(&self.number) >= Some(&QUEUE_BYTES_FULL) {
+            state.bulk_bytes.remove(&self.number);
+            state.leaving = true;
+        }
         state.push(host, Kind::Frame, self.number, frame);
         true
     }
@@ -148,8 +155,18 @@ impl Connection {
         }
     }
 
-    pub fn route(&self, number: u64) -> Option<Route> {
-        self.state.lock().routes.get(&number).cloned()
+    pub fn has_link(&self, number: u64) -> bool {
+        self.state.lock().routes.contains_key(&number)
+    }
+
+    /// Notes a frame of this size that came by link `number`, and says where it goes.
+    pub fn arrive(&self, number: u64, bytes: usize) -> Option<Route> {
+        let mut state = self.state.lock();
+        let route = state.routes.get(&number)?.clone();
+        if bytes > SMALL_BYTES {
+            *state.bulk_bytes.entry(number).or_default() += bytes;
+        }
+        Some(route)
     }
 
     pub fn links(&self) -> usize {
@@ -262,6 +279,7 @@ impl Connection {
     fn forget(&self, number: u64) -> Option<Route> {
         let mut state = self.state.lock();
         state.unanswered.remove(&number);
+        state.bulk_bytes.remove(&number);
         state.routes.remove(&number)
     }
 

@@ -229,7 +229,7 @@ impl Reader<'_> {
     }
 
     async fn take_frame(&self, number: u64, frame: Body) {
-        match self.connection.route(number) {
+        match self.connection.arrive(number, frame.len()) {
             // It crossed our closing of the link.
             None => {}
             Some(Route::Node(link)) => {
@@ -271,7 +271,7 @@ impl Reader<'_> {
     /// Ends any earlier link to `target`, so that one connection takes one of a relay's links.
     fn replace(&mut self, target: Prefix, number: u64) {
         if let Some(earlier) = self.targets.insert(target, number)
-            && self.connection.route(earlier).is_some()
+            && self.connection.has_link(earlier)
         {
             self.connection.closed_by_peer(earlier, Kind::Close);
             self.connection.push(Kind::Close, earlier, &[]);

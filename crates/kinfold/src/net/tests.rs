@@ -304,6 +304,19 @@ async fn gathering_holds_small_records_back_but_neither_an_echo_nor_a_full_queue
 }
 
 #[tokio::test]
+async fn gathering_does_not_hold_back_the_answer_to_a_long_transfer() {
+    let relay = Peer::new(9, Role::Relay, Bounds::RELAY);
+    let trunk = Connection::new(&relay.host, Side::Trunk);
+    let end = trunk.accept(1, LinkId(1)).unwrap();
+    let leaves = [(); 4].map(|()| {
+        trunk.arrive(1, QUEUE_BYTES_FULL / 2);
+        assert!(end.send(b"confirmed"));
+        matches!(trunk.next_step(true), Step::Write(_))
+    });
+    assert_eq!(leaves, [false, true, false, true]);
+}
+
+#[tokio::test]
 async fn dead_gateways_are_passed_over_and_a_dead_relay_takes_only_its_link_down() {
     let mut relays = Peer::relays(5, Bounds::RELAY);
     let mut ann = Peer::phone(1, &relays);
