@@ -11,8 +11,11 @@ python3 -m tools.promise_check --seed 2 --narrow              # overload
 python3 -m tools.promise_check --seed 3 --rot                 # some 270 damaged folders
 python3 -m tools.promise_check --seed 4 --upgrade-from OLD    # OLD is the program of an earlier release
 python3 -m tools.promise_check --seed 5 --relays 5            # gateways, trunks and the gate
+python3 -m tools.promise_check --seed 6 --relays 5 --slow     # slow relays and a crowd: 5 to 9 minutes
 python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `fleet run`
 ```
+
+Keep the shell that starts it alive. When it exits, any node that is paused just then may get SIGHUP.
 
 ## What is promised, and what would refute it
 
@@ -25,6 +28,7 @@ python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `
 | A yes fits one proposal | A request that counts more yeses than guardians typed its code. A deal done on two yeses from before a rival commit and one from after. |
 | Many keys read back whole | In a list or export of imported keys: a wrong byte, size or order, fewer keys than before, or a gap in an acknowledged batch. |
 | Bounded memory, and `busy` loses nothing | A peak of over 64 MiB in a phone, or 256 MiB in a relay. Any other row, under `--narrow`. |
+| Caught up means caught up | Under `--slow`, a `sync` that says so, while every relay is in reach, and lacks a fact that was acknowledged before it began. |
 | Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, a save that one wake of each phone does not acknowledge, or a guardian that has been failed for 40 s with no `trouble` in its owner's `status`. |
 
 ## Method
@@ -58,6 +62,8 @@ relays. The owners then recover, and read back every value.
 | `--relays N` | With three or more, phones go through gateways. Each relay has a wire to each other. Every few seconds some or all of those are cut for up to 21 s, while the guardians restart together. It fails unless a relay had a trunk. |
 | `--rot` | Every harm to a disk is a damaged file, and they come about ten times as often. |
 | `--upgrade-from` | The first 20 s run on the old program. Every node is then killed amid saves and changes, and started on the new one. The old backups stay in use. |
+| `--slow` | [Slow relays, and a crowd](#with-slow-relays). It needs four relays or more. |
+| `--old-phones`, `--old-relays` | All phones, or all relays, run on an older program throughout. |
 
 `odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
 5 up to 5 of 9, clocks 30 years out, and 0 to 3 relays. After `check_history.py` it asks what that
@@ -65,9 +71,10 @@ does not: has everything ended that can, and are a returned phone's orphans save
 
 ## Can it fail?
 
-- A run that passes then has ten lies told in its own record, and fails unless each is caught.
+- A run that passes then has ten lies told in its own record (13 with `--slow`), and fails unless each is caught.
 - A build that acknowledges at two guardians gave 85 violations of the first promise in 30 s. Its
   two final recoveries also never ended, which was not looked into.
+- A build whose wake ends once one mailbox has sent all that it has was caught in six claims (seed 409).
 - With only two guardians in the round of wakes, all six of its saves are reported.
 - Version 0.1.0 fails it on both of the faults that it is known to have: three owners counted on a
   guardian that had been put back, and no deal was asked for again after a rival commit (seed 108).
@@ -151,9 +158,52 @@ Cutting a random part of the trunks hardly reached the gate, which goes by most 
 seed 303 on, guardians return together during a cut, and from 307 on half of the cuts take every trunk.
 Nine busy phones are no storm, so this checks that the gate breaks no promise, and not its throughput.
 
+## With slow relays
+
+Under `--slow`, trunks delay bytes by 0.25 to 1 s each way, or each relay is stopped about 85% of the
+time, or both. That goes on for most of the storm, and until the owners' open changes have ended. Meanwhile
+24 more phones, each with an identity and guarding five others, save and `sync` together. What they
+report as acknowledged must be on three guardians.
+
+Three rushes follow, in which phones are killed and changes and recoveries go on, but no relay in use
+fails. One relay and a third of the crowd miss some saves. The relays then turn slow, and that third returns first,
+to one mailbox that is stale and one that is not. Each claim to have caught up is compared with what the phone then holds.
+
+The storm and the rushes must each show a phone told to wait, `waiting_phones` above 0, an echo of over 500 ms
+and gathering of 100 ms or more. With `--old-relays`, only the first can be seen. The proxy infers it from the
+size and time of a gateway's first record. In seed 406 the build also logged each one: all 117
+inferred were among its 183. Runs before 413 had no such metric.
+
+Release builds without link-time optimisation, up to three runs at once on 8 cores, on a VM at a load of 15 to over 700.
+Each run was made once, and those with `--slow` had five relays.
+
+| Build | Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d401de1 | 401 | 60,139 | 9,458 | 65 | 3 | | | Failed: finding 16 |
+| d401de1 | 402, `--narrow` | 16,778 | 2,308 | 39 | 5 | | | Passed |
+| d401de1 | 403, `--rot` | 23,225 | 3,067 | 79 | 8 | | | Failed: the check was wrong |
+| d401de1 | 404, `--relays 5` | 15,673 | 2,104 | 61 | 6 | | | Passed |
+| d401de1 | 405, from 0.2.0 | 19,104 | 2,684 | 82 | 7 | | | Passed |
+| d401de1 | 406, `--slow` | 40,957 | 2,724 | 94 | 9 | 117 | 291 | Passed |
+| d401de1 | 407, `--slow` | 72,006 | 1,950 | 54 | 10 | | 301 | Failed: SIGHUP, and then stopped |
+| d401de1 | 408, `--slow --old-phones` | 30,594 | 2,625 | 103 | 9 | 60 | 288 | Failed: SIGHUP |
+| d401de1 | 410, `--slow` | 28,959 | 1,965 | 62 | 6 | 41 | 221 | Passed |
+| d401de1 | 411, `--slow --old-phones` | 39,874 | 3,028 | 95 | 10 | 167 | 289 | Failed: finding 17 |
+| d401de1 | 412, `--slow --old-relays` | 29,795 | 3,157 | 65 | 9 | 44 | 276 | Passed |
+| a7e74ef | 413, `--slow` | 30,145 | 1,819 | 76 | 10 | 44 | 265 | Passed |
+| a7e74ef | 414, `--slow --narrow` | 51,894 | 3,481 | 56 | 4 | 111 | 248 | Failed: findings 17 and 18 |
+| a7e74ef | 415, `--rot` | 12,124 | 1,623 | 61 | 5 | | | Passed |
+| a7e74ef | 416 | 18,465 | 2,568 | 65 | 9 | | | Passed |
+| a7e74ef | 417, `--slow --old-phones` | 26,595 | 2,096 | 72 | 9 | 173 | 274 | Passed |
+| a7e74ef | 418, `--relays 5`, from 0.2.0 | 10,225 | 1,210 | 48 | 6 | | | Passed |
+| a7e74ef | 419, `--narrow` | 25,489 | 3,851 | 68 | 6 | | | Passed |
+| a7e74ef | 420, `--rot --identities 1` | 6,838 | 840 | 25 | 5 | | | Passed |
+
+Every violation was of the last promise, about time. No claim to have caught up was wrong.
+
 ## Findings
 
-All but the last are from before 0.2.0. No acknowledged value was lost, no view went backward and no prior state had two commits. What
+Findings 1 to 14 are from before 0.2.0. No acknowledged value was lost, no view went backward and no prior state had two commits. What
 broke was what owners are told, and what they wait for. Once that cost an identity, whose owner had
 three failed guardians and knew of two (finding 14).
 
@@ -174,6 +224,9 @@ three failed guardians and knew of two (finding 14).
 | 13 | A guardian that was removed, lost its connection and then accepts a new invitation does not dial again. The change waits until that phone restarts. | Fixed: the steps that always stalled now finish. |
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
+| 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. A newcomer copies one window for each round trip: 50 MiB took 107 s. Under `--narrow`, one that was killed 11 times got nothing of one journal for 92 s, and a lost seat took 53 s to show amid cut trunks. Those two were not isolated. | Open. All ended by themselves. The bounds stand, so `--slow` can fail on them. |
+| 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Open in a7e74ef. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -236,12 +289,19 @@ That was cured by keeping the heads that a lost peer had offered, and the search
   0.4 s before that look, and the check then waited for values from a phone that rightly asked for
   a new seat. Since 5b0ede3 the owner looks again, but only if a device's vault really was put back.
   With that fault made on purpose, the old check stalls and the new one ends in 0.8 s.
+- In seed 403 a device that had been damaged 26 times could start no more logs, as the limits say, and the
+  check took the refused save for a late one. The owner now does what the manual asks, and all take their
+  turns again. Such a refusal is a violation unless 16 seats and harms came before it. Seed 421 forced it with
+  15 wipes of one device, and passed.
+- Seeds 407 and 408 were started from a shell that then exited, and their paused nodes died of SIGHUP. A paused
+  `sleep` did the same.
 
 ## Not covered
 
 A power loss, since `kill -9` keeps what the kernel has: `tools/power_cuts.py` does that. Lying peers,
 full disks, and all that takes days: waiting periods, silence and a compaction's release. Damage to a
-guardian that never scrubs. Phones that dial each other, except in fleet scripts. A change of the relay list. Under
+guardian that never scrubs. Phones that dial each other, except in fleet scripts. A change of the relay list. Old and
+new relays in one list. A wait at the gate that reaches 50 s. `Phone::wait_caught_up`, which may answer before a wake ends. Under
 `--narrow` it is the limits that answer `busy`, and not a slow machine. Memory is checked against a
 fixed bound for minutes, which shows no slow growth. A seed fixes the draws but not the timing, so
 a failed run keeps its folder, and `--record FILE` checks it again.
