@@ -198,6 +198,8 @@ Each run was made once, and those with `--slow` had five relays.
 | a7e74ef | 418, `--relays 5`, from 0.2.0 | 10,225 | 1,210 | 48 | 6 | | | Passed |
 | a7e74ef | 419, `--narrow` | 25,489 | 3,851 | 68 | 6 | | | Passed |
 | a7e74ef | 420, `--rot --identities 1` | 6,838 | 840 | 25 | 5 | | | Passed |
+| 6293592 | 422, `--slow` | 29,758 | 2,779 | 105 | 15 | 85 | 269 | Passed |
+| 6293592 | 423 | 24,470 | 3,520 | 86 | 11 | | | Passed |
 
 Every violation was of the last promise, about time. No claim to have caught up was wrong.
 
@@ -226,7 +228,7 @@ three failed guardians and knew of two (finding 14).
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
 | 17 | On slow relays a guardian change can pass the check's 120 s. A newcomer copies one window for each round trip: 50 MiB took 107 s. Under `--narrow`, one that was killed 11 times got nothing of one journal for 92 s, and a lost seat took 53 s to show amid cut trunks. Those two were not isolated. | Open. All ended by themselves. The bounds stand, so `--slow` can fail on them. |
-| 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Open in a7e74ef. |
+| 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
