@@ -41,7 +41,7 @@ so the peer finds one from before the fork and at most half of what it sends is 
 A phone has two mailboxes for each journal. If both pushed, every photo would come twice. So facts
 are pulled from one at a time, and only news under 96 KiB is pushed. A phone does not echo what one
 mailbox told it to the other, which has nearly always heard from the same source. It sends that one
-a digest a second later.
+a digest a second later, or with its receipt if that mailbox had offered the same facts.
 
 Flow control is a byte window on the link, not TCP's. Through a gateway many phones share one trunk,
 and TCP would stall all of them for the slowest. A frame carries two marks: bytes handled, and
@@ -57,3 +57,10 @@ Two peers with full queues would then each have waited for the other.
   confirming. Now only a confirmation or a large frame counts.
 - The scrub read up to 32 MiB a day on every phone, however small its store. That was about 70% of
   a simulated day's CPU before anyone had looked. It is now one pass a month.
+- "Caught up" rested on a flag for a pull that was cut short. Any later comparison cleared it, even with
+  a mailbox that had nothing, and facts that came by a push did not. Three patches each mended one
+  path. `72c6a58` keeps the heads themselves, until they are held or for 30 s. It also showed that a device
+  put back from a copy could call a save lost while a busy mailbox still offered it.
+- A node that stops serving a pull must say so. One path did not, and the puller's timeout, which any
+  facts on the link renew, then never ran out (`47d4c27`). The timeout stays as it is: a pull may
+  rightly wait behind other journals for as long as they flow.
