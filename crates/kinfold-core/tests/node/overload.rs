@@ -238,3 +238,28 @@ fn what_only_a_lost_peer_had_is_not_awaited_for_ever() {
     world.run_for(30_000);
     assert!(is_caught_up(&mut world, 2));
 }
+
+/// A relay 1.5 s away, with a photo whose guardians sleep, and two other journals whose phones do not.
+fn far_from_a_photo(change: impl Fn(&mut limits::Limits)) -> World {
+    let mut world = World::with_limits(1, change);
+    for owner in &SPARE[..2] {
+        world.found(*owner, &[], &SPARE[2..], 0);
+    }
+    world.run();
+    world.only(&[&[OWNER], &SPARE[..]].concat());
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.run();
+    world.delay_ms = 1_500;
+    world
+}
+
+#[test]
+fn pushes_that_fill_the_window_do_not_keep_a_backlog_waiting_for_as_long_as_they_last() {
+    let mut world = far_from_a_photo(|limits| limits.window_bytes = 128 << 10);
+    for tick in 0..120 {
+        world.put(SPARE[0], "note", &bytes(tick, 20_000));
+        world.set_online(2, tick >= 40);
+        world.run_for(250);
+    }
+    assert!(world.status(2).bytes > 3_000_000);
+}

@@ -41,8 +41,12 @@ pub struct World {
     pub cut_after: Option<usize>,
     /// Makes frames take time, and those of different links pass each other.
     pub disorder: Option<Rng>,
+    /// How long each frame is on its way.
+    pub delay_ms: u64,
     links: BTreeMap<u64, (usize, usize)>,
     wire: VecDeque<Carried>,
+    /// What is on its way, each with the time at which it arrives.
+    delayed: VecDeque<(u64, Carried)>,
     /// A node whose frames are being held back, and those frames.
     held: Option<(usize, Vec<Carried>)>,
     serial: u64,
@@ -93,8 +97,10 @@ impl World {
             frames: Vec::new(),
             cut_after: None,
             disorder: None,
+            delay_ms: 0,
             links: BTreeMap::new(),
             wire: VecDeque::new(),
+            delayed: VecDeque::new(),
             held: None,
             serial: 0,
         };
@@ -259,7 +265,14 @@ impl World {
                 .iter()
                 .enumerate()
                 .filter_map(|(i, p)| Some((p.node.as_ref()?.next_timer()?, i)));
-            let Some((at_ms, index)) = timers.min().filter(|(at_ms, _)| *at_ms <= end_ms) else {
+            let timer = timers.min().filter(|(at_ms, _)| *at_ms <= end_ms);
+            let until_ms = timer.map_or(end_ms, |(at_ms, _)| at_ms);
+            if let Some((at_ms, carried)) = self.delayed.pop_front_if(|next| next.0 <= until_ms) {
+                self.now_ms = self.now_ms.max(at_ms);
+                self.wire.push_back(carried);
+                continue;
+            }
+            let Some((at_ms, index)) = timer else {
                 self.now_ms = end_ms;
                 return true;
             };
@@ -401,18 +414,20 @@ impl World {
         self.frames.push((a + b - to, to, frame));
     }
 
+    fn carry(&mut self, from: usize, link: u64, frame: Option<Vec<u8>>) {
+        let Some((a, b)) = self.links.get(&link) else { return };
+        let carried = (link, a + b - from, frame);
+        match self.delay_ms {
+            0 => self.wire.push_back(carried),
+            delay_ms => self.delayed.push_back((self.now_ms + delay_ms, carried)),
+        }
+    }
+
     fn output(&mut self, from: usize, output: Output) {
-        let other = |links: &BTreeMap<u64, (usize, usize)>, link| {
-            links.get(&link).map(|(a, b)| a + b - from)
-        };
         match output {
             Output::Event(event) => self.peers[from].events.push(event),
-            Output::Send(LinkId(link), frame) => {
-                self.wire.extend(other(&self.links, link).map(|to| (link, to, Some(frame))))
-            }
-            Output::Close(LinkId(link)) => {
-                self.wire.extend(other(&self.links, link).map(|to| (link, to, None)))
-            }
+            Output::Send(LinkId(link), frame) => self.carry(from, link, Some(frame)),
+            Output::Close(LinkId(link)) => self.carry(from, link, None),
             Output::UrgentMail(_) => {}
             Output::Dial(contact) => {
                 let found = self

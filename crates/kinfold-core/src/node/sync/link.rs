@@ -53,6 +53,8 @@ pub(super) struct Link {
     sent: u64,
     /// The end of the last frame that asked for a confirmation.
     awaited: u64,
+    /// The end of the last frame of a transfer.
+    served: u64,
     confirmed: u64,
     answered: u64,
     received: u64,
@@ -85,6 +87,10 @@ impl Link {
 
     fn in_flight_bytes(&self) -> usize {
         self.awaited.saturating_sub(self.confirmed) as usize
+    }
+
+    fn served_bytes(&self) -> usize {
+        self.served.saturating_sub(self.confirmed) as usize
     }
 }
 
@@ -121,6 +127,7 @@ impl Node {
         self.net.pace.senders -= usize::from(state.pulls > 0);
         self.net.queued_bytes -= state.queued_bytes;
         self.net.in_flight_bytes -= state.in_flight_bytes();
+        self.net.served_bytes -= state.served_bytes();
         self.net.transfers -= state.serving.len();
         self.net.channels -= state.journals.len();
         self.timers.cancel(Timer::Stall(link));
@@ -162,7 +169,9 @@ impl Node {
             state.heard_ms = self.now.monotonic_ms;
         }
         self.net.in_flight_bytes -= state.in_flight_bytes();
+        self.net.served_bytes -= state.served_bytes();
         state.confirmed = header.received_bytes;
+        self.net.served_bytes += state.served_bytes();
         self.net.in_flight_bytes += state.in_flight_bytes();
         state.received += frame.len() as u64;
         state.frame_ms = self.now.monotonic_ms;
@@ -316,7 +325,7 @@ impl Node {
         let (now_ms, mut serves) = (self.now.monotonic_ms, false);
         let window_bytes = self.config.limits.window_bytes;
         let reserve_bytes = (window_bytes / 4).max(RESERVE_BYTES_MIN);
-        let has_reserve = self.net.in_flight_bytes < window_bytes.saturating_add(reserve_bytes);
+        let has_reserve = self.window_used_bytes() < window_bytes.saturating_add(reserve_bytes);
         while open
             && frame.len() < FRAME_BYTES_FULL
             && let Some(state) =
@@ -396,6 +405,9 @@ impl Node {
         state.sent += frame.len() as u64;
         if serves {
             state.used_ms = self.now.monotonic_ms;
+            self.net.served_bytes -= state.served_bytes();
+            state.served = state.sent;
+            self.net.served_bytes += state.served_bytes();
         }
         state.owes_answer = (state.confirm_ms.take().is_some() || state.owes_answer) && !answered;
         if awaits != Awaits::No {
@@ -424,7 +436,14 @@ impl Node {
     }
 
     fn has_window(&self) -> bool {
-        self.net.in_flight_bytes < self.config.limits.window_bytes
+        self.window_used_bytes() < self.config.limits.window_bytes
+    }
+
+    /// Pushes and answers never wait for the window, so they count for half of it at most.
+    /// Otherwise a steady stream of them would keep every transfer in line for good.
+    fn window_used_bytes(&self) -> usize {
+        let most_bytes = self.net.served_bytes + self.config.limits.window_bytes / 2;
+        self.net.in_flight_bytes.min(most_bytes)
     }
 
     fn reject(&mut self, link: LinkId) {

@@ -61,6 +61,8 @@ pub(super) struct Net {
     parked: usize,
     queued_bytes: usize,
     in_flight_bytes: usize,
+    /// The part of it that transfers have sent, with whatever went before on their links.
+    served_bytes: usize,
 }
 
 #[derive(Default)]
