@@ -263,3 +263,16 @@ fn pushes_that_fill_the_window_do_not_keep_a_backlog_waiting_for_as_long_as_they
     }
     assert!(world.status(2).bytes > 3_000_000);
 }
+
+#[test]
+fn a_relay_whose_every_transfer_is_a_pull_still_serves() {
+    let mut world = far_from_a_photo(|limits| limits.transfers_max = 2);
+    SPARE[2..].iter().for_each(|&guardian| world.set_online(guardian, false));
+    for owner in &SPARE[..2] {
+        world.put(*owner, "film", &bytes(2, 12_000_000));
+    }
+    world.run_for(5_000);
+    world.set_online(2, true);
+    world.run_for(20_000);
+    assert!(world.status(2).bytes > 3_000_000);
+}

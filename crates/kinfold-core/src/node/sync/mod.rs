@@ -58,6 +58,8 @@ pub(super) struct Net {
     search_wait_ms: u64,
     channels: usize,
     transfers: usize,
+    /// How many of them are this node's pulls.
+    pulls: usize,
     parked: usize,
     queued_bytes: usize,
     in_flight_bytes: usize,

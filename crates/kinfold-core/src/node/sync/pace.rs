@@ -121,7 +121,10 @@ impl Node {
     pub(super) fn may_serve(&self, link: LinkId, small: bool) -> bool {
         let begun = self.net.links.get(&link).is_some_and(|link| !link.serving.is_empty());
         let full = |(since_ms, _): &(u64, _)| since_ms + LINE_FULL_MS <= self.now.monotonic_ms;
-        self.net.transfers < self.config.limits.transfers_max
+        // A relay's waiting offers take each place as it comes free, so it would serve nobody.
+        let only_pulls =
+            self.is_relay() && self.net.pulls > 0 && self.net.pulls == self.net.transfers;
+        (self.net.transfers < self.config.limits.transfers_max || only_pulls)
             && (small || begun || !self.net.line.front().is_some_and(full))
     }
 

@@ -402,6 +402,7 @@ impl Node {
             topic.pull =
                 Some(Pull { link, exact, progress: false, full: false, receipt_ms: [None; 2] });
             self.net.transfers += 1;
+            self.net.pulls += 1;
             if let Some(state) = self.net.links.get_mut(&link) {
                 self.net.pace.senders += usize::from(state.pulls == 0);
                 state.pulls += 1;
@@ -415,6 +416,7 @@ impl Node {
     fn end_pull(&mut self, id: JournalId) {
         if let Some(pull) = self.net.topics.get_mut(&id).and_then(|topic| topic.pull.take()) {
             self.net.transfers -= 1;
+            self.net.pulls -= 1;
             if let Some(state) = self.net.links.get_mut(&pull.link) {
                 state.pulls -= 1;
                 self.net.pace.senders -= usize::from(state.pulls == 0);
