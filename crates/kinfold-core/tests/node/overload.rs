@@ -276,3 +276,29 @@ fn a_relay_whose_every_transfer_is_a_pull_still_serves() {
     world.run_for(20_000);
     assert!(world.status(2).bytes > 3_000_000);
 }
+
+#[test]
+fn a_journal_whose_mailboxes_are_both_busy_does_not_keep_a_phone_from_its_others() {
+    let mut world = World::new(8);
+    let other = world.found(SPARE[0], &[], &GUARDIANS, 0);
+    world.run();
+    world.only(&[OWNER, SPARE[0]]);
+    world.put(SPARE[0], "photo", &bytes(1, 300_000));
+    world.run();
+    world.only(&[OWNER]);
+    for relay in RELAY..world.peers.len() {
+        let peer = &mut world.peers[relay];
+        if mailboxes(&other.0, &peer.config.relays, 2).iter().any(|busy| busy.key == peer.key) {
+            peer.config.limits.transfers_max = 0;
+            world.restart(relay);
+        }
+    }
+    world.peers[2].config.limits.transfers_max = 1;
+    world.restart(2);
+    world.delay_ms = 1_500;
+    world.set_online(2, true);
+    world.run_for(10_000);
+    world.put(OWNER, "photo", &bytes(2, 300_000));
+    world.run_for(30_000);
+    assert!(world.counters(2).busy_received > 0 && world.status(2).bytes > 300_000);
+}

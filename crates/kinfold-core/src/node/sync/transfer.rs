@@ -323,7 +323,14 @@ impl Node {
         }
     }
 
+    /// The last free place is left to the offers that wait. Otherwise a journal that always has more
+    /// to pull, or another peer to try, would keep its place for good.
     pub(super) fn pull_next(&mut self, journal: &Journal) -> Result<()> {
+        let is_last = self.net.transfers + 1 == self.config.limits.transfers_max;
+        self.pull_or_defer(journal, !is_last || self.net.turned_away.is_empty())
+    }
+
+    fn pull_or_defer(&mut self, journal: &Journal, has_turn: bool) -> Result<()> {
         let Some(topic) = self.net.topics.get(&journal.id).filter(|topic| topic.pull.is_none())
         else {
             return Ok(());
@@ -339,6 +346,7 @@ impl Node {
                     self.reopen(journal, link)?;
                 }
             } else if let small = self.offers_little(journal, link)
+                && has_turn
                 && self.may_pull(link, small)
             {
                 return self.start_pull(journal, link, false);
@@ -364,12 +372,12 @@ impl Node {
     pub(in crate::node) fn resume(&mut self) -> Result<()> {
         let Some((id, link)) = self.net.turned_away.pop_front() else { return Ok(()) };
         match self.net.channel(id, link) {
-            Some(channel) if channel.paused && !channel.declined => {
+            Some(channel) if !channel.declined => {
                 (channel.paused, channel.deferred) = (false, false);
             }
             _ => return Ok(()),
         }
-        self.with(id, |node, journal| node.pull_next(journal))
+        self.with(id, |node, journal| node.pull_or_defer(journal, true))
     }
 
     /// Whether `link` has offered facts that this node still lacks.
