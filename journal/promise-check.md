@@ -67,7 +67,8 @@ relays. The owners then recover, and read back every value.
 
 `odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
 5 up to 5 of 9, clocks 30 years out, and 0 to 3 relays. After `check_history.py` it asks what that
-does not: has everything ended that can, and are a returned phone's orphans saved again? There were also 70 scripts made by hand, half malformed.
+does not: has everything ended that can, and are a returned phone's orphans saved again? Only `--returning` tests the
+second reliably, since ordinary scripts seldom make such orphans. There were also 70 scripts made by hand, half malformed.
 
 ## Can it fail?
 
@@ -227,7 +228,7 @@ three failed guardians and knew of two (finding 14).
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
-| 17 | On slow relays a guardian change can pass the check's 120 s. A newcomer copies one window for each round trip: 50 MiB took 107 s. Under `--narrow`, one that was killed 11 times got nothing of one journal for 92 s, and a lost seat took 53 s to show amid cut trunks. Those two were not isolated. | Open. All ended by themselves. The bounds stand, so `--slow` can fail on them. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Three kinds of starvation are fixed: see [below](#finding-17-waits-on-slow-relays). A copy still moves one link window for each round trip, and the bounds stand, so `--slow` can fail on them. |
 | 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
@@ -264,6 +265,47 @@ which nobody wakes twice. `cargo test -p kinfold-core --test node -- --ignored q
 
 In 4 of 400 seeds with vanishing phones, replicas were equal but one never said that it had caught up.
 That was cured by keeping the heads that a lost peer had offered, and the search in the file checks it.
+
+## Finding 17: waits on slow relays
+
+| Seed | Wait | What the record shows |
+| --- | --- | --- |
+| 411 | A guardian heals, 70 to 190 s | It had its three seats by 182 s. The wait covers half of the pool, and at 140 s another of that half began to copy 48 MiB. That never stalled: 10 MiB took 34 s at its slowest. |
+| 414 | A lost seat shows, 18 to 70 s | Neither of the guardian's gateways was a mailbox of that owner. A trunk to one was up, and the guardian not cut off, for about 11 s in three pieces, and it was killed 16 times. The other two owners' journals had the news within 16 s. A phone does not dial a relay itself when trunks fail. |
+| 414 | A guardian heals, 18 to 138 s | One owner's device was wiped, damaged three times and amid a deal, and invited it only at 121 s. That copy then also stood still for over 30 s. |
+| 414 | Two changes, from 485 s | Copies of 51 and 65 MiB stood still for 40 s and for over 90 s. One mailbox sent 29 KiB/s meanwhile, and said `busy` twice a second. |
+
+The frames were not recorded. So the same limits and load were put on nodes in memory, with round trips of 2 to 3.4 s.
+The standstills came back, from three causes. Each has a test in `tests/node/overload.rs` that failed before its fix.
+None acts below a node's `transfers_max` and half of its `window_bytes`.
+
+| Fault | Fix |
+| --- | --- |
+| Pushes never wait for the window, but counted against it. Steady small saves kept it full, and half of the newcomers got at most 2 MiB of 20 in 300 s. | They count for half of it at most. |
+| A relay's waiting offers took each transfer as it came free, so it served nobody while it had more to pull. | If all its transfers are pulls, it serves one more. |
+| A journal that one mailbox refused tried the other at once, and so kept its place. A phone's other journals never got one. | The last free place goes to the offers that wait. |
+
+A relay still keeps no line of the pulls that it refused, so the next turn goes by luck. With large saves and
+kills as well, those nodes still showed gaps of over a minute.
+
+The rest is arithmetic. A journal comes from one peer at a time, at 1 MiB for each round trip. With slow trunks
+and stopped relays together, that took 3 to 4 s in both records. Then 65 MiB need 195 s or more, with no rival and
+no kill, and fit in 120 s only at 1.8 s. Seed 411 had 50 s left for 48 MiB, which needs 1 s. So this
+design cannot meet the bound once the journals have grown that far. Another could: the check does not delay a
+phone's own wires, and two mailboxes could send at once.
+
+Both seeds were run again with their options, once before these fixes and once after, two at a time.
+
+| Build | Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| After 85cf137 | 411 | 33,127 | 2,452 | 92 | 11 | 143 | 300 | Passed |
+| After 85cf137 | 414 | 55,252 | 3,096 | 77 | 8 | 35 | 293 | Failed: no phone was seen told to wait in the storm. No bound was passed. |
+| 825a4ab | 411 | 34,775 | 2,840 | 89 | 10 | 162 | 257 | Passed |
+| 825a4ab | 414 | 52,919 | 3,482 | 79 | 8 | 53 | 298 | Failed: a guardian did not heal in 120 s |
+
+In the last, the owner knew of the lost seat after 2 s, but the check makes one change at a time. Two rotations
+took 78 s, amid cut trunks and with a second seat lost, and seating that other guardian took 41 s. The first was
+invited after 122 s. So these runs do not show that the fixes help: only the tests do.
 
 ## Where the checks were wrong
 
