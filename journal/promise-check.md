@@ -307,6 +307,46 @@ In the last, the owner knew of the lost seat after 2 s, but the check makes one 
 took 78 s, amid cut trunks and with a second seat lost, and seating that other guardian took 41 s. The first was
 invited after 122 s. So these runs do not show that the fixes help: only the tests do.
 
+## Before 0.3.0
+
+Someone who had written neither the code nor the check repeated it on `d69863d`, a release build without
+link-time optimisation. Each run was made once, four at a time, on a VM at a load of 8 to 1,400. The old
+program is 0.2.0, and runs with `--slow` had five relays.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 424 | 5,415 | 662 | 34 | 4 | | | 28, 22 | Passed |
+| 425, `--narrow` | 17,434 | 2,534 | 55 | 4 | | | 30, 27 | Passed |
+| 426, `--rot` | 12,244 | 1,550 | 55 | 9 | | | 29, 26 | Passed |
+| 427, `--relays 5` | 7,725 | 881 | 40 | 6 | | | 25, 22 | Passed |
+| 428, `--upgrade-from` | 16,096 | 2,059 | 90 | 8 | | | 29, 31 | Passed |
+| 429, `--slow` | 32,181 | 2,100 | 89 | 9 | 166 | 269 | 35, 29 | Failed: a guardian did not heal in 120 s |
+| 430, `--slow --old-phones` | 29,613 | 2,310 | 93 | 11 | 79 | 287 | 39, 31 | Passed |
+| 431, `--slow --old-relays` | 29,114 | 3,244 | 127 | 11 | 111 | 273 | 31, 36 | Passed |
+| 432, `--slow --narrow` | 43,538 | 3,378 | 80 | 8 | 73 | 273 | 38, 29 | Passed |
+
+Seeds 424 and 427 met the highest load, and did a third to a half of the usual work. The hostile simulator was
+clean on seeds 51,000 to 52,999 of `honest` and `narrow`, and 50,000 to 50,599 of `narrow`.
+
+**Seed 429 overran a bound of the check's own, and broke no promise.** A guardian lost its seats at 18 s, and
+the owner's `status` showed it at 23 s. That owner's open guardian change lost to two rotations, so it needed
+three rounds of yeses over cut and slow trunks, and ended at 112 s. Another lost guardian was seated first, by 145 s.
+The first was then invited, and active at 160 s. It is finding 17 with default limits and a journal of 3 to 7 MiB, so
+changes that wait for each other are enough, without a large copy.
+
+**The check does test the five promises against the record,** within [what is not covered](#not-covered). Since d401de1:
+
+- One check is less strict. A save that is refused for lack of logs at the turns used to fail the run, and now passes after 16
+  "seats and harms". That count takes in all of the owner's phones, even losing recoveries, and no guardian
+  change or recovery resets it, as they do the real limit. By the turns it had reached 16 for 16 of these 27 owners, 13 of
+  them on a device that was never harmed. So it would often excuse a wrong refusal, if a deal and a new key cured it. None of the nine
+  records has such a refusal, so no result rests on it.
+- `--slow` restarts every relay between the storm and the calm, which would hide a relay that the storm had left stuck.
+  The crowd's memory is not measured. The other modes are as strict as they were.
+
+**Nine commits had a second reading:** 47d4c27, 54321c4, b036db1, 075d8c6, 85cf137, c3ac6d2, c7d8858, 7241c29 and 825a4ab.
+It found nothing that loses acknowledged data, answers wrongly, stalls for good or is unbounded.
+
 ## Where the checks were wrong
 
 - Finding 12 was first tried with 226 starts on one damaged page, and none provoked it. Only one page
