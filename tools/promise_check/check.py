@@ -17,8 +17,8 @@ HARMS = ("wipe", "flip", "tear", "restore_data", "restore_home")
 NOT_SAVED = (2, 3, 4, 6)
 NEVER = "never be acknowledged"
 NO_LOGS = "can start no more logs"
-# Each seat and each harm to its disk starts two logs at most, and the lower limit is 32.
-LOG_STARTS_MIN = 16
+# A seat has 32 logs. It starts two, and two more after each harm to its disk.
+LOGS_SPENT_HARMS = 16
 
 
 @dataclass(eq=False)
@@ -228,8 +228,8 @@ class Checker:
             if call["code"] not in range(7):
                 yield f"{_where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
         for call in (call for call in self.calls["put"] if NO_LOGS in call["error"]):
-            if (starts := self._log_starts(call)) < LOG_STARTS_MIN:
-                yield f"{_where(call)} had no logs left after only {starts} seats and harms"
+            if (harms := self._harms_before(call)) < LOGS_SPENT_HARMS:
+                yield f"{_where(call)} had no logs left after only {harms} harms to its disk"
         for event in self.events["untold"]:
             yield f"{_where(event)} has long been failed, yet {event['owner']} counts on it"
         for event in self.events["late"]:
@@ -302,12 +302,9 @@ class Checker:
             for fault in self.events["fault"]
         )
 
-    def _log_starts(self, call: Entry) -> int:
-        seats = self.calls["init"] + self.calls["replace-key"]
-        seats = [one for one in seats if one["owner"] == call["owner"]]
-        nodes = {one["node"] for one in seats}
-        harms = [f for f in self.events["fault"] if f["node"] in nodes and f["kind"] in HARMS]
-        return sum(one["end"] < call["end"] for one in seats + harms)
+    def _harms_before(self, call: Entry) -> int:
+        faults = (f for f in self.events["fault"] if f["node"] == call["node"])
+        return sum(f["kind"] in HARMS and f["end"] < call["end"] for f in faults)
 
     def _born(self, node: str) -> float:
         return float(next(call["end"] for call in self.calls["init"] if call["node"] == node))
