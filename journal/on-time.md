@@ -83,6 +83,7 @@ five of a row ran together, on a machine whose load average went from 5 to over 
 | Saves due | 14,431 | 3,575 | 4,865 | 3,575 | 3,575 |
 | On time, `bd0e5f1` | 99.91% | 99.97% | 100% | 99.94% | 0.50% |
 | **On time, `ea221de`** | 99.97% | 99.97% | 100% | 100% | 0.50% |
+| On time, `e8155cb` | 99.90% | 99.80% | 99.90% | 99.75% | 0.50% |
 | Identities that change guardians, `ea221de` | 100% of 1,037 | 100% of 16 | 100% of 13 | 100% of 16 | 0 of 16 |
 
 The relay dies at `down_day = 0.125`. On `ea221de`, each of the 6 late saves with relays needed a contact
@@ -90,6 +91,10 @@ of under 0.1 wall seconds. Three of the earlier row's were traced to a save that
 while the machine was busy, and so ended after its window. Most operations had not finished when these
 runs ended, so they say little about operations. A first run at 20 wakes, with 300 identities, had only
 206 saves due.
+
+The row for `e8155cb` shared its disk with storms of up to 43,200 identities, at a load average of up to 480.
+Each of its 36 late saves with relays needed a contact of under one wall second. The main benchmark, whose
+wakes are five times shorter, has 99.0% on an idle machine as before, so the load is the likelier cause.
 
 The simulator's table above came out the same on `ea221de`, except that 99.92% were on time by their
 slowest set's floor at 20 wakes.
