@@ -77,8 +77,11 @@ impl Node {
         if self.is_relay() && journal.root.chain == 0 {
             return self.total_room_bytes() > 0;
         }
+        // A thief can fill three quarters, and one recovery may need the fourth. So on a phone each
+        // leaves another for the next. Whoever makes up an identity can recover it at will.
+        let recoveries = if self.is_relay() { 0 } else { journal.root.room.recoveries };
         self.total_left(self.config.limits.reserved_bytes_max()) > 0
-            && self.is_chain_under(journal, 4)
+            && self.is_chain_under(journal, 4 + recoveries)
     }
 
     pub(super) fn has_room_for_statement(
@@ -113,7 +116,7 @@ impl Node {
         let waiting = if self.is_relay() { 0 } else { journal.root.waiting };
         let waiting_bytes = waiting.saturating_mul(WAITING_ROW_BYTES_MIN);
         journal.size(&self.rows).chain_bytes.saturating_sub(waiting_bytes)
-            < self.config.limits.chain_bytes_max / 4 * quarters
+            < (self.config.limits.chain_bytes_max / 4).saturating_mul(quarters)
     }
 
     fn total_left(&self, most_bytes: u64) -> u64 {

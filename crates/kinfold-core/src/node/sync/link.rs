@@ -266,7 +266,8 @@ impl Node {
     /// gets a small share, so that one slow peer cannot silence the rest.
     pub(super) fn is_crowded(&self, link: LinkId) -> bool {
         let queued_bytes = self.net.links.get(&link).map_or(0, |state| state.queued_bytes);
-        let window_bytes = self.config.limits.window_bytes;
+        // With less, a pull would crowd out the summary behind it at every try.
+        let window_bytes = self.config.limits.window_bytes.max(RESERVE_BYTES_MIN);
         queued_bytes > LINK_QUEUE_BYTES_FULL
             || (self.net.queued_bytes > window_bytes
                 && queued_bytes > window_bytes / self.net.links.len())
