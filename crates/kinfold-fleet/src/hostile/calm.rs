@@ -4,13 +4,14 @@
 //! phone has to recover all that was ever acknowledged or shown.
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{Phase, Role};
+use kinfold_core::{Node, Phase, Role};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome};
 use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones};
 use super::trial::{Harm, Trial};
+use super::truth;
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
@@ -162,16 +163,18 @@ fn probe(trial: &mut Trial<'_>) -> Result<()> {
 /// Repair and sync have to end: hosts with nothing to do send next to nothing.
 fn quiet(trial: &mut Trial<'_>) -> Result<()> {
     trial.run_for(WAKE_US, 0)?;
-    let busy = |trial: &Trial<'_>| -> u64 {
-        let nodes = hosts(trial).into_iter().filter_map(|host| trial.world.node(host));
-        nodes.map(|node| node.counters().busy_sent).sum()
+    // For each host, because one that reopens its disk counts from nothing again.
+    let busy = |trial: &Trial<'_>| -> Vec<u64> {
+        let nodes = hosts(trial).into_iter().map(|host| trial.world.node(host));
+        nodes.map(|node| node.map_or(0, |node| node.counters().busy_sent)).collect()
     };
     let (before, busy_before) = (trial.frames, busy(trial));
     trial.run_for(WAKE_US, 0)?;
     let (frames, most) = (trial.frames - before, IDLE_FRAMES_MAX * hosts(trial).len() as u64);
     // More phones than a node has room for keep taking turns.
+    let take_turns = busy(trial).into_iter().zip(busy_before).any(|(now, before)| now > before);
     ensure!(
-        frames <= most || (trial.plan.cramped && busy(trial) > busy_before),
+        frames <= most || (trial.plan.cramped && take_turns),
         "{frames} frames were sent with nothing left to do"
     );
     Ok(())
@@ -261,9 +264,17 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
             }
             _ if blocked.contains(phone) => true,
             // Every newcomer has to confirm its share, but a lost guardian that stays need not.
-            Call::SetGuardians { guardians } => guardians.iter().any(|name| {
-                unseated.contains(name) || (lost.contains(name) && !roster.guardians.contains(name))
-            }),
+            // One that accepted a further seat before it was lost is a newcomer too.
+            Call::SetGuardians { guardians } => {
+                let admitted = truth::read(trial.world.disk(*phone), Node::admitted);
+                let has_new_seat = |name: &String| {
+                    let mut seats = admitted.iter().flatten();
+                    !roster.guardians.contains(name)
+                        || seats.any(|seat| (seat.name(), seat.role()) == (name, Role::Guardian))
+                };
+                let is_awaited = |name| lost.contains(name) && has_new_seat(name);
+                guardians.iter().any(|name| unseated.contains(name) || is_awaited(name))
+            }
             Call::Recover { approvers } => {
                 approvers.iter().filter(is_sound).count() < roster.threshold
             }
