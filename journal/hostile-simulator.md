@@ -135,6 +135,16 @@ each failing seed on the sound build.
 Seeds 0 to 99,999, and 0 to 4,999 of each of `liars`, `narrow` and `disks`, were clean on `8d131f7` and
 again on `1a6c0ad`. The simulator has no sockets, so it does not run the gateways' gate.
 
+On `d69863d` five of those 115,000 seeds failed. None broke a safety rule, and 0.2.0 passes all five, though the code at fault
+is older. They are now in the test suite.
+
+| Seed | What happened | Cure |
+| --- | --- | --- |
+| 2792 and 3984 of `narrow` | With a window of one byte, a relay's own pull made the link crowded, so the summary behind it was answered `busy` at every try. | The window counts as 8 KiB at least for that (`4272362`). |
+| 3563 of `liars` | A thief filled three quarters of a chain bound of 512 KiB. After one recovery, two guardians had no room for the next one's commit. | On a phone, each recovery adds a quarter (`4272362`). The first recovery still has to fit in one. |
+| 4910 of `narrow` | The checker's fault: a relay reopened its disk, so the sum of `busy` answers fell. | It counts for each host (`395186a`). |
+| 10069 | The checker's fault: a guardian accepted a further seat and was lost, so it was a newcomer. | It reads the proposer's acceptances (`395186a`). |
+
 ## Wrong guesses
 
 - I expected safety bugs in the ballots, and none turned up. The bugs were in sync, and in what a

@@ -117,6 +117,31 @@ The answer then came after all, and passed for a comparison that had left nothin
 mends that, with a test that failed before. One more run of the last column and one on slow links then
 showed none, and the former took 170 s. That is little evidence against other causes.
 
+## The gate with gathering
+
+Three changes followed: [gathering](gathering.md), no handshake for a dialler that has left (`4287089`), and
+rounds that narrow in proportion to the delay (`d0bf079`). Halving had taken four rounds to undo a first
+that was too wide.
+
+The method is the one above, with 1,800 guardians on 9 hosts. A library that is preloaded into the relays spins
+for 600 µs of CPU in each `writev` and `send`, and `taskset` moves all ten to one core as the storm starts. The
+best time is that of the quickest spread of arrivals, which was 90 s of the four tried. Runs of a row shared a
+busy machine, each on its own core. Times are in seconds.
+
+| Code | Best | All in 11 or 13 s | The same on the disk's core | Others |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | | 200 | | |
+| `b036db1` | 116 | 128, 130 | | On the disk's core, 158 in 3 s and 134 in 70 s |
+| `e8155cb` | 124 | 136 | 150, 158 | |
+| `d69863d` | 132 | 146, 148, and 144 for `b036db1` | 206 | |
+
+So ten times the best pace keeps 89 to 92%, where 0.2.0 took half as long again. The slow runs were all on the one core that takes
+the disk's interrupts. That was noticed afterwards, and no best time was taken there, so they stand as 64 to 83%.
+The rest of the loss is probably handshakes: a waiting phone dials again every 50 s.
+
+On three links of 100 Mbit/s nothing changed: 132 s for both versions, side by side. That is 83% of the links' rate,
+which `slow_relays.sh` now shares between both directions.
+
 ## One mailbox at a time
 
 Both mailboxes pulled a large value at once, so on a paced link of 20 Mbit/s a save of 50 MB was

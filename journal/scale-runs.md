@@ -49,15 +49,14 @@ killed. Guardians left after 40 s, and 324 of 728 million deliveries were made. 
 Each relay was asked for just what those of the run on 100 had carried with ease. What differs is fan-out:
 a guardian has 45 links and not 10, each a few small frames that cross a gateway and a trunk of their own.
 With 99 trunks for each relay, few frames share a packet, and a packet costs about 100 µs here.
-[routing.md](routing.md) had measured that for idle wakes, and the sizing guide ignored it. This is inferred
-from the shape of the overloaded run on 100, where packets were counted. It was not profiled on 1,000.
+[routing.md](routing.md) had measured that for idle wakes, and the sizing guide ignored it. It was not
+profiled on 1,000, but a later count of packets on one machine agrees ([gathering.md](gathering.md)).
 
-The gate in [overload.md](overload.md) came after this run. It should stop the fall, but adds no capacity.
+The gate in [overload.md](overload.md) and gathering came after this run, and have not run on many machines.
 Not tried, best first:
 
 1. Fewer, larger relays for the same cores. It needs no code, but a relay's node has one thread.
-2. Let a trunk gather frames for some milliseconds while its gateway is busy.
-3. Fewer turns on a link: a guardian that has been away could send its tips with `Open`, and get the facts in reply.
+2. Fewer turns on a link: a guardian that has been away could send its tips with `Open`, and get the facts in reply.
 
 A third mailbox for a journal whose two are down was considered and left. It would not have the backlog,
 and a passing failure would make every holder upload whole journals to relays that are already in trouble.

@@ -87,6 +87,7 @@ pub struct Limits {
     pub journal_bytes_max: u64,
     /// Commits and statements held for one journal: 256 MiB. Past half of it, a guardian approves
     /// next to nothing without a yes, which keeps the rest for recoveries. Past all of it, `full`.
+    /// On a phone, each recovery adds a quarter.
     pub chain_bytes_max: u64,
     /// The rows of all journals: 16 GiB on a phone, 1 TiB on a relay. Past it, new facts are
     /// answered `full`, and past a quarter more so is everything else.
