@@ -336,16 +336,39 @@ changes that wait for each other are enough, without a large copy.
 
 **The check does test the five promises against the record,** within [what is not covered](#not-covered). Since d401de1:
 
-- One check is less strict. A save that is refused for lack of logs at the turns used to fail the run, and now passes after 16
-  "seats and harms". That count takes in all of the owner's phones, even losing recoveries, and no guardian
-  change or recovery resets it, as they do the real limit. By the turns it had reached 16 for 16 of these 27 owners, 13 of
-  them on a device that was never harmed. So it would often excuse a wrong refusal, if a deal and a new key cured it. None of the nine
-  records has such a refusal, so no result rests on it.
+- One check is less strict. A save that is refused for lack of logs at the turns used to fail the run. Since 36ad5a2 it
+  passes after 16 harms to that one device's disk. A second reader found that stricter than the first excuse, which counted all of the
+  owner's phones and so covered 16 of these 27 owners. It can raise a false alarm when several harmed devices use up a
+  generation's 48 logs. None of the nine records has such a refusal, so no result rests on it.
 - `--slow` restarts every relay between the storm and the calm, which would hide a relay that the storm had left stuck.
   The crowd's memory is not measured. The other modes are as strict as they were.
 
 **Nine commits had a second reading:** 47d4c27, 54321c4, b036db1, 075d8c6, 85cf137, c3ac6d2, c7d8858, 7241c29 and 825a4ab.
 It found nothing that loses acknowledged data, answers wrongly, stalls for good or is unbounded.
+
+## After the last fixes for 0.3.0
+
+Someone who had written neither the code nor the check repeated it on the code of `f2de0d4`. Each run was made once,
+up to four at a time on 12 cores, on a VM at a load of about 40 to 60. The old program is 0.2.0.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 429, `--relays 5 --slow` | 25,225 | 1,875 | 85 | 8 | 113 | 281 | 34, 29 | Passed |
+| 440 | 11,559 | 1,578 | 66 | 6 | | | 30, 27 | Passed |
+| 441, `--narrow` | 16,409 | 2,260 | 45 | 7 | | | 31, 26 | Passed |
+| 442, `--rot` | 10,168 | 1,364 | 45 | 5 | | | 31, 27 | Passed |
+| 443, `--relays 5` | 10,424 | 1,247 | 45 | 4 | | | 29, 23 | Passed |
+| 444, `--upgrade-from` | 17,325 | 2,288 | 78 | 12 | | | 28, 29 | Passed |
+
+No fix was aimed at seed 429's overrun, and a seed does not fix the timing. So this pass does not close finding 17.
+
+Two more commits had a second reading, which found nothing that loses data or is unbounded. These gaps were read, not reproduced:
+
+- 4272362 keeps a pull from crowding out the summary only up to 8 KiB, or about 215 logs. Beyond that, a full relay whose
+  window is smaller than the pull could still answer `busy` at every try.
+- Its room for each recovery is only on phones. Once a relay's chain is full, they must be able to dial each other.
+- 395186a excuses a change that waits for a lost guardian if the device holds any unused acceptance of that guardian, even
+  one that an earlier change left. Its count of `busy` excuses nothing more than was meant.
 
 ## Where the checks were wrong
 
@@ -375,8 +398,8 @@ It found nothing that loses acknowledged data, answers wrongly, stalls for good 
   With that fault made on purpose, the old check stalls and the new one ends in 0.8 s.
 - In seed 403 a device that had been damaged 26 times could start no more logs, as the limits say, and the
   check took the refused save for a late one. The owner now does what the manual asks, and all take their
-  turns again. Such a refusal is a violation unless 16 seats and harms came before it. Seed 421 forced it with
-  15 wipes of one device, and passed.
+  turns again. Such a refusal is a violation unless 16 harms to that device's disk came before it. Seed 421 forced it with
+  15 wipes of one device. It passed then, and would now fail.
 - Seeds 407 and 408 were started from a shell that then exited, and their paused nodes died of SIGHUP. A paused
   `sleep` did the same.
 
