@@ -145,6 +145,9 @@ is older. They are now in the test suite.
 | 4910 of `narrow` | The checker's fault: a relay reopened its disk, so the sum of `busy` answers fell. | It counts for each host (`395186a`). |
 | 10069 | The checker's fault: a guardian accepted a further seat and was lost, so it was a newcomer. | It reads the proposer's acceptances (`395186a`). |
 
+All 115,000 were then clean on `f2de0d4`. A second reader found the first change to the checker as strict as it was meant to be.
+The second is slightly wider: it also excuses a lost guardian whose unused acceptance is left from an earlier change.
+
 ## Wrong guesses
 
 - I expected safety bugs in the ballots, and none turned up. The bugs were in sync, and in what a

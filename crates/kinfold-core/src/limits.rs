@@ -106,7 +106,8 @@ pub struct Limits {
     /// Bytes sent on one link and not yet confirmed: 1 MiB. At it, the link's facts wait.
     pub link_window_bytes: usize,
     /// The same over all links: 4 MiB on a phone, 32 MiB on a relay. At it, links take turns.
-    /// Pushes and answers, which never wait for it, count for half of it at most.
+    /// Pushes and answers, which never wait for it, count for half of it at most. Queued
+    /// messages are bounded by it too, or by 8 KiB if that is more.
     pub window_bytes: usize,
     /// Journals being sent to or fetched from peers at once: 512 on a phone, 16,384 on a relay.
     /// Past it, facts are answered `busy`, while votes and receipts still flow. A relay whose

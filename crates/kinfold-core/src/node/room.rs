@@ -8,7 +8,7 @@
 //! | --- | --- | --- | --- |
 //! | First step | New facts | Approvals that need no yes | New facts and new journals |
 //! | Second step | Bases, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
-//! | The bound | Facts that closings name | The rest | Commits and statements |
+//! | The bound | Facts that closings name | The rest. On a phone, each recovery adds a quarter. | Commits and statements |
 
 use super::Node;
 use crate::Result;

@@ -21,7 +21,8 @@ const CONFIRM_MS: u64 = 2_000;
 /// A node asks for a confirmation at once when this much is unconfirmed.
 const UNCONFIRMED_BYTES_MAX: u64 = 16 << 10;
 /// However small its window, a node has this much more for small transfers. Otherwise its `busy`
-/// answers and the comparisons that follow them could fill the window for good.
+/// answers and the comparisons that follow them could fill the window for good. It is also the
+/// least that its queues hold.
 const RESERVE_BYTES_MIN: usize = 8 << 10;
 /// A peer that lets this much pile up is asking without reading.
 const QUEUE_BYTES_MAX: usize = 16 * LINK_QUEUE_BYTES_FULL;
