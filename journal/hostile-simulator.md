@@ -127,6 +127,9 @@ not always the lowest.
 
 Seven need more seeds than the test suite runs: 200 `honest` ones, and 30 of each other kind.
 
+On 0.3.0, 15 of the 16 are caught. `take-back-a-receipt` is not, by the usual 5,000 seeds or by 20,000, though neither
+the liar nor that code has changed. The cause was not traced. A test in `liars.rs` and the survival model both fail with it.
+
 The script's first run "caught" several bugs with a seed that failed without them too. It now runs
 each failing seed on the sound build.
 
