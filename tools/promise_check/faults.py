@@ -31,7 +31,12 @@ class Faults:
         devices = [device for owner in self.owners for device in owner.devices]
         newest = self.world.phones[-3:]
         node = draw.choice([*self.pool, *devices, *newest, *self.world.relays])
-        kind = draw.choice(["kill", "kill", "pause", "cut", "backup"])
+        self._strike(node, draw.choice(["kill", "kill", "pause", "cut", "backup"]), draw)
+
+    def kill_phone(self, draw: random.Random) -> None:
+        self._strike(draw.choice([*self.pool, *draw.choice(self.owners).devices]), "kill", draw)
+
+    def _strike(self, node: Node, kind: str, draw: random.Random) -> None:
         with node.faulting:
             self._note(kind, node)
             if kind == "backup":
@@ -48,14 +53,6 @@ class Faults:
                 node.kill()
                 time.sleep(draw.uniform(0, 1.5))
                 node.start()
-
-    def kill_phone(self, draw: random.Random) -> None:
-        phone = draw.choice([*self.pool, *draw.choice(self.owners).devices])
-        with phone.faulting:
-            self._note("kill", phone)
-            phone.kill()
-            time.sleep(draw.uniform(0, 1.5))
-            phone.start()
 
     def doze(self, draw: random.Random) -> None:
         """A phone sleeps, but for a few wakes, some too short for their work."""
