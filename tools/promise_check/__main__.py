@@ -15,7 +15,7 @@ from pathlib import Path
 from . import record
 from .check import Checker
 from .doctor import missed_lies
-from .nodes import World
+from .nodes import World, waits
 from .story import Story
 
 
@@ -63,6 +63,8 @@ def main() -> int:
         story.play(arguments.seconds, arguments.rot, arguments.slow)
     finally:
         world.close()
+    for took_s, what in sorted(waits, reverse=True)[:3]:
+        print(f"waited {took_s:.0f} s until {what}")
     code = report(folder / "record.jsonl")
     if code == 0:
         shutil.rmtree(folder)

@@ -31,12 +31,17 @@ class Stalled(Exception):
     """Something that should finish did not."""
 
 
+# How long each wait took, and what it was for. The longest show the margin of a run that passed.
+waits: list[tuple[float, str]] = []
+
+
 def until(what: str, is_done: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
+    start = time.monotonic()
     while not is_done():
-        if time.monotonic() > deadline:
+        if time.monotonic() > start + PATIENCE_S:
             raise Stalled(what)
         time.sleep(0.2)
+    waits.append((time.monotonic() - start, what))
 
 
 class Node:
