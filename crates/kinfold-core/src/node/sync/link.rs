@@ -21,8 +21,7 @@ const CONFIRM_MS: u64 = 2_000;
 /// A node asks for a confirmation at once when this much is unconfirmed.
 const UNCONFIRMED_BYTES_MAX: u64 = 16 << 10;
 /// However small its window, a node has this much more for small transfers. Otherwise its `busy`
-/// answers and the comparisons that follow them could fill the window for good. It is also the
-/// least that its queues hold.
+/// answers and the comparisons that follow them could fill the window for good.
 const RESERVE_BYTES_MIN: usize = 8 << 10;
 /// A peer that lets this much pile up is asking without reading.
 const QUEUE_BYTES_MAX: usize = 16 * LINK_QUEUE_BYTES_FULL;
@@ -49,6 +48,8 @@ pub(super) struct Link {
     /// Encoded messages, each with the journal that waits for its answer.
     queue: VecDeque<(Vec<u8>, Option<JournalId>)>,
     queued_bytes: usize,
+    /// The part of it that is this node's newest pull.
+    pull_bytes: usize,
     /// The journals that wait for answers, each with the end of the frame that asked.
     asked: VecDeque<(u64, JournalId)>,
     sent: u64,
@@ -79,6 +80,25 @@ pub(super) struct Serving {
     pub bulk: bool,
     /// Its next message may pass the line.
     pub small: bool,
+}
+
+/// What all links have sent and their peers have not confirmed.
+#[derive(Clone, Copy, Default)]
+pub(super) struct InFlight {
+    bytes: usize,
+    /// The part that transfers have sent, with whatever went before on their links.
+    served_bytes: usize,
+}
+
+impl InFlight {
+    /// Changes a link's counts, and these sums with them.
+    fn track(&mut self, link: &mut Link, change: impl FnOnce(&mut Link)) {
+        self.bytes -= link.in_flight_bytes();
+        self.served_bytes -= link.served_bytes();
+        change(link);
+        self.bytes += link.in_flight_bytes();
+        self.served_bytes += link.served_bytes();
+    }
 }
 
 impl Link {
@@ -124,11 +144,10 @@ impl Node {
 
     /// Forgets a link that has ended.
     pub fn link_down(&mut self, link: LinkId) {
-        let Some(state) = self.net.links.remove(&link) else { return };
+        let Some(mut state) = self.net.links.remove(&link) else { return };
         self.net.pace.senders -= usize::from(state.pulls > 0);
         self.net.queued_bytes -= state.queued_bytes;
-        self.net.in_flight_bytes -= state.in_flight_bytes();
-        self.net.served_bytes -= state.served_bytes();
+        self.net.in_flight.track(&mut state, |state| state.confirmed = state.sent);
         self.net.transfers -= state.serving.len();
         self.net.channels -= state.journals.len();
         self.timers.cancel(Timer::Stall(link));
@@ -169,11 +188,7 @@ impl Node {
         if header.received_bytes > state.confirmed || frame.len() as u64 > UNCONFIRMED_BYTES_MAX {
             state.heard_ms = self.now.monotonic_ms;
         }
-        self.net.in_flight_bytes -= state.in_flight_bytes();
-        self.net.served_bytes -= state.served_bytes();
-        state.confirmed = header.received_bytes;
-        self.net.served_bytes += state.served_bytes();
-        self.net.in_flight_bytes += state.in_flight_bytes();
+        self.net.in_flight.track(state, |state| state.confirmed = header.received_bytes);
         state.received += frame.len() as u64;
         state.frame_ms = self.now.monotonic_ms;
         let now_ms = self.now.monotonic_ms;
@@ -263,12 +278,20 @@ impl Node {
         }
     }
 
+    /// Notes that the message just queued is a pull.
+    pub(super) fn note_pull(&mut self, link: LinkId) {
+        if let Some(state) = self.net.links.get_mut(&link) {
+            state.pull_bytes = state.queue.back().map_or(0, |(message, _)| message.len());
+        }
+    }
+
     /// Whether messages for `link` should wait. When the node's queues are full, each link still
     /// gets a small share, so that one slow peer cannot silence the rest.
     pub(super) fn is_crowded(&self, link: LinkId) -> bool {
-        let queued_bytes = self.net.links.get(&link).map_or(0, |state| state.queued_bytes);
-        // With less, a pull would crowd out the summary behind it at every try.
-        let window_bytes = self.config.limits.window_bytes.max(RESERVE_BYTES_MIN);
+        // If a pull counted, a large one would crowd out the summary behind it at every try.
+        let queued_bytes =
+            self.net.links.get(&link).map_or(0, |it| it.queued_bytes.saturating_sub(it.pull_bytes));
+        let window_bytes = self.config.limits.window_bytes;
         queued_bytes > LINK_QUEUE_BYTES_FULL
             || (self.net.queued_bytes > window_bytes
                 && queued_bytes > window_bytes / self.net.links.len())
@@ -375,6 +398,7 @@ impl Node {
         }
         if state.queue.is_empty() {
             state.queue.shrink_to(16);
+            state.pull_bytes = 0;
         }
         (frame, true)
     }
@@ -407,18 +431,14 @@ impl Node {
         state.sent += frame.len() as u64;
         if serves {
             state.used_ms = self.now.monotonic_ms;
-            self.net.served_bytes -= state.served_bytes();
-            state.served = state.sent;
-            self.net.served_bytes += state.served_bytes();
+            self.net.in_flight.track(state, |state| state.served = state.sent);
         }
         state.owes_answer = (state.confirm_ms.take().is_some() || state.owes_answer) && !answered;
         if awaits != Awaits::No {
             if state.answered >= state.awaited {
                 state.heard_ms = self.now.monotonic_ms;
             }
-            self.net.in_flight_bytes -= state.in_flight_bytes();
-            state.awaited = state.sent;
-            self.net.in_flight_bytes += state.in_flight_bytes();
+            self.net.in_flight.track(state, |state| state.awaited = state.sent);
             self.arm(Timer::Stall(link), STALL_MS);
         }
         if answered {
@@ -444,8 +464,8 @@ impl Node {
     /// Pushes and answers never wait for the window, so they count for half of it at most.
     /// Otherwise a steady stream of them would keep every transfer in line for good.
     fn window_used_bytes(&self) -> usize {
-        let most_bytes = self.net.served_bytes + self.config.limits.window_bytes / 2;
-        self.net.in_flight_bytes.min(most_bytes)
+        let InFlight { bytes, served_bytes } = self.net.in_flight;
+        bytes.min(served_bytes + self.config.limits.window_bytes / 2)
     }
 
     fn reject(&mut self, link: LinkId) {

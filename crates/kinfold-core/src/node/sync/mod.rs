@@ -62,9 +62,7 @@ pub(super) struct Net {
     pulls: usize,
     parked: usize,
     queued_bytes: usize,
-    in_flight_bytes: usize,
-    /// The part of it that transfers have sent, with whatever went before on their links.
-    served_bytes: usize,
+    in_flight: link::InFlight,
 }
 
 #[derive(Default)]

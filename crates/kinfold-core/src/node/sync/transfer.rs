@@ -417,6 +417,7 @@ impl Node {
             }
             self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
             self.send(link, journal.id, &Message::Pull { have, exact, bulk: !self.net.metered });
+            self.note_pull(link);
         }
         Ok(())
     }
