@@ -109,9 +109,8 @@ pub struct Limits {
     /// Pushes and answers, which never wait for it, count for half of it at most. Queued
     /// messages are bounded by it too, or by 8 KiB if that is more.
     pub window_bytes: usize,
-    /// Journals being sent to or fetched from peers at once: 512 on a phone, 16,384 on a relay.
-    /// Past it, facts are answered `busy`, while votes and receipts still flow. A relay whose
-    /// transfers are all its own pulls serves one more.
+    /// Journals being sent at once, and as many being fetched: 512 on a phone, 16,384 on a relay.
+    /// Past it, facts are answered `busy`, while votes and receipts still flow.
     pub transfers_max: usize,
 }
 

@@ -142,7 +142,7 @@ fn receipts_that_waited_for_their_facts_also_reach_the_peer_that_brought_those()
 }
 
 #[test]
-fn peers_that_were_busy_with_each_other_pull_again_though_a_third_made_them_equal() {
+fn peers_with_one_transfer_each_serve_each_other_and_pull_again_after_a_third_has_come() {
     let mut world = World::new(0);
     world.only(&[]);
     for (device, guardian) in [(OWNER, 2), (SECOND, 3)] {
@@ -157,7 +157,8 @@ fn peers_that_were_busy_with_each_other_pull_again_though_a_third_made_them_equa
         world.restart(device);
     }
     world.run_for(50);
-    assert!(world.counters(OWNER).busy_received > 0 && world.counters(SECOND).busy_received > 0);
+    assert_eq!([OWNER, SECOND].map(|device| world.counters(device).busy_received), [0, 0]);
+    world.assert_equal(&[OWNER, SECOND]);
     world.set_online(2, true);
     world.run_for(300);
     world.assert_equal(&[OWNER, SECOND]);

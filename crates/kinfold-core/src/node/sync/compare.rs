@@ -43,12 +43,7 @@ impl Node {
         let (id, peer) = (journal.id, self.net.links.get(&link).map(|link| link.peer));
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
         let equal = chain == journal.root.chain && holds == journal.holds().short().to_le_bytes();
-        // Equal replicas do not compare again, so nothing would end a pause.
-        let yields = std::mem::take(&mut channel.passed_over)
-            && (channel.declined || !channel.deferred)
-            && !equal;
-        (channel.declined, channel.paused, channel.deferred) =
-            (false, channel.paused && yields, false);
+        (channel.declined, channel.paused, channel.deferred) = (false, false, false);
         if let Some(claim) = claim
             && channel.access == Access::None
             && (claim.journal(), Some(claim.seat.phone())) == (id, peer)

@@ -148,7 +148,7 @@ impl Node {
         self.net.pace.senders -= usize::from(state.pulls > 0);
         self.net.queued_bytes -= state.queued_bytes;
         self.net.in_flight.track(&mut state, |state| state.confirmed = state.sent);
-        self.net.transfers -= state.serving.len();
+        self.net.servings -= state.serving.len();
         self.net.channels -= state.journals.len();
         self.timers.cancel(Timer::Stall(link));
         self.timers.cancel(Timer::Send(link));
@@ -330,7 +330,7 @@ impl Node {
     pub(super) fn leave_line(&mut self, link: LinkId) -> VecDeque<Serving> {
         let Some(state) = self.net.links.get_mut(&link) else { return VecDeque::new() };
         state.in_line = false;
-        self.net.transfers -= state.serving.len();
+        self.net.servings -= state.serving.len();
         std::mem::take(&mut state.serving)
     }
 

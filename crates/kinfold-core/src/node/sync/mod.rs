@@ -57,8 +57,9 @@ pub(super) struct Net {
     /// How long a phone that searches for forgotten seats waits before it asks again.
     search_wait_ms: u64,
     channels: usize,
-    transfers: usize,
-    /// How many of them are this node's pulls.
+    /// The transfers that it sends and those that it receives. With one count for both, two peers
+    /// could each spend theirs on a pull that the other then has no room to serve.
+    servings: usize,
     pulls: usize,
     parked: usize,
     queued_bytes: usize,
@@ -99,8 +100,6 @@ struct Channel {
     paused: bool,
     /// It was `Busy`, so what the peer offered is still to come.
     deferred: bool,
-    /// The peer's last pull found no room, so this node's must not go first again if it was in vain.
-    passed_over: bool,
     /// Statements may have been missed, so compare again once the facts are in.
     incomplete: bool,
     /// The peer cannot serve as a mailbox: it said `Full`, denied a request or sent a bad run.
@@ -313,7 +312,6 @@ impl Node {
             declined: false,
             paused: false,
             deferred: false,
-            passed_over: false,
             incomplete: false,
             full: false,
         });

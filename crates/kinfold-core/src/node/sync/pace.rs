@@ -121,10 +121,7 @@ impl Node {
     pub(super) fn may_serve(&self, link: LinkId, small: bool) -> bool {
         let begun = self.net.links.get(&link).is_some_and(|link| !link.serving.is_empty());
         let full = |(since_ms, _): &(u64, _)| since_ms + LINE_FULL_MS <= self.now.monotonic_ms;
-        // A relay's waiting offers take each place as it comes free, so it would serve nobody.
-        let only_pulls =
-            self.is_relay() && self.net.pulls > 0 && self.net.pulls == self.net.transfers;
-        (self.net.transfers < self.config.limits.transfers_max || only_pulls)
+        self.net.servings < self.config.limits.transfers_max
             && (small || begun || !self.net.line.front().is_some_and(full))
     }
 
@@ -147,7 +144,7 @@ impl Node {
     pub(super) fn may_pull(&mut self, link: LinkId, small: bool) -> bool {
         self.net.pace.review(self.now.monotonic_ms);
         let begun = self.net.links.get(&link).is_some_and(|link| link.pulls > 0);
-        self.net.transfers < self.config.limits.transfers_max
+        self.net.pulls < self.config.limits.transfers_max
             && (small || begun || self.net.pace.has_room_for_sender())
     }
 

@@ -177,7 +177,6 @@ impl Node {
         });
         let small = is_small(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
         if !self.may_serve(link, small) {
-            self.net.channel(journal.id, link).into_iter().for_each(|c| c.passed_over = true);
             self.defer(link, journal.id);
         } else if !small && self.fills_other_mailbox(journal.id, link) {
             self.answer_busy(link, journal.id);
@@ -185,7 +184,7 @@ impl Node {
         } else if let Some(state) = self.net.links.get_mut(&link) {
             let place = state.serving.iter().take_while(|serving| serving.small).count();
             state.serving.insert(place, Serving { id: journal.id, theirs, bulk, small });
-            self.net.transfers += 1;
+            self.net.servings += 1;
             self.wake_link(link);
         }
         Ok(())
@@ -207,7 +206,7 @@ impl Node {
     }
 
     pub(super) fn end_transfer(&mut self) {
-        self.net.transfers -= 1;
+        self.net.servings -= 1;
         self.net.pace.count_finished(self.now.monotonic_ms);
     }
 
@@ -217,7 +216,7 @@ impl Node {
         let stopped = state.serving.iter().position(|serving| serving.id == id);
         if let Some(index) = stopped {
             state.serving.remove(index);
-            self.net.transfers -= 1;
+            self.net.servings -= 1;
         }
         stopped.is_some()
     }
@@ -326,7 +325,7 @@ impl Node {
     /// The last free place is left to the offers that wait. Otherwise a journal that always has more
     /// to pull, or another peer to try, would keep its place for good.
     pub(super) fn pull_next(&mut self, journal: &Journal) -> Result<()> {
-        let is_last = self.net.transfers + 1 == self.config.limits.transfers_max;
+        let is_last = self.net.pulls + 1 == self.config.limits.transfers_max;
         self.pull_or_defer(journal, !is_last || self.net.turned_away.is_empty())
     }
 
@@ -364,7 +363,7 @@ impl Node {
 
     pub(in crate::node) fn can_resume(&self) -> bool {
         !self.net.turned_away.is_empty()
-            && self.net.transfers < self.config.limits.transfers_max
+            && self.net.pulls < self.config.limits.transfers_max
             && self.net.pace.has_room_for_sender()
     }
 
@@ -409,7 +408,6 @@ impl Node {
         if let Some(topic) = self.net.topics.get_mut(&journal.id) {
             topic.pull =
                 Some(Pull { link, exact, progress: false, full: false, receipt_ms: [None; 2] });
-            self.net.transfers += 1;
             self.net.pulls += 1;
             if let Some(state) = self.net.links.get_mut(&link) {
                 self.net.pace.senders += usize::from(state.pulls == 0);
@@ -424,7 +422,6 @@ impl Node {
 
     fn end_pull(&mut self, id: JournalId) {
         if let Some(pull) = self.net.topics.get_mut(&id).and_then(|topic| topic.pull.take()) {
-            self.net.transfers -= 1;
             self.net.pulls -= 1;
             if let Some(state) = self.net.links.get_mut(&pull.link) {
                 state.pulls -= 1;
