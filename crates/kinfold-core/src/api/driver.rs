@@ -82,6 +82,12 @@ pub enum Output {
     Dial(Contact),
     /// Send one frame.
     Send(LinkId, Vec<u8>),
+    /// The frame just sent is urgent: hold it back for no other, and if the link's gateway is
+    /// behind, replace the link by one that goes straight to its peer.
+    Urge(LinkId),
+    /// No mailbox of some journal can be reached. If this one was dialled through a gateway, also
+    /// dial it straight, and call `link_up` if that works.
+    Bypass(PeerKey),
     /// Close the link after its frames. The node has forgotten it.
     Close(LinkId),
     /// On a relay: this phone is not connected, and an agreement or recovery waits for it.

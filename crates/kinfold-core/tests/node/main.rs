@@ -17,4 +17,5 @@ mod room;
 mod saves;
 mod seats;
 mod turns;
+mod urgency;
 mod world;

@@ -26,6 +26,10 @@ pub struct Peer {
     pub failures: Vec<DiskError>,
     /// Whether it stays closed after a disk error, until it is restarted.
     pub backs_off: bool,
+    /// How many of its frames were urgent.
+    pub urged: usize,
+    /// The relays that it asked to reach without a gateway.
+    pub bypassed: Vec<PeerKey>,
 }
 
 /// A link, a receiver, and a frame or else the link's end.
@@ -88,6 +92,8 @@ impl World {
                 events: Vec::new(),
                 failures: Vec::new(),
                 backs_off: false,
+                urged: 0,
+                bypassed: Vec::new(),
             }
         });
         let mut world = Self {
@@ -428,6 +434,8 @@ impl World {
             Output::Event(event) => self.peers[from].events.push(event),
             Output::Send(LinkId(link), frame) => self.carry(from, link, Some(frame)),
             Output::Close(LinkId(link)) => self.carry(from, link, None),
+            Output::Urge(_) => self.peers[from].urged += 1,
+            Output::Bypass(relay) => self.peers[from].bypassed.push(relay),
             Output::UrgentMail(_) => {}
             Output::Dial(contact) => {
                 let found = self

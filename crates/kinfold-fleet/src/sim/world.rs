@@ -424,7 +424,7 @@ impl<W: Weather> World<W> {
                 Output::Dial(contact) => self.network.dial(id, &contact, &mut self.weather),
                 Output::Send(link, frame) => self.network.send(id, link, frame, &mut self.weather),
                 Output::Close(link) => self.network.close(id, link),
-                Output::UrgentMail(_) => {}
+                Output::UrgentMail(_) | Output::Urge(_) | Output::Bypass(_) => {}
             }
         }
         true

@@ -54,7 +54,11 @@ impl Live {
                     more |= !network.send(&mut self.node, link, &frame);
                 }
                 (Output::Close(link), Some(network)) => network.close(link),
-                (Output::Dial(_) | Output::Send(..) | Output::Close(_), None) => {}
+                (Output::Urge(link), Some(network)) => more |= network.urge(&mut self.node, link),
+                (Output::Bypass(relay), Some(network)) => {
+                    more |= network.bypass(&mut self.node, relay)
+                }
+                (_, None) => {}
             }
         }
         more

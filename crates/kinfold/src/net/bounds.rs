@@ -54,6 +54,10 @@ pub const BACKLOG: u32 = 4096;
 
 /// Relays that a phone tries as one gateway before it reports the links as failed.
 pub const GATEWAY_TRIES_MAX: usize = 4;
+/// Connections by which a phone goes round its gateways: the mailboxes of two journals.
+pub const BYPASSES_MAX: usize = 4;
+/// A link counts as urgent for this long after its last urgent frame.
+pub const URGENT: Duration = Duration::from_secs(30);
 
 /// One TLS record. A connection may always hold this much in each direction, so votes and
 /// receipts flow when the shared budgets are spent.

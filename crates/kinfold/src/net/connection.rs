@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kinfold_core::LinkId;
+use kinfold_core::{LinkId, PeerKey};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -51,23 +51,38 @@ pub struct Connection {
 
 #[derive(Default)]
 struct State {
-    routes: BTreeMap<u64, Route>,
+    links: BTreeMap<u64, Link>,
     /// The number of the last link opened.
     opened: u64,
     /// Links sent onward that have had no frame back yet.
     unanswered: BTreeSet<u64>,
-    /// For each link, the bytes of large frames that have come since an answer was hurried.
-    bulk_bytes: BTreeMap<u64, usize>,
     /// Encoded records. A small one shares a chunk with the next, and so a write.
     chunks: VecDeque<Vec<u8>>,
     /// The bytes of those chunks and of the one being written.
     queued_bytes: usize,
-    /// On a phone: what the relay has asked for.
-    gather: Duration,
+    /// On a phone: what its relay has said of the load.
+    pace: Pace,
     /// What is queued waits for nothing more.
     leaving: bool,
     /// It takes no more links or records.
     closed: bool,
+}
+
+struct Link {
+    route: Route,
+    /// The bytes of large frames that have come since an answer was hurried.
+    bulk_bytes: usize,
+}
+
+/// What a relay has told a phone of the load.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Pace {
+    #[default]
+    Prompt,
+    /// The connection waits at the gate.
+    Held,
+    /// This relay asks it to gather for this long.
+    Gathers(PeerKey, Duration),
 }
 
 /// What the writer does next.
@@ -88,19 +103,32 @@ impl End {
     pub fn send(&self, frame: &[u8]) -> bool {
         let Connection { host, state, .. } = &*self.connection;
         let mut state = state.lock();
-        if state.exceeds(host, host.bounds.outbound_bytes_max, frame.len())
-            || !state.routes.contains_key(&self.number)
-        {
+        let has_room = !state.exceeds(host, host.bounds.outbound_bytes_max, frame.len());
+        let Some(link) = state.links.get_mut(&self.number).filter(|_| has_room) else {
             return false;
-        }
-        state.unanswered.remove(&self.number);
+        };
         // It reopens the sender's window, and one packet is little beside so many bytes.
-        if state.bulk_bytes.get(&self.number) >= Some(&QUEUE_BYTES_FULL) {
-            state.bulk_bytes.remove(&self.number);
+        if link.bulk_bytes >= QUEUE_BYTES_FULL {
+            link.bulk_bytes = 0;
             state.leaving = true;
         }
+        state.unanswered.remove(&self.number);
         state.push(host, Kind::Frame, self.number, frame);
         true
+    }
+
+    /// Lets what is queued leave without gathering, once the writer is woken.
+    pub fn hurry(&self) {
+        self.connection.state.lock().leaving = true;
+    }
+
+    /// Whether a gateway that is behind stands between this end and `peer`.
+    pub fn is_delayed(&self, peer: PeerKey) -> bool {
+        match self.connection.pace() {
+            Pace::Prompt => false,
+            Pace::Held => true,
+            Pace::Gathers(gateway, _) => gateway != peer,
+        }
     }
 
     /// Ends the link after its frames, and tells the peer with `kind`.
@@ -130,7 +158,7 @@ impl Connection {
         }
         state.opened += 1;
         let number = state.opened;
-        state.routes.insert(number, route);
+        state.links.insert(number, Link { route, bulk_bytes: 0 });
         state.push(&self.host, kind, number, body);
         Some(End { connection: self.clone(), number })
     }
@@ -142,35 +170,38 @@ impl Connection {
             return None;
         }
         state.opened = number;
-        state.routes.insert(number, Route::Node(link));
+        state.links.insert(number, Link { route: Route::Node(link), bulk_bytes: 0 });
         Some(End { connection: self.clone(), number })
     }
 
     /// Sends an accepted link's frames out by `onward` instead, unless the link has ended.
     pub fn divert(&self, number: u64, onward: End) {
         let mut state = self.state.lock();
-        if let Some(route) = state.routes.get_mut(&number) {
-            *route = Route::Onward(onward);
+        if let Some(link) = state.links.get_mut(&number) {
+            link.route = Route::Onward(onward);
             state.unanswered.insert(number);
         }
     }
 
     pub fn has_link(&self, number: u64) -> bool {
-        self.state.lock().routes.contains_key(&number)
+        self.state.lock().links.contains_key(&number)
     }
 
     /// Notes a frame of this size that came by link `number`, and says where it goes.
     pub fn arrive(&self, number: u64, bytes: usize) -> Option<Route> {
         let mut state = self.state.lock();
-        let route = state.routes.get(&number)?.clone();
-        if bytes > SMALL_BYTES {
-            *state.bulk_bytes.entry(number).or_default() += bytes;
+        if state.pace == Pace::Held {
+            state.pace = Pace::Prompt;
         }
-        Some(route)
+        let link = state.links.get_mut(&number)?;
+        if bytes > SMALL_BYTES {
+            link.bulk_bytes += bytes;
+        }
+        Some(link.route.clone())
     }
 
     pub fn links(&self) -> usize {
-        self.state.lock().routes.len()
+        self.state.lock().links.len()
     }
 
     /// Takes no more links, and returns those of the node without telling it.
@@ -178,7 +209,7 @@ impl Connection {
         let mut state = self.state.lock();
         let links = state.node_links();
         state.closed = true;
-        state.routes.clear();
+        state.links.clear();
         links
     }
 
@@ -240,7 +271,7 @@ impl Connection {
         } else if let Some(chunk) = state.chunks.pop_front() {
             state.leaving = !state.chunks.is_empty();
             Step::Write(chunk)
-        } else if self.side == Side::Dialled && state.opened > 0 && state.routes.is_empty() {
+        } else if self.side == Side::Dialled && state.opened > 0 && state.links.is_empty() {
             state.closed = true;
             Step::Finish
         } else {
@@ -250,11 +281,11 @@ impl Connection {
 
     /// The least time between two writes, while there is little to send.
     pub fn gather(&self) -> Duration {
-        self.host.echoes.gather().max(self.state.lock().gather)
+        if let Pace::Gathers(_, asked) = self.pace() { asked } else { self.host.echoes.gather() }
     }
 
-    pub fn set_gather(&self, gather: Duration) {
-        self.state.lock().gather = gather;
+    pub fn set_pace(&self, pace: Pace) {
+        self.state.lock().pace = pace;
     }
 
     pub fn stop_lingering(&self) {
@@ -276,11 +307,14 @@ impl Connection {
         Guard(self.clone())
     }
 
+    fn pace(&self) -> Pace {
+        self.state.lock().pace
+    }
+
     fn forget(&self, number: u64) -> Option<Route> {
         let mut state = self.state.lock();
         state.unanswered.remove(&number);
-        state.bulk_bytes.remove(&number);
-        state.routes.remove(&number)
+        state.links.remove(&number).map(|link| link.route)
     }
 
     fn pass_on(&self, route: Route, kind: Kind) {
@@ -304,16 +338,16 @@ impl Drop for Guard {
         let state = std::mem::replace(&mut *connection.state.lock(), closed);
         connection.host.outbound_bytes.fetch_sub(state.queued_bytes, Relaxed);
         connection.room.notify_waiters();
-        for route in state.routes.into_values() {
-            connection.pass_on(route, Kind::Close);
+        for link in state.links.into_values() {
+            connection.pass_on(link.route, Kind::Close);
         }
     }
 }
 
 impl State {
     fn node_links(&self) -> Vec<LinkId> {
-        let link = |route: &Route| if let Route::Node(link) = route { Some(*link) } else { None };
-        self.routes.values().filter_map(link).collect()
+        let link = |it: &Link| if let Route::Node(link) = it.route { Some(link) } else { None };
+        self.links.values().filter_map(link).collect()
     }
 
     /// Whether `more` bytes would take this connection past its share of `bytes_max`.

@@ -69,18 +69,25 @@ impl Dialer {
     /// A link through a gateway is returned at once, and goes down later if it cannot be had.
     /// Any other dial ends in [`Arrival::Dialled`] or [`Arrival::DialFailed`].
     pub fn dial(&mut self, peer: Contact) -> Option<(LinkId, End)> {
-        let relays = self.host.directory.relays();
-        let routed = self.routing == Routing::Gateways
-            && relays.len() > GATEWAYS
-            && relays.contains(&peer)
-            && !self.unroutable.contains(&peer.key);
-        if routed {
-            return Some(self.open_routed(&peer, &relays));
+        if self.is_routed(&peer) {
+            return Some(self.open_routed(&peer, &self.host.directory.relays()));
         }
+        self.dial_straight(peer);
+        None
+    }
+
+    pub fn is_routed(&self, peer: &Contact) -> bool {
+        let relays = self.host.directory.relays();
+        self.routing == Routing::Gateways
+            && relays.len() > GATEWAYS
+            && relays.contains(peer)
+            && !self.unroutable.contains(&peer.key)
+    }
+
+    pub fn dial_straight(&mut self, peer: Contact) {
         if self.dialling.insert(peer.key) {
             self.host.spawn(run_direct(new_connection(&self.host), peer));
         }
-        None
     }
 
     pub fn is_dialling(&self) -> bool {

@@ -42,6 +42,12 @@ impl Echoes {
         self.state.lock().gather
     }
 
+    /// Whether no further echo is needed to tell that the relays are prompt.
+    pub fn are_calm(&self) -> bool {
+        let state = self.state.lock();
+        state.gather.is_zero() && state.queued <= QUEUED_CALM
+    }
+
     /// An echo has been through the queue of `relay`.
     pub fn hear(&self, echo: u64, relay: PeerKey) {
         let mut state = self.state.lock();

@@ -76,6 +76,7 @@ impl Gate {
                     if std::mem::replace(&mut told, true) {
                         return Err(io::ErrorKind::TimedOut.into());
                     }
+                    tracing::debug!(?phone, "told to wait");
                     connection.push(Kind::Ping, HELD, &[]);
                     until += Duration::from_millis(HELD_MS_MAX);
                 }
@@ -88,7 +89,7 @@ impl Gate {
     pub async fn run(host: Arc<Host>) {
         let (gate, Some(trunks)) = (&host.gate, &host.trunks) else { return };
         loop {
-            while host.echoes.gather().is_zero() && gate.state.lock().entered == 0 {
+            while host.echoes.are_calm() && gate.state.lock().entered == 0 {
                 gate.entered.notified().await;
             }
             sleep(ROUND).await;

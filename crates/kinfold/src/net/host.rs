@@ -55,6 +55,8 @@ pub enum Arrival {
     GatewayLost(Vec<LinkId>),
     /// These links wait for their turn at their gateway.
     Held(Vec<LinkId>),
+    /// A gateway has said that the relays are behind.
+    Behind,
     /// To be called when the node has got this far.
     Echo(Box<dyn FnOnce() + Send>),
     /// A relay list, not yet checked.

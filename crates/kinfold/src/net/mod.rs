@@ -6,10 +6,12 @@
 //! ```
 //!
 //! A node sees only links. A phone's links to any number of relays share two connections, and a
-//! gateway joins each of them to a link on its trunk to that relay.
+//! gateway joins each of them to a link on its trunk to that relay. A few links may
+//! [bypass] the gateways when those fail them.
 
 mod body;
 mod bounds;
+mod bypass;
 mod connection;
 mod dialer;
 mod directory;

@@ -9,6 +9,7 @@ use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
 use super::Listener;
+use super::bypass::Bypasses;
 use super::connection::{Connection, End};
 use super::dialer::{Dialer, Routing};
 use super::gate::Gate;
@@ -23,6 +24,7 @@ pub struct Network {
     listener: Option<Listener>,
     dialer: Dialer,
     links: HashMap<LinkId, (PeerKey, End)>,
+    bypasses: Bypasses,
     /// Connections with new records, whose writers wait for the rest of the batch.
     unsent: Vec<Arc<Connection>>,
 }
@@ -62,6 +64,7 @@ impl Network {
             host,
             listener: settings.listener.clone(),
             links: HashMap::new(),
+            bypasses: Bypasses::default(),
             unsent: Vec::new(),
         }
     }
@@ -76,9 +79,16 @@ impl Network {
             Arrival::Dialled(link, peer, end) => {
                 self.dialer.dial_ended(peer);
                 self.link_up(node, link, peer, end);
+                if self.bypasses.dialled(peer, link) {
+                    let others = self.links.iter().filter(|(id, it)| it.0 == peer && **id != link);
+                    for other in others.map(|(id, _)| *id).collect::<Vec<_>>() {
+                        self.replace(node, other);
+                    }
+                }
             }
             Arrival::DialFailed(peer) => {
                 self.dialer.dial_ended(peer);
+                self.bypasses.dial_failed(peer);
                 node.dial_failed(peer);
             }
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
@@ -104,7 +114,11 @@ impl Network {
                     }
                 }
             }
-            Arrival::Held(links) => links.into_iter().for_each(|link| node.link_held(link)),
+            Arrival::Held(links) => {
+                links.into_iter().for_each(|link| node.link_held(link));
+                self.bypass_delays(node);
+            }
+            Arrival::Behind => _ = self.bypass_delays(node),
             Arrival::Echo(answer) => answer(),
             Arrival::Frame(..) | Arrival::List(_) => {}
         }
@@ -131,8 +145,39 @@ impl Network {
         true
     }
 
+    /// Lets a link's frames leave at once, and by a better way if there is one. Returns whether that
+    /// gave the node more to say.
+    pub fn urge(&mut self, node: &mut Node, link: LinkId) -> bool {
+        let Some((_, end)) = self.links.get(&link) else { return false };
+        end.hurry();
+        if self.host.trunks.is_some() {
+            return false;
+        }
+        self.bypasses.urge(link);
+        self.bypass_delays(node)
+    }
+
+    /// Dials `relay` itself, if its links go by a gateway and a bypass is to be had. Returns whether
+    /// that gave the node more to say.
+    pub fn bypass(&mut self, node: &mut Node, relay: PeerKey) -> bool {
+        let routed = self.host.directory.get(relay).filter(|it| self.dialer.is_routed(it));
+        let Some(relay) = routed else { return false };
+        let spare = self.bypasses.spare();
+        if let Some(spare) = spare
+            && let Some(former) = self.replace(node, spare)
+            && let Some(former) = self.host.directory.get(former)
+        {
+            self.dial(node, former);
+        }
+        if self.bypasses.begin(relay.key) {
+            tracing::debug!(relay = ?relay.key, "going round the gateways");
+            self.dialer.dial_straight(relay);
+        }
+        spare.is_some()
+    }
+
     pub fn close(&mut self, link: LinkId) {
-        if let Some((peer, end)) = self.links.remove(&link) {
+        if let Some((peer, end)) = self.forget(link) {
             end.close(Kind::Close);
             // The node closes a link that has stalled, perhaps because its gateway withholds.
             self.dialer.link_failed(peer);
@@ -178,9 +223,26 @@ impl Network {
     }
 
     fn link_down(&mut self, node: &mut Node, link: LinkId) -> Option<PeerKey> {
-        let (peer, _) = self.links.remove(&link)?;
+        let (peer, _) = self.forget(link)?;
         node.link_down(link);
         Some(peer)
+    }
+
+    /// Ends a link that another takes the place of.
+    fn replace(&mut self, node: &mut Node, link: LinkId) -> Option<PeerKey> {
+        self.links.get(&link)?.1.close(Kind::Close);
+        self.link_down(node, link)
+    }
+
+    fn forget(&mut self, link: LinkId) -> Option<(PeerKey, End)> {
+        self.bypasses.forget(link);
+        self.links.remove(&link)
+    }
+
+    fn bypass_delays(&mut self, node: &mut Node) -> bool {
+        let delayed = |link| self.links.get(&link).filter(|(peer, end)| end.is_delayed(*peer));
+        let relays = self.bypasses.take_urgent(|link| delayed(link).map(|(peer, _)| *peer));
+        relays.into_iter().fold(false, |more, relay| self.bypass(node, relay) | more)
     }
 }
 

@@ -17,7 +17,7 @@ use super::body::{Bodies, Body};
 use super::bounds::{
     FRAME_BYTES_PER_S_MIN, GATHER_MAX, GATHER_STEP, LINGER, SILENCE, SMALL_BYTES, UNREAD, UNUSED,
 };
-use super::connection::{Connection, End, Route, Side, Step};
+use super::connection::{Connection, End, Pace, Route, Side, Step};
 use super::host::{Arrival, unique};
 use super::liveness::{Duty, Liveness};
 use super::record::{
@@ -211,11 +211,18 @@ impl Reader<'_> {
             // A probe comes when all is quiet, so no other record would carry its answer.
             (Side::Accepted, PROBING) => connection.push(Kind::Ping, 0, &[]),
             (Side::Dialled, HELD) if !std::mem::replace(&mut self.past_gate, true) => {
+                connection.set_pace(Pace::Held);
                 host.tell(Arrival::Held(connection.node_links()));
             }
+            (Side::Dialled, GATHER_FIRST) => connection.set_pace(Pace::Prompt),
             (Side::Dialled, GATHER_FIRST..) => {
                 let steps = u32::try_from(number - GATHER_FIRST).unwrap_or(u32::MAX);
-                connection.set_gather((GATHER_STEP * steps).min(GATHER_MAX));
+                let was_prompt = connection.gather().is_zero();
+                connection
+                    .set_pace(Pace::Gathers(self.peer, (GATHER_STEP * steps).min(GATHER_MAX)));
+                if was_prompt {
+                    host.admit(0).await(Arrival::Behind);
+                }
             }
             (Side::Trunk, ECHO_FIRST..) => host.echoes.hear(number, self.peer),
             (Side::Accepted, ECHO_FIRST..)

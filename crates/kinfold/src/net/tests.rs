@@ -227,8 +227,9 @@ async fn a_full_gate_holds_a_phone_that_needs_a_trunk_until_echoes_return_and_pa
     for phone in early {
         phone.meet(&mut relays[2]).await;
     }
-    let (link, _end) = late.dial(contacts[2].clone()).await;
+    let (link, end) = late.dial(contacts[2].clone()).await;
     assert!(matches!(late.next().await, Arrival::Held(links) if links == [link]));
+    assert!(end.is_delayed(contacts[2].key));
     owner.meet(&mut relays[0]).await;
     assert!(relays[2].deliveries.is_empty());
     assert_eq!(relays[0].host.gate.waiting(), 1);
@@ -254,12 +255,12 @@ async fn a_gateway_that_is_behind_has_its_phones_gather_and_still_carries_every_
     let gateway = relays.iter().find(|it| it.host.trunks.as_ref().unwrap().count() > 0);
     gateway.unwrap().fall_behind().await;
     assert!(send(&near, b"anything"));
-    while near.connection.gather().is_zero() {
-        let frames = [1, 0, QUEUE_BYTES_FULL, 2].map(|bytes| vec![bytes as u8; bytes]);
-        assert!(frames.iter().all(|frame| send(&far, frame)));
-        for frame in &frames {
-            ann.expect_frame(link, frame).await;
-        }
+    assert!(matches!(ann.next().await, Arrival::Behind) && !near.connection.gather().is_zero());
+    assert!(near.is_delayed(relays[last].key()) && !near.is_delayed(gateway.unwrap().key()));
+    let frames = [1, 0, QUEUE_BYTES_FULL, 2].map(|bytes| vec![bytes as u8; bytes]);
+    assert!(frames.iter().all(|frame| send(&far, frame)));
+    for frame in &frames {
+        ann.expect_frame(link, frame).await;
     }
     near.close(Kind::Close);
     while !matches!(relays[last].next().await, Arrival::Down(_)) {}
@@ -287,7 +288,7 @@ async fn a_phone_at_the_gate_hears_nothing_that_it_would_answer() {
 }
 
 #[tokio::test]
-async fn gathering_holds_small_records_back_but_neither_an_echo_nor_a_full_queue() {
+async fn gathering_holds_small_records_back_but_no_echo_full_queue_or_urgent_frame() {
     let relay = Peer::new(9, Role::Relay, Bounds::RELAY);
     let trunk = Connection::new(&relay.host, Side::Trunk);
     let writes = |gathers| {
@@ -301,6 +302,11 @@ async fn gathering_holds_small_records_back_but_neither_an_echo_nor_a_full_queue
     trunk.push(Kind::Frame, 1, &vec![0; QUEUE_BYTES_FULL]);
     trunk.push(Kind::Close, 1, &[]);
     assert_eq!(writes(true), 2);
+    let end = trunk.accept(1, LinkId(1)).unwrap();
+    assert!(end.send(b"a vote"));
+    assert_eq!(writes(true), 0);
+    end.hurry();
+    assert_eq!(writes(true), 1);
 }
 
 #[tokio::test]

@@ -6,3 +6,4 @@ mod cluster;
 mod phone;
 mod relays;
 mod saves;
+mod trunks;

@@ -56,6 +56,7 @@ impl Node {
         self.due.insert(id);
         let mut risen = Vec::new();
         if agreement || urgent {
+            self.note_step(id, source);
             risen = self.review_access(journal)?;
             self.plan(journal)?;
         }
@@ -73,7 +74,7 @@ impl Node {
                 self.is_relay() && seat.is_some_and(|(role, _)| unhurried.contains(&Some(role)));
             if pushes && !push.overflows && !self.is_crowded(link) {
                 for (_, message) in push.messages.iter().filter(|(needed, _)| access >= *needed) {
-                    self.enqueue(link, message.clone(), None);
+                    self.enqueue(link, id, message.clone(), false);
                 }
                 if waits {
                     self.timers

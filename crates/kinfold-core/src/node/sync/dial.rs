@@ -22,6 +22,8 @@ pub(super) struct Peer {
     dialling: bool,
     /// Dials that failed since a link last worked.
     failures: u32,
+    /// It has been asked for without a gateway, since the last dial.
+    bypassed: bool,
 }
 
 impl Peer {
@@ -108,11 +110,16 @@ impl Node {
                 None => peer.failures > 0,
             })
         };
+        let is_stranded = wanted.iter().all(failed);
         let direct = match self.config.direct {
-            Direct::Fallback => wanted.iter().all(failed),
+            Direct::Fallback => is_stranded,
             Direct::Always => true,
             Direct::Never => false,
         };
+        self.review_urgency(journal)?;
+        if is_stranded {
+            wanted.iter().for_each(|mailbox| self.bypass_gateways(*mailbox));
+        }
         if direct {
             for Contact { key, address } in self.phones(journal)? {
                 if !wanted.contains(&key)
@@ -205,7 +212,18 @@ impl Node {
             && peer.links.is_empty()
             && !std::mem::replace(&mut peer.dialling, true)
         {
+            peer.bypassed = false;
             self.outputs.push(Output::Dial(Contact { key, address: peer.address.clone() }));
+        }
+    }
+
+    /// The fault may lie between the relays, where this phone need not go.
+    fn bypass_gateways(&mut self, mailbox: PeerKey) {
+        if let Some(peer) = self.net.peers.get_mut(&mailbox)
+            && peer.links.is_empty()
+            && !std::mem::replace(&mut peer.bypassed, true)
+        {
+            self.outputs.push(Output::Bypass(mailbox));
         }
     }
 

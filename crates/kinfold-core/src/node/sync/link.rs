@@ -68,6 +68,8 @@ pub(super) struct Link {
     nudges: bool,
     /// When the peer last confirmed or sent much, or else began to owe an answer.
     pub heard_ms: u64,
+    /// Its next frame is [urgent](super::urgency).
+    pub urgent: bool,
     ready: bool,
     in_line: bool,
 }
@@ -80,6 +82,7 @@ pub(super) struct Serving {
     pub bulk: bool,
     /// Its next message may pass the line.
     pub small: bool,
+    pub large: bool,
 }
 
 /// What all links have sent and their peers have not confirmed.
@@ -270,11 +273,13 @@ impl Node {
     }
 
     /// The message leaves once the link is woken.
-    pub(super) fn enqueue(&mut self, link: LinkId, message: Vec<u8>, asks: Option<JournalId>) {
+    pub(super) fn enqueue(&mut self, link: LinkId, id: JournalId, message: Vec<u8>, asks: bool) {
+        let is_live = self.is_live(id);
         if let Some(state) = self.net.links.get_mut(&link) {
+            state.urgent |= is_live;
             state.queued_bytes += message.len();
             self.net.queued_bytes += message.len();
-            state.queue.push_back((message, asks));
+            state.queue.push_back((message, asks.then_some(id)));
         }
     }
 
@@ -365,6 +370,7 @@ impl Node {
                 }
                 break;
             };
+            state.urgent |= serving.large;
             let (message, done) = self.serve(&mut serving)?;
             frame.extend(message);
             (serves, serving.small) = (true, false);
@@ -433,6 +439,7 @@ impl Node {
             state.used_ms = self.now.monotonic_ms;
             self.net.in_flight.track(state, |state| state.served = state.sent);
         }
+        let urgent = std::mem::take(&mut state.urgent);
         state.owes_answer = (state.confirm_ms.take().is_some() || state.owes_answer) && !answered;
         if awaits != Awaits::No {
             if state.answered >= state.awaited {
@@ -447,6 +454,7 @@ impl Node {
         self.counters.frames_sent += 1;
         self.counters.bytes_sent += frame.len() as u64;
         self.outputs.push(Output::Send(link, frame));
+        self.outputs.extend(urgent.then_some(Output::Urge(link)));
     }
 
     /// Says `busy` and ends the link.

@@ -14,6 +14,7 @@ mod pace;
 mod refill;
 mod search;
 mod transfer;
+mod urgency;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -80,6 +81,8 @@ struct Topic {
     fetched: bool,
     /// On a phone: heads that it lacks, from peers that have since stalled or gone.
     missed: Vec<Head>,
+    /// Until when its messages are [urgent](urgency).
+    live_until_ms: u64,
     /// On a phone: the journal's mailboxes, and all the peers that it wants links to.
     mailboxes: Vec<PeerKey>,
     wanted: Vec<PeerKey>,
@@ -324,7 +327,7 @@ impl Node {
         if asks && let Some(channel) = self.net.channel(id, link) {
             channel.asking += 1;
         }
-        self.enqueue(link, encode(&(id, message)), asks.then_some(id));
+        self.enqueue(link, id, encode(&(id, message)), asks);
         self.wake_link(link);
     }
 

@@ -7,10 +7,12 @@
 use super::BUSY_MS;
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::{JournalId, LinkId};
+use crate::{JournalId, Lane, LinkId};
 
 /// A transfer of at most this many facts, none of them a chunk, is small.
-pub(super) const SMALL_FACTS_MAX: u64 = 16;
+const SMALL_FACTS_MAX: u64 = 16;
+/// A transfer of at least this many chunks fills a link's window, and so is large.
+const LARGE_CHUNKS_MIN: u64 = 16;
 /// No further link joins the line for the window once the first has waited this long.
 const LINE_FULL_MS: u64 = 1_000;
 /// A link that has waited this long is answered `busy`, well before its peer would give up.
@@ -27,6 +29,28 @@ const OVERBOOKING: u64 = 3;
 const FINISHED_PER_S_MIN: u64 = 100;
 /// The longest that it asks a peer to wait.
 const RETRY_MS_MAX: u64 = 30_000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Size {
+    Small,
+    Middling,
+    Large,
+}
+
+impl Size {
+    /// The size of a transfer of these counts of facts.
+    pub fn of(counts: impl Iterator<Item = (Lane, u64)>) -> Self {
+        let mut totals = [0u64; 2];
+        for (lane, count) in counts {
+            totals[lane as usize] = totals[lane as usize].saturating_add(count);
+        }
+        match (totals[Lane::Main as usize], totals[Lane::Bulk as usize]) {
+            (..=SMALL_FACTS_MAX, 0) => Self::Small,
+            (_, LARGE_CHUNKS_MIN..) => Self::Large,
+            _ => Self::Middling,
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Pace {

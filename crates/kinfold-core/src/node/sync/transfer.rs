@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::link::Serving;
-use super::pace::SMALL_FACTS_MAX;
+use super::pace::Size;
 use super::{Access, BUSY_MS, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
@@ -66,7 +66,13 @@ impl Node {
             channel.offered = channel.offered[..OFFERED_HEADS_MAX].to_vec();
             channel.incomplete = true;
         }
-        self.pull_next(journal)
+        self.pull_next(journal)?;
+        if self.pulled_link(journal.id) == Some(link)
+            && self.offered_size(journal, link) == Size::Large
+        {
+            self.urge(link);
+        }
+        Ok(())
     }
 
     pub(super) fn on_facts(
@@ -175,7 +181,8 @@ impl Node {
             let from = theirs.get(tip.branch).max(branch.start);
             (branch.tip.log.lane, tip.seq.saturating_sub(from))
         });
-        let small = is_small(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
+        let size = Size::of(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
+        let (small, large) = (size == Size::Small, size == Size::Large);
         if !self.may_serve(link, small) {
             self.defer(link, journal.id);
         } else if !small && self.fills_other_mailbox(journal.id, link) {
@@ -183,7 +190,7 @@ impl Node {
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         } else if let Some(state) = self.net.links.get_mut(&link) {
             let place = state.serving.iter().take_while(|serving| serving.small).count();
-            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, small });
+            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, small, large });
             self.net.servings += 1;
             self.wake_link(link);
         }
@@ -344,7 +351,7 @@ impl Node {
                 if self.net.channel(journal.id, link).is_some_and(|channel| channel.incomplete) {
                     self.reopen(journal, link)?;
                 }
-            } else if let small = self.offers_little(journal, link)
+            } else if let small = self.offered_size(journal, link) == Size::Small
                 && has_turn
                 && self.may_pull(link, small)
             {
@@ -388,9 +395,9 @@ impl Node {
         Ok(!channel.offered.is_empty())
     }
 
-    fn offers_little(&mut self, journal: &Journal, link: LinkId) -> bool {
+    fn offered_size(&mut self, journal: &Journal, link: LinkId) -> Size {
         let offered = self.net.channel(journal.id, link).into_iter().flat_map(|c| &c.offered);
-        is_small(offered.map(|head| {
+        Size::of(offered.map(|head| {
             (head.log.lane, head.seq.saturating_sub(highest_held(journal, head).unwrap_or(0)))
         }))
     }
@@ -450,13 +457,4 @@ fn drop_held(journal: &Journal, rows: &mut Rows, heads: &mut Vec<Head>) -> Resul
 fn highest_held(journal: &Journal, head: &Head) -> Option<u64> {
     let branches = journal.branches().filter(|(_, branch)| branch.tip.log == head.log);
     branches.map(|(tip, _)| tip.seq).max()
-}
-
-/// Whether a transfer of these counts of facts is small.
-fn is_small(counts: impl Iterator<Item = (Lane, u64)>) -> bool {
-    let weights = counts.map(|(lane, count)| match lane {
-        Lane::Bulk if count > 0 => u64::MAX,
-        _ => count,
-    });
-    weights.fold(0, u64::saturating_add) <= SMALL_FACTS_MAX
 }
