@@ -14,7 +14,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +24,7 @@ from .wire import Wire
 PATIENCE_S = 120
 CLIENT_TIMEOUT = "8s"
 LOG_FILTER = "info,kinfold::net=debug"
+TOLD = "told to wait"
 NARROW_LIMITS = "[limits]\ntransfers_max = 2\nwindow_bytes = 131072\ncached_journals_max = 2\n"
 
 
@@ -166,10 +167,19 @@ class Relay(Node):
         self._config.write_text(relays + self._config.read_text())
         self.start()
 
+    @property
+    def logs_told(self) -> bool:
+        """Whether it logs each phone that its gate tells to wait. Up to 0.3.0, relays do not."""
+        return _can_say(self.binary, TOLD)
+
     def note_told(self, node: Node, since_s: float) -> None:
-        """A relay that was paused meanwhile may have been late for that reason alone."""
+        """A wire's guess, which counts only for a relay that does not log it.
+
+        One that was paused meanwhile may have been late for that reason alone.
+        """
         if isinstance(node, Phone) and self.signalled_s < since_s:
-            self.world.record.add("kept_waiting", node=node.name, relay=self.name)
+            event = "seemed_waiting" if self.logs_told else "kept_waiting"
+            self.world.record.add(event, node=node.name, relay=self.name)
 
     def read_metrics(self) -> bool:
         """Records them, if it is up."""
@@ -261,7 +271,7 @@ class World:
 
     def add_relays(self, count: int) -> None:
         self.relays.extend(Relay(self, f"relay-{index}") for index in range(count))
-        self.record.add("relays", count=count)
+        self.record.add("relays", count=count, logs_told=self.relays[0].logs_told)
         for relay in self.relays:
             relay.join()
 
@@ -290,6 +300,11 @@ class World:
         for node in (*self.phones, *self.relays):
             node.is_gone = True
             node.kill()
+
+
+@cache
+def _can_say(binary: str, text: str) -> bool:
+    return text.encode() in Path(binary).read_bytes()
 
 
 def _digest(value: bytes) -> str:

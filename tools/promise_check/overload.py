@@ -54,6 +54,7 @@ class Overload:
             return {}
         counts = sum(map(self._count, self.events["gates"]), Counter[str]())
         claims = list(self.claims())
+        counts["seemed_waiting"] = len(self.events["seemed_waiting"])
         counts["crowd_wakes"] = len(self.syncs)
         counts["claims"] = len(claims)
         counts["claims_from_behind"] = sum(claim.before < claim.owed for claim in claims)

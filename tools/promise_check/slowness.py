@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from .crew import Crew
-from .nodes import Relay, World
+from .nodes import TOLD, Relay, World
 
 KINDS = ("slow_trunks", "slow_relays", "slow_both")
 # Each way. A dial has 5 s and a silent peer 10 s, so neither runs out.
@@ -47,8 +47,12 @@ def watching_gates(world: World, phase: str) -> Iterator[None]:
     crew.add(lambda draw: draw.choice(world.relays).read_metrics(), 0.1)
     yield
     crew.stop()
-    logs = (relay.log.read_bytes()[at:].decode(errors="replace") for relay, at in offsets.items())
-    echoes = [echo for log in logs for echo in ECHO.findall(log)]
+    logs = {one: one.log.read_bytes()[at:].decode(errors="replace") for one, at in offsets.items()}
+    for relay, log in logs.items():
+        for line in log.splitlines():
+            if TOLD in line:
+                world.record.add("kept_waiting", relay=relay.name, line=line)
+    echoes = [echo for log in logs.values() for echo in ECHO.findall(log)]
     world.record.add(
         "gates",
         phase=phase,

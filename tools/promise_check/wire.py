@@ -17,7 +17,7 @@ TOLD_AFTER_S = (1.45, 2.5)
 class Opening:
     """Tells from sizes and times alone whether a gateway's first word was "wait".
 
-    A relay of 0.2.0 has no metric for it. The sides take turns: hello, hello, first records, answer.
+    Relays up to 0.3.0 do not log it. The sides take turns: hello, hello, first records, answer.
     """
 
     def __init__(self, on_told: Callable[[float], None]) -> None:
