@@ -212,9 +212,12 @@ class Checker:
 
     def bounded(self) -> Iterator[str]:
         for event in self.events["memory"]:
-            bound = RELAY_BYTES_MAX if event["node"].startswith("relay") else PHONE_BYTES_MAX
+            bound = RELAY_BYTES_MAX if _kind(event) == "relay" else PHONE_BYTES_MAX
             if event["peak_bytes"] > bound:
                 yield f"{_where(event)} had used {event['peak_bytes'] >> 20} MiB"
+        crowd = {call["node"] for call in self.calls["sync"] if _kind(call) == "crowd"}
+        if unmeasured := crowd - {event["node"] for event in self.events["memory"]}:
+            yield f"the memory of {len(unmeasured)} phones of the crowd was never measured"
         if self.events["narrow"] and not any(event["count"] for event in self.events["busy"]):
             yield "no relay answered `busy`, so the run was no overload"
 
@@ -257,9 +260,9 @@ class Checker:
         )
         figures |= {name: len(self.events[name]) for name in ("archive", "told", "too_few_yeses")}
         figures["busy"] = max((event["count"] for event in self.events["busy"]), default=0)
-        for name, is_relay in (("phone_mib", False), ("relay_mib", True)):
-            peaks = [e for e in self.events["memory"] if e["node"].startswith("relay") == is_relay]
-            figures[name] = max((event["peak_bytes"] >> 20 for event in peaks), default=0)
+        for kind in ("phone", "relay", "crowd"):
+            if peaks := [e["peak_bytes"] >> 20 for e in self.events["memory"] if _kind(e) == kind]:
+                figures[f"{kind}_mib"] = max(peaks)
         figures |= Overload(self.events).figures()
         return figures | Counter(sorted(event["kind"] for event in self.events["fault"]))
 
@@ -342,6 +345,10 @@ class Checker:
     def _operations(self) -> Iterator[tuple[Entry, Entry]]:
         for call in self.answers["operations"]:
             yield from ((call, operation) for operation in call["out"].get("operations", []))
+
+
+def _kind(entry: Entry) -> str:
+    return next((kind for kind in ("relay", "crowd") if entry["node"].startswith(kind)), "phone")
 
 
 def _where(entry: Entry) -> str:

@@ -72,7 +72,7 @@ class Crowd:
     @staticmethod
     def _wake(phone: Phone, at_most: str) -> None:
         """The look is offline, so it shows what the wake left on the disk."""
-        phone.call("sync", timeout=at_most)
+        phone.call("sync", timeout=at_most, is_measured=True)
         phone.insist("status")
 
     def _together(self, phones: list[Phone], step: Callable[[Phone, random.Random], None]) -> None:

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Callable, Iterator
 
-from .check import Checker
+from .check import PHONE_BYTES_MAX, Checker
 from .overload import Overload
 from .record import Entry
 
@@ -93,11 +93,17 @@ def keep_nobody_waiting(record: Checker, _: list[Entry]) -> None:
         event["end"] = 0
 
 
+def swell_in_the_crowd(record: Checker, _: list[Entry]) -> None:
+    event = next(one for one in record.events["memory"] if one["node"] == "crowd-0")
+    event["peak_bytes"] = PHONE_BYTES_MAX + 1
+
+
 Lies = list[tuple[Callable[[Checker, list[Entry]], None], str]]
 SLOW_LIES: Lies = [
     (catch_up_early, "overload"),
     (acknowledge_in_the_crowd, "overload"),
     (keep_nobody_waiting, "overload"),
+    (swell_in_the_crowd, "bounded"),
 ]
 LIES: Lies = [
     (acknowledge_without_quorum, "durable"),

@@ -23,6 +23,7 @@ from .wire import Wire
 
 PATIENCE_S = 120
 CLIENT_TIMEOUT = "8s"
+MEASURE_EVERY_S = 0.1
 LOG_FILTER = "info,kinfold::net=debug"
 TOLD = "told to wait"
 NARROW_LIMITS = "[limits]\ntransfers_max = 2\nwindow_bytes = 131072\ncached_journals_max = 2\n"
@@ -101,8 +102,8 @@ class Node:
         if process.poll() is not None:
             self.world.record.add("died", node=self.name, code=process.returncode)
             return
-        if peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
-            self.world.record.add("memory", node=self.name, peak_bytes=int(peak[1]) * 1024)
+        if peak := _peak_bytes(process.pid):
+            self.world.record.add("memory", node=self.name, peak_bytes=peak)
         process.kill()
         process.wait()
 
@@ -220,6 +221,7 @@ class Phone(Node):
         context: str | None = None,
         timeout: str = CLIENT_TIMEOUT,
         summarize: Callable[[Any], Any] = lambda out: out,
+        is_measured: bool = False,
     ) -> Any:
         """Runs the client once, and records it. Gives its answer, or None if it failed."""
         options = ["--home", str(self.home), "--json", "--quiet", "--timeout", timeout]
@@ -230,9 +232,7 @@ class Phone(Node):
             entry: Entry = {"start": self.world.record.now(), "out": None}
             command = [self.binary, *options]
             try:
-                ran = subprocess.run(
-                    command, input=value, capture_output=True, timeout=PATIENCE_S, check=False
-                )
+                ran = self._run_measured(command) if is_measured else _run(command, value)
                 entry |= {"code": ran.returncode, "error": ran.stderr.decode()[-400:]}
                 if ran.returncode == 0:
                     entry["out"] = out = summarize(json.loads(ran.stdout.splitlines()[-1]))
@@ -256,6 +256,22 @@ class Phone(Node):
 
         until(f"{self.name} answers `{' '.join(words)[:40]}`", is_answered)
         return answers[0]
+
+    def _run_measured(self, command: list[str]) -> subprocess.CompletedProcess[bytes]:
+        """Records the client's peak as last seen. `wait4` would count this program's in it."""
+        deadline, peak, pipe = time.monotonic() + PATIENCE_S, 0, subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe) as process:
+            try:
+                while time.monotonic() < deadline:
+                    with suppress(subprocess.TimeoutExpired):
+                        out, error = process.communicate(timeout=MEASURE_EVERY_S)
+                        return subprocess.CompletedProcess(command, process.returncode, out, error)
+                    peak = max(peak, _peak_bytes(process.pid))
+                raise subprocess.TimeoutExpired(command, PATIENCE_S)
+            finally:
+                process.kill()
+                if peak:
+                    self.world.record.add("memory", node=self.name, peak_bytes=peak)
 
 
 class World:
@@ -300,6 +316,18 @@ class World:
         for node in (*self.phones, *self.relays):
             node.is_gone = True
             node.kill()
+
+
+def _run(command: list[str], value: bytes) -> subprocess.CompletedProcess[bytes]:
+    return subprocess.run(
+        command, input=value, capture_output=True, timeout=PATIENCE_S, check=False
+    )
+
+
+def _peak_bytes(pid: int) -> int:
+    """Of a child that has not been waited for, or 0 if it has ended."""
+    peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return int(peak[1]) * 1024 if peak else 0
 
 
 @cache
