@@ -13,12 +13,16 @@ fn the_promises_hold() {
 
 #[test]
 fn they_hold_on_the_other_kinds_of_seed() {
-    for (kind, reached) in
-        [(Kind::Liars, "lie_forks"), (Kind::Narrow, "recovered"), (Kind::Disks, "relapse")]
-    {
+    for (kind, moves) in [
+        (Kind::Liars, &["lie_forks", "lie_take_back"][..]),
+        (Kind::Narrow, &["recovered"]),
+        (Kind::Disks, &["relapse"]),
+    ] {
         let summary = hostile::run(kind, 0..30, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-        assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");
+        for reached in moves {
+            assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");
+        }
     }
 }
 

@@ -4,10 +4,10 @@
 //! with its keys. It tells each lie to some hosts only, over links of its own.
 
 use anyhow::Result;
-use kinfold_core::liar::Liar;
+use kinfold_core::liar::{Liar, Lie};
 use kinfold_core::{Hash, Role};
 
-use super::storm::{hosts, phones};
+use super::storm::{hosts, phones, save};
 use super::trial::{Harm, Trial};
 use super::truth;
 use crate::script::Fault;
@@ -15,6 +15,8 @@ use crate::sim::{HostId, SECOND_US};
 
 /// How many lies a thief tells who is left alone: enough to use up the logs and the chain's room.
 const SPREE_LIES: usize = 100;
+/// The chance that a guardian's first lie is about a save that its receipt decides.
+const SWING_PERCENT: u64 = 30;
 
 /// A phone that has turned.
 pub(super) struct Turned {
@@ -47,17 +49,49 @@ pub(super) fn tell(trial: &mut Trial<'_>) -> Result<()> {
         let Some(lie) = truth::read(trial.world.disk(source), |node| liar.lie(node)) else {
             continue;
         };
-        let (key, everyone) = (liar.phone(), hosts(trial));
+        let everyone = hosts(trial);
         let count = trial.dice.pick(&[1, 2, everyone.len()]);
         let hearers = trial.dice.sample(&everyone, count);
-        let names: Vec<_> = hearers.iter().map(|hearer| trial.name(*hearer)).collect();
-        trial.record(lie.kind, host, format_args!("to {names:?}"));
-        for hearer in hearers {
-            trial.world.drop_in(key, hearer, &lie.frames);
-            trial.check()?;
-        }
+        send(trial, index, &lie, &hearers)?;
     }
     Ok(())
+}
+
+/// Has the liar at `index` tell `lie` to each of `hearers`.
+fn send(trial: &mut Trial<'_>, index: usize, lie: &Lie, hearers: &[HostId]) -> Result<()> {
+    let (host, key) = (trial.turned[index].host, trial.turned[index].liar.phone());
+    let names: Vec<_> = hearers.iter().map(|hearer| trial.name(*hearer)).collect();
+    trial.record(lie.kind, host, format_args!("to {names:?}"));
+    hearers.iter().try_for_each(|hearer| {
+        trial.world.drop_in(key, *hearer, &lie.frames);
+        trial.check().map(drop)
+    })
+}
+
+/// Leaves a save one receipt short, so that the guardian at `index` decides it. It gives its
+/// receipt to some phones and takes it back from all, and each shows its view (R3).
+fn swing(trial: &mut Trial<'_>, index: usize) -> Result<()> {
+    let host = trial.turned[index].host;
+    let mut honest = trial.plan.holders[..trial.plan.guardian_count].to_vec();
+    honest.retain(|guardian| *guardian != host);
+    let awake = [trial.dice.sample(&honest, trial.plan.threshold - 1), trial.devices.clone()];
+    let awake = awake.concat();
+    trial.record("swing", host, format_args!("with {:?}", trial.plan.names_of(&awake)));
+    for phone in phones(trial) {
+        trial.world.set_online(phone, phone == host || awake.contains(&phone));
+    }
+    save(trial)?;
+    let gap_us = trial.dice.within(SECOND_US..=10 * SECOND_US);
+    trial.run_for(gap_us, 0)?;
+
+    trial.durable.survey(&trial.world, host, trial.journal);
+    let liar = &mut trial.turned[index].liar;
+    let lies = truth::read(trial.world.disk(host), |node| liar.give_and_take_back(node));
+    let Some([given, taken_back]) = lies.flatten() else { return Ok(()) };
+    let trusting = trial.dice.sample(&awake, awake.len() / 2);
+    send(trial, index, &given, &trusting)?;
+    send(trial, index, &taken_back, &awake)?;
+    awake.into_iter().try_for_each(|phone| trial.look(phone).map(drop))
 }
 
 fn spree(trial: &mut Trial<'_>) -> Result<()> {
@@ -81,6 +115,9 @@ fn turn(trial: &mut Trial<'_>, role: Role) -> Result<()> {
         trial.turned.push(Turned { host, role, liar });
         trial.world.befall(host, Fault::Backup { everything: true });
         trial.world.befall(host, Fault::Restore { everything: true });
+        if role == Role::Guardian && trial.dice.percent(SWING_PERCENT) {
+            swing(trial, trial.turned.len() - 1)?;
+        }
     }
     trial.check().map(drop)
 }

@@ -134,7 +134,7 @@ fn would_be_device(trial: &mut Trial<'_>, old_percent: u64) -> Option<HostId> {
     }
 }
 
-fn save(trial: &mut Trial<'_>) -> Result<()> {
+pub(super) fn save(trial: &mut Trial<'_>) -> Result<()> {
     let dice = &mut trial.dice;
     let key = format!("key-{}", if dice.percent(50) { dice.within(0..=2) } else { dice.any() });
     let call = match dice.within(0..=39) {

@@ -53,14 +53,26 @@ impl Guardian {
         })
     }
 
+    pub fn give_and_take_back(&mut self, pen: &mut Pen, journal: &Journal) -> [Told; 2] {
+        let epoch = journal.epoch.number.max(self.open);
+        self.vouch(&journal.tips());
+        [("lie_give", journal.tips()), ("lie_take_back", Vec::new())].map(|(kind, heads)| {
+            (kind, vec![pen.say(epoch, Body::Receipt { lane: Lane::Main, heads })])
+        })
+    }
+
+    fn vouch(&mut self, heads: &[Head]) {
+        self.vouched.retain(|head| !heads.contains(head));
+        self.vouched.extend(heads);
+    }
+
     /// For some of what it holds, so that it often names less than its last.
     fn receipt(&mut self, pen: &mut Pen, journal: &Journal) -> Message {
         let (lane, mut heads) = (pen.pick([Lane::Main, Lane::Bulk]), journal.tips());
         if pen.pick([false, true]) {
             heads = pen.some(heads);
         }
-        self.vouched.retain(|head| !heads.contains(head));
-        self.vouched.extend(&heads);
+        self.vouch(&heads);
         let count = pen.pick([0, 0, 0, 1]);
         heads.extend(pen.false_heads(journal, count));
         let epoch = (journal.epoch.number + pen.pick([0, 0, 1])).max(self.open);

@@ -68,20 +68,35 @@ impl Liar {
     /// Makes up something about what `replica` holds, which for a guardian must be its own phone.
     pub fn lie(&mut self, replica: &mut Node) -> Result<Lie> {
         replica.with(self.pen.journal, |node, journal| {
-            let (kind, messages) = match &mut self.part {
+            let told = match &mut self.part {
                 Part::Thief(thief) => thief.lie(&mut self.pen, &mut node.rows, journal)?,
                 Part::Guardian(guardian) => guardian.lie(&mut self.pen, &mut node.rows, journal)?,
             };
-            let open = Message::Open { chain: journal.root.chain, holds: [0; 8], claim: None };
-            let mut frames: Vec<Vec<u8>> = Vec::new();
-            for message in [open].into_iter().chain(messages) {
-                let mut frame =
-                    frames.pop_if(|frame| frame.len() < FRAME_BYTES_FULL).unwrap_or_else(header);
-                frame.extend(encode(&(journal.id, message)));
-                frames.push(frame);
-            }
-            Ok(Lie { kind, frames })
+            Ok(Lie::new(journal, told))
         })
+    }
+
+    /// If it is a guardian, a receipt for all that its `phone` holds, and a newer one for nothing.
+    pub fn give_and_take_back(&mut self, phone: &mut Node) -> Result<Option<[Lie; 2]>> {
+        let Part::Guardian(guardian) = &mut self.part else { return Ok(None) };
+        phone.with(self.pen.journal, |_, journal| {
+            let both = guardian.give_and_take_back(&mut self.pen, journal);
+            Ok(Some(both.map(|told| Lie::new(journal, told))))
+        })
+    }
+}
+
+impl Lie {
+    fn new(journal: &Journal, (kind, messages): Told) -> Self {
+        let open = Message::Open { chain: journal.root.chain, holds: [0; 8], claim: None };
+        let mut frames: Vec<Vec<u8>> = Vec::new();
+        for message in [open].into_iter().chain(messages) {
+            let mut frame =
+                frames.pop_if(|frame| frame.len() < FRAME_BYTES_FULL).unwrap_or_else(header);
+            frame.extend(encode(&(journal.id, message)));
+            frames.push(frame);
+        }
+        Self { kind, frames }
     }
 }
 
