@@ -201,6 +201,11 @@ impl Actor {
         Ok(true)
     }
 
+    /// The phones that accepted an invitation of the operation that is under way.
+    pub(crate) fn newcomers(&self) -> &[String] {
+        self.operations.newcomers()
+    }
+
     /// The journal of `identity`, if this phone has heard of it.
     pub fn journal(&self, identity: &str) -> Option<JournalId> {
         self.journals.journal(identity).ok()

@@ -20,6 +20,8 @@ pub(super) struct Operations {
     queue: VecDeque<Job>,
     /// How far the first of the queue has come.
     stage: Stage,
+    /// The phones that accepted an invitation of the first.
+    newcomers: Vec<String>,
     founding_error: Option<String>,
     due: bool,
 }
@@ -65,6 +67,7 @@ impl Operations {
         if let Stage::Asking(asked) = &mut self.stage
             && let Some(slot) = asked.get_mut(from)
         {
+            self.newcomers.extend(matches!(reply, Reply::Accepted(_)).then(|| from.into()));
             *slot = Some(reply);
             self.due = true;
         }
@@ -99,6 +102,10 @@ impl Operations {
         })
     }
 
+    pub(super) fn newcomers(&self) -> &[String] {
+        &self.newcomers
+    }
+
     pub(super) fn is_founding(&self) -> bool {
         self.queue.iter().any(|job| matches!(job.task, Task::Found(_)))
     }
@@ -119,7 +126,7 @@ impl Operations {
                 (failed, Task::Call(line, _)) => drop(turn.answer(*line, failed)?),
             }
             self.queue.pop_front();
-            self.stage = Stage::New;
+            (self.stage, self.newcomers) = Default::default();
         }
         self.queue.shrink_to_fit();
         Ok(())

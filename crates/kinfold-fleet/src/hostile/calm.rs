@@ -4,14 +4,13 @@
 //! phone has to recover all that was ever acknowledged or shown.
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{Node, Phase, Role};
+use kinfold_core::{Phase, Role};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome};
 use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones};
 use super::trial::{Harm, Trial};
-use super::truth;
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
@@ -239,12 +238,9 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
         trial.failed_holders().into_iter().map(|phone| trial.name(phone)).collect();
     let roster = trial.durable.rosters().next_back()?;
     let is_sound = |name: &&String| roster.guardians.contains(name) && !failed.contains(name);
-    let [lost, unseated] = [Harm::Lost, Harm::Unseated].map(|harm| {
-        // A phone that was only put back says so, which ends a change that waits for it.
-        let is_mute = |phone| trial.world.is_lost(phone) || trial.resigned.contains(&phone);
-        let harmed = trial.failed.iter().filter(|(one, was)| **was == harm && is_mute(**one));
-        harmed.map(|(phone, _)| trial.name(*phone)).collect::<Vec<_>>()
-    });
+    // A phone that was only put back says so, which ends a change that waits for it.
+    let is_mute = |phone: &HostId| trial.world.is_lost(*phone) || trial.resigned.contains(phone);
+    let mute: Vec<_> = phones(trial).into_iter().filter(is_mute).map(|p| trial.name(p)).collect();
     let mut blocked = Vec::new();
     for (line, entry) in trial.ledger.0.iter().filter(|(_, entry)| entry.outcome.is_none()) {
         let Entry { phone, call, harmed, .. } = entry;
@@ -263,17 +259,9 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
                 *harmed || trial.plan.small_quota || was_removed
             }
             _ if blocked.contains(phone) => true,
-            // Every newcomer has to confirm its share, but a lost guardian that stays need not.
-            // One that accepted a further seat before it was lost is a newcomer too.
-            Call::SetGuardians { guardians } => {
-                let admitted = truth::read(trial.world.disk(*phone), Node::admitted);
-                let has_new_seat = |name: &String| {
-                    let mut seats = admitted.iter().flatten();
-                    !roster.guardians.contains(name)
-                        || seats.any(|seat| (seat.name(), seat.role()) == (name, Role::Guardian))
-                };
-                let is_awaited = |name| lost.contains(name) && has_new_seat(name);
-                guardians.iter().any(|name| unseated.contains(name) || is_awaited(name))
+            // Whoever accepted a seat in this change has to confirm it, also a present guardian.
+            Call::SetGuardians { .. } => {
+                trial.world.actor(*phone).newcomers().iter().any(|name| mute.contains(name))
             }
             Call::Recover { approvers } => {
                 approvers.iter().filter(is_sound).count() < roster.threshold

@@ -39,7 +39,6 @@ pub(super) struct Trial<'a> {
     pub(super) resigned: BTreeSet<HostId>,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
-    ever_harmed: BTreeSet<HostId>,
     one_commit: OneCommit,
     recovery: Recovery,
     bounded: Bounded,
@@ -96,7 +95,6 @@ impl<'a> Trial<'a> {
             failed: BTreeMap::new(),
             turned: Vec::new(),
             resigned: BTreeSet::new(),
-            ever_harmed: BTreeSet::new(),
             durable: Durable::default(),
             forward: Forward::default(),
             one_commit: OneCommit::default(),
@@ -191,9 +189,6 @@ impl<'a> Trial<'a> {
             return false;
         }
         self.durable.survey(&self.world, host, self.journal);
-        // A guardian that was behind may have been offered a fresh seat, and lost before confirming it.
-        let again = !self.ever_harmed.insert(host);
-        let harm = if again && harm == Harm::Lost { Harm::Unseated } else { harm };
         let worst = self.failed.entry(host).or_insert(harm);
         *worst = harm.max(*worst);
         let calls = self.ledger.0.values_mut().filter(|entry| entry.phone == host);
