@@ -254,6 +254,10 @@ impl Driver {
         tracing::error!(%error, retry_ms = self.backoff.as_millis(), "reopening the disk");
         self.node = Err(Down { error: error.clone(), retry: Instant::now() + self.backoff });
         self.backoff = (self.backoff * 2).clamp(REOPEN_MIN, REOPEN_MAX);
+        // A wake that went on would fetch the same facts again and again, and never say why.
+        if !is_repairable(&error) {
+            self.answers.extend(self.waiters.cut_wakes(None, &self.settings.meter));
+        }
         self.answers.drain(..).for_each(|answer| answer(Some(&error)));
     }
 

@@ -178,7 +178,7 @@ impl Waiters {
         self.wakes.extract_if(.., over).map(|wake| wake.end(idle, live, meter)).collect()
     }
 
-    /// The answers of all wakes, when the app has disconnected.
+    /// The answers of all wakes, when the app has disconnected or the disk has failed.
     pub(super) fn cut_wakes(&mut self, live: Option<&Live>, meter: &Meter) -> Vec<Answer> {
         self.wakes.drain(..).map(|wake| wake.end(false, live, meter)).collect()
     }

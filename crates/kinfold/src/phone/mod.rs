@@ -105,7 +105,8 @@ impl Phone {
     }
 
     /// One wake: goes online, does all that it can, and returns when nothing is left to do or
-    /// after `at_most`. A phone that was offline is so again afterwards.
+    /// after `at_most`. A phone that was offline is so again afterwards. It fails as soon as the
+    /// disk or the vault does, unless that is damage, which it repairs.
     pub async fn sync(&self, at_most: Duration) -> Result<SyncReport> {
         let (start, switch, traffic) = (Instant::now(), self.handle.switch(), self.traffic());
         let wait = self.handle.wait(move |driver, reply| {

@@ -121,6 +121,27 @@ async fn a_phone_reopens_itself_after_its_vault_failed() {
 }
 
 #[tokio::test]
+async fn a_wake_ends_with_the_error_of_a_disk_that_fails() {
+    let cluster = Cluster::start(1).await;
+    let locked = Arc::new(AtomicBool::new(false));
+    let mut options = cluster.phone_options("bob");
+    let vault = MemoryDisk::default().vault();
+    options.vault = Some(Box::new(Keychain { vault, locked: locked.clone() }));
+    let (ann, mut guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    guardians[0] = Phone::open(options).await.unwrap();
+    found(&ann, &guardians).await;
+    ann.put(&"note".into(), b"milk").await.unwrap();
+    assert!(ann.sync(PATIENCE).await.unwrap().idle);
+
+    locked.store(true, SeqCst);
+    let ended = guardians[0].sync(PATIENCE).await;
+    assert_eq!(ended, Err(DiskError::Failed("the phone is locked".into()).into()));
+    locked.store(false, SeqCst);
+    let wake = eventually("the phone to reopen", async || guardians[0].sync(PATIENCE).await.ok());
+    assert!(wake.await.caught_up);
+}
+
+#[tokio::test]
 async fn a_damaged_store_is_repaired_from_peers() {
     let cluster = Cluster::start(1).await;
     let (ann, _guardians, _) = cluster.family().await;
@@ -179,6 +200,44 @@ async fn what_a_wake_fetched_is_on_disk_when_it_returns() {
     ann.kill().await;
     let ann = cluster.phone("ann").await;
     assert_eq!(ann.save_state(&save).await, Ok(kinfold::SaveState::Acknowledged));
+}
+
+#[tokio::test]
+async fn a_wake_whose_last_sync_fails_does_not_report_success() {
+    let cluster = Cluster::start(2).await;
+    let (ann, guardians, _) = cluster.family().await;
+    for phone in guardians.iter().chain([&ann]) {
+        phone.disconnect().await.unwrap();
+    }
+    // Too large for the recent commits, so it leaves them room for the receipts. The last two of
+    // those settle nothing, so they are no reason to sync before the wake ends.
+    ann.put(&"note".into(), &[1; 40_000]).await.unwrap();
+    let (quorum, late) = guardians.split_at(3);
+    for phone in [&ann].into_iter().chain(quorum).chain([&ann]).chain(late) {
+        assert!(phone.sync(PATIENCE).await.unwrap().idle);
+    }
+    ann.close().await.unwrap();
+
+    // One relay never answers, so the wake is not idle when the other has sent them.
+    let paused = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut options = cluster.phone_options("ann");
+    options.config.relays[1].address = Some(paused.local_addr().unwrap().to_string());
+    let ann = Phone::open(options).await.unwrap();
+    let recent = cluster.home("ann").join("data/store-recent");
+    std::fs::remove_file(&recent).and_then(|()| std::fs::create_dir(&recent)).unwrap();
+    let mut long = Box::pin(ann.sync(Duration::MAX));
+    let fetched = async || ann.counters().await.ok().filter(|now| now.statements_stored > 0);
+    tokio::select! {
+        // On a slow machine the phone may give up on that relay first.
+        ended = &mut long => return assert!(matches!(ended, Err(Error::Disk(_))), "{ended:?}"),
+        _ = eventually("the receipts", fetched) => {}
+    }
+
+    // A wake with no time left takes over, in the same turn of the phone's thread.
+    let release = stall(&ann).await;
+    drop(long);
+    let (ended, ()) = tokio::join!(biased; ann.sync(Duration::ZERO), async { drop(release) });
+    assert!(matches!(ended, Err(Error::Disk(_))), "{ended:?}");
 }
 
 #[tokio::test]
