@@ -65,7 +65,7 @@ impl Client {
         prepare: fn(Host) -> Result<Host>,
     ) -> Result<Self> {
         let settings = Settings::load(home)?;
-        match door::enter(home, timeout.unwrap_or(door::PATIENCE))? {
+        match door::enter(home, timeout.unwrap_or(door::PATIENCE), door::pause)? {
             Entry::Served(stream) => Self::greet(stream, None, timeout),
             Entry::Own(door) => prepare(Host::open(home, settings, door)?)?.into_client(timeout),
         }

@@ -28,8 +28,20 @@ pub struct Door {
     socket: PathBuf,
 }
 
-/// Connects to the process that serves `home`, or takes its lock.
-pub fn enter(home: &Path, patience: Duration) -> Result<Entry> {
+/// Sleeps between two tries at a door, and returns how long that took.
+pub fn pause() -> Duration {
+    let start = Instant::now();
+    std::thread::sleep(Duration::from_millis(5));
+    start.elapsed()
+}
+
+/// Connects to the process that serves `home`, or takes its lock. It tries again after each
+/// `pause`, until those add up to its `patience`.
+pub fn enter(
+    home: &Path,
+    patience: Duration,
+    mut pause: impl FnMut() -> Duration,
+) -> Result<Entry> {
     let path = home.join("run");
     DirBuilder::new().recursive(true).mode(0o700).create(&path).at(&path)?;
     let folder = File::open(&path).at(&path)?;
@@ -38,7 +50,7 @@ pub fn enter(home: &Path, patience: Duration) -> Result<Entry> {
         // A socket's path has about 100 bytes at most, so name the folder by its descriptor.
         socket = format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into();
     }
-    let start = Instant::now();
+    let mut waited = Duration::ZERO;
     loop {
         match folder.try_lock() {
             Ok(()) => return Ok(Entry::Own(Door { folder, socket })),
@@ -50,12 +62,12 @@ pub fn enter(home: &Path, patience: Duration) -> Result<Entry> {
             Err(e) if matches!(e.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {}
             Err(error) => return Err(error).at(&path),
         }
-        if start.elapsed() >= patience {
+        if waited >= patience {
             let message = "another kinfold command has this phone open; \
                            let it finish, or run `kinfold serve` so that commands can share it";
             return Err(Kind::Busy.because(message)).at(home);
         }
-        std::thread::sleep(Duration::from_millis(5));
+        waited += pause();
     }
 }
 

@@ -27,8 +27,16 @@ impl Host {
     /// Opens the phone in `home` for all of this user's commands to share. Nobody is there to
     /// start a server again, so it outwaits other commands unless it is given a `patience`.
     pub fn serve(home: &Path, patience: Option<Duration>) -> Result<Self> {
+        Self::serve_with(home, patience, door::pause)
+    }
+
+    fn serve_with(
+        home: &Path,
+        patience: Option<Duration>,
+        pause: impl FnMut() -> Duration,
+    ) -> Result<Self> {
         let settings = Settings::load(home)?;
-        match door::enter(home, patience.unwrap_or(Duration::MAX))? {
+        match door::enter(home, patience.unwrap_or(Duration::MAX), pause)? {
             Entry::Own(door) => Self::open(home, settings, door)?.shared(),
             Entry::Served(_) => {
                 Err(Kind::Refused.because("another process already serves this phone")).at(home)
@@ -92,5 +100,30 @@ async fn answer(stream: tokio::net::UnixStream, phone: Phone) -> Result<()> {
         frame.resize(frame_length(stream.read_u32_le().await?)?, 0);
         stream.read_exact(&mut frame).await?;
         stream.write_all(&session.answer(decode(&frame)?).await?).await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn a_server_outwaits_a_command_unless_it_has_a_timeout() {
+        let home = tempfile::tempdir().unwrap();
+        std::fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
+        let mut command = Some(Client::open(home.path(), None).unwrap());
+        let timed_out = Host::serve_with(home.path(), Some(2 * HOUR), || HOUR);
+        assert_eq!(timed_out.err().map(|failure| failure.kind), Some(Kind::Busy));
+
+        let mut hours = 0;
+        let server = Host::serve_with(home.path(), None, || {
+            hours += 1;
+            command.take_if(|_| hours == 1000);
+            HOUR
+        });
+        let _server = server.unwrap();
+        assert!(command.is_none() && !Client::open(home.path(), None).unwrap().is_alone());
     }
 }
