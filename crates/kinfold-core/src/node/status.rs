@@ -33,7 +33,10 @@ impl Node {
             }
             Ok(Status {
                 journal: journal.id,
-                identity: if journal.root.chain > 0 { Some(epoch.identity) } else { None },
+                identity: match journal.root.chain {
+                    0 => record.identity.filter(|_| record.chain > 0),
+                    _ => Some(epoch.identity),
+                },
                 owner: record.owner.clone(),
                 role: record.seat_in(epoch).map_or(record.role, |(role, _)| role),
                 phase,

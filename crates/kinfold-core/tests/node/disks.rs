@@ -120,6 +120,7 @@ fn a_wiped_phone_or_relay_is_refilled_and_then_falls_silent() {
         world.assert_equal(&ROSTER);
         world.peers[victim].disk.wipe();
         world.restart(victim);
+        assert!(victim == PHONES || world.status(victim).identity == world.status(3).identity);
         assert!(victim == PHONES || is_busy(world.view(victim)));
         world.run();
         world.assert_equal(&ROSTER);
