@@ -63,7 +63,7 @@ impl Phone {
     }
 
     /// Tells a journal's owner that this phone is leaving. A guardian keeps its duties and the
-    /// data until it is replaced, or for 30 days.
+    /// data until it is replaced, or for 30 days from the wake that passes this on.
     pub async fn resign(&self, journal: JournalId) -> Result<()> {
         Ok(self.0.resign(journal).await?)
     }

@@ -1,6 +1,6 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
 
-use kinfold::{GuardianHealth, Health, Invitation, Trouble};
+use kinfold::{GuardianHealth, Health, Invitation, Role, Trouble};
 use serde_json::json;
 
 use super::{SYNC_HINT, journal_of, status, statuses};
@@ -106,9 +106,13 @@ impl Resign {
         let mut phone = globals.phone()?;
         let status = journal_of(&mut phone, Some(&self.owner))?;
         phone.resign(status.journal)?;
-        Ok(Report::new(json!({ "owner": status.owner, "journal": status.journal }))
-            .line(format!("Resigned as {}'s {}.", status.owner, word(status.role)))
-            .hint("A guardian keeps the data until it is replaced, or for 30 days.")
+        let report = Report::new(json!({ "owner": status.owner, "journal": status.journal }))
+            .line(format!("Resigned as {}'s {}.", status.owner, word(status.role)));
+        if status.role == Role::Friend {
+            return Ok(report.hint("The data is dropped. Tell them yourself: this phone does not."));
+        }
+        Ok(report
+            .hint("It keeps the data until it is replaced, or for 30 days from its next wake.")
             .hint_if(phone.is_alone(), SYNC_HINT))
     }
 }

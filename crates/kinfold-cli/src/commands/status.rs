@@ -103,7 +103,7 @@ fn journal(status: &Status) -> Vec<String> {
         ),
     ];
     if status.lost_facts > 0 {
-        lines.push(format!("lost      {} that were pending", counted(status.lost_facts, "fact")));
+        lines.push(format!("lost      {}", counted(status.lost_facts, "pending fact")));
     }
     if guardians > 0 {
         lines.push(format!("quorum    {} of {guardians} guardians", status.threshold));

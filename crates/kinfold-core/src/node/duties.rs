@@ -23,6 +23,7 @@ impl Node {
             self.index_hearsay(journal)?;
         }
         self.catch_up(journal)?;
+        self.start_notice(journal.id)?;
         if self.keeper.record(journal.id)?.behind {
             return self.act_while_behind(journal);
         }

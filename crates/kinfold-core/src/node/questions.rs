@@ -255,7 +255,8 @@ impl Node {
     }
 }
 
-/// Marks a yes whose waiting period starts once the guardian holds the roster.
+/// Marks a period that has not started: the wait of a yes until the guardian holds the roster, or a
+/// notice until it is passed on.
 pub(super) const UNTIMED: u64 = u64::MAX;
 
 fn unknown(question: Hash) -> Error {

@@ -92,9 +92,10 @@ impl Node {
             let held = journal.find_all(&mut self.rows, &needs)?.is_some();
             return Ok(Some(if held { Trouble::CatchingUp } else { Trouble::DataLost }));
         }
-        let silent = role == Role::Guardian && self.is_silent(journal, seat)?;
-        let resigned = stance.is_some_and(|stance| stance.resigned_until_s.is_some());
-        Ok(silent.then_some(Trouble::Silent).or(resigned.then_some(Trouble::Resigned)))
+        let until_s = stance.and_then(|stance| stance.resigned_until_s);
+        let left = until_s.is_some_and(|until_s| until_s <= self.now.wall_s);
+        let silent = role == Role::Guardian && !left && self.is_silent(journal, seat)?;
+        Ok(silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned)))
     }
 
     /// Only a device challenges, so only a device can tell.

@@ -235,6 +235,23 @@ fn a_guardian_that_resigns_keeps_the_data_through_its_notice() {
 }
 
 #[test]
+fn a_notice_starts_only_when_it_is_passed_on() {
+    let mut world = World::new(2);
+    let journal = world.journal;
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    world.only(&[]);
+    world.call(2, |node| node.resign(journal)).unwrap();
+    for (phase, facts) in [(Phase::Active, 1), (Phase::Removed, 0)] {
+        pass_days(&mut world, GRACE_S + 10, &ROSTER);
+        assert_eq!((world.status(2).phase, world.status(2).facts), (phase, facts));
+        // Once it has left it meets no challenge, but the owner knows why.
+        let health = world.call(OWNER, Node::health).unwrap();
+        assert_eq!(health.guardians[0].trouble, Some(Trouble::Resigned));
+    }
+}
+
+#[test]
 fn full_queues_in_both_directions_answer_busy_and_do_not_deadlock() {
     for relays in [0, 1] {
         let mut world = World::with_limits(relays, |limits| {

@@ -55,7 +55,7 @@ impl Phone {
         fn health() -> Health;
         /// Challenges the guardians to prove that they hold the data and their shares.
         fn check_health() -> ();
-        /// On a guardian or friend: tells the owner that it wants to be replaced.
+        /// On a guardian: tells the owner that it wants to be replaced. A friend leaves at once.
         fn resign(journal: JournalId) -> ();
         /// On a recovered device: whom its owner held journals for, to ask for those seats again.
         fn wards() -> Vec<Invitation>;

@@ -3,23 +3,39 @@
 use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
 use crate::node::Node;
+use crate::node::questions::UNTIMED;
 use crate::node::record::GuardianRecord;
 use crate::{Error, JournalId, Result, Role};
 
 impl Node {
     /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it is
-    /// replaced, or for 30 days. A friend promises nothing, so it leaves at once.
+    /// replaced, or for 30 days from the wake that passes this on. A friend promises nothing, so it
+    /// leaves at once and tells nobody.
     pub fn resign(&mut self, journal: JournalId) -> Result<()> {
-        let wall_s = self.now.wall_s;
-        let notice_s = match self.keeper.record(journal)?.role {
-            Role::Guardian => GRACE_S,
-            Role::Friend => 0,
+        let record = self.keeper.record(journal)?;
+        let until_s = match record.role {
             Role::Device => {
-                return Err(Error::Refused("a device is removed, and cannot resign".into()));
+                let why = "a device cannot resign; another device can remove it";
+                return Err(Error::Refused(why.into()));
             }
+            _ if record.retired => return Ok(()),
+            Role::Friend => self.now.wall_s,
+            // It has vouched for nothing, and there may be no journal to fetch.
+            Role::Guardian if record.chain == 0 => self.now.wall_s + GRACE_S,
+            Role::Guardian => UNTIMED,
         };
-        self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(wall_s + notice_s);
+        self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(until_s);
         self.due.insert(journal);
+        Ok(())
+    }
+
+    /// Starts a notice once a peer is there to hear of it, so that none runs out unheard.
+    pub(in crate::node) fn start_notice(&mut self, id: JournalId) -> Result<()> {
+        if self.keeper.record(id)?.guardian.resigned_until_s == Some(UNTIMED)
+            && self.net.has_fetched(id)
+        {
+            self.keeper.record_mut(id)?.guardian.resigned_until_s = Some(self.now.wall_s + GRACE_S);
+        }
         Ok(())
     }
 
