@@ -133,7 +133,7 @@ pub struct Status {
     /// The waiting period for recoveries.
     pub wait_s: u64,
     pub facts: u64,
-    /// Facts of current devices that are not settled.
+    /// Facts of current devices that are not settled, with this one's that a peer may still have.
     pub pending_facts: u64,
     /// This device's facts that went with a lost data folder.
     pub lost_facts: u64,

@@ -1,6 +1,6 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
 
-use kinfold::{GuardianHealth, Health, Invitation, Role, Trouble};
+use kinfold::{GuardianHealth, Health, Invitation, Phase, Role, Trouble};
 use serde_json::json;
 
 use super::{SYNC_HINT, journal_of, status, statuses};
@@ -80,19 +80,27 @@ pub fn scrub(globals: &Globals) -> Result<Report> {
     let bytes: u64 = statuses(&mut phone)?.iter().map(|status| status.bytes).sum();
     let bar = globals.output.bytes_bar("Scrubbing", bytes);
     // The phone's own slow scrub may be part of the way through, so only the second pass is whole.
-    let mut ends = 0;
-    while ends < 2 {
+    let (mut ends, mut damage) = (0, None);
+    while ends < 2 && damage.is_none() {
         match phone.scrub(SCRUB_STEP_BYTES)? {
             Scrubbed::Part => bar.inc(SCRUB_STEP_BYTES * ends),
             Scrubbed::End => ends += 1,
-            Scrubbed::Damage(what) => {
-                return Ok(Report::new(json!({ "damage": what }))
-                    .line(format!("Found damage, and dropped what it hit: {what}"))
-                    .hint_if(phone.is_alone(), "Run `kinfold sync` to fetch that again."));
-            }
+            Scrubbed::Damage(what) => damage = Some(what),
         }
     }
-    Ok(Report::new(json!({ "damage": null })).line("No damage."))
+    // Damage to the newest commits leaves a sound, older store, which only the vault gives away.
+    let behind = statuses(&mut phone)?.into_iter().filter(|it| it.phase == Phase::CatchingUp);
+    let behind: Vec<_> = behind.map(|status| status.owner).collect();
+    let lacks = damage.is_some() || !behind.is_empty();
+    Ok(Report::new(json!({ "damage": damage, "catching_up": behind }))
+        .line(match damage {
+            Some(what) => format!("Found damage, and dropped what it hit: {what}"),
+            None if lacks => {
+                format!("No damage is left, but data is missing for {}.", behind.join(", "))
+            }
+            None => "No damage.".into(),
+        })
+        .hint_if(lacks && phone.is_alone(), "Run `kinfold sync` to fetch that again."))
 }
 
 #[derive(clap::Args)]

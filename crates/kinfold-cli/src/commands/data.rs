@@ -8,16 +8,16 @@ use std::path::PathBuf;
 
 use base64::engine::general_purpose::STANDARD;
 use base64::write::EncoderWriter;
-use kinfold::{Head, Key, SaveState, Scope, Version};
+use kinfold::{Head, Key, Phase, SaveState, Scope, Version};
 use serde_json::{Value, json};
 
-use super::SYNC_HINT;
 use super::values::{self, Saves};
+use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Report, Terminal, table, word};
+use crate::output::{Report, Terminal, counted, table, word};
 
 #[derive(clap::Args)]
 pub struct Context {
@@ -204,8 +204,27 @@ pub fn contexts(globals: &Globals) -> Result<Report> {
 }
 
 pub fn wait(globals: &Globals) -> Result<Report> {
-    values::wait_for(&mut globals.phone()?, globals.output, |_, pending| Ok(pending == 0))?;
-    Ok(Report::new(json!({ "state": SaveState::Acknowledged })).line("Everything is acknowledged."))
+    let mut phone = globals.phone()?;
+    let lost_before = journal_of(&mut phone, None)?.lost_facts;
+    let mut lost = 0;
+    values::wait_for(&mut phone, globals.output, |_, status| {
+        lost = status.lost_facts;
+        match status.phase {
+            Phase::Draft | Phase::Active | Phase::Halted => Ok(status.pending_facts == 0),
+            Phase::Invited | Phase::Recovering | Phase::CatchingUp => Ok(false),
+            Phase::SeatLost | Phase::Removed => Err(Kind::Refused.because(
+                "this phone has no seat, so it cannot tell what is acknowledged; \
+                 look on a current device",
+            )),
+        }
+    })?;
+    let report = Report::new(json!({ "state": SaveState::Acknowledged, "lost_facts": lost }));
+    let loss = format!("{} went with a lost data folder", counted(lost, "pending fact"));
+    match lost {
+        0 => Ok(report.line("Everything is acknowledged.")),
+        _ if lost > lost_before => Err(Kind::Failed.because(loss)),
+        _ => Ok(report.line(format!("Everything is acknowledged, except that {loss}."))),
+    }
 }
 
 fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {

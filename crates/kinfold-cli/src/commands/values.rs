@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{Read, Write};
 
 use kinfold::limits::VALUE_BYTES_MAX;
-use kinfold::{Entry, Head, Key, LogId, SaveState, Scope, Version};
+use kinfold::{Entry, Head, Key, LogId, Phase, SaveState, Scope, Status, Version};
 use serde_bytes::ByteBuf;
 
 use super::own_journal;
@@ -110,11 +110,11 @@ impl Saves {
     }
 }
 
-/// Shows the pending facts dwindle until `done`, which is told their number.
+/// Shows the pending facts dwindle until `done`, which is told the journal's status.
 pub fn wait_for(
     phone: &mut Client,
     output: Output,
-    mut done: impl FnMut(&mut Client, u64) -> Result<bool>,
+    mut done: impl FnMut(&mut Client, &Status) -> Result<bool>,
 ) -> Result<()> {
     let journal = own_journal(phone)?;
     let bar = output.count_bar("Waiting for guardians", 0);
@@ -123,11 +123,14 @@ pub fn wait_for(
         let total = status.pending_facts.max(bar.length().unwrap_or(0));
         bar.set_length(total);
         bar.set_position(total - status.pending_facts);
-        if done(phone, status.pending_facts)? {
+        if done(phone, &status)? {
             return Ok(Ok(()));
         }
         let pending = counted(status.pending_facts, "fact");
         Ok(Err(match status.identity {
+            _ if matches!(status.phase, Phase::Invited | Phase::Recovering | Phase::CatchingUp) => {
+                format!("this phone is catching up, with {pending} pending so far")
+            }
             None => format!("{pending} saved here, and pending until `kinfold found`"),
             Some(_) => format!(
                 "{pending} saved here and pending; {} of the {} guardians needed hold all",

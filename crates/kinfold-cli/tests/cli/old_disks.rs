@@ -1,9 +1,10 @@
-//! A guardian that is put back from an older copy never helps a rival.
+//! A phone that is put back from an older copy never helps a rival, and says what it lacks.
 
 use std::fs;
 
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
+use serde_json::json;
 
 use crate::support::{World, copy, member};
 
@@ -112,4 +113,38 @@ fn a_home_from_before_its_first_seat_is_shown_to_need_a_new_one() {
     world.until(OWNER, &["guardians"], |now| member(now, "gus")["needs_seat"] == true).unwrap();
     let status = String::from_utf8(world.plain(OWNER, &["status"], b"").stdout).unwrap();
     assert!(status.contains("do not count on 1 of the 5"), "{status}");
+}
+
+#[test]
+fn a_device_that_was_put_back_does_not_say_that_all_is_well() {
+    let mut world = World::founded(1);
+    world.kill(OWNER).unwrap();
+    world.kill_each(&GUARDIANS);
+    let (data, old) = (world.home(OWNER).join("data"), world.home("old"));
+    copy(&data, &old);
+    let put_back = || {
+        fs::remove_dir_all(&data).unwrap();
+        copy(&old, &data);
+    };
+
+    // Only the mailbox has this save.
+    world.ok(OWNER, &["put", "sent", "1"]);
+    world.ok(OWNER, &["sync"]);
+    put_back();
+    assert_eq!(world.ok(OWNER, &["status", OWNER])["pending_facts"], 1);
+    world.fails(Kind::Busy, OWNER, &["wait", "--timeout", "0s"]);
+    world.start_each(&GUARDIANS);
+    world.ok(OWNER, &["wait"]);
+    assert_eq!(world.ok(OWNER, &["get", "sent"])["version"]["state"], "acknowledged");
+
+    // Nobody has this one.
+    world.ok(OWNER, &["put", "unsent", "2"]);
+    put_back();
+    assert_eq!(world.ok(OWNER, &["scrub"]), json!({ "damage": null, "catching_up": [OWNER] }));
+    let why = world.fails(Kind::Failed, OWNER, &["wait"]);
+    assert!(why.contains("1 pending fact went with a lost data folder"), "{why}");
+    assert_eq!(world.ok(OWNER, &["wait"])["lost_facts"], 1);
+
+    copy(&world.home(OWNER), &world.home("clone"));
+    world.fails(Kind::Refused, "clone", &["wait"]);
 }

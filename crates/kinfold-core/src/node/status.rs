@@ -21,16 +21,17 @@ impl Node {
         self.with_held(journal, |node, journal| {
             let (phase, members) = (node.phase(journal)?, node.members(journal)?);
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
-            let mut lost_facts = 0;
-            for head in
-                record.device.written.iter().filter(|_| !record.device.unsure && !record.behind)
-            {
-                let held = journal
-                    .branches()
-                    .filter(|(_, b)| b.tip.log == head.log)
-                    .map(|(tip, _)| tip.seq);
-                lost_facts += head.seq.saturating_sub(held.max().unwrap_or(0));
+            let mut missing = 0;
+            for head in &record.device.written {
+                let known = journal.branches().map(|(_, b)| &b.tip).chain(&record.shown);
+                let last = known.filter(|known| known.log == head.log).map(|known| known.seq).max();
+                missing += head.seq.saturating_sub(last.unwrap_or(0));
             }
+            // Until it has asked its peers, one of them may have these.
+            let lost_facts = if record.device.unsure || record.behind { 0 } else { missing };
+            let unsettled = journal
+                .live_branches()
+                .map(|(tip, b)| tip.seq - journal.root.settled.get(tip.branch).max(b.start));
             Ok(Status {
                 journal: journal.id,
                 identity: match journal.root.chain {
@@ -44,10 +45,7 @@ impl Node {
                 threshold: epoch.quorum(),
                 wait_s: epoch.circle.wait_s,
                 facts: journal.fact_count(),
-                pending_facts: journal
-                    .live_branches()
-                    .map(|(tip, b)| tip.seq - journal.root.settled.get(tip.branch).max(b.start))
-                    .sum(),
+                pending_facts: unsettled.sum::<u64>() + missing - lost_facts,
                 lost_facts,
                 bytes: journal.root.bytes,
                 members,
