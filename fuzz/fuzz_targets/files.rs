@@ -16,7 +16,7 @@ const CACHE_BYTES: usize = 16 << 10;
 const BLOBS: [&[u8]; 2] = [b"the older blob", b"the newer blob"];
 
 kinfold_fuzz::fuzz!(Target {
-    seeds: || (0..16).map(|n| vec![n % 4, n / 4, n, n * 9, 1]).collect(),
+    seeds: || (0..20).map(|n| vec![n % 5, n / 5, n, n * 9, 1]).collect(),
     run
 });
 
@@ -45,12 +45,13 @@ fn run(input: &[u8]) {
     }
 }
 
-/// Rows from a few bytes to several pages long.
+/// Rows from a few bytes to several pages long, and three that go in the bulk file.
 fn rows() -> Vec<Row> {
-    (0..48u8).map(|n| (vec![n; 3], vec![n; usize::from(n % 12).pow(3) * 8])).collect()
+    let bytes = |n: usize| if n % 13 == 12 { 33_000 + n } else { (n % 12).pow(3) * 8 };
+    (0..48u8).map(|n| (vec![n; 3], vec![n; bytes(n.into())])).collect()
 }
 
-/// The first commit is large enough to reach the database, and the others stay in its log.
+/// The first commit is large enough to reach the database, and the others stay in its logs.
 fn write(data: &Path, vault: &Path) -> Result<(), DiskError> {
     let rows = rows();
     for batch in [&rows[..40], &rows[40..44], &rows[44..]] {

@@ -19,7 +19,7 @@ kinfold_fuzz::fuzz!(Target { seeds, run });
 fn seeds() -> Vec<Vec<u8>> {
     let relay = Contact { key: PeerKey([1; 32]), address: Some("relay.test:1".into()) };
     let list = RelayList::sign(1, vec![relay], &SigningSecret::from_bytes([2; 32])).unwrap();
-    let (body, mut seed) = (postcard::to_stdvec(&list).unwrap(), record::PLAIN_PING.to_vec());
+    let (body, mut seed) = (postcard::to_stdvec(&list).unwrap(), record::PLAIN_PINGS.concat());
     Header { kind: Kind::List, number: 1, bytes: body.len() }.write(&mut seed);
     vec![[seed, body].concat()]
 }

@@ -229,7 +229,7 @@ fn read_everything(node: &mut Node) -> Result<()> {
     allow_refusal(node.health())?;
     allow_refusal(node.wards())?;
     allow_refusal(node.contexts())?;
-    for scope in [Scope::Latest, Scope::Settled] {
+    for scope in [Scope::Latest, Scope::Settled, Scope::History] {
         let entries = allow_refusal(node.list("", "", None, 10, scope))?.unwrap_or_default();
         for version in entries.iter().flat_map(|entry| &entry.versions) {
             assert!(version.bytes <= VALUE_BYTES_MAX, "a value is over the limit");

@@ -1,0 +1,108 @@
+//! What an earlier release stored, with any value in one row or in the vault. Opening it runs the
+//! migrations, which may refuse it but must not panic or hang.
+//!
+//! An input is which node (one byte), which row (two), and the value. Past the rows is the vault.
+
+#![no_main]
+
+use std::fs;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use kinfold::store::SqliteStore;
+use kinfold::vault::FileVault;
+use kinfold_core::memory::MemoryDisk;
+use kinfold_core::{
+    Config, DiskError, Error, Node, Result, Row, Scope, Store, Time, Vault, VaultContents,
+};
+use kinfold_fuzz::Target;
+
+const NOW: Time = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
+
+static FIXTURES: LazyLock<Vec<Fixture>> = LazyLock::new(|| {
+    let all =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/kinfold/tests/formats/fixtures");
+    let mut releases: Vec<_> = fs::read_dir(all).unwrap().map(|it| it.unwrap().path()).collect();
+    releases.sort();
+    let homes = releases.iter().flat_map(|it| ["owner", "guardian", "relay"].map(|n| it.join(n)));
+    homes.map(|home| Fixture::read(&home)).collect()
+});
+
+kinfold_fuzz::fuzz!(Target { seeds, run });
+
+struct Fixture {
+    rows: Vec<Row>,
+    /// A relay has none.
+    vault: Option<Vec<u8>>,
+}
+
+fn seeds() -> Vec<Vec<u8>> {
+    let seeds = FIXTURES.iter().zip(0u8..).flat_map(|(fixture, node)| {
+        let values = fixture.rows.iter().map(|(_, value)| value).chain(&fixture.vault);
+        values
+            .zip(0u16..)
+            .map(move |(value, row)| [&[node][..], &row.to_le_bytes(), value].concat())
+    });
+    seeds.collect()
+}
+
+fn run(input: &[u8]) {
+    let Some((&[node, low, high], value)) = input.split_first_chunk() else { return };
+    let fixture = &FIXTURES[usize::from(node) % FIXTURES.len()];
+    let (disk, changed) = (MemoryDisk::default(), usize::from(u16::from_le_bytes([low, high])));
+    let mut store = disk.store();
+    for (row, (key, stored)) in fixture.rows.iter().enumerate() {
+        store.put(key, if row == changed { value } else { stored }).unwrap();
+    }
+    store.commit().unwrap();
+    if let Some(blob) = &fixture.vault {
+        disk.vault().store(if changed < fixture.rows.len() { blob } else { value }).unwrap();
+    }
+    if let Err(Error::Disk(DiskError::Damaged(_))) = fixture.open(&disk, false) {
+        drop(fixture.open(&disk, true));
+    }
+}
+
+impl Fixture {
+    /// From a copy, because opening a store may change its files.
+    fn read(home: &Path) -> Self {
+        let copy = |name| {
+            let folder = tempfile::tempdir().unwrap();
+            for file in fs::read_dir(home.join(name)).into_iter().flatten().map(|it| it.unwrap()) {
+                fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+            }
+            folder
+        };
+        let (data, vault) = (copy("data"), copy("vault"));
+        let mut store = SqliteStore::open(data.path(), 1 << 20).unwrap();
+        let vault = match FileVault::open(vault.path()).unwrap().load().unwrap() {
+            VaultContents::Current(blob) | VaultContents::Copied(blob) => Some(blob),
+            VaultContents::Empty => None,
+        };
+        Self { rows: store.scan(&[], &[u8::MAX], usize::MAX).unwrap(), vault }
+    }
+
+    /// Opens the node, and has it read, write and go online.
+    fn open(&self, disk: &MemoryDisk, repair: bool) -> Result<()> {
+        let (store, config) = (disk.store(), Config::default());
+        let mut node = match self.vault {
+            Some(_) => Node::open_phone(store, disk.vault(), config, [1; 32], NOW, repair),
+            None => Node::open_relay(store, config, [1; 32], NOW, repair),
+        }?;
+        node.set_online(true);
+        node.flush()?;
+        for journal in node.journals() {
+            node.status(journal)?;
+            node.export_chain(journal)?;
+        }
+        if node.own_journal().is_some() {
+            node.put(&"note".into(), b"new")?;
+            for context in node.contexts()? {
+                for entry in node.list(&context, "", None, 100, Scope::History)? {
+                    entry.versions.iter().try_for_each(|version| node.read(version).map(drop))?;
+                }
+            }
+        }
+        node.close()
+    }
+}
