@@ -177,7 +177,7 @@ impl Record {
     pub fn skip_versions(&mut self) {
         self.skips.drain(..self.skips.len().saturating_sub(SKIPS_MAX - 1));
         self.skips.push(self.version);
-        self.version += SKIPPED_VERSIONS;
+        self.version = self.version.saturating_add(SKIPPED_VERSIONS);
     }
 
     /// This phone's seat in `epoch`.
@@ -201,7 +201,8 @@ impl Record {
     }
 
     fn has_used(&self, version: u64) -> bool {
-        let skipped = |after: &u64| (after + 1..=after + SKIPPED_VERSIONS).contains(&version);
+        let skipped =
+            |after: &u64| (1..=SKIPPED_VERSIONS).contains(&version.saturating_sub(*after));
         version <= self.version && !self.skips.iter().any(skipped)
     }
 }
@@ -219,4 +220,19 @@ impl Own {
 pub(super) fn advance(bound: &mut Vec<Head>, heads: &[Head]) {
     bound.retain(|old| heads.iter().all(|new| new.log != old.log));
     bound.extend_from_slice(heads);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skipped_versions_count_as_unused_and_do_not_overflow() {
+        for version in [7, u64::MAX - 1] {
+            let mut record = Record { version, ..Record::new(Role::Guardian) };
+            record.skip_versions();
+            assert!(record.has_used(version));
+            assert!(!record.has_used(version + 1) && !record.has_used(record.version));
+        }
+    }
 }
