@@ -202,6 +202,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// The id of the process of a phone or relay, if it has one.
+    pub fn process_id(&self, name: &str) -> Option<u32> {
+        self.running.get(name).map(Child::id)
+    }
+
     /// Kills the process of a phone or relay with `SIGKILL`, if it has one.
     pub fn kill(&mut self, name: &str) -> Result<()> {
         if let Some(mut child) = self.running.remove(name) {

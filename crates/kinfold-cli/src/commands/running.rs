@@ -98,6 +98,7 @@ impl Sync {
         let mut phone = globals.phone()?;
         let spinner = globals.output.spinner("Syncing");
         spinner.enable_steady_tick(Duration::from_millis(100));
+        let refusals = phone.counters()?.full_sent;
         let wake = phone.sync(self.at_most.min(globals.timeout.unwrap_or(Duration::MAX)))?;
         let done = format!(
             "{} stored, {} received, {} sent",
@@ -111,9 +112,13 @@ impl Sync {
         if !wake.caught_up && wake.traffic.connections == 0 && phone.is_alone() {
             return Err(Kind::Busy.because("no relay or phone could be reached"));
         }
-        Ok(Report::new(wake)
+        let full = phone.counters()?.full_sent > refusals;
+        let mut json = json!(wake);
+        json["full"] = full.into();
+        Ok(Report::new(json)
             .line(format!("Synced: {done}."))
-            .hint_if(!wake.caught_up, "Some journals had no peer to sync with."))
+            .lines(full.then(|| "Some facts did not fit: see [limits] in phone.toml.".into()))
+            .hint_if(!wake.caught_up && !full, "Some journals found no peer that has all of them."))
     }
 }
 

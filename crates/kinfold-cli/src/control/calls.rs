@@ -115,6 +115,7 @@ calls! { session, phone;
         phone.list(&from.context, &from.name, after.as_deref(), count, scope);
     contexts() -> Vec<String> = phone.contexts();
     save_state(save: Head) -> SaveState = phone.save_state(&save);
+    counters() -> Counters = phone.counters();
 }
 
 impl Session {

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod bounds;
 mod care;
 mod changes;
 mod damage;
