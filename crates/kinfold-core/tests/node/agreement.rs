@@ -119,6 +119,9 @@ fn every_three_guardians_restore_everything_and_no_two_restore_anything() {
 
         let recovery = world.recover(NEW, &approvers);
         world.only(&[&approvers[..], &[NEW]].concat());
+        let mut heard = world.frames.iter().filter(|(_, to, _)| *to == NEW);
+        let has_shares = heard.any(|(.., frame)| tap::describe(frame).contains("KeyShares"));
+        assert_eq!(has_shares, approvers.len() == 3);
         if approvers.len() == 3 {
             assert!(
                 world.done(NEW, recovery),
