@@ -67,3 +67,16 @@ ran a seventh of the time was sending 35 MiB. A journal large enough would still
   good. That was found by reading, and every failure is now reported.
 - The test with slow trunks never saw a bypass. Gathering takes two slow echoes, and a gateway sent one only when a phone
   came in. It now goes on until an echo is prompt.
+
+A second reader then reproduced six faults in `f47e440`. None lost data.
+
+| Fault | Fix |
+| --- | --- |
+| A phone changed links amid an upload. The old link's end went by the slow trunk, so the mailbox kept waiting there, and **`sync` ended as idle with 16 of 63 facts uploaded.** | This is older than bypasses: any phone that vanishes mid-upload has the same effect on the next. A phone now stays awake until a mailbox has pulled what it lacks. A cure in the relay was tried first, but helps only against the phone's own old link, and not on old relays. |
+| The slow link was closed when the new one was dialled. A relay at `links_max` refused the new one, and the phone had neither. | It is closed after the new one's first answer. |
+| A newcomer, or a phone that had lost its seat or data, was always urgent. An invitation that came to nothing cost two connections in each wake, for good. | Only news of an open agreement makes a newcomer urgent. The other two have no rule of their own. |
+| A mailbox that said `busy` counted as out of reach, and was dialled at once. | It counts as reached. |
+| A stale mailbox made the other's backlog look pushed, and a late closing made a relay urgent. | The agreement must still be open. |
+| Closing a link counts as speaking at the gate, so one bypass lets the whole phone in. | Left, since its receipts would do the same. What bounds this is that few phones are live as a wake begins. |
+
+The table above is from before these fixes. [promise-check.md](promise-check.md) has the whole runs.

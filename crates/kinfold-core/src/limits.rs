@@ -107,7 +107,7 @@ pub struct Limits {
     pub link_window_bytes: usize,
     /// The same over all links: 4 MiB on a phone, 32 MiB on a relay. At it, links take turns.
     /// Pushes and answers, which never wait for it, count for half of it at most. Queued
-    /// messages are bounded by it too, or by 8 KiB if that is more.
+    /// messages are bounded by it too, but for each link's newest pull.
     pub window_bytes: usize,
     /// Journals being sent at once, and as many being fetched: 512 on a phone, 16,384 on a relay.
     /// Past it, facts are answered `busy`, while votes and receipts still flow.

@@ -264,6 +264,7 @@ impl Node {
             Timer::Missed(id) => self.forget_missed(id),
             Timer::Refill(id) => self.with(id, |node, journal| node.ask_refill(journal))?,
             Timer::Reopen(id, link) => self.with(id, |node, journal| node.reopen(journal, link))?,
+            Timer::Offer(id, link) => self.with(id, |node, journal| node.reoffer(journal, link))?,
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ pub(super) enum Timer {
     Missed(JournalId),
     Refill(JournalId),
     Reopen(JournalId, LinkId),
+    Offer(JournalId, LinkId),
 }
 
 #[derive(Default)]

@@ -171,6 +171,33 @@ fn peers_with_one_transfer_each_serve_each_other_and_pull_again_after_a_third_ha
 }
 
 #[test]
+fn a_phone_that_was_answered_busy_pulls_again_though_a_third_made_them_equal() {
+    let mut world = World::new(0);
+    world.only(&[OWNER, 2]);
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.run();
+    world.only(&[OWNER]);
+    world.put(OWNER, "note", b"for a new receipt");
+    world.peers[OWNER].config.limits.transfers_max = 1;
+    world.restart(OWNER);
+    world.set_online(3, true);
+    while world.status(3).bytes == 0 {
+        world.run_frames(1);
+    }
+    world.vanish(3);
+    world.set_online(SECOND, true);
+    world.run_for(50);
+    assert!(world.counters(SECOND).busy_received > 0);
+    world.set_online(2, true);
+    world.run_for(40_000);
+    world.assert_equal(&[OWNER, SECOND]);
+    world.only(&[OWNER, SECOND]);
+    world.put(OWNER, "film", &bytes(2, 300_000));
+    world.run_for(60_000);
+    world.assert_equal(&[OWNER, SECOND]);
+}
+
+#[test]
 fn a_phone_that_waited_for_a_pruned_mailbox_also_gets_the_statements_of_old_epochs() {
     for wiped in [SECOND, 6] {
         let mut world = World::new(1);

@@ -48,3 +48,26 @@ fn a_pull_that_a_full_relay_keeps_repeating_does_not_keep_its_only_transfer() {
     world.run_for(30_000);
     assert_eq!(world.status(SECOND).facts, 2);
 }
+
+#[test]
+fn a_full_relays_own_pull_does_not_crowd_out_the_summary_behind_it() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "first", &bytes(1, 9_000));
+    world.run();
+    world.only(&[]);
+    // A guardian gets a save, and signs for it, while the relay is away.
+    world.set_online(RELAY, false);
+    world.put(SECOND, "second", &bytes(2, 9_000));
+    world.only(&[SECOND, 2]);
+    world.only(&[]);
+    assert_eq!(world.status(2).facts, 1);
+    let limits = &mut world.peers[RELAY].config.limits;
+    (limits.journal_bytes_max, limits.window_bytes) = (10_000, 1);
+    world.peers[RELAY].online = true;
+    world.restart(RELAY);
+    world.only(&[2]);
+    world.run_for(30_000);
+    assert!(world.counters(RELAY).full_sent > 0);
+    assert_eq!((world.status(2).facts, world.counters(RELAY).busy_sent), (2, 0));
+}

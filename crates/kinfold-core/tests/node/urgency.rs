@@ -52,10 +52,49 @@ fn a_large_copy_is_urgent_at_both_ends() {
 }
 
 #[test]
-fn a_phone_that_has_accepted_a_seat_is_urgent() {
+fn a_newcomer_is_urgent_once_a_change_names_it_and_not_for_its_invitation() {
     let mut world = World::new(1);
-    let accept = |world: &mut World| _ = world.enlist(OWNER, Role::Guardian, &SPARE[..1]);
-    assert_eq!(urgers(&mut world, accept), [SPARE[0]]);
+    let newcomer = world.enlist(OWNER, Role::Guardian, &SPARE[..1])[0];
+    world.only(&[OWNER]);
+    assert_eq!(urgers(&mut world, |world| world.wake(&SPARE[..1])), []);
+    let mut guardians = vec![newcomer];
+    guardians.extend(GUARDIANS[1..].iter().map(|guardian| world.peers[*guardian].key));
+    let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+    world.only(&[OWNER]);
+    let change = |world: &mut World| _ = world.propose(OWNER, Operation::SetHolders(holders));
+    assert!(urgers(&mut world, change).contains(&OWNER));
+    assert!(urgers(&mut world, |world| world.wake(&SPARE[..1])).contains(&SPARE[0]));
+}
+
+#[test]
+fn a_backlog_of_finished_agreements_is_not_urgent() {
+    for (relays, rotations, is_stale) in [(1, 1, false), (2, 3, false), (2, 1, true)] {
+        let mut world = World::new(relays);
+        world.only(&[OWNER, 2, 3, 4]);
+        world.set_online(RELAY, !is_stale);
+        for _ in 0..rotations {
+            world.put(OWNER, "note", &bytes(1, 100_000));
+            world.propose(OWNER, Operation::Rotate);
+            world.run();
+        }
+        world.only(&[]);
+        world.set_online(RELAY, true);
+        world.delay_ms = 20;
+        assert_eq!(urgers(&mut world, |world| world.wake(&[5])), []);
+    }
+}
+
+#[test]
+fn a_mailbox_that_said_busy_is_not_dialled_before_its_time() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.peers[RELAY].config.limits.links_max = 1;
+    world.restart(RELAY);
+    world.set_online(3, true);
+    world.run_for(10);
+    world.set_online(2, true);
+    world.run_for(4_000);
+    assert!(world.counters(2).busy_received > 0 && world.peers[2].bypassed.is_empty());
 }
 
 #[test]

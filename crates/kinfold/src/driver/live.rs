@@ -56,7 +56,7 @@ impl Live {
                 (Output::Close(link), Some(network)) => network.close(link),
                 (Output::Urge(link), Some(network)) => more |= network.urge(&mut self.node, link),
                 (Output::Bypass(relay), Some(network)) => {
-                    more |= network.bypass(&mut self.node, relay)
+                    more |= network.reach(&mut self.node, relay)
                 }
                 (_, None) => {}
             }

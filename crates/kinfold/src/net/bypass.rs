@@ -1,7 +1,7 @@
 //! The few connections by which a phone goes round its gateways.
 //!
 //! A gateway saves handshakes. But while it is behind or cut off from a relay, it costs an urgent
-//! link more than a handshake does. The bound keeps a crowd from walking round every gate.
+//! link more than a handshake does. The bound keeps down the handshakes of a crowd.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
@@ -14,6 +14,8 @@ use super::bounds::{BYPASSES_MAX, URGENT};
 pub struct Bypasses {
     /// By relay: the link, once its dial has ended.
     links: HashMap<PeerKey, Option<LinkId>>,
+    /// Those links that have had no frame yet, with their relays.
+    untried: BTreeMap<LinkId, PeerKey>,
     urged: BTreeMap<LinkId, Urged>,
 }
 
@@ -41,9 +43,10 @@ impl Bypasses {
         asking.take(room).collect()
     }
 
-    /// A bypass that may give up its place, if there is no other.
-    pub fn spare(&self) -> Option<LinkId> {
-        self.quiet().next().filter(|_| self.links.len() == BYPASSES_MAX)
+    /// A bypass that may give up its place, if `relay` needs one and none is free.
+    pub fn spare_for(&self, relay: PeerKey) -> Option<LinkId> {
+        let is_needed = self.links.len() == BYPASSES_MAX && !self.links.contains_key(&relay);
+        self.quiet().next().filter(|_| is_needed)
     }
 
     /// Takes a place for a dial, unless `relay` has one or there is none.
@@ -53,13 +56,17 @@ impl Bypasses {
         may
     }
 
-    /// Returns whether the dial was for a bypass.
-    pub fn dialled(&mut self, relay: PeerKey, link: LinkId) -> bool {
-        let is_bypass = self.links.get_mut(&relay).map(|place| *place = Some(link)).is_some();
-        if is_bypass {
+    pub fn dialled(&mut self, relay: PeerKey, link: LinkId) {
+        if let Some(place) = self.links.get_mut(&relay) {
+            *place = Some(link);
+            self.untried.insert(link, relay);
             self.urge(link);
         }
-        is_bypass
+    }
+
+    /// Notes a frame. If it is the first of a bypass, returns the relay.
+    pub fn answered(&mut self, link: LinkId) -> Option<PeerKey> {
+        self.untried.remove(&link)
     }
 
     pub fn dial_failed(&mut self, relay: PeerKey) {
@@ -68,6 +75,7 @@ impl Bypasses {
 
     pub fn forget(&mut self, link: LinkId) {
         if self.urged.remove(&link).is_some() {
+            self.untried.remove(&link);
             self.links.retain(|_, place| *place != Some(link));
         }
     }
@@ -100,15 +108,17 @@ mod tests {
         assert_eq!(first.len(), BYPASSES_MAX);
         for (link, relay) in (100..).zip(&first) {
             assert!(bypasses.begin(*relay) && !bypasses.begin(*relay));
-            assert!(bypasses.dialled(*relay, LinkId(link)));
+            bypasses.dialled(*relay, LinkId(link));
+            assert_eq!([(); 2].map(|()| bypasses.answered(LinkId(link))), [Some(*relay), None]);
         }
-        assert!(urge_ten(&mut bypasses).is_empty() && bypasses.spare().is_none());
-        assert!(!bypasses.begin(PeerKey([99; 32])));
+        let further = PeerKey([99; 32]);
+        assert!(urge_ten(&mut bypasses).is_empty());
+        assert!(bypasses.spare_for(further).is_none() && !bypasses.begin(further));
 
         bypasses.urged.get_mut(&LinkId(100)).unwrap().at -= URGENT;
         let [next] = urge_ten(&mut bypasses)[..] else { panic!("one place is spare") };
         assert!(!first.contains(&next));
-        assert_eq!(bypasses.spare(), Some(LinkId(100)));
+        assert_eq!([first[1], next].map(|it| bypasses.spare_for(it)), [None, Some(LinkId(100))]);
         bypasses.forget(LinkId(100));
         assert!(bypasses.begin(next));
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use std::time::Instant;
 
@@ -90,6 +90,8 @@ pub struct Host {
     pub arriving: Semaphore,
     /// Bytes that wait to be written, on all connections.
     pub outbound_bytes: AtomicUsize,
+    /// Whether any dial has succeeded.
+    pub has_connected: AtomicBool,
     pub spares: Spares,
     inbound: Arc<Semaphore>,
     deliver: Box<dyn Fn(Delivery) + Send + Sync>,
@@ -117,6 +119,7 @@ impl Host {
             connections: Arc::new(Semaphore::new(bounds.connections_max)),
             arriving: Semaphore::new(bounds.arriving_bytes_max),
             outbound_bytes: AtomicUsize::new(0),
+            has_connected: AtomicBool::new(false),
             spares: Spares::default(),
             inbound: Arc::new(Semaphore::new(bounds.inbound_bytes_max)),
             deliver: Box::new(deliver),
@@ -152,6 +155,7 @@ impl Host {
             |error| tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed"),
         )?;
         socket.get_mut().0.end_handshake(&self.meter);
+        self.has_connected.store(true, Relaxed);
         Ok(Box::new(socket))
     }
 

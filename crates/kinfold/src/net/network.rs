@@ -79,12 +79,7 @@ impl Network {
             Arrival::Dialled(link, peer, end) => {
                 self.dialer.dial_ended(peer);
                 self.link_up(node, link, peer, end);
-                if self.bypasses.dialled(peer, link) {
-                    let others = self.links.iter().filter(|(id, it)| it.0 == peer && **id != link);
-                    for other in others.map(|(id, _)| *id).collect::<Vec<_>>() {
-                        self.replace(node, other);
-                    }
-                }
+                self.bypasses.dialled(peer, link);
             }
             Arrival::DialFailed(peer) => {
                 self.dialer.dial_ended(peer);
@@ -94,6 +89,13 @@ impl Network {
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
                 node.note_wait(delivery.since.elapsed().as_millis() as u64);
                 node.handle_frame(link, &frame)?;
+                // Not sooner, because a relay that is full turns the new link away.
+                if let Some(relay) = self.bypasses.answered(link).filter(|_| node.has_link(link)) {
+                    let others = self.links.iter().filter(|(id, it)| it.0 == relay && **id != link);
+                    for other in others.map(|(id, _)| *id).collect::<Vec<_>>() {
+                        self.replace(node, other);
+                    }
+                }
             }
             Arrival::Down(link) => {
                 if let Some(peer) = self.link_down(node, link) {
@@ -157,23 +159,10 @@ impl Network {
         self.bypass_delays(node)
     }
 
-    /// Dials `relay` itself, if its links go by a gateway and a bypass is to be had. Returns whether
-    /// that gave the node more to say.
-    pub fn bypass(&mut self, node: &mut Node, relay: PeerKey) -> bool {
-        let routed = self.host.directory.get(relay).filter(|it| self.dialer.is_routed(it));
-        let Some(relay) = routed else { return false };
-        let spare = self.bypasses.spare();
-        if let Some(spare) = spare
-            && let Some(former) = self.replace(node, spare)
-            && let Some(former) = self.host.directory.get(former)
-        {
-            self.dial(node, former);
-        }
-        if self.bypasses.begin(relay.key) {
-            tracing::debug!(relay = ?relay.key, "going round the gateways");
-            self.dialer.dial_straight(relay);
-        }
-        spare.is_some()
+    /// Goes round the gateways that cannot reach `relay`, unless no dial has worked at all. Returns
+    /// whether that gave the node more to say.
+    pub fn reach(&mut self, node: &mut Node, relay: PeerKey) -> bool {
+        self.host.has_connected.load(Relaxed) && self.bypass(node, relay)
     }
 
     pub fn close(&mut self, link: LinkId) {
@@ -237,6 +226,23 @@ impl Network {
     fn forget(&mut self, link: LinkId) -> Option<(PeerKey, End)> {
         self.bypasses.forget(link);
         self.links.remove(&link)
+    }
+
+    /// Dials `relay` itself, if its links go by a gateway and a place is to be had.
+    fn bypass(&mut self, node: &mut Node, relay: PeerKey) -> bool {
+        let routed = self.host.directory.get(relay).filter(|it| self.dialer.is_routed(it));
+        let Some(relay) = routed else { return false };
+        let spare = self.bypasses.spare_for(relay.key);
+        if let Some(former) = spare.and_then(|spare| self.replace(node, spare))
+            && let Some(former) = self.host.directory.get(former)
+        {
+            self.dial(node, former);
+        }
+        if self.bypasses.begin(relay.key) {
+            tracing::debug!(relay = ?relay.key, "going round the gateways");
+            self.dialer.dial_straight(relay);
+        }
+        spare.is_some()
     }
 
     fn bypass_delays(&mut self, node: &mut Node) -> bool {

@@ -94,6 +94,12 @@ impl Cluster {
 /// Makes an identity on `owner` with a threshold of 3. No phone needs to be online.
 pub async fn found(owner: &Phone, guardians: &[Phone]) -> JournalId {
     let journal = owner.create_identity().await.unwrap();
+    seat(owner, guardians).await;
+    journal
+}
+
+/// Founds the identity that `owner` has created.
+pub async fn seat(owner: &Phone, guardians: &[Phone]) {
     let invitation = owner.invite(Role::Guardian).await.unwrap();
     for guardian in guardians {
         owner.admit(&guardian.accept(&invitation).await.unwrap()).await.unwrap();
@@ -101,7 +107,6 @@ pub async fn found(owner: &Phone, guardians: &[Phone]) -> JournalId {
     let guardians = guardians.iter().map(Phone::key).collect();
     let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
     owner.found(&[], &holders).await.unwrap();
-    journal
 }
 
 pub async fn connect(phones: impl IntoIterator<Item = &Phone>) {

@@ -150,7 +150,7 @@ async fn a_relay_names_the_absent_guardians_that_an_agreement_waits_for() {
     assert!(!named.lock().unwrap().contains(&ann.key()));
 }
 
-async fn get(address: SocketAddr, path: &str) -> String {
+pub async fn get(address: SocketAddr, path: &str) -> String {
     let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
     stream
         .write_all(format!("GET {path} HTTP/1.1\r\nHost: relay\r\n\r\n").as_bytes())

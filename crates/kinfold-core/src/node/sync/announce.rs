@@ -56,7 +56,7 @@ impl Node {
         self.due.insert(id);
         let mut risen = Vec::new();
         if agreement || urgent {
-            self.note_step(id, source);
+            self.note_step(journal, source);
             risen = self.review_access(journal)?;
             self.plan(journal)?;
         }
@@ -75,6 +75,9 @@ impl Node {
             if pushes && !push.overflows && !self.is_crowded(link) {
                 for (_, message) in push.messages.iter().filter(|(needed, _)| access >= *needed) {
                     self.enqueue(link, id, message.clone(), false);
+                }
+                if push.offers && access == Access::Full {
+                    self.await_pull(id, link);
                 }
                 if waits {
                     self.timers

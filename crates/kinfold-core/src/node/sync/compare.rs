@@ -134,6 +134,7 @@ impl Node {
         {
             self.send_summary(journal, link, false);
         }
+        self.offer_beyond(journal, link, &theirs.tips);
         self.on_have(journal, link, &theirs.tips)?;
         self.note_holdings(journal, link, Some(&theirs.tips))?;
         if theirs.shelved != journal.root.shelved {

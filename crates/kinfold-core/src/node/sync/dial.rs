@@ -22,7 +22,7 @@ pub(super) struct Peer {
     dialling: bool,
     /// Dials that failed since a link last worked.
     failures: u32,
-    /// It has been asked for without a gateway, since the last dial.
+    /// Since the last dial, a bypass has been asked for, or would be of no use.
     bypassed: bool,
 }
 
@@ -116,7 +116,7 @@ impl Node {
             Direct::Always => true,
             Direct::Never => false,
         };
-        self.review_urgency(journal)?;
+        self.resume_agreement(journal);
         if is_stranded {
             wanted.iter().for_each(|mailbox| self.bypass_gateways(*mailbox));
         }
@@ -193,7 +193,9 @@ impl Node {
     pub(super) fn back_off(&mut self, link: LinkId, retry_ms: u64) {
         let Some(peer) = self.net.links.get(&link).map(|link| link.peer) else { return };
         self.close_link(link);
-        if self.net.peers.contains_key(&peer) {
+        if let Some(state) = self.net.peers.get_mut(&peer) {
+            // It was reached, so no gateway is at fault.
+            state.bypassed = true;
             self.timers.cancel(Timer::Dial(peer));
             self.arm(Timer::Dial(peer), retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX));
         }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::pace::Size;
 use crate::ids::encode;
 use crate::journal::Cut;
 use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, HELD_MS_MAX, LINK_QUEUE_BYTES_FULL};
@@ -49,7 +50,7 @@ pub(super) struct Link {
     queue: VecDeque<(Vec<u8>, Option<JournalId>)>,
     queued_bytes: usize,
     /// The part of it that is this node's newest pull.
-    pull_bytes: usize,
+    pub pull_bytes: usize,
     /// The journals that wait for answers, each with the end of the frame that asked.
     asked: VecDeque<(u64, JournalId)>,
     sent: u64,
@@ -80,9 +81,8 @@ pub(super) struct Serving {
     /// What the peer holds or has been sent.
     pub theirs: Cut,
     pub bulk: bool,
-    /// Its next message may pass the line.
-    pub small: bool,
-    pub large: bool,
+    /// If small, its next message may pass the line.
+    pub size: Size,
 }
 
 /// What all links have sent and their peers have not confirmed.
@@ -158,6 +158,7 @@ impl Node {
         let relay = self.is_relay();
         for id in state.journals {
             self.timers.cancel(Timer::Reopen(id, link));
+            self.timers.cancel(Timer::Offer(id, link));
             self.miss_offer(id, link);
             if self.drop_pull(id, link) {
                 self.arm(Timer::Pull(id), 0);
@@ -283,13 +284,6 @@ impl Node {
         }
     }
 
-    /// Notes that the message just queued is a pull.
-    pub(super) fn note_pull(&mut self, link: LinkId) {
-        if let Some(state) = self.net.links.get_mut(&link) {
-            state.pull_bytes = state.queue.back().map_or(0, |(message, _)| message.len());
-        }
-    }
-
     /// Whether messages for `link` should wait. When the node's queues are full, each link still
     /// gets a small share, so that one slow peer cannot silence the rest.
     pub(super) fn is_crowded(&self, link: LinkId) -> bool {
@@ -362,7 +356,8 @@ impl Node {
                 self.net.links.get_mut(&link).filter(|state| state.queue.is_empty())
             && !state.serving.is_empty()
         {
-            let may_go = |serving: &mut Serving| has_turn || (serving.small && has_reserve);
+            let may_go =
+                |serving: &mut Serving| has_turn || (serving.size == Size::Small && has_reserve);
             let Some(mut serving) = state.serving.pop_front_if(may_go) else {
                 if !std::mem::replace(&mut state.in_line, true) {
                     self.net.line.push_back((now_ms, link));
@@ -370,10 +365,10 @@ impl Node {
                 }
                 break;
             };
-            state.urgent |= serving.large;
+            state.urgent |= serving.size == Size::Large;
             let (message, done) = self.serve(&mut serving)?;
             frame.extend(message);
-            (serves, serving.small) = (true, false);
+            (serves, serving.size) = (true, serving.size.max(Size::Middling));
             match self.net.links.get_mut(&link) {
                 Some(state) if !done => state.serving.push_back(serving),
                 _ => self.end_transfer(),

@@ -10,6 +10,7 @@ mod announce;
 mod compare;
 mod dial;
 mod link;
+mod offer;
 mod pace;
 mod refill;
 mod search;
@@ -97,6 +98,8 @@ struct Channel {
     offered: Vec<Head>,
     /// `Open` and `Summary` messages that the peer has not answered.
     asking: u32,
+    /// How often this phone has offered its facts again since the peer last pulled.
+    reoffers: u8,
     /// The peer's last answer was `Denied` or `Busy`.
     declined: bool,
     /// One side said `Busy` or `Full`, so no facts are pulled until the next comparison.
@@ -155,12 +158,17 @@ impl Node {
         }
     }
 
-    /// Whether no dial, transfer, comparison or unconfirmed frame is outstanding.
+    /// Whether the node still uses `link`.
+    pub fn has_link(&self, link: LinkId) -> bool {
+        self.net.links.contains_key(&link)
+    }
+
+    /// Whether no dial, offer, transfer, comparison or unconfirmed frame is outstanding.
     pub fn is_idle(&self) -> bool {
         let calm = |(id, topic): (&JournalId, &Topic)| {
-            let mut channels = topic.channels.iter();
-            topic.pull.is_none()
-                && channels.all(|c| !self.timers.is_armed(Timer::Reopen(*id, c.link)))
+            let timers = |c: &Channel| [Timer::Reopen(*id, c.link), Timer::Offer(*id, c.link)];
+            let mut timers = topic.channels.iter().flat_map(timers);
+            topic.pull.is_none() && !timers.any(|timer| self.timers.is_armed(timer))
         };
         self.due.is_empty()
             && self.net.peers.values().all(Peer::is_idle)
@@ -250,6 +258,7 @@ impl Node {
             }
             Message::Busy { retry_ms } => {
                 (channel.declined, channel.paused, channel.deferred) = (true, true, true);
+                self.timers.cancel(Timer::Offer(journal.id, link));
                 self.timers.cancel(Timer::Reopen(journal.id, link));
                 self.arm(
                     Timer::Reopen(journal.id, link),
@@ -262,6 +271,7 @@ impl Node {
                 channel.full = true;
                 self.due.insert(journal.id);
                 self.stop_serving(link, journal.id);
+                self.end_offer(journal.id, link);
                 Ok(())
             }
             Message::Statement(statement)
@@ -312,6 +322,7 @@ impl Node {
             claimed: None,
             offered: Vec::new(),
             asking: 0,
+            reoffers: 0,
             declined: false,
             paused: false,
             deferred: false,
@@ -327,7 +338,11 @@ impl Node {
         if asks && let Some(channel) = self.net.channel(id, link) {
             channel.asking += 1;
         }
-        self.enqueue(link, id, encode(&(id, message)), asks);
+        let encoded = encode(&(id, message));
+        if let (Message::Pull { .. }, Some(state)) = (message, self.net.links.get_mut(&link)) {
+            state.pull_bytes = encoded.len();
+        }
+        self.enqueue(link, id, encoded, asks);
         self.wake_link(link);
     }
 

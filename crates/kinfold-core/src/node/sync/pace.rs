@@ -30,7 +30,7 @@ const FINISHED_PER_S_MIN: u64 = 100;
 /// The longest that it asks a peer to wait.
 const RETRY_MS_MAX: u64 = 30_000;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Size {
     Small,
     Middling,

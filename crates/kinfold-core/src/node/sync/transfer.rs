@@ -171,6 +171,7 @@ impl Node {
         bulk: bool,
     ) -> Result<()> {
         self.stop_serving(link, journal.id);
+        self.end_offer(journal.id, link);
         // A peer that said `busy` and now pulls has room again.
         if self.net.channel(journal.id, link).is_some_and(|c| c.declined && c.deferred) {
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
@@ -182,15 +183,15 @@ impl Node {
             (branch.tip.log.lane, tip.seq.saturating_sub(from))
         });
         let size = Size::of(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
-        let (small, large) = (size == Size::Small, size == Size::Large);
+        let small = size == Size::Small;
         if !self.may_serve(link, small) {
             self.defer(link, journal.id);
         } else if !small && self.fills_other_mailbox(journal.id, link) {
             self.answer_busy(link, journal.id);
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         } else if let Some(state) = self.net.links.get_mut(&link) {
-            let place = state.serving.iter().take_while(|serving| serving.small).count();
-            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, small, large });
+            let place = state.serving.iter().take_while(|it| it.size == Size::Small).count();
+            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, size });
             self.net.servings += 1;
             self.wake_link(link);
         }
@@ -422,7 +423,6 @@ impl Node {
             }
             self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
             self.send(link, journal.id, &Message::Pull { have, exact, bulk: !self.net.metered });
-            self.note_pull(link);
         }
         Ok(())
     }

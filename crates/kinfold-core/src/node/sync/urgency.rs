@@ -6,36 +6,33 @@
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::statement::Section;
-use crate::{JournalId, LinkId, Result};
+use crate::{JournalId, LinkId};
 
 /// How long a journal stays live after its last step.
 const LIVE_MS: u64 = 30_000;
 
 impl Node {
-    /// Notes a step of an agreement, unless it may be part of a guardian's backlog.
-    pub(super) fn note_step(&mut self, id: JournalId, source: Option<LinkId>) {
+    /// Notes a step of an open agreement, unless it may be part of a holder's backlog.
+    pub(super) fn note_step(&mut self, journal: &Journal, source: Option<LinkId>) {
+        let id = journal.id;
         let was_pushed = source.is_some() && self.net.has_fetched(id);
-        if was_pushed || self.is_relay() || self.own_journal() == Some(id) {
+        let is_newcomer = self.keeper.records().get(&id).is_some_and(|it| it.unseated.is_some());
+        if (was_pushed || is_newcomer || self.is_relay() || self.own_journal() == Some(id))
+            && is_agreeing(journal)
+        {
             self.enliven(id);
         }
     }
 
-    /// A journal is also live while its owner waits for this phone alone, and if the phone was cut
-    /// off from an agreement a moment ago.
-    pub(super) fn review_urgency(&mut self, journal: &Journal) -> Result<()> {
-        let (record, root) = (self.keeper.record(journal.id)?, &journal.root);
-        let is_awaited = record.unseated.is_some() || !record.lost.is_empty() || record.behind;
-        let mut slots = root.recent.iter().map(|item| item.slot);
-        let was_cut_off = self.net.topics.get(&journal.id).is_none_or(|it| it.channels.is_empty())
-            && root
-                .owner_active_s
-                .is_some_and(|at_s| at_s.abs_diff(self.now.wall_s) < LIVE_MS / 1000)
-            && slots
-                .any(|it| it.kind.is_passing() && it.section == Section::of(journal.epoch.number));
-        if is_awaited || was_cut_off {
+    /// A phone with no link yet may have been cut off from an agreement a moment ago.
+    pub(super) fn resume_agreement(&mut self, journal: &Journal) {
+        let is_recent = |at_s: u64| at_s.abs_diff(self.now.wall_s) < LIVE_MS / 1000;
+        if self.net.topics.get(&journal.id).is_some_and(|topic| topic.channels.is_empty())
+            && journal.root.owner_active_s.is_some_and(is_recent)
+            && is_agreeing(journal)
+        {
             self.enliven(journal.id);
         }
-        Ok(())
     }
 
     pub(super) fn is_live(&self, id: JournalId) -> bool {
@@ -52,4 +49,9 @@ impl Node {
             topic.live_until_ms = self.now.monotonic_ms + LIVE_MS;
         }
     }
+}
+
+fn is_agreeing(journal: &Journal) -> bool {
+    let mut slots = journal.root.recent.iter().map(|item| item.slot);
+    slots.any(|slot| slot.kind.is_passing() && slot.section == Section::of(journal.epoch.number))
 }
