@@ -33,6 +33,9 @@ def main() -> int:
     parser.add_argument("--rot", action="store_true", help="damage files about ten times as often")
     parser.add_argument("--upgrade-from", type=Path, help="begin on this older program")
     parser.add_argument("--slow", action="store_true", help="slow relays and a returning crowd")
+    parser.add_argument(
+        "--calm-first", action="store_true", help="with --slow: a calm before the relays restart"
+    )
     parser.add_argument("--old-phones", type=Path, help="run the phones on this older program")
     parser.add_argument("--old-relays", type=Path, help="run the relays on this older program")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
@@ -43,6 +46,8 @@ def main() -> int:
         parser.error("a run needs a relay and an identity")
     if arguments.slow and arguments.relays < 4:
         parser.error("--slow needs --relays 4 or more")
+    if arguments.calm_first and not arguments.slow:
+        parser.error("--calm-first needs --slow")
     first = arguments.upgrade_from or arguments.binary
     for binary in (arguments.binary, first, arguments.old_phones, arguments.old_relays):
         if binary and not binary.is_file():
@@ -60,7 +65,7 @@ def main() -> int:
         story.begin(max(1, arguments.large_mib << 20))
         if arguments.upgrade_from:
             story.upgrade(str(arguments.binary.resolve()), arguments.seconds / 3)
-        story.play(arguments.seconds, arguments.rot, arguments.slow)
+        story.play(arguments.seconds, arguments.rot, arguments.slow, arguments.calm_first)
     finally:
         world.close()
     for took_s, what in sorted(waits, reverse=True)[:3]:

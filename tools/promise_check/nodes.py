@@ -182,8 +182,8 @@ class Relay(Node):
             event = "seemed_waiting" if self.logs_told else "kept_waiting"
             self.world.record.add(event, node=node.name, relay=self.name)
 
-    def read_metrics(self) -> bool:
-        """Records them, if it is up."""
+    def read_metrics(self) -> dict[str, int]:
+        """Records and gives them, if it is up."""
         connection = http.client.HTTPConnection("127.0.0.1", self._metrics_port, timeout=1)
         with closing(connection), suppress(OSError, http.client.HTTPException):
             connection.request("GET", "/metrics")
@@ -191,8 +191,8 @@ class Relay(Node):
             metrics = dict(re.findall(r"^kinfold_(\w+) (\d+)", text, re.MULTILINE))
             count = int(metrics.get("busy_sent_total", 0))
             self.world.record.add("busy", node=self.name, count=count, metrics=metrics)
-            return True
-        return False
+            return {name: int(value) for name, value in metrics.items()}
+        return {}
 
 
 class Phone(Node):

@@ -55,6 +55,8 @@ class Overload:
         counts = sum(map(self._count, self.events["gates"]), Counter[str]())
         claims = list(self.claims())
         counts["seemed_waiting"] = len(self.events["seemed_waiting"])
+        for calm in self.events["calm_first"]:
+            counts["calm_first_s"] = round(calm["end"] - calm["start"])
         counts["crowd_wakes"] = len(self.syncs)
         counts["claims"] = len(claims)
         counts["claims_from_behind"] = sum(claim.before < claim.owed for claim in claims)

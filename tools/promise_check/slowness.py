@@ -4,12 +4,13 @@ import random
 import re
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
 from .crew import Crew
-from .nodes import TOLD, Relay, World
+from .nodes import TOLD, Relay, World, until
+from .overload import GATHER_STEP_MS
 
 KINDS = ("slow_trunks", "slow_relays", "slow_both")
 # Each way. A dial has 5 s and a silent peer 10 s, so neither runs out.
@@ -61,6 +62,29 @@ def watching_gates(world: World, phase: str) -> Iterator[None]:
         queued_ms=[round(float(echo[0]) * UNITS_MS[echo[1]]) for echo in echoes],
         gather_ms=[int(float(echo[2]) * UNITS_MS[echo[3]]) for echo in echoes],
     )
+
+
+def serves_again(relay: Relay, save: Callable[[], None]) -> None:
+    """Phones go round a relay that is stuck, so it must itself take new facts, and then be prompt.
+
+    It has to be a mailbox of one who saves. With five relays and the crowd, that is all but sure.
+    """
+    before: dict[str, int] = {}
+
+    def has_stored() -> bool:
+        if not before:
+            before.update(relay.read_metrics())
+            return False
+        save()
+        return relay.read_metrics().get("facts_stored_total", 0) > before["facts_stored_total"]
+
+    def is_prompt() -> bool:
+        now = relay.read_metrics()
+        is_behind = now.get("waiting_phones", 0) or now.get("gather_ms", 0) >= GATHER_STEP_MS
+        return bool(now) and not is_behind
+
+    until(f"{relay.name} stores new facts after the storm", has_stored)
+    until(f"{relay.name} keeps nobody waiting and stops gathering", is_prompt)
 
 
 def _stutter(relay: Relay, draw: random.Random) -> None:

@@ -14,7 +14,7 @@ from .crowd import WAKE, Crowd
 from .faults import Faults
 from .nodes import Phone, World, until
 from .owner import Owner, wards
-from .slowness import KINDS, slowed, watching_gates
+from .slowness import KINDS, serves_again, slowed, watching_gates
 
 TURN_BYTES = (100, 300_000)
 
@@ -46,11 +46,11 @@ class Story:
         load.stop()
         self._each(self._calm)
 
-    def play(self, seconds: float, is_rotting: bool, is_slow: bool) -> None:
+    def play(self, seconds: float, is_rotting: bool, is_slow: bool, is_calm_first: bool) -> None:
         self._each(Owner.deal_against_a_rival)
         self.faults.is_rotting = is_rotting
         if is_slow:
-            self._overload(seconds)
+            self._overload(seconds, is_calm_first)
         else:
             self._storm(seconds)
         self._each(self._calm)
@@ -92,7 +92,7 @@ class Story:
         changes.stop()
         load.stop()
 
-    def _overload(self, seconds: float) -> None:
+    def _overload(self, seconds: float, is_calm_first: bool) -> None:
         """The storm, with slow relays and a crowd. Then a rush for each kind of slowness."""
         self.world.record.add("slow")
         crowd = Crowd(self.world, self.seed)
@@ -108,6 +108,8 @@ class Story:
             crew.add(lambda _: crowd.come_back(crowd.phones, ("500ms", "3s", "15s")), 1)
             self._storm(seconds)
             crew.stop()
+        if is_calm_first:
+            self._calm_on_the_same_relays(crowd)
         # A gateway that remembers a trunk as silent would put its relay out of reach.
         for relay in self.world.relays:
             relay.kill()
@@ -123,6 +125,16 @@ class Story:
             changes.stop()
             load.stop()
         crowd.settle(crowd.phones)
+
+    def _calm_on_the_same_relays(self, crowd: Crowd) -> None:
+        """No node restarts, so whatever the storm left stuck must show."""
+        start = self.world.record.now()
+        self._each(self._calm)
+        for guardian in self.pool:
+            self._wait_until_held(guardian)
+        for relay in self.world.relays:
+            serves_again(relay, partial(crowd.settle, crowd.phones))
+        self.world.record.add("calm_first", start=start)
 
     def _rush(self, crowd: Crowd, turn: int, kind: str) -> None:
         """A third of the crowd and one relay miss some saves. Those phones then return first."""
