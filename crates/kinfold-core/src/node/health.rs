@@ -71,8 +71,12 @@ impl Node {
         self.note_proofs(journal)?;
         self.expect_answers(journal)?;
         let settled: Vec<Place> = journal.root.settled.places().collect();
-        let mut facts = Vec::new();
-        for _ in (0..CHALLENGE_FACTS_MAX).filter(|_| !settled.is_empty()) {
+        // Chance would seldom pick the newest, which a guardian is the likeliest to lack.
+        let is_live = |top: &&Place| journal.live_branches().any(|(it, _)| it.branch == top.branch);
+        let newest = settled.iter().rev().filter(is_live).take(CHALLENGE_FACTS_MAX / 2);
+        let newest = newest.map(|top| journal.head_at(&mut self.rows, *top));
+        let mut facts = newest.collect::<Result<Vec<_>>>()?;
+        while facts.len() < CHALLENGE_FACTS_MAX && !settled.is_empty() {
             let top = settled[self.rng.below(settled.len() as u64) as usize];
             let place = journal.below(top, 1 + self.rng.below(top.seq)).unwrap_or(top);
             facts.push(journal.head_at(&mut self.rows, place)?);

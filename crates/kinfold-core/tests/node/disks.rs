@@ -278,6 +278,27 @@ fn guardians_prove_that_they_hold_the_data_and_one_that_is_away_does_not() {
 }
 
 #[test]
+fn a_guardian_that_lacks_only_the_newest_save_proves_nothing_until_it_has_it() {
+    let mut world = World::new(1);
+    world.put(OWNER, "film", &bytes(1, 20_000_000));
+    (0..300).for_each(|note| _ = world.put(OWNER, &format!("note {note}"), b"old"));
+    world.run();
+    let meter = |world: &mut World, metered| {
+        world.peers[6].node.as_mut().unwrap().set_metered(metered);
+        world.run();
+    };
+    meter(&mut world, true);
+    world.put(OWNER, "photo", &bytes(2, 100_000));
+    world.run();
+    world.call(OWNER, Node::check_health).unwrap();
+    for (metered, proofs) in [(true, 4), (false, 5)] {
+        meter(&mut world, metered);
+        let guardians = world.call(OWNER, Node::health).unwrap().guardians;
+        assert_eq!(guardians.iter().filter(|it| it.proved_s.is_some()).count(), proofs);
+    }
+}
+
+#[test]
 fn a_vote_that_a_crash_kept_from_the_vault_never_leaves_even_from_a_backup() {
     a_vote_from_between_the_syncs_never_leaves(MemoryDisk::restore_data, Phase::Active);
     a_vote_from_between_the_syncs_never_leaves(MemoryDisk::restore_everything, Phase::SeatLost);
