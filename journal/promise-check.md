@@ -11,7 +11,7 @@ python3 -m tools.promise_check --seed 2 --narrow              # overload
 python3 -m tools.promise_check --seed 3 --rot                 # some 270 damaged folders
 python3 -m tools.promise_check --seed 4 --upgrade-from OLD    # OLD is the program of an earlier release
 python3 -m tools.promise_check --seed 5 --relays 5            # gateways, trunks and the gate
-python3 -m tools.promise_check --seed 6 --relays 5 --slow     # slow relays and a crowd: 5 to 9 minutes
+python3 -m tools.promise_check --seed 6 --relays 5 --slow     # slow relays and a crowd: 5 to 12 minutes
 python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `fleet run`
 ```
 
@@ -27,7 +27,7 @@ Keep the shell that starts it alive. When it exits, any node that is paused just
 | Recovery is whole or refused | A recovered phone's first or last list lacks an acknowledged save. A read before it is done. Two winners from one link. A phone with two yeses that holds one fact. |
 | A yes fits one proposal | A request that counts more yeses than guardians typed its code. A deal done on two yeses from before a rival commit and one from after. |
 | Many keys read back whole | In a list or export of imported keys: a wrong byte, size or order, fewer keys than before, or a gap in an acknowledged batch. |
-| Bounded memory, and `busy` loses nothing | A peak of over 64 MiB in a phone, or 256 MiB in a relay. Any other row, under `--narrow`. |
+| Bounded memory, and `busy` loses nothing | A peak of over 64 MiB in a served phone or in a wake of the crowd, or 256 MiB in a relay. Any other row, under `--narrow`. |
 | Caught up means caught up | Under `--slow`, a `sync` that says so, while every relay is in reach, and lacks a fact that was acknowledged before it began. |
 | Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, a save that one wake of each phone does not acknowledge, or a guardian that has been failed for 40 s with no `trouble` in its owner's `status`. |
 
@@ -63,6 +63,7 @@ relays. The owners then recover, and read back every value.
 | `--rot` | Every harm to a disk is a damaged file, and they come about ten times as often. |
 | `--upgrade-from` | The first 20 s run on the old program. Every node is then killed amid saves and changes, and started on the new one. The old backups stay in use. |
 | `--slow` | [Slow relays, and a crowd](#with-slow-relays). It needs four relays or more. |
+| `--calm-first` | With `--slow`, which restarts every relay after the storm. Before that restart, the calm is demanded once more. Each relay must then itself store new facts of the crowd, have nobody at its gate and gather for under 100 ms. |
 | `--old-phones`, `--old-relays` | All phones, or all relays, run on an older program throughout. |
 
 `odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
@@ -72,10 +73,11 @@ second reliably, since ordinary scripts seldom make such orphans. There were als
 
 ## Can it fail?
 
-- A run that passes then has ten lies told in its own record (13 with `--slow`), and fails unless each is caught.
+- A run that passes then has ten lies told in its own record (14 with `--slow`), and fails unless each is caught.
 - A build that acknowledges at two guardians gave 85 violations of the first promise in 30 s. Its
   two final recoveries also never ended, which was not looked into.
 - A build whose wake ends once one mailbox has sent all that it has was caught in six claims (seed 409).
+- With one relay of five cut off from everyone, the crowd's saves are still acknowledged, and the wait of `--calm-first` for that relay fails.
 - With only two guardians in the round of wakes, all six of its saves are reported.
 - Version 0.1.0 fails it on both of the faults that it is known to have: three owners counted on a
   guardian that had been put back, and no deal was asked for again after a rival commit (seed 108).
@@ -171,9 +173,9 @@ fails. One relay and a third of the crowd miss some saves. The relays then turn 
 to one mailbox that is stale and one that is not. Each claim to have caught up is compared with what the phone then holds.
 
 The storm and the rushes must each show a phone told to wait, `waiting_phones` above 0, an echo of over 500 ms
-and gathering of 100 ms or more. With `--old-relays`, only the first can be seen. The proxy infers it from the
-size and time of a gateway's first record. In seed 406 the build also logged each one: all 117
-inferred were among its 183. Runs before 413 had no such metric.
+and gathering of 100 ms or more. With `--old-relays`, only the first is required. It is counted from the relays' logs.
+Those up to 0.3.0 do not log it, so the proxy infers it from the size and time of a gateway's first record. In seed 406
+the build also logged each one: all 117 inferred were among its 183. Runs before 413 had no such metric.
 
 Release builds without link-time optimisation, up to three runs at once on 8 cores, on a VM at a load of 15 to over 700.
 Each run was made once, and those with `--slow` had five relays.
@@ -228,8 +230,9 @@ three failed guardians and knew of two (finding 14).
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
-| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Three kinds of starvation are fixed: see [below](#finding-17-waits-on-slow-relays). A copy still moves one link window for each round trip, and the bounds stand, so `--slow` can fail on them. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Three kinds of starvation are fixed: see [below](#finding-17-waits-on-slow-relays). Since [urgent frames](urgent-frames.md), [eleven runs](#with-urgent-frames-and-bypasses) have met the same bounds. A copy still moves one link window for each round trip. |
 | 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
+| 19 | A served phone takes about 9 MiB for each large `put` that is under way, and nothing bounds their number. 16 at once took it to 160 MiB. | Open at f47e440, and in 0.3.0: see [below](#finding-19-memory-for-each-open-put). |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -370,6 +373,52 @@ Two more commits had a second reading, which found nothing that loses data or is
 - 395186a excuses a change that waits for a lost guardian if the device holds any unused acceptance of that guardian, even
   one that an earlier change left. Its count of `busy` excuses nothing more than was meant.
 
+## With urgent frames and bypasses
+
+A model that had not written the code repeated the check on `f47e440`, a release build without link-time optimisation.
+Each run had `--relays 5 --slow` and was made once, four at a time on 16 cores, on a VM at a load of about 35 to 55.
+The old program is 0.3.0. Memory is the peak of a served phone, a relay and a wake of the crowd. A wait may take 120 s.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Longest waits, s | The longest was for | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 411 | 34,679 | 3,881 | 153 | 13 | 195 | 270 | 38, 36, 16 | 38, 35, 33 | A guardian to heal | Passed |
+| 429 | 36,154 | 4,375 | 144 | 12 | 284 | 274 | 34, 34, 16 | 29, 27, 19 | A guardian change | Passed |
+| 414, `--narrow` | 47,843 | 5,160 | 125 | 16 | 332 | 280 | 35, 31, 16 | 44, 42, 33 | A guardian to heal | Passed |
+| 451, `--narrow` | 53,191 | 5,956 | 120 | 12 | 295 | 269 | 42, 33, 16 | 56, 52, 48 | A recovery | Passed |
+| 460 | 38,849 | 4,457 | 157 | 21 | 203 | 265 | 42, 40, 16 | 20, 19, 19 | A guardian to heal | Passed |
+| 461 | 39,757 | 4,696 | 160 | 15 | 266 | 250 | 37, 37, 16 | 26, 26, 16 | A guardian to heal | Passed |
+| 462, `--narrow` | 50,263 | 5,078 | 103 | 13 | 264 | 260 | 60, 32, 16 | 36, 34, 30 | A recovery | Passed, but see finding 19 |
+| 463, `--old-phones` | 28,599 | 2,677 | 112 | 10 | 212 | 300 | 28, 33, 16 | 75, 35, 31 | A guardian to heal | Passed |
+| 464, `--old-relays` | 29,335 | 3,020 | 118 | 12 | 68 | 271 | 38, 37, 16 | 45, 30, 20 | A guardian to heal | Passed |
+| 465, `--calm-first` | 41,097 | 4,150 | 155 | 16 | 269 | 250 | 35, 34, 16 | 28, 24, 19 | A guardian to heal | Passed |
+| 466, `--calm-first --narrow` | 53,420 | 5,842 | 134 | 11 | 166 | 266 | 36, 34, 16 | 41, 40, 29 | A guardian to heal | Passed |
+
+With new phones no wait took half of its bound. A seed does not fix the timing, and seeds 411 and 429 had passed
+before, so that margin says more than the passes do. The runs do not cover 1c94113, which changed what is urgent.
+
+- "Kept waiting" now comes from the relays' logs, except in seed 464, and is not comparable with the tables above.
+- The first calm took 22 and 28 s, on relays that had been up for 22 to 64 s. The storm itself kills relays, so
+  only what stuck since the last kill can show.
+- The crowd's peak is read every 100 ms, so a wake's last moments are missed, and so were 5 to 14% of the wakes.
+
+### Finding 19: memory for each open put
+
+In seed 462 one phone reached 60 MiB, of the 64 allowed. It had lost its seat, and was refusing three puts of 8 MiB
+at once. An open put keeps a block of up to 8 MiB before it asks the node for a place, and `serve` takes any
+number of clients. Parallel `kinfold put` commands on a freshly started `serve` show it:
+
+| Phone | Puts at once | Peak, MiB | In 0.3.0 | Answers |
+| --- | --- | --- | --- | --- |
+| Active | 1 of 8 MiB | 26 | | Saved |
+| Active | 1 of 64 MiB | 43 | 41 | Saved |
+| Active | 4 of 8 MiB | 56 | | Saved |
+| Active | 16 of 8 MiB | 163 | 160 | 13 saved, 3 `busy` |
+| Removed | 16 of 8 MiB | 158 | 159 | Refused |
+| Removed | 32 of 8 MiB | 301 | 305 | Refused |
+
+Nothing is lost, and only the phone's own user can cause it. But the fifth promise says that memory does not grow with
+load, and the limits do not name this. The check can fail on it by chance.
+
 ## Where the checks were wrong
 
 - Finding 12 was first tried with 226 starts on one damaged page, and none provoked it. Only one page
@@ -402,6 +451,10 @@ Two more commits had a second reading, which found nothing that loses data or is
   15 wipes of one device. It passed then, and would now fail.
 - Seeds 407 and 408 were started from a shell that then exited, and their paused nodes died of SIGHUP. A paused
   `sleep` did the same.
+- The proxy's guess that a phone was told to wait is dropped if the relay was paused meanwhile. So it saw none in a storm
+  of seed 414 in which 121 of 375 samples had phones at the gate. In ten later runs it saw 881 where the relays logged
+  2,486, and 13 to 75% in a storm. The log now counts, if the relay's program has that line. That is easier to satisfy, but
+  those ten runs would also have passed by the guess, which is still recorded as `seemed_waiting`.
 
 ## Not covered
 
@@ -412,3 +465,16 @@ new relays in one list. A wait at the gate that reaches 50 s. `Phone::wait_caugh
 `--narrow` it is the limits that answer `busy`, and not a slow machine. Memory is checked against a
 fixed bound for minutes, which shows no slow growth. A seed fixes the draws but not the timing, so
 a failed run keeps its folder, and `--record FILE` checks it again.
+
+Of what the brief and the manual promise, these are tested only in part, or elsewhere:
+
+| Promise | What this check leaves out |
+| --- | --- |
+| The brief's scale | Its rates, 30 journals on a guardian, and days of backlog. There are 27 identities at most by default, all with 3 of 5. |
+| Acknowledged means durable | The three holders are counted only for the crowd. For the owners they are inferred from cuts and the disaster. |
+| One state | Values are compared between an owner's devices, once it is calm. Guardians are compared by counts, and by what they restore alone. |
+| One commit | That a refusal names the winner. |
+| Recovery is whole or refused | That two yeses release no key: it sees only reads and counts of facts. |
+| Bounded memory | Clients other than the crowd's wakes, and many large puts at once. |
+| Bypasses | They are not counted, so their bound is untested. A phone's own wires are never delayed, so a bypass escapes slow trunks wholly. |
+| Done in 120 s | The clock is read only after a try that failed, so a last try may end later. The printed waits would show that. |
