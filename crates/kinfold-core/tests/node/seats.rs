@@ -212,6 +212,36 @@ fn a_change_ends_when_its_newcomer_says_that_it_lost_the_key() {
 }
 
 #[test]
+fn a_change_that_lost_leaves_no_acceptance_to_hold_up_the_next() {
+    let mut world = World::new(2);
+    world.set_online(2, false);
+    let loser = change_guardians(&mut world, &[3, 4, 5, 6], &[2]);
+    world.run();
+    let same = world.call(SECOND, Node::holders).unwrap();
+    let winner = world.propose(SECOND, Operation::SetHolders(same));
+    world.run();
+    world.approve_all(&[3, 4, 5]);
+    world.run();
+    assert!(world.done(SECOND, winner));
+    assert!(matches!(world.operation(OWNER, loser), OperationState::Refused(_)));
+    seat(&mut world, &GUARDIANS, &[]);
+}
+
+#[test]
+fn a_withdrawn_change_leaves_no_acceptance_to_hold_up_the_next() {
+    let mut world = World::new(2);
+    world.set_online(2, false);
+    let backup = world.peers[NEW].disk.snapshot();
+    world.set_online(NEW, false);
+    let withdrawn = change_guardians(&mut world, &[3, 4, 5], &[2, NEW]);
+    put_back(&mut world, NEW, &backup);
+    world.set_online(NEW, true);
+    world.run_for(20_000);
+    assert!(matches!(world.operation(OWNER, withdrawn), OperationState::Refused(_)));
+    seat(&mut world, &GUARDIANS, &[]);
+}
+
+#[test]
 fn a_change_that_wins_though_its_newcomer_lost_the_key_is_not_called_refused() {
     let mut world = World::new(2);
     let backup = world.peers[NEW].disk.snapshot();

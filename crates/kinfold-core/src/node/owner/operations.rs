@@ -73,7 +73,6 @@ impl Node {
             (OperationState::Queued, _) => "it was cancelled",
             _ => "it was cancelled, though guardians who already hold it may still commit it",
         };
-        // A phone that accepted and never came must not hold up the next change too.
         if let Intent::Deal(circle) = operation.intent.clone() {
             self.with(self.own()?, |node, journal| node.forget_acceptances(journal, &circle))?;
         }
@@ -210,16 +209,13 @@ impl Node {
                 return Ok(());
             }
             if device.is_none() || journal.epoch.generation > number {
-                self.set_state(
-                    id,
-                    OperationState::Refused(format!("it lost to {}", winner.describe())),
-                );
-                return Ok(());
+                let why = format!("it lost to {}", winner.describe());
+                return self.refuse_change(journal, operation, why);
             }
         }
         let Some(device) = device else {
-            self.set_state(id, OperationState::Refused("this phone is no longer a device".into()));
-            return Ok(());
+            let why = "this phone is no longer a device".into();
+            return self.refuse_change(journal, operation, why);
         };
         let proposer = device.seat.key;
         let poll = journal.poll(&mut self.rows)?;
@@ -244,7 +240,7 @@ impl Node {
             proposal = journal.admit(&mut self.rows, made)?.and(proposal);
         }
         match proposal {
-            Err(why) => self.set_state(id, OperationState::Refused(why)),
+            Err(why) => self.refuse_change(journal, operation, why)?,
             Ok(proposal) => {
                 let number = journal.epoch.number;
                 self.say_proposal(journal, proposer, proposal)?;
@@ -252,6 +248,19 @@ impl Node {
                 self.set_state(id, OperationState::Proposed(prior));
             }
         }
+        Ok(())
+    }
+
+    fn refuse_change(
+        &mut self,
+        journal: &Journal,
+        operation: &OpenOperation,
+        why: String,
+    ) -> Result<()> {
+        if let Intent::Deal(circle) = &operation.intent {
+            self.forget_acceptances(journal, circle)?;
+        }
+        self.set_state(operation.id, OperationState::Refused(why));
         Ok(())
     }
 
@@ -295,6 +304,7 @@ impl Node {
         if names.is_empty() {
             return Ok(intent.clone());
         }
+        self.forget_acceptances(journal, circle)?;
         names.sort();
         names.dedup();
         let withdraw = Intent::Withdraw(format!(

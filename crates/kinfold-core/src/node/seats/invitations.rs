@@ -113,6 +113,7 @@ impl Node {
     }
 
     /// Forgets the acceptances with which present holders would have got the seats of `circle`.
+    /// One that accepted and never came would otherwise hold up the next change too.
     pub(in crate::node) fn forget_acceptances(
         &mut self,
         journal: &Journal,
