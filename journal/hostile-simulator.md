@@ -127,11 +127,22 @@ not always the lowest.
 
 Seven need more seeds than the test suite runs: 200 `honest` ones, and 30 of each other kind.
 
-On 0.3.0, 15 of the 16 are caught. `take-back-a-receipt` is not, by the usual 5,000 seeds or by 20,000, though neither
-the liar nor that code has changed. The cause was not traced. A test in `liars.rs` and the survival model both fail with it.
-
 The script's first run "caught" several bugs with a seed that failed without them too. It now runs
 each failing seed on the sound build.
+
+### A catch that was luck
+
+On 0.3.0 no `liars` seed under 20,000 caught `take-back-a-receipt`. It shows only if the liar's receipt
+decides a save, a smaller one follows, and two phones with the same holdings are asked for their views
+before another honest receipt comes. On 0.2.0 that happened on 2 seeds in 10,000, 167 and 3215, both
+with the most frequent looks. Each step of a phone draws from the trial's dice, so one frame more draws the
+rest of the seed anew, and on 0.3.0 both seeds go another way within seconds. Whether the rate also fell
+was not measured. Relays that hold receipts back are not why 167 was lost: it has no relay.
+
+| Option | Catches |
+| --- | --- |
+| After each lie of a guardian, compare each hearer's view with that of a twin that is rebuilt from its rows. | 0 in 600 seeds, at more than twice the time. Not kept. |
+| Lead the liar there: wake one honest guardian fewer than a quorum, save, give the receipt to half of the phones, take it back from all, and look at each. | 37 in 500, the first on seed 10. The checkers are unchanged. |
 
 ## The last long runs
 
@@ -149,7 +160,26 @@ is older. They are now in the test suite.
 | 10069 | The checker's fault: a guardian accepted a further seat and was lost, so it was a newcomer. | It reads the proposer's acceptances (`395186a`). |
 
 All 115,000 were then clean on `f2de0d4`. A second reader found the first change to the checker as strict as it was meant to be.
-The second is slightly wider: it also excuses a lost guardian whose unused acceptance is left from an earlier change.
+The second was wider: it also excused a lost guardian whose unused acceptance was left from an earlier change.
+
+## An excuse that hid a stall
+
+Two older excuses were as wide. A guardian change could wait for any guardian that it named which had
+resigned, or was harmed before it was lost. One rule replaced all three: a change may wait only for a
+lost or resigned phone that accepted that change's own invitation. The actor knows who did.
+
+Seed 1,042,749 then failed. A guardian accepted a fresh seat and was lost, and that change lost to another
+device's. The next change kept the guardian, took up the old acceptance unasked and waited for ever. Only a
+cancel forgot such acceptances. Now every refusal of a queued change does. The price is that a guardian
+who does need the seat must be admitted again. Two tests in `seats.rs` fail without the fix.
+
+One way is left, which no seed has reached. A newcomer's acceptance outlives a refusal, so if another device
+then seats that phone under another key, this device's next change gives it a new seat. A cancel cures that.
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| `a011817`, with the led liar and this rule | 1,000,000 to 1,059,999, and 1,100,000 to 1,114,999 of each other kind | That one |
+| `25d6d0e` | 1,115,000 to 1,124,999 of `narrow` | None |
 
 ## Wrong guesses
 
