@@ -147,3 +147,25 @@ which `slow_relays.sh` now shares between both directions.
 Both mailboxes pulled a large value at once, so on a paced link of 20 Mbit/s a save of 50 MB was
 acknowledged after 1.92 times the link's time. A phone now answers the second `busy` while the first is
 confirming, and stays awake until both are filled. A first mailbox that stops costs 3 s.
+
+## Overload from the app
+
+The promise check saw one phone at 60 of its 64 MiB (its finding 19). Each streamed put gathered 8 MiB before it asked
+for a place in the queue, and `serve` read a message from every command at once. The overload benchmark loads a phone only
+through its peers.
+
+| Option | Verdict |
+| --- | --- |
+| Take the place in the queue before gathering | Not built. Two idle uploads would then have every other call answered `busy`. |
+| Wait for one of a few blocks | Not built. An app that writes to three uploads in turn would deadlock. |
+| Two blocks, and the rest pass their pieces on at once | 52 MiB with 24 puts. But two blocks fill the queue, so small calls can still be answered `busy`. |
+| **One block, and `serve` takes four large calls at a time** | Below. Two puts at once pay for it, since one syncs for each MiB. |
+
+`kinfold put --file` through `serve`, three runs each on a busy machine:
+
+| At once | Before | After |
+| --- | --- | --- |
+| 1 of 32 MiB | 28 to 38 MiB, 279 to 293 ms | 32 to 43 MiB, 268 to 289 ms |
+| 2 of 32 MiB | 37 to 46 MiB, 298 to 318 ms | 43 to 47 MiB, **421 to 448 ms** |
+| 32 of 8 MiB | 318 to 329 MiB, 1.0 to 1.5 s, one `busy` | 37 to 38 MiB, 1.2 to 1.3 s |
+| 128 of 8 MiB | 1,213 to 1,216 MiB, 4.2 to 5.1 s, 8 or 9 `busy` | 45 to 46 MiB, 5.1 to 5.2 s |

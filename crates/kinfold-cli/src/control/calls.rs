@@ -118,6 +118,12 @@ calls! { session, phone;
     counters() -> Counters = phone.counters();
 }
 
+impl Call {
+    pub(super) fn has_large_reply(&self) -> bool {
+        matches!(self, Self::read_part { .. } | Self::list { .. } | Self::export_chain { .. })
+    }
+}
+
 impl Session {
     pub(super) fn new(phone: Phone) -> Self {
         Self { events: phone.events(), phone, put: None }

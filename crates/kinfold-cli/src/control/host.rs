@@ -2,23 +2,31 @@
 
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kinfold::Phone;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixListener;
 use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
 
-use super::calls::Session;
+use super::calls::{Call, Session};
 use super::door::{self, Door, Entry};
 use super::{Client, GREETING, decode, encode, frame_length};
 use crate::failure::{About, Kind, Result};
 use crate::settings::Settings;
 
+/// How many calls with a large message or reply are under way at once. Further ones wait unread.
+const LARGE_CALLS_MAX: usize = 4;
+/// A longer message is large.
+const SMALL_BYTES_MAX: usize = 16 << 10;
+
 /// An open phone, and the runtime that carries its links and calls.
 pub struct Host {
     pub phone: Phone,
     pub runtime: Runtime,
+    turns: Arc<Semaphore>,
     /// Last, so that the lock outlasts the phone.
     door: Door,
 }
@@ -48,7 +56,8 @@ impl Host {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let opening = async { Phone::open(settings.options(home)?).await.at(home) };
-        Ok(Self { phone: runtime.block_on(opening)?, runtime, door })
+        let turns = Arc::new(Semaphore::new(LARGE_CALLS_MAX));
+        Ok(Self { phone: runtime.block_on(opening)?, runtime, turns, door })
     }
 
     /// Lets other processes in.
@@ -56,11 +65,13 @@ impl Host {
         let listener = self.door.listen()?;
         listener.set_nonblocking(true)?;
         let listener = self.runtime.block_on(async { UnixListener::from_std(listener) })?;
-        let phone = self.phone.clone();
+        let (phone, turns) = (self.phone.clone(), self.turns.clone());
         self.runtime.spawn(async move {
             loop {
                 match listener.accept().await {
-                    Ok((stream, _)) => drop(tokio::spawn(answer(stream, phone.clone()))),
+                    Ok((stream, _)) => {
+                        drop(tokio::spawn(answer(stream, phone.clone(), turns.clone())))
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot take a command");
                         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -76,7 +87,7 @@ impl Host {
         let (near, far) = UnixStream::pair()?;
         far.set_nonblocking(true)?;
         let far = self.runtime.block_on(async { tokio::net::UnixStream::from_std(far) })?;
-        self.runtime.spawn(answer(far, self.phone.clone()));
+        self.runtime.spawn(answer(far, self.phone.clone(), self.turns.clone()));
         Client::greet(near, Some(self), timeout)
     }
 }
@@ -91,15 +102,23 @@ impl Drop for Host {
 }
 
 /// Answers one client until it hangs up, which drops any value that it had half sent.
-async fn answer(stream: tokio::net::UnixStream, phone: Phone) -> Result<()> {
+async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Semaphore>) -> Result<()> {
     let mut stream = tokio::io::BufReader::new(stream);
     let mut session = Session::new(phone);
-    let mut frame = Vec::new();
     stream.write_all(&encode(&GREETING)?).await?;
     loop {
-        frame.resize(frame_length(stream.read_u32_le().await?)?, 0);
-        stream.read_exact(&mut frame).await?;
-        stream.write_all(&session.answer(decode(&frame)?).await?).await?;
+        let length = frame_length(stream.read_u32_le().await?)?;
+        let mut turn = if length > SMALL_BYTES_MAX { turns.acquire().await.ok() } else { None };
+        let call: Call = {
+            let mut frame = vec![0; length];
+            stream.read_exact(&mut frame).await?;
+            decode(&frame)?
+        };
+        if turn.is_none() && call.has_large_reply() {
+            turn = turns.acquire().await.ok();
+        }
+        stream.write_all(&session.answer(call).await?).await?;
+        drop(turn);
     }
 }
 

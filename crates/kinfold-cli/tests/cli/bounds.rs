@@ -1,4 +1,4 @@
-//! What guarding costs a phone: its disk, and its memory.
+//! What its work costs a phone: its disk, and its memory.
 
 use std::fs;
 
@@ -51,6 +51,27 @@ fn a_hundred_times_the_history_takes_a_guardian_no_more_memory() {
     }
     // The longer history has 15 MB, and the store's cache 1 MiB.
     assert!(peaks_kib[1] < peaks_kib[0] + 3 * 1024, "{peaks_kib:?}");
+}
+
+#[test]
+fn many_large_saves_at_once_take_a_server_little_more_memory_than_two() {
+    let mut world = World::draft();
+    world.start(OWNER).unwrap();
+    let value = |index: u8| vec![index; 6_000_000];
+    let save_together = |indexes: std::ops::Range<u8>| {
+        std::thread::scope(|scope| {
+            for index in indexes {
+                let (world, key) = (&world, format!("film-{index}"));
+                scope.spawn(move || {
+                    assert!(world.plain(OWNER, &["put", &key], &value(index)).status.success());
+                    assert!(world.value(OWNER, &key) == value(index));
+                });
+            }
+        });
+        peak_kib(world.process_id(OWNER).unwrap())
+    };
+    let peaks_kib = [0..2, 2..26].map(save_together);
+    assert!(peaks_kib[1] < peaks_kib[0] + 40 * 1024, "{peaks_kib:?}");
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -1,8 +1,11 @@
 //! The owner's data.
 
+use std::sync::Arc;
+
 use kinfold_core::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
-use kinfold_core::{Entry, Head, Key, Node, SaveState, Scope, Upload, Version};
+use kinfold_core::{Busy, Entry, Head, Key, Node, SaveState, Scope, Upload, Version};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Phone, forward};
 use crate::driver::Driver;
@@ -11,8 +14,26 @@ use crate::{Error, Result};
 
 /// How much of a streamed value goes to the node's thread at a time. Each block costs a flush.
 const BLOCK_BYTES: usize = 8 << 20;
+/// How many streamed values may gather a block at once. The others pass on what they are given.
+/// Two blocks would fill the queue of calls.
+const BLOCKS_MAX: usize = 1;
+/// How many streamed values may be open, each with two chunks in memory.
+const PUTS_MAX: usize = 256;
 /// How many chunks of a streamed value come from the node's thread at a time.
 const READ_CHUNKS: usize = (1 << 20) / CHUNK_BYTES;
+
+/// The memory that a phone's streamed values share.
+pub(super) struct PutRoom {
+    puts: Arc<Semaphore>,
+    blocks: Arc<Semaphore>,
+}
+
+impl PutRoom {
+    pub fn new() -> Self {
+        let [puts, blocks] = [PUTS_MAX, BLOCKS_MAX].map(Semaphore::new).map(Arc::new);
+        Self { puts, blocks }
+    }
+}
 
 impl Phone {
     forward! {
@@ -55,25 +76,35 @@ impl Phone {
         self.handle.call(Some(self.handle.place(bytes)?), put).await
     }
 
-    /// Starts a value that the caller writes piece by piece.
+    /// Starts a value that the caller writes piece by piece. Past 256 at once, it is answered `busy`.
     pub async fn begin_put(&self, key: &Key) -> Result<Put> {
+        let open = self.put_room.puts.clone().try_acquire_owned();
+        let open = open.map_err(|_| Error::Busy(Busy::Overloaded))?;
         let key = key.clone();
         let begin =
             move |driver: &mut Driver| Ok((driver.openings, driver.node()?.begin_put(&key)?));
         let (opening, upload) = self.handle.call(Some(self.handle.place(0)?), begin).await?;
-        Ok(Put { phone: self.clone(), opening, upload: Some(upload), block: Vec::new() })
+        Ok(Put {
+            phone: self.clone(),
+            opening,
+            upload: Some(upload),
+            block: Vec::new(),
+            _open: open,
+            gathers: None,
+        })
     }
 
     /// Saves all that `reader` yields. If it fails, the key keeps its old value.
     pub async fn put_from(&self, key: &Key, mut reader: impl AsyncRead + Unpin) -> Result<Head> {
         let mut put = self.begin_put(key).await?;
         loop {
-            let mut block = (&mut reader).take(BLOCK_BYTES as u64);
+            let block_bytes = put.block_bytes();
+            let mut block = (&mut reader).take(block_bytes as u64);
             block.read_to_end(&mut put.block).await.map_err(cannot("read the value"))?;
-            if put.block.len() < BLOCK_BYTES {
+            if put.block.len() < block_bytes {
                 return put.finish().await;
             }
-            put.store_block().await?;
+            put.store_block(&[]).await?;
         }
     }
 
@@ -144,15 +175,18 @@ pub struct Put {
     opening: u64,
     upload: Option<Upload>,
     block: Vec<u8>,
+    _open: OwnedSemaphorePermit,
+    /// Its right to gather a whole block. It never waits for one, since the holder may be idle.
+    gathers: Option<OwnedSemaphorePermit>,
 }
 
 impl Put {
     /// Appends `bytes`. It waits when the phone is overloaded, and is never answered `busy`.
     pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
         for piece in bytes.chunks(BLOCK_BYTES) {
-            self.block.extend_from_slice(piece);
-            if self.block.len() >= BLOCK_BYTES {
-                self.store_block().await?;
+            match self.block.len() + piece.len() < self.block_bytes() {
+                true => self.block.extend_from_slice(piece),
+                false => self.store_block(piece).await?,
             }
         }
         Ok(())
@@ -160,23 +194,31 @@ impl Put {
 
     /// Saves the value.
     pub async fn finish(mut self) -> Result<Head> {
-        self.step(Node::finish_put).await
+        self.step(&[], Node::finish_put).await
     }
 
-    async fn store_block(&mut self) -> Result<()> {
-        self.upload = Some(self.step(|_, upload| Ok(upload)).await?);
+    fn block_bytes(&mut self) -> usize {
+        let take = || self.phone.put_room.blocks.clone().try_acquire_owned().ok();
+        self.gathers = self.gathers.take().or_else(take);
+        if self.gathers.is_some() { BLOCK_BYTES } else { CHUNK_BYTES }
+    }
+
+    async fn store_block(&mut self, more: &[u8]) -> Result<()> {
+        self.upload = Some(self.step(more, |_, upload| Ok(upload)).await?);
         Ok(())
     }
 
-    /// Writes the block, and hands the upload to `then`.
+    /// Writes the block and `more`, and hands the upload to `then`.
     async fn step<T: Send + 'static>(
         &mut self,
+        more: &[u8],
         then: fn(&mut Node, Upload) -> Result<T>,
     ) -> Result<T> {
         let interrupted = || Error::Refused("this put was interrupted; start it again".into());
-        let (block, opening) = (std::mem::take(&mut self.block), self.opening);
+        let (mut block, opening) = (std::mem::take(&mut self.block), self.opening);
         let mut upload = self.upload.take().ok_or_else(interrupted)?;
-        let place = self.phone.handle.await_place(block.len()).await?;
+        let place = self.phone.handle.await_place(block.len() + more.len()).await?;
+        block.extend_from_slice(more);
         let step = move |driver: &mut Driver| {
             if driver.openings != opening {
                 return Err(interrupted());

@@ -13,6 +13,7 @@ use kinfold_core::{Contact, Counters, Node, PeerKey};
 use tokio::sync::broadcast;
 
 pub use self::data::Put;
+use self::data::PutRoom;
 pub use self::events::{Events, Notice};
 use self::home::{AppVault, Home, LIST_FILE};
 pub use self::options::PhoneOptions;
@@ -31,6 +32,7 @@ use crate::{Listener, RelayList, Result, SyncReport, Traffic};
 pub struct Phone {
     handle: Arc<Handle>,
     notices: broadcast::WeakSender<Notice>,
+    put_room: Arc<PutRoom>,
 }
 
 impl Phone {
@@ -64,7 +66,7 @@ impl Phone {
         let notices = home.notices.downgrade();
         let handle =
             Handle::start(Box::new(home), settings, options.clock_offset_s, options.online).await?;
-        Ok(Self { handle: Arc::new(handle), notices })
+        Ok(Self { handle: Arc::new(handle), notices, put_room: Arc::new(PutRoom::new()) })
     }
 
     /// The key by which relays and other phones know this one.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use kinfold::{Event, Hook, OperationState, Phone, SaveState, Scope};
+use kinfold::{Busy, Error, Event, Hook, OperationState, Phone, SaveState, Scope};
 
 use crate::cluster::*;
 
@@ -44,6 +44,29 @@ async fn phones_that_are_never_open_together_acknowledge_through_routed_mailboxe
         phone.close().await.unwrap();
     }
     assert_eq!(cluster.phone("ann").await.save_state(&save).await, Ok(SaveState::Acknowledged));
+}
+
+#[tokio::test]
+async fn idle_streamed_values_hold_up_no_other_and_too_many_are_answered_busy() {
+    let cluster = Cluster::start(1).await;
+    let ann = cluster.phone("ann").await;
+    ann.create_identity().await.unwrap();
+    let mut puts = Vec::new();
+    for index in 0..256 {
+        puts.push(ann.begin_put(&index.to_string().as_str().into()).await.unwrap());
+        puts[index].write(&[index as u8]).await.unwrap();
+    }
+    let (key, photo) = ("photo".into(), (0..300_000).map(|it| it as u8 / 3).collect::<Vec<_>>());
+    assert_eq!(ann.put_from(&key, &photo[..]).await, Err(Error::Busy(Busy::Overloaded)));
+
+    let mut last = puts.pop().unwrap();
+    for piece in photo.chunks(50_001) {
+        last.write(piece).await.unwrap();
+    }
+    last.finish().await.unwrap();
+    assert_eq!(value(&ann, "255").await, [&[255], &photo[..]].concat());
+    ann.put_from(&key, &photo[..]).await.unwrap();
+    assert_eq!(value(&ann, "photo").await, photo);
 }
 
 #[tokio::test]
