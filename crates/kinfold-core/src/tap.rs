@@ -5,7 +5,7 @@ use crate::chain::Beginning;
 use crate::proposal::ProposalId;
 use crate::statement::{Body, Statement};
 use crate::wire::{Addressed, Header, Message};
-use crate::{Hash, Head, JournalId, SeatKey};
+use crate::{Hash, Head, JournalId, Node, Result, SeatKey};
 
 /// A statement that binds a guardian (R13).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +43,11 @@ pub fn said(frame: &[u8], journal: JournalId) -> Vec<Said> {
         _ => Vec::new(),
     };
     messages(frame).filter(|(id, _)| *id == journal).flat_map(statements).filter_map(read).collect()
+}
+
+/// The closings of `epoch` that `node` has stored, whether or not they have left it.
+pub fn stored_closings(node: &mut Node, journal: JournalId, epoch: u64) -> Result<Vec<Said>> {
+    Ok(node.closings(journal, epoch)?.into_iter().filter_map(read).collect())
 }
 
 /// A frame's messages on one line, without their contents.

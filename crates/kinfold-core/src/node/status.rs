@@ -6,6 +6,7 @@ use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
 use crate::proposal::Motion;
 use crate::rows::{Dirty, missing};
+use crate::statement::{Kind, Section, Statement};
 use crate::{
     Busy, Chain, Error, FactId, JournalId, Phase, RecoveryProgress, Result, Role, Status, View,
 };
@@ -90,6 +91,12 @@ impl Node {
     /// How far this phone's recovery has come.
     pub fn recovery_progress(&mut self) -> Result<RecoveryProgress> {
         self.with(self.own()?, |node, journal| node.progress(journal))
+    }
+
+    pub(crate) fn closings(&mut self, journal: JournalId, epoch: u64) -> Result<Vec<Statement>> {
+        self.with(journal, |node, journal| {
+            journal.statements(&mut node.rows, Section::of(epoch), Kind::Closing)
+        })
     }
 
     /// The hash of every fact held. It takes memory in proportion, and is meant for audits.

@@ -99,7 +99,7 @@ impl<'a> Trial<'a> {
             forward: Forward::default(),
             one_commit: OneCommit::default(),
             recovery: Recovery::default(),
-            words: Words::new(kind == Kind::Narrow),
+            words: Words::default(),
             recovered: BTreeMap::new(),
             lines: 0,
             steps: 0,
@@ -261,7 +261,8 @@ impl<'a> Trial<'a> {
                 self.words.lied(said);
             } else if self.words.is_new(&said) {
                 let held = self.durable.survey(&self.world, from, self.journal);
-                self.words.said(said, held, self.plan.threshold)?;
+                let stored = |epoch| truth::closings(self.world.disk(from), self.journal, epoch);
+                self.words.said(said, held, self.plan.threshold, stored)?;
             }
         }
         Bounded::sent(frame)

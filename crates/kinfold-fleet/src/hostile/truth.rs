@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use kinfold_core::memory::MemoryDisk;
+use kinfold_core::tap::{self, Said};
 use kinfold_core::{Config, FactId, JournalId, Node, Result, Status, Time};
 
 /// The facts of `journal` that are durable on `disk`.
@@ -16,6 +17,11 @@ pub(super) fn facts(disk: &MemoryDisk, journal: JournalId) -> BTreeSet<FactId> {
 /// The durable status of `journal`, if `disk` has one.
 pub(super) fn status(disk: &MemoryDisk, journal: JournalId) -> Option<Status> {
     read(disk, |node| node.status(journal))
+}
+
+/// The closings of `epoch` that are durable on `disk`.
+pub(super) fn closings(disk: &MemoryDisk, journal: JournalId, epoch: u64) -> Vec<Said> {
+    read(disk, |node| tap::stored_closings(node, journal, epoch)).unwrap_or_default()
 }
 
 /// The bytes that a relay on `disk` would say that it holds, and those that it does.

@@ -15,15 +15,9 @@ pub(in crate::hostile) struct Words {
     honest: BTreeMap<SeatKey, BTreeMap<u64, Said>>,
     /// A liar's closings, by version. Nothing is required of them, but a take-over may use one.
     lies: BTreeMap<u64, Said>,
-    /// Whether windows are so small that a guardian's closings may leave out of order.
-    is_narrow: bool,
 }
 
 impl Words {
-    pub(in crate::hostile) fn new(is_narrow: bool) -> Self {
-        Self { is_narrow, ..Self::default() }
-    }
-
     /// Whether nobody has sent `said` before. If so, its sender is its author.
     pub(in crate::hostile) fn is_new(&self, said: &Said) -> bool {
         self.honest.get(&said.author).and_then(|all| all.get(&said.version)) != Some(said)
@@ -35,12 +29,14 @@ impl Words {
         }
     }
 
-    /// Checks a new statement. `held` is what has been durable on its author.
+    /// Checks a new statement. `held` is what has been durable on its author, and `stored` reads
+    /// the closings of an epoch from its author's disk.
     pub(in crate::hostile) fn said(
         &mut self,
         said: Said,
         held: &BTreeSet<FactId>,
         threshold: usize,
+        stored: impl FnOnce(u64) -> Vec<Said>,
     ) -> Result<()> {
         let is_held = |said: &Said| heads(said).iter().all(|head| held.contains(&head.fact));
         ensure!(is_held(&said), "promise 1: it vouches for a fact that is not durable: {said:?}");
@@ -51,12 +47,12 @@ impl Words {
             ensure!(!split, "promise 3: two proposals have closings in epoch {}", said.epoch);
             if let Some(before) = said.epoch.checked_sub(1) {
                 let lies = self.lies.values().filter(|lie| lie.epoch == before);
-                let whole = self.closings(before).chain(lies).filter(|closing| is_held(closing));
-                let mut whole: BTreeSet<_> = whole.map(|closing| closing.author).collect();
-                // Its own closing of that epoch may still be in a queue, if it had a seat then.
-                let mut own = self.honest.get(&said.author).into_iter().flat_map(BTreeMap::values);
-                let may_be_queued = self.is_narrow && own.any(|earlier| earlier.epoch <= before);
-                whole.extend(may_be_queued.then_some(said.author));
+                // Its own closing of that epoch may not have left yet.
+                let mut own = stored(before);
+                own.retain(|own| own.author == said.author && own.version < said.version);
+                let known = self.closings(before).chain(lies).chain(&own);
+                let whole: BTreeSet<_> =
+                    known.filter(|closing| is_held(closing)).map(|whole| whole.author).collect();
                 ensure!(
                     whole.len() >= threshold,
                     "promise 1: it closes an epoch that it has not taken over"
