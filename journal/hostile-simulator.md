@@ -180,6 +180,13 @@ then seats that phone under another key, this device's next change gives it a ne
 | --- | --- | --- |
 | `a011817`, with the led liar and this rule | 1,000,000 to 1,059,999, and 1,100,000 to 1,114,999 of each other kind | That one |
 | `25d6d0e` | 1,115,000 to 1,124,999 of `narrow` | None |
+| `521487c` | 15,000 fresh `honest`, 5,000 `narrow`, 3,000 `liars` and 3,000 `disks` | 1,117,096 of `disks` |
+| `11a6d03`, with the cure below | 5,000 fresh `honest`, 6,000 `narrow`, 2,000 `liars` and 3,000 `disks` | None |
+
+Seed 1,117,096 was the checker's fault. A guardian closed two epochs late, and took the second over with its own
+closing of the first, which was on its disk and had not left. `words` knew only closings that it had seen on the
+wire, and on `narrow` seeds took the guardian's own on trust. Now, on every kind, it reads that closing from the
+disk and requires its facts to be durable. `skip-take-over` is still caught, on seed 422.
 
 ## Wrong guesses
 
