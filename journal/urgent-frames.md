@@ -79,4 +79,8 @@ A second reader then reproduced six faults in `f47e440`. None lost data.
 | A stale mailbox made the other's backlog look pushed, and a late closing made a relay urgent. | The agreement must still be open. |
 | Closing a link counts as speaking at the gate, so one bypass lets the whole phone in. | Left, since its receipts would do the same. What bounds this is that few phones are live as a wake begins. |
 
+The first of those fixes had a fault of its own, which a third reader found. A mailbox's summary often crosses facts that the
+phone has just sent, so it seemed to lack them, and 36 of 44 wakes with a small save waited a second for a pull that never came.
+No test timed a wake. A channel now remembers what went out on it, and none of the 44 waits. If two phones offer the same facts at once, one still does.
+
 The table above is from before these fixes. [promise-check.md](promise-check.md) has the whole runs.

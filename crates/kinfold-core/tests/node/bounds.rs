@@ -235,6 +235,24 @@ fn a_guardian_that_resigns_keeps_the_data_through_its_notice() {
 }
 
 #[test]
+fn a_notice_does_not_start_on_a_phone_that_has_lost_its_links() {
+    let mut world = World::new(1);
+    let journal = world.journal;
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    world.only(&[2]);
+    world.set_online(PHONES, false);
+    world.run();
+    world.call(2, |node| node.resign(journal)).unwrap();
+    world.only(&[]);
+    world.peers.iter_mut().for_each(|peer| peer.clock_s += 31 * 86_400);
+    world.set_online(PHONES, true);
+    world.only(&ROSTER);
+    let trouble = world.call(OWNER, Node::health).unwrap().guardians[0].trouble;
+    assert_eq!((world.status(2).facts, trouble), (1, Some(Trouble::Resigned)));
+}
+
+#[test]
 fn a_notice_starts_only_when_it_is_passed_on() {
     let mut world = World::new(2);
     let journal = world.journal;

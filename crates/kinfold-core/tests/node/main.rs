@@ -10,6 +10,7 @@ mod history;
 mod index;
 mod links;
 mod mailboxes;
+mod offers;
 mod orphans;
 mod overload;
 mod quiet;

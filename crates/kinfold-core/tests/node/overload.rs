@@ -130,30 +130,6 @@ fn a_large_value_fills_one_mailbox_first_and_the_other_before_the_wake_is_idle()
 }
 
 #[test]
-fn a_wake_is_not_idle_while_its_mailbox_waits_for_a_phone_that_vanished() {
-    for is_saved_online in [false, true] {
-        let mut world = World::new(1);
-        world.only(&[OWNER, SECOND]);
-        world.set_online(OWNER, is_saved_online);
-        world.put(SECOND, "film", &bytes(1, 8_000_000));
-        world.run_frames(6);
-        world.vanish(SECOND);
-        world.run_for(100);
-        let save = world.put(OWNER, "photo", &bytes(2, 300_000));
-        world.set_online(OWNER, true);
-        while !world.call(OWNER, |node| Ok(node.is_idle())).unwrap() {
-            world.run_for(50);
-        }
-        world.only(&[]);
-        world.wake(&[2, 3, 4]);
-        world.only(&[]);
-        world.set_online(OWNER, true);
-        world.run();
-        assert!(world.acked(OWNER, save));
-    }
-}
-
-#[test]
 fn a_mailbox_that_stops_mid_upload_does_not_keep_the_value_from_the_other() {
     for stopped in [RELAY, RELAY + 1] {
         let mut world = World::new(2);

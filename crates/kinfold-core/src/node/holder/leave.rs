@@ -32,7 +32,7 @@ impl Node {
     /// Starts a notice once a peer is there to hear of it, so that none runs out unheard.
     pub(in crate::node) fn start_notice(&mut self, id: JournalId) -> Result<()> {
         if self.keeper.record(id)?.guardian.resigned_until_s == Some(UNTIMED)
-            && self.net.has_fetched(id)
+            && self.net.is_in_touch(id)
         {
             self.keeper.record_mut(id)?.guardian.resigned_until_s = Some(self.now.wall_s + GRACE_S);
         }

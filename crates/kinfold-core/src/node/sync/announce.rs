@@ -1,5 +1,7 @@
 //! Telling the app and the other peers what a journal has newly stored.
 
+use std::ops::Range;
+
 use super::{Access, REOPEN_MS, UNHURRIED_MS};
 use crate::ids::encode;
 use crate::journal::{Journal, News};
@@ -8,7 +10,7 @@ use crate::node::Node;
 use crate::node::timers::{Timer, on_beat};
 use crate::statement::{Body, Kind, Statement};
 use crate::wire::Message;
-use crate::{Event, JournalId, Lane, LinkId, Output, Result, Role};
+use crate::{Event, JournalId, Lane, LinkId, LogId, Output, Result, Role};
 
 /// What to push to the peers.
 #[derive(Default)]
@@ -16,6 +18,8 @@ struct Push {
     /// Encoded messages, each with the access that it needs.
     messages: Vec<(Access, Vec<u8>)>,
     bytes: usize,
+    /// The facts among them.
+    spans: Vec<(LogId, Range<u64>)>,
     /// Some facts are too large to push.
     offers: bool,
     /// Some commits or statements are too large to push.
@@ -76,7 +80,11 @@ impl Node {
                 for (_, message) in push.messages.iter().filter(|(needed, _)| access >= *needed) {
                     self.enqueue(link, id, message.clone(), false);
                 }
+                for (log, span) in push.spans.iter().filter(|_| access == Access::Full) {
+                    self.note_sent(id, link, *log, span.clone());
+                }
                 if push.offers && access == Access::Full {
+                    self.end_offer(id, link);
                     self.await_pull(id, link);
                 }
                 if waits {
@@ -168,6 +176,7 @@ impl Node {
                 if push.offers {
                     return Ok(());
                 }
+                push.spans.push((run.log, run.first..run.last() + 1));
                 (Access::Full, Message::Facts { runs: vec![run], done: false })
             }
             News::Epoch { number, .. } => {

@@ -366,7 +366,7 @@ impl Node {
                 break;
             };
             state.urgent |= serving.size == Size::Large;
-            let (message, done) = self.serve(&mut serving)?;
+            let (message, done) = self.serve(link, &mut serving)?;
             frame.extend(message);
             (serves, serving.size) = (true, serving.size.max(Size::Middling));
             match self.net.links.get_mut(&link) {

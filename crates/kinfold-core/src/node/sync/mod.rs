@@ -18,6 +18,7 @@ mod transfer;
 mod urgency;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use self::access::Access;
 use self::dial::Peer;
@@ -29,7 +30,7 @@ use crate::journal::{Journal, Verdict};
 use crate::limits::LINK_CHANNELS_MAX;
 use crate::statement::{Kind, Statement};
 use crate::wire::Message;
-use crate::{Head, IdentityId, JournalId, LinkId, PeerKey, Result};
+use crate::{Head, IdentityId, JournalId, LinkId, LogId, PeerKey, Result};
 
 /// How long a phone lets peers hear news from its source before it compares with them again.
 const REOPEN_MS: u64 = 100;
@@ -100,6 +101,8 @@ struct Channel {
     asking: u32,
     /// How often this phone has offered its facts again since the peer last pulled.
     reoffers: u8,
+    /// On a phone: for each log, the latest unbroken span of facts that went out on this link.
+    sent: Vec<(LogId, Range<u64>)>,
     /// The peer's last answer was `Denied` or `Busy`.
     declined: bool,
     /// One side said `Busy` or `Full`, so no facts are pulled until the next comparison.
@@ -126,6 +129,11 @@ impl Net {
 
     pub fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.fetched)
+    }
+
+    /// Whether it has fetched, and still has a channel on which news would leave.
+    pub fn is_in_touch(&self, id: JournalId) -> bool {
+        self.topics.get(&id).is_some_and(|it| it.fetched && it.channels.iter().any(|c| !c.declined))
     }
 
     /// Whether a peer has sent all that it has of this journal, and none is known to have more.
@@ -323,6 +331,7 @@ impl Node {
             offered: Vec::new(),
             asking: 0,
             reoffers: 0,
+            sent: Vec::new(),
             declined: false,
             paused: false,
             deferred: false,

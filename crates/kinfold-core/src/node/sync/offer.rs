@@ -3,11 +3,13 @@
 //! A mailbox pulls from one link at a time, and says nothing to the others meanwhile. That link's
 //! phone may have vanished, so silence does not mean that the mailbox has everything.
 
+use std::ops::Range;
+
 use super::UNHURRIED_MS;
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::{Head, JournalId, Lane, LinkId, Result};
+use crate::{Head, JournalId, Lane, LinkId, LogId, Result};
 
 /// How often a phone offers again. The wait doubles, so it gives up after 31 s.
 const REOFFERS_MAX: u8 = 5;
@@ -16,11 +18,32 @@ impl Node {
     /// Awaits a pull if a mailbox's `tips` lack something.
     pub(super) fn offer_beyond(&mut self, journal: &Journal, link: LinkId, tips: &[Head]) {
         let ours = journal.branches().map(|(_, branch)| &branch.tip);
-        let mut sent = ours.filter(|tip| !self.net.metered || tip.log.lane == Lane::Main);
-        if !self.is_relay()
-            && sent.any(|tip| !tips.iter().any(|it| it.log == tip.log && it.seq >= tip.seq))
-        {
+        let (metered, is_relay) = (self.net.metered, self.is_relay());
+        let Some(channel) = self.net.channel(journal.id, link).filter(|_| !is_relay) else {
+            return;
+        };
+        let is_lacking = |tip: &Head| {
+            let held = tips.iter().filter(|it| it.log == tip.log).map(|it| it.seq).max();
+            let next = held.unwrap_or(0).saturating_add(1);
+            // The summary may have crossed facts that were on their way.
+            let sent = channel.sent.iter().find(|(log, it)| *log == tip.log && it.contains(&next));
+            sent.map_or(next, |(_, span)| span.end) <= tip.seq
+        };
+        if ours.filter(|tip| !metered || tip.log.lane == Lane::Main).any(is_lacking) {
             self.await_pull(journal.id, link);
+        } else {
+            self.end_offer(journal.id, link);
+        }
+    }
+
+    /// Notes that these facts of `log` have left, or are about to.
+    pub(super) fn note_sent(&mut self, id: JournalId, link: LinkId, log: LogId, new: Range<u64>) {
+        let is_relay = self.is_relay();
+        let Some(channel) = self.net.channel(id, link).filter(|_| !is_relay) else { return };
+        match channel.sent.iter_mut().find(|(known, _)| *known == log) {
+            Some((_, span)) if span.end == new.start => span.end = new.end,
+            Some((_, span)) => *span = new,
+            None => channel.sent.push((log, new)),
         }
     }
 
@@ -38,7 +61,7 @@ impl Node {
         }
     }
 
-    /// The mailbox has pulled, or said that it cannot.
+    /// The mailbox has pulled, lacks nothing or has no room. Or a new offer takes this one's place.
     pub(super) fn end_offer(&mut self, id: JournalId, link: LinkId) {
         self.timers.cancel(Timer::Offer(id, link));
         self.net.channel(id, link).into_iter().for_each(|channel| channel.reoffers = 0);

@@ -199,7 +199,7 @@ impl Node {
     }
 
     /// The next message of a transfer, and whether it is the last.
-    pub(super) fn serve(&mut self, serving: &mut Serving) -> Result<(Vec<u8>, bool)> {
+    pub(super) fn serve(&mut self, link: LinkId, serving: &mut Serving) -> Result<(Vec<u8>, bool)> {
         self.with(serving.id, |node, journal| {
             let (mut runs, mut bytes, mut done) = (Vec::new(), 0, false);
             while bytes < FRAME_BYTES_FULL as u64 / 2 && !done {
@@ -207,6 +207,9 @@ impl Node {
                 bytes += run.as_ref().map_or(0, Run::weight_bytes);
                 done = run.is_none();
                 runs.extend(run);
+            }
+            for run in &runs {
+                node.note_sent(journal.id, link, run.log, run.first..run.last() + 1);
             }
             node.ask_refill(journal)?;
             Ok((encode(&(journal.id, Message::Facts { runs, done })), done))

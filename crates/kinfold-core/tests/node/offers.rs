@@ -1,0 +1,60 @@
+//! When a phone with facts for its mailboxes may end its wake.
+
+use crate::world::*;
+
+#[test]
+fn a_wake_is_not_idle_while_its_mailbox_waits_for_a_phone_that_vanished() {
+    for is_saved_online in [false, true] {
+        let mut world = World::new(1);
+        world.only(&[OWNER, SECOND]);
+        world.set_online(OWNER, is_saved_online);
+        world.put(SECOND, "film", &bytes(1, 8_000_000));
+        world.run_frames(6);
+        world.vanish(SECOND);
+        world.run_for(100);
+        let save = world.put(OWNER, "photo", &bytes(2, 300_000));
+        world.set_online(OWNER, true);
+        while !world.call(OWNER, |node| Ok(node.is_idle())).unwrap() {
+            world.run_for(50);
+        }
+        world.only(&[]);
+        world.wake(&[2, 3, 4]);
+        world.only(&[]);
+        world.set_online(OWNER, true);
+        world.run();
+        assert!(world.acked(OWNER, save));
+    }
+}
+
+/// One hurried wake, with `during` every 5 ms. Returns how long it took to become idle.
+fn sync_ms(world: &mut World, phone: usize, mut during: impl FnMut(&mut World, u64)) -> u64 {
+    let start_ms = world.now_ms;
+    world.peers[phone].node.as_mut().unwrap().set_hurry(true);
+    world.set_online(phone, true);
+    while !world.call(phone, |node| Ok(node.is_idle())).unwrap() {
+        during(world, world.now_ms - start_ms);
+        world.run_for(5);
+    }
+    let took_ms = world.now_ms - start_ms;
+    world.set_online(phone, false);
+    world.run_for(200);
+    took_ms
+}
+
+#[test]
+fn a_summary_that_crosses_a_small_save_costs_the_wake_no_wait() {
+    for saved_ms in (0..60).step_by(10) {
+        let mut world = World::new(2);
+        world.only(&[]);
+        world.delay_ms = 20;
+        world.put(SECOND, "a", b"to be fetched");
+        sync_ms(&mut world, SECOND, |_, _| {});
+        world.put(OWNER, "b", b"to be served");
+        let push = |world: &mut World, at_ms| {
+            if at_ms == saved_ms {
+                world.put(OWNER, "c", b"to be pushed");
+            }
+        };
+        assert!(sync_ms(&mut world, OWNER, push) <= 5 * 40);
+    }
+}
