@@ -237,7 +237,8 @@ fn a_withdrawn_change_leaves_no_acceptance_to_hold_up_the_next() {
     put_back(&mut world, NEW, &backup);
     world.set_online(NEW, true);
     world.run_for(20_000);
-    assert!(matches!(world.operation(OWNER, withdrawn), OperationState::Refused(_)));
+    let OperationState::Refused(why) = world.operation(OWNER, withdrawn) else { panic!() };
+    assert!(why.ends_with("\"phone-2\" gets a new seat only if admitted again"), "{why}");
     seat(&mut world, &GUARDIANS, &[]);
 }
 

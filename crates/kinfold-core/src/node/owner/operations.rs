@@ -73,10 +73,13 @@ impl Node {
             (OperationState::Queued, _) => "it was cancelled",
             _ => "it was cancelled, though guardians who already hold it may still commit it",
         };
-        if let Intent::Deal(circle) = operation.intent.clone() {
-            self.with(self.own()?, |node, journal| node.forget_acceptances(journal, &circle))?;
-        }
-        self.set_state(id, OperationState::Refused(why.into()));
+        let why = match operation.intent.clone() {
+            Intent::Deal(circle) => self.with(self.own()?, |node, journal| {
+                node.forget_acceptances(journal, &circle, why.into())
+            })?,
+            _ => why.into(),
+        };
+        self.set_state(id, OperationState::Refused(why));
         self.due.extend(self.own_journal());
         Ok(())
     }
@@ -255,10 +258,10 @@ impl Node {
         &mut self,
         journal: &Journal,
         operation: &OpenOperation,
-        why: String,
+        mut why: String,
     ) -> Result<()> {
         if let Intent::Deal(circle) = &operation.intent {
-            self.forget_acceptances(journal, circle)?;
+            why = self.forget_acceptances(journal, circle, why)?;
         }
         self.set_state(operation.id, OperationState::Refused(why));
         Ok(())
@@ -304,13 +307,13 @@ impl Node {
         if names.is_empty() {
             return Ok(intent.clone());
         }
-        self.forget_acceptances(journal, circle)?;
         names.sort();
         names.dedup();
-        let withdraw = Intent::Withdraw(format!(
+        let why = format!(
             "{} lost the key of the new seat after accepting, and must accept a new invitation",
             names.join(" and ")
-        ));
+        );
+        let withdraw = Intent::Withdraw(self.forget_acceptances(journal, circle, why)?);
         self.keeper.own_mut().open[0].intent = withdraw.clone();
         Ok(withdraw)
     }

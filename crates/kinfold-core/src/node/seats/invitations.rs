@@ -113,18 +113,22 @@ impl Node {
     }
 
     /// Forgets the acceptances with which present holders would have got the seats of `circle`.
-    /// One that accepted and never came would otherwise hold up the next change too.
+    /// One that accepted and never came would otherwise hold up the next change too. Returns `why`
+    /// the change ended, with a word on them.
     pub(in crate::node) fn forget_acceptances(
         &mut self,
         journal: &Journal,
         circle: &Circle,
-    ) -> Result<()> {
+        mut why: String,
+    ) -> Result<String> {
         for seat in circle.seats() {
-            if journal.epoch.circle.seats().any(|present| present.phone() == seat.phone()) {
+            let mut present = journal.epoch.circle.seats();
+            if present.any(|it| it.phone() == seat.phone() && it.key != seat.key) {
                 self.forget_acceptance(journal, seat)?;
+                why += &format!("; {:?} gets a new seat only if admitted again", seat.card.name);
             }
         }
-        Ok(())
+        Ok(why)
     }
 
     /// Forgets the acceptance of `seat`, but not a later one by the same phone.
