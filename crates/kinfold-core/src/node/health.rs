@@ -72,9 +72,15 @@ impl Node {
         self.expect_answers(journal)?;
         let settled: Vec<Place> = journal.root.settled.places().collect();
         // Chance would seldom pick the newest, which a guardian is the likeliest to lack.
-        let is_live = |top: &&Place| journal.live_branches().any(|(it, _)| it.branch == top.branch);
-        let newest = settled.iter().rev().filter(is_live).take(CHALLENGE_FACTS_MAX / 2);
-        let newest = newest.map(|top| journal.head_at(&mut self.rows, *top));
+        // This device's own come first.
+        let mut logs: Vec<_> = journal.live_branches().collect();
+        logs.sort_by_key(|(_, branch)| branch.tip.log.seat == device.number);
+        let tops = logs
+            .iter()
+            .rev()
+            .filter_map(|(tip, _)| settled.iter().find(|it| it.branch == tip.branch));
+        let newest =
+            tops.take(CHALLENGE_FACTS_MAX / 2).map(|top| journal.head_at(&mut self.rows, *top));
         let mut facts = newest.collect::<Result<Vec<_>>>()?;
         while facts.len() < CHALLENGE_FACTS_MAX && !settled.is_empty() {
             let top = settled[self.rng.below(settled.len() as u64) as usize];

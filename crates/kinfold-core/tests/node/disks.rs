@@ -279,10 +279,14 @@ fn guardians_prove_that_they_hold_the_data_and_one_that_is_away_does_not() {
 
 #[test]
 fn a_guardian_that_lacks_only_the_newest_save_proves_nothing_until_it_has_it() {
-    let mut world = World::new(1);
-    world.put(OWNER, "film", &bytes(1, 20_000_000));
-    (0..300).for_each(|note| _ = world.put(OWNER, &format!("note {note}"), b"old"));
-    world.run();
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &[SECOND, SPARE[0]], &GUARDIANS, 0);
+    world.only(&(0..PHONES).collect::<Vec<_>>());
+    for device in [OWNER, SECOND, SPARE[0]] {
+        world.put(device, &format!("film {device}"), &bytes(1, 10_000_000));
+        (0..200).for_each(|note| _ = world.put(device, &format!("note {note}"), b"old"));
+        world.run();
+    }
     let meter = |world: &mut World, metered| {
         world.peers[6].node.as_mut().unwrap().set_metered(metered);
         world.run();
