@@ -159,13 +159,17 @@ through its peers.
 | Take the place in the queue before gathering | Not built. Two idle uploads would then have every other call answered `busy`. |
 | Wait for one of a few blocks | Not built. An app that writes to three uploads in turn would deadlock. |
 | Two blocks, and the rest pass their pieces on at once | 52 MiB with 24 puts. But two blocks fill the queue, so small calls can still be answered `busy`. |
-| **One block, and `serve` takes four large calls at a time** | Below. Two puts at once pay for it, since one syncs for each MiB. |
+| One block (`11a6d03`) | 46 MiB with 128 puts. But an idle put kept the block, and a second reader's `put_from` of 16 MiB then synced every 64 KiB: 1.0 to 1.5 s, not 0.06 to 0.25. |
+| **10 MiB that puts share as they fill it** | Below. |
 
-`kinfold put --file` through `serve`, three runs each on a busy machine:
+`serve` also takes only four large calls at a time. At first a suspended command kept its turn, and four of them froze the rest.
+One that stops for 1 s now gives it up.
+
+`kinfold put --file` through `serve`, three runs each:
 
 | At once | Before | After |
 | --- | --- | --- |
-| 1 of 32 MiB | 28 to 38 MiB, 279 to 293 ms | 32 to 43 MiB, 268 to 289 ms |
-| 2 of 32 MiB | 37 to 46 MiB, 298 to 318 ms | 43 to 47 MiB, **421 to 448 ms** |
-| 32 of 8 MiB | 318 to 329 MiB, 1.0 to 1.5 s, one `busy` | 37 to 38 MiB, 1.2 to 1.3 s |
-| 128 of 8 MiB | 1,213 to 1,216 MiB, 4.2 to 5.1 s, 8 or 9 `busy` | 45 to 46 MiB, 5.1 to 5.2 s |
+| 1 of 32 MiB | 28 MiB, 244 to 258 ms | 34 to 43 MiB, 252 to 272 ms |
+| 2 of 32 MiB | 39 to 47 MiB, 292 to 316 ms | 43 to 53 MiB, **368 to 447 ms** |
+| 32 of 8 MiB | 322 to 328 MiB, 1.0 to 1.1 s, up to one `busy` | 45 to 47 MiB, 0.8 to 1.2 s |
+| 128 of 8 MiB | 1,184 to 1,224 MiB, 4.7 to 5.1 s, 7 to 11 `busy` | 53 to 54 MiB, 4.8 to 5.3 s |

@@ -9,7 +9,7 @@ use kinfold::Phone;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixListener;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::calls::{Call, Session};
 use super::door::{self, Door, Entry};
@@ -111,15 +111,25 @@ async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Semapho
         let mut turn = if length > SMALL_BYTES_MAX { turns.acquire().await.ok() } else { None };
         let call: Call = {
             let mut frame = vec![0; length];
-            stream.read_exact(&mut frame).await?;
+            patiently(&mut turn, stream.read_exact(&mut frame)).await?;
             decode(&frame)?
         };
         if turn.is_none() && call.has_large_reply() {
             turn = turns.acquire().await.ok();
         }
-        stream.write_all(&session.answer(call).await?).await?;
-        drop(turn);
+        let reply = session.answer(call).await?;
+        patiently(&mut turn, stream.write_all(&reply)).await?;
     }
+}
+
+/// Gives up `turn` if the client is slow, as a suspended one is.
+async fn patiently<T>(turn: &mut Option<SemaphorePermit<'_>>, io: impl Future<Output = T>) -> T {
+    let mut io = std::pin::pin!(io);
+    if let Ok(done) = tokio::time::timeout(Duration::from_secs(1), &mut io).await {
+        return done;
+    }
+    *turn = None;
+    io.await
 }
 
 #[cfg(test)]

@@ -14,9 +14,10 @@ use crate::{Error, Result};
 
 /// How much of a streamed value goes to the node's thread at a time. Each block costs a flush.
 const BLOCK_BYTES: usize = 8 << 20;
-/// How many streamed values may gather a block at once. The others pass on what they are given.
-/// Two blocks would fill the queue of calls.
-const BLOCKS_MAX: usize = 1;
+/// What all blocks may hold together. It leaves room in the queue for other calls.
+const BLOCKS_BYTES_MAX: usize = 10 << 20;
+/// How much is asked of a reader at a time.
+const STEP_BYTES: usize = 4 * CHUNK_BYTES;
 /// How many streamed values may be open, each with two chunks in memory.
 const PUTS_MAX: usize = 256;
 /// How many chunks of a streamed value come from the node's thread at a time.
@@ -30,7 +31,7 @@ pub(super) struct PutRoom {
 
 impl PutRoom {
     pub fn new() -> Self {
-        let [puts, blocks] = [PUTS_MAX, BLOCKS_MAX].map(Semaphore::new).map(Arc::new);
+        let [puts, blocks] = [PUTS_MAX, BLOCKS_BYTES_MAX].map(Semaphore::new).map(Arc::new);
         Self { puts, blocks }
     }
 }
@@ -78,8 +79,10 @@ impl Phone {
 
     /// Starts a value that the caller writes piece by piece. Past 256 at once, it is answered `busy`.
     pub async fn begin_put(&self, key: &Key) -> Result<Put> {
-        let open = self.put_room.puts.clone().try_acquire_owned();
-        let open = open.map_err(|_| Error::Busy(Busy::Overloaded))?;
+        let take = |from: &Arc<Semaphore>, count| {
+            from.clone().try_acquire_many_owned(count).map_err(|_| Error::Busy(Busy::Overloaded))
+        };
+        let (open, room) = (take(&self.put_room.puts, 1)?, take(&self.put_room.blocks, 0)?);
         let key = key.clone();
         let begin =
             move |driver: &mut Driver| Ok((driver.openings, driver.node()?.begin_put(&key)?));
@@ -90,7 +93,7 @@ impl Phone {
             upload: Some(upload),
             block: Vec::new(),
             _open: open,
-            gathers: None,
+            room,
         })
     }
 
@@ -98,13 +101,15 @@ impl Phone {
     pub async fn put_from(&self, key: &Key, mut reader: impl AsyncRead + Unpin) -> Result<Head> {
         let mut put = self.begin_put(key).await?;
         loop {
-            let block_bytes = put.block_bytes();
-            let mut block = (&mut reader).take(block_bytes as u64);
-            block.read_to_end(&mut put.block).await.map_err(cannot("read the value"))?;
-            if put.block.len() < block_bytes {
+            let Some(bytes) = [STEP_BYTES, CHUNK_BYTES].into_iter().find(|it| put.reserve(*it))
+            else {
+                put.store_block(&[]).await?;
+                continue;
+            };
+            let mut step = (&mut reader).take(bytes as u64);
+            if step.read_to_end(&mut put.block).await.map_err(cannot("read the value"))? < bytes {
                 return put.finish().await;
             }
-            put.store_block(&[]).await?;
         }
     }
 
@@ -176,15 +181,15 @@ pub struct Put {
     upload: Option<Upload>,
     block: Vec<u8>,
     _open: OwnedSemaphorePermit,
-    /// Its right to gather a whole block. It never waits for one, since the holder may be idle.
-    gathers: Option<OwnedSemaphorePermit>,
+    /// A permit for each byte that the block may hold beyond one chunk.
+    room: OwnedSemaphorePermit,
 }
 
 impl Put {
     /// Appends `bytes`. It waits when the phone is overloaded, and is never answered `busy`.
     pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
         for piece in bytes.chunks(BLOCK_BYTES) {
-            match self.block.len() + piece.len() < self.block_bytes() {
+            match self.reserve(piece.len()) {
                 true => self.block.extend_from_slice(piece),
                 false => self.store_block(piece).await?,
             }
@@ -197,10 +202,12 @@ impl Put {
         self.step(&[], Node::finish_put).await
     }
 
-    fn block_bytes(&mut self) -> usize {
-        let take = || self.phone.put_room.blocks.clone().try_acquire_owned().ok();
-        self.gathers = self.gathers.take().or_else(take);
-        if self.gathers.is_some() { BLOCK_BYTES } else { CHUNK_BYTES }
+    /// Whether the block may grow by `bytes`. It never waits for room, whose holders may be idle.
+    fn reserve(&mut self, bytes: usize) -> bool {
+        let total = self.block.len() + bytes;
+        let lacking = total.saturating_sub(CHUNK_BYTES + self.room.num_permits()) as u32;
+        let more = || self.phone.put_room.blocks.clone().try_acquire_many_owned(lacking).ok();
+        (total <= BLOCK_BYTES).then(more).flatten().map(|more| self.room.merge(more)).is_some()
     }
 
     async fn store_block(&mut self, more: &[u8]) -> Result<()> {
@@ -216,6 +223,7 @@ impl Put {
     ) -> Result<T> {
         let interrupted = || Error::Refused("this put was interrupted; start it again".into());
         let (mut block, opening) = (std::mem::take(&mut self.block), self.opening);
+        let _room = self.room.split(self.room.num_permits());
         let mut upload = self.upload.take().ok_or_else(interrupted)?;
         let place = self.phone.handle.await_place(block.len() + more.len()).await?;
         block.extend_from_slice(more);

@@ -54,7 +54,9 @@ async fn idle_streamed_values_hold_up_no_other_and_too_many_are_answered_busy() 
     let mut puts = Vec::new();
     for index in 0..256 {
         puts.push(ann.begin_put(&index.to_string().as_str().into()).await.unwrap());
-        puts[index].write(&[index as u8]).await.unwrap();
+        // The first few take all the memory that they share.
+        let bytes = if index < 4 { (5 << 19) + (64 << 10) } else { 1 };
+        puts[index].write(&vec![index as u8; bytes]).await.unwrap();
     }
     let (key, photo) = ("photo".into(), (0..300_000).map(|it| it as u8 / 3).collect::<Vec<_>>());
     assert_eq!(ann.put_from(&key, &photo[..]).await, Err(Error::Busy(Busy::Overloaded)));
