@@ -32,8 +32,7 @@ impl Node {
         if tips.is_empty() || !self.sees_newer_writes(journal, device)? {
             return Ok(());
         }
-        let (adopted, before) =
-            (self.adopted(journal)?, self.written_before(journal, device.seat.key)?);
+        let (adopted, before) = (self.adopted(journal)?, self.written_before(journal, device)?);
         let followed = self.followed(journal)?;
         tips.sort_by_key(|tip| Reverse(tip.log.seat));
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
@@ -60,10 +59,16 @@ impl Node {
         Ok(())
     }
 
-    /// The tips of its logs when it began to wait for `seat`, unless the store has lost them.
-    fn written_before(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<Vec<Head>>> {
+    /// The tips of its logs when it began to wait for its seat, unless the store has lost them.
+    fn written_before(&mut self, journal: &Journal, device: &Device) -> Result<Option<Vec<Head>>> {
+        // Only a recovery both seats a device and begins a generation. Its request forgot all tips.
+        if device.joined > 0
+            && journal.epoch_at(&mut self.rows, device.joined)?.generation == device.joined
+        {
+            return Ok(Some(Vec::new()));
+        }
         let noted = self.rows.get::<(SeatKey, Vec<Head>)>(&journal.key(Table::Awaited))?;
-        Ok(noted.filter(|(awaited, _)| *awaited == seat).map(|(_, heads)| heads))
+        Ok(noted.filter(|(awaited, _)| *awaited == device.seat.key).map(|(_, heads)| heads))
     }
 
     /// Whether its index has all that was acknowledged while it was out, and all that a peer has.
