@@ -4,13 +4,14 @@
 //! phone has to recover all that was ever acknowledged or shown.
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{Phase, Role};
+use kinfold_core::{Node, Phase, Role, Scope};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome};
 use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones};
 use super::trial::{Harm, Trial};
+use super::truth;
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
@@ -110,7 +111,7 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
         trial.world.disk(host).set_full(false);
     }
     trial.world.set_relays(state, None);
-    hosts(trial).into_iter().for_each(|host| trial.world.resume(host));
+    trial.resume_all();
     trial.check()?;
     if trial.dice.percent(70) {
         scrub(trial);
@@ -256,7 +257,16 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
                 let seatings = trial.ledger.0.values().filter(seats).count()
                     + usize::from(trial.plan.devices.contains(phone));
                 let was_removed = !is_active_device(trial, *phone) || (!is_probe && seatings > 1);
-                *harmed || trial.plan.small_quota || was_removed
+                // Its own recovery may yet take the seat that made a probe. It then saves it again.
+                let is_saved_again = || {
+                    let key = entry.key().unwrap_or_default().into();
+                    let get = |node: &mut Node| node.get(&key, Scope::Settled);
+                    truth::read(trial.world.disk(*phone), get).is_some_and(|it| !it.is_empty())
+                };
+                *harmed
+                    || trial.plan.small_quota
+                    || was_removed
+                    || (is_probe && seatings > 1 && is_saved_again())
             }
             _ if blocked.contains(phone) => true,
             // Whoever accepted a seat in this change has to confirm it, also a present guardian.

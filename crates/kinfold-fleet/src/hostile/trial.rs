@@ -196,6 +196,18 @@ impl<'a> Trial<'a> {
         true
     }
 
+    /// A leaver may give a receipt in one turn and drop the data in the next, before any check.
+    pub(super) fn resume_all(&mut self) {
+        for host in super::storm::hosts(self) {
+            let is_holder = self.plan.holders.contains(&host);
+            self.world.resume(host, |world| {
+                if is_holder {
+                    self.durable.survey(world, host, self.journal);
+                }
+            });
+        }
+    }
+
     /// The holders that count as failed now.
     pub(super) fn failed_holders(&mut self) -> BTreeSet<HostId> {
         let (world, journal) = (&self.world, self.journal);

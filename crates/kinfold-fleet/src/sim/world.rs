@@ -156,7 +156,7 @@ impl<W: Weather> World<W> {
 
     /// Begins or ends a phone's window. Its links end without a goodbye.
     pub(crate) fn set_online(&mut self, id: HostId, online: bool) {
-        self.resume(id);
+        self.resume(id, |_| {});
         let host = &mut self.hosts[id];
         if host.lost || host.online == online {
             return;
@@ -241,13 +241,15 @@ impl<W: Weather> World<W> {
         self.hosts[id].paused.get_or_insert_default();
     }
 
-    /// Thaws a host, which learns at once all that it missed.
-    pub(crate) fn resume(&mut self, id: HostId) {
+    /// Thaws a host, which learns at once all that it missed. That may take it several turns, so
+    /// `watch` is called after each arrival.
+    pub(crate) fn resume(&mut self, id: HostId, mut watch: impl FnMut(&Self)) {
         if let Some(missed) = self.hosts[id].paused.take() {
             let life = self.network.life(id);
             for arrival in missed {
                 if self.network.life(id) == life {
                     self.arrive(id, arrival);
+                    watch(self);
                 }
             }
             self.turn(id);
