@@ -11,7 +11,7 @@ python3 -m tools.promise_check --seed 2 --narrow              # overload
 python3 -m tools.promise_check --seed 3 --rot                 # some 270 damaged folders
 python3 -m tools.promise_check --seed 4 --upgrade-from OLD    # OLD is the program of an earlier release
 python3 -m tools.promise_check --seed 5 --relays 5            # gateways, trunks and the gate
-python3 -m tools.promise_check --seed 6 --relays 5 --slow     # slow relays and a crowd: 5 to 12 minutes
+python3 -m tools.promise_check --seed 6 --relays 5 --slow     # slow relays and a crowd: 5 to 15 minutes
 python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `fleet run`
 ```
 
@@ -58,7 +58,7 @@ relays. The owners then recover, and read back every value.
 
 | Option | Changes |
 | --- | --- |
-| `--narrow` | Twice the clients, and on every node 2 transfers, a window of 128 KiB and 2 cached journals. It fails unless a relay answered `busy`. |
+| `--narrow` | Twice the clients, and on every node 2 transfers each way, a window of 128 KiB and 2 cached journals. It fails unless a relay answered `busy`. |
 | `--relays N` | With three or more, phones go through gateways. Each relay has a wire to each other. Every few seconds some or all of those are cut for up to 21 s, while the guardians restart together. It fails unless a relay had a trunk. |
 | `--rot` | Every harm to a disk is a damaged file, and they come about ten times as often. |
 | `--upgrade-from` | The first 20 s run on the old program. Every node is then killed amid saves and changes, and started on the new one. The old backups stay in use. |
@@ -230,9 +230,10 @@ three failed guardians and knew of two (finding 14).
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
-| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Three kinds of starvation are fixed: see [below](#finding-17-waits-on-slow-relays). Since [urgent frames](urgent-frames.md), [eleven runs](#with-urgent-frames-and-bypasses) have met the same bounds. A copy still moves one link window for each round trip. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased, by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md). All 17 slow runs here since then met the same bounds, but [one wait took 83 s](#before-040). A copy still moves one link window for each round trip, so a large enough journal would overrun. |
 | 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
-| 19 | A served phone takes about 9 MiB for each large `put` that is under way, and nothing bounds their number. 16 at once took it to 160 MiB. | Open at f47e440, and in 0.3.0: see [below](#finding-19-memory-for-each-open-put). |
+| 19 | A served phone took about 9 MiB for each large `put` that was under way, and nothing bounded their number. 16 at once took it to 160 MiB. | Fixed in 0.4.0: 32 at once take 52 MiB. See [below](#finding-19-memory-for-each-open-put). |
+| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | Open. The [limits](../docs/limits.md#a-phones-memory) say that each keeps its message. Nothing is lost: see [below](#before-040). |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -274,7 +275,7 @@ That was cured by keeping the heads that a lost peer had offered, and the search
 | Seed | Wait | What the record shows |
 | --- | --- | --- |
 | 411 | A guardian heals, 70 to 190 s | It had its three seats by 182 s. The wait covers half of the pool, and at 140 s another of that half began to copy 48 MiB. That never stalled: 10 MiB took 34 s at its slowest. |
-| 414 | A lost seat shows, 18 to 70 s | Neither of the guardian's gateways was a mailbox of that owner. A trunk to one was up, and the guardian not cut off, for about 11 s in three pieces, and it was killed 16 times. The other two owners' journals had the news within 16 s. A phone does not dial a relay itself when trunks fail. |
+| 414 | A lost seat shows, 18 to 70 s | Neither of the guardian's gateways was a mailbox of that owner. A trunk to one was up, and the guardian not cut off, for about 11 s in three pieces, and it was killed 16 times. The other two owners' journals had the news within 16 s. A phone did not yet dial a relay itself when trunks failed. |
 | 414 | A guardian heals, 18 to 138 s | One owner's device was wiped, damaged three times and amid a deal, and invited it only at 121 s. That copy then also stood still for over 30 s. |
 | 414 | Two changes, from 485 s | Copies of 51 and 65 MiB stood still for 40 s and for over 90 s. One mailbox sent 29 KiB/s meanwhile, and said `busy` twice a second. |
 
@@ -285,7 +286,7 @@ None acts below a node's `transfers_max` and half of its `window_bytes`.
 | Fault | Fix |
 | --- | --- |
 | Pushes never wait for the window, but counted against it. Steady small saves kept it full, and half of the newcomers got at most 2 MiB of 20 in 300 s. | They count for half of it at most. |
-| A relay's waiting offers took each transfer as it came free, so it served nobody while it had more to pull. | If all its transfers are pulls, it serves one more. |
+| A relay's waiting offers took each transfer as it came free, so it served nobody while it had more to pull. | If all its transfers were pulls, it served one more. It now [counts the two apart](urgent-frames.md#one-count-for-two-directions). |
 | A journal that one mailbox refused tried the other at once, and so kept its place. A phone's other journals never got one. | The last free place goes to the offers that wait. |
 
 A relay still keeps no line of the pulls that it refused, so the next turn goes by luck. With large saves and
@@ -293,9 +294,9 @@ kills as well, those nodes still showed gaps of over a minute.
 
 The rest is arithmetic. A journal comes from one peer at a time, at 1 MiB for each round trip. With slow trunks
 and stopped relays together, that took 3 to 4 s in both records. Then 65 MiB need 195 s or more, with no rival and
-no kill, and fit in 120 s only at 1.8 s. Seed 411 had 50 s left for 48 MiB, which needs 1 s. So this
-design cannot meet the bound once the journals have grown that far. Another could: the check does not delay a
-phone's own wires, and two mailboxes could send at once.
+no kill, and fit in 120 s only at 1.8 s. Seed 411 had 50 s left for 48 MiB, which needs 1 s. So that
+design could not meet the bound once the journals had grown that far. Bypasses now use a phone's own wires, which the
+check does not delay.
 
 Both seeds were run again with their options, once before these fixes and once after, two at a time.
 
@@ -344,7 +345,7 @@ changes that wait for each other are enough, without a large copy.
   owner's phones and so covered 16 of these 27 owners. It can raise a false alarm when several harmed devices use up a
   generation's 48 logs. None of the nine records has such a refusal, so no result rests on it.
 - `--slow` restarts every relay between the storm and the calm, which would hide a relay that the storm had left stuck.
-  The crowd's memory is not measured. The other modes are as strict as they were.
+  The crowd's memory was not measured. The other modes were as strict as before. Both gaps have since been narrowed, the first by `--calm-first`.
 
 **Nine commits had a second reading:** 47d4c27, 54321c4, b036db1, 075d8c6, 85cf137, c3ac6d2, c7d8858, 7241c29 and 825a4ab.
 It found nothing that loses acknowledged data, answers wrongly, stalls for good or is unbounded.
@@ -363,7 +364,7 @@ up to four at a time on 12 cores, on a VM at a load of about 40 to 60. The old p
 | 443, `--relays 5` | 10,424 | 1,247 | 45 | 4 | | | 29, 23 | Passed |
 | 444, `--upgrade-from` | 17,325 | 2,288 | 78 | 12 | | | 28, 29 | Passed |
 
-No fix was aimed at seed 429's overrun, and a seed does not fix the timing. So this pass does not close finding 17.
+No fix was aimed at seed 429's overrun, and a seed does not fix the timing. So this pass did not close finding 17.
 
 Two more commits had a second reading, which found nothing that loses data or is unbounded. These gaps were read, not reproduced:
 
@@ -404,8 +405,8 @@ before, so that margin says more than the passes do. The runs do not cover 1c941
 ### Finding 19: memory for each open put
 
 In seed 462 one phone reached 60 MiB, of the 64 allowed. It had lost its seat, and was refusing three puts of 8 MiB
-at once. An open put keeps a block of up to 8 MiB before it asks the node for a place, and `serve` takes any
-number of clients. Parallel `kinfold put` commands on a freshly started `serve` show it:
+at once. An open put kept a block of up to 8 MiB before it asked the node for a place, and `serve` read from any
+number of clients. Parallel `kinfold put` commands on a freshly started `serve` of f47e440 showed it:
 
 | Phone | Puts at once | Peak, MiB | In 0.3.0 | Answers |
 | --- | --- | --- | --- | --- |
@@ -416,8 +417,47 @@ number of clients. Parallel `kinfold put` commands on a freshly started `serve` 
 | Removed | 16 of 8 MiB | 158 | 159 | Refused |
 | Removed | 32 of 8 MiB | 301 | 305 | Refused |
 
-Nothing is lost, and only the phone's own user can cause it. But the fifth promise says that memory does not grow with
-load, and the limits do not name this. The check can fail on it by chance.
+Nothing was lost, and only the phone's own user could cause it. But the fifth promise says that memory does not grow with
+load. [overload.md](overload.md#overload-from-the-app) has the fix.
+
+On 87b92ae, 32 puts of 8 MiB at once took an active phone from 13 to 52 MiB, in one try with its peers offline. 29 were saved,
+and read back whole after a kill. The other three got `full`, rightly, at the journal's 256 MiB. No `status` meanwhile got `busy`.
+
+## Before 0.4.0
+
+A model that had written neither the code nor the check repeated it on a release build of `87b92ae`. Each run was made once,
+four at a time on 16 cores, on a VM at a load of about 12 to 45. The old program is 0.3.0, and runs with `--slow` had five relays.
+Memory is the peak of a served phone, a relay and a wake of the crowd. A wait may take 120 s.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Longest waits, s | The longest was for | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 414, `--slow --narrow` | 47,589 | 4,728 | 108 | 13 | 344 | 256 | 34, 28, 14 | 61, 49, 45 | A guardian to heal | Passed |
+| 429, `--slow` | 37,963 | 4,341 | 136 | 11 | 222 | 305 | 44, 32, 14 | 38, 27, 27 | A guardian to heal | Passed |
+| 462, `--slow --narrow` | 56,912 | 5,281 | 122 | 14 | 267 | 287 | 51, 35, 14 | 83, 75, 73 | A recovery | Passed |
+| 470, `--slow --calm-first` | 34,136 | 3,608 | 127 | 13 | 245 | 279 | 42, 30, 14 | 38, 31, 30 | A guardian change | Passed |
+| 471, `--slow --old-relays` | 43,537 | 4,794 | 146 | 12 | 111 | 278 | 37, 36, 14 | 72, 45, 34 | A guardian to heal | Passed |
+| 472, `--slow --old-phones` | 28,308 | 2,670 | 103 | 13 | 292 | 252 | 36, 30, 16 | 45, 27, 22 | A guardian to heal | Passed |
+| 473 | 20,274 | 2,822 | 72 | 8 | | | 37, 27 | 20, 17, 12 | A guardian to heal | Passed |
+| 474, `--narrow` | 21,308 | 2,986 | 59 | 10 | | | 34, 24 | 35, 17, 11 | A guardian to heal | Passed |
+| 475, `--rot` | 17,236 | 2,359 | 71 | 11 | | | 26, 28 | 11, 11, 7 | A guardian to heal | Passed |
+| 476, `--relays 5` | 20,179 | 2,975 | 61 | 6 | | | 39, 24 | 20, 15, 13 | A guardian to heal | Passed |
+| 477, `--upgrade-from` | 29,419 | 3,824 | 118 | 10 | | | 30, 31 | 22, 15, 14 | A guardian to heal | Passed |
+
+The margin under `--slow --narrow` was smaller than on f47e440: 61 and 83 s, where the same seeds had 44 and 36. A seed does not fix
+the timing and a run that passes keeps no record, so it is not known whether that is chance or a later change.
+
+The check still tests each of the five promises against the record, within [what is not covered](#not-covered).
+
+**Four commits had a second reading:** d329eae, 99c68d2, d7414b4 and 87b92ae. It found nothing that loses acknowledged data,
+answers wrongly about data or stalls for good. Only the first of these gaps was reproduced:
+
+- Finding 20. 32 `get` commands were suspended, each with a reply of 1 MiB due. `serve` went from 16 to 52 MiB. A `list` waited 7.9 s,
+  since four turns are given up each second, while `status` answered at once. All 32 got the whole value once they went on.
+- Since d329eae a channel takes what went out on it as delivered, even if the mailbox dropped it, say with `busy`. The mailbox
+  pulls it after the next comparison. But if it is then pulling from a phone that has vanished, the wake can end first, and the save stays
+  pending until the next wake.
+- Idle puts can hold all of the shared 10 MiB. Another `put_from` then syncs for every 64 KiB.
+- 99c68d2 says that a guardian must be admitted again even if a later acceptance of that guardian was kept.
 
 ## Where the checks were wrong
 
@@ -475,6 +515,7 @@ Of what the brief and the manual promise, these are tested only in part, or else
 | One state | Values are compared between an owner's devices, once it is calm. Guardians are compared by counts, and by what they restore alone. |
 | One commit | That a refusal names the winner. |
 | Recovery is whole or refused | That two yeses release no key: it sees only reads and counts of facts. |
-| Bounded memory | Clients other than the crowd's wakes, and many large puts at once. |
+| Bounded memory | Clients other than the crowd's wakes, many large puts at once, and suspended commands. No journal is filled on purpose, so `full` is not demanded. |
+| Whatever the clocks say | All nodes share one true clock. Only fleet scripts and the simulator set it wrong. |
 | Bypasses | They are not counted, so their bound is untested. A phone's own wires are never delayed, so a bypass escapes slow trunks wholly. |
 | Done in 120 s | The clock is read only after a try that failed, so a last try may end later. The printed waits would show that. |
