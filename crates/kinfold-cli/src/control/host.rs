@@ -19,14 +19,22 @@ use crate::settings::Settings;
 
 /// How many calls with a large message or reply are under way at once. Further ones wait unread.
 const LARGE_CALLS_MAX: usize = 4;
+/// How many more may wait for a client that has stopped. The host hangs up on a further one.
+const SUSPENDED_CALLS_MAX: usize = 12;
 /// A longer message is large.
 const SMALL_BYTES_MAX: usize = 16 << 10;
+
+/// The places for large calls.
+struct Turns {
+    active: Semaphore,
+    suspended: Semaphore,
+}
 
 /// An open phone, and the runtime that carries its links and calls.
 pub struct Host {
     pub phone: Phone,
     pub runtime: Runtime,
-    turns: Arc<Semaphore>,
+    turns: Arc<Turns>,
     /// Last, so that the lock outlasts the phone.
     door: Door,
 }
@@ -56,7 +64,8 @@ impl Host {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let opening = async { Phone::open(settings.options(home)?).await.at(home) };
-        let turns = Arc::new(Semaphore::new(LARGE_CALLS_MAX));
+        let [active, suspended] = [LARGE_CALLS_MAX, SUSPENDED_CALLS_MAX].map(Semaphore::new);
+        let turns = Arc::new(Turns { active, suspended });
         Ok(Self { phone: runtime.block_on(opening)?, runtime, turns, door })
     }
 
@@ -102,41 +111,78 @@ impl Drop for Host {
 }
 
 /// Answers one client until it hangs up, which drops any value that it had half sent.
-async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Semaphore>) -> Result<()> {
+async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Turns>) -> Result<()> {
     let mut stream = tokio::io::BufReader::new(stream);
     let mut session = Session::new(phone);
     stream.write_all(&encode(&GREETING)?).await?;
     loop {
         let length = frame_length(stream.read_u32_le().await?)?;
-        let mut turn = if length > SMALL_BYTES_MAX { turns.acquire().await.ok() } else { None };
+        let mut turn =
+            if length > SMALL_BYTES_MAX { turns.active.acquire().await.ok() } else { None };
         let call: Call = {
             let mut frame = vec![0; length];
-            patiently(&mut turn, stream.read_exact(&mut frame)).await?;
+            turns.patiently(&mut turn, stream.read_exact(&mut frame)).await?;
             decode(&frame)?
         };
         if turn.is_none() && call.has_large_reply() {
-            turn = turns.acquire().await.ok();
+            turn = turns.active.acquire().await.ok();
         }
         let reply = session.answer(call).await?;
-        patiently(&mut turn, stream.write_all(&reply)).await?;
+        turns.patiently(&mut turn, stream.write_all(&reply)).await?;
     }
 }
 
-/// Gives up `turn` if the client is slow, as a suspended one is.
-async fn patiently<T>(turn: &mut Option<SemaphorePermit<'_>>, io: impl Future<Output = T>) -> T {
-    let mut io = std::pin::pin!(io);
-    if let Ok(done) = tokio::time::timeout(Duration::from_secs(1), &mut io).await {
-        return done;
+impl Turns {
+    /// Does `io` with a client. One that is slow, as a suspended one is, steps out of `turn`.
+    async fn patiently<'a, T>(
+        &'a self,
+        turn: &mut Option<SemaphorePermit<'a>>,
+        io: impl Future<Output = std::io::Result<T>>,
+    ) -> Result<T> {
+        let mut io = std::pin::pin!(io);
+        if turn.is_some() {
+            if let Ok(done) = tokio::time::timeout(Duration::from_secs(1), &mut io).await {
+                return Ok(done?);
+            }
+            let aside = self.suspended.try_acquire();
+            *turn = Some(aside.map_err(|_| Kind::Busy.because("too many commands are suspended"))?);
+        }
+        Ok(io.await?)
     }
-    *turn = None;
-    io.await
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn suspended_commands_block_no_other_and_only_so_many_are_kept() {
+        let home = tempfile::tempdir().unwrap();
+        std::fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
+        let _server = Host::serve(home.path(), None).unwrap();
+        let suspend = |_| {
+            let Ok(Entry::Served(mut stream)) = door::enter(home.path(), HOUR, door::pause) else {
+                panic!("nobody serves")
+            };
+            stream.read_exact(&mut encode(&GREETING).unwrap()).unwrap();
+            stream.write_all(&(1u32 << 20).to_le_bytes()).unwrap();
+            stream.set_nonblocking(true).unwrap();
+            stream
+        };
+        let streams: Vec<_> = (0..SUSPENDED_CALLS_MAX + LARGE_CALLS_MAX).map(suspend).collect();
+        let is_ended = |mut stream: &UnixStream| stream.read(&mut [0]).is_ok();
+        while streams.iter().filter(|it| is_ended(it)).count() < LARGE_CALLS_MAX {
+            door::pause();
+        }
+        let mut command = Client::open(home.path(), None).unwrap();
+        command.create_identity().unwrap();
+        command.put("photo".into(), vec![7; 100_000].into()).unwrap();
+        assert_eq!(streams.iter().filter(|it| !is_ended(it)).count(), SUSPENDED_CALLS_MAX);
+    }
 
     #[test]
     fn a_server_outwaits_a_command_unless_it_has_a_timeout() {
