@@ -233,7 +233,8 @@ three failed guardians and knew of two (finding 14).
 | 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased, by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md). All 17 slow runs here since then met the same bounds, but [one wait took 83 s](#before-040). A copy still moves one link window for each round trip, so a large enough journal would overrun. |
 | 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
 | 19 | A served phone took about 9 MiB for each large `put` that was under way, and nothing bounded their number. 16 at once took it to 160 MiB. | Fixed in 0.4.0: 32 at once take 52 MiB. See [below](#finding-19-memory-for-each-open-put). |
-| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | Open. The [limits](../docs/limits.md#a-phones-memory) say that each keeps its message. Nothing is lost: see [below](#before-040). |
+| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | The memory is bounded: 12 keep their message, and the rest fail. The hold-up remains, at 1 s for every four: see [below](#after-the-last-fixes-for-040). |
+| 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Open: see [below](#finding-21-a-recovery-that-repeats-a-thiefs-writes). |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -458,6 +459,34 @@ answers wrongly about data or stalls for good. Only the first of these gaps was 
   pending until the next wake.
 - Idle puts can hold all of the shared 10 MiB. Another `put_from` then syncs for every 64 KiB.
 - 99c68d2 says that a guardian must be admitted again even if a later acceptance of that guardian was kept.
+
+## After the last fixes for 0.4.0
+
+**Finding 20 is as the limits say.** 32 `get` commands of 24 MiB were suspended, each with a reply due, and `serve` went from 40 to 52 MiB.
+64 more, afterwards, added under 1 MiB. Each time 12 got the whole value when they went on, and the rest exited with 1. Two flaws remain:
+
+- The first `list` waited 8 s behind the 32, and 16 s behind the 64. `status` answered at once.
+- The failed commands say that "`kinfold serve` stopped", which is untrue. "Too many commands are suspended" never reaches them.
+
+**Three commits had a second reading.** ace88d2 showed nothing more, and 4c54a1c has finding 21. 300f249 changed the simulator's check twice:
+
+| Seed | Was the old check wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| 2098268 | Yes. The traces are the same up to the alarm, and the added looks find the fact on the leaver's synced disk. It was dropped within the same resume, when all five of the new set already showed it as settled. | Yes. It only looks at the synced disk more often. A resume by `set_online` still has no such look, so the false alarm could return there. |
+| 2089031 | No. The probe's value never settled, which is the fault that 4c54a1c fixes. But the old check would also refuse the fix, since a save that is made again has no `acked`. | Not quite. The old fault would still fail it. But a settled probe now needs no `acked` on any phone with two seatings, asked for or done, whether or not it was orphaned. Its bytes are not compared there. |
+
+### Finding 21: a recovery that repeats a thief's writes
+
+4c54a1c takes all that a phone wrote after its request for the owner's. But `recover` on a phone with an open request gives
+that request again, and forgets nothing. On a cluster from `kinfold up`:
+
+1. A new phone runs `accept` on a device invitation, and then `recover`. Nobody approves. The owner adds it, and it catches up.
+2. It is stolen. Offline, the thief overwrites one key and deletes another. The owner removes the phone.
+3. It is found and synced. `recover` with a fresh link prints the old request's code, and three guardians approve it.
+
+On ace88d2 the thief's put and delete were then acknowledged. Before 4c54a1c both stayed orphans, and the owner's values stood.
+The replaced values are still in the history, and keys that the owner wrote after the removal were left alone. It takes an
+unfinished request on a phone that is in use, so it is rare. But [orphans.md](orphans.md#options) rejects two designs for this very outcome.
 
 ## Where the checks were wrong
 
