@@ -230,7 +230,7 @@ three failed guardians and knew of two (finding 14).
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
-| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased, by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md). All 17 slow runs here since then met the same bounds, but [one wait took 83 s](#before-040). A copy still moves one link window for each round trip, so a large enough journal would overrun. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased, by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md). Not closed: all 20 slow runs here since then met the same bounds, but [one steady copy took 107 s](#after-the-last-fixes-for-040). A copy still moves one link window for each round trip, so a large enough journal would overrun. |
 | 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
 | 19 | A served phone took about 9 MiB for each large `put` that was under way, and nothing bounded their number. 16 at once took it to 160 MiB. | Fixed in 0.4.0: 32 at once take 52 MiB. See [below](#finding-19-memory-for-each-open-put). |
 | 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | The memory is bounded: 12 keep their message, and the rest fail. The hold-up remains, at 1 s for every four: see [below](#after-the-last-fixes-for-040). |
@@ -461,6 +461,32 @@ answers wrongly about data or stalls for good. Only the first of these gaps was 
 - 99c68d2 says that a guardian must be admitted again even if a later acceptance of that guardian was kept.
 
 ## After the last fixes for 0.4.0
+
+A model that had written neither the code nor the check repeated it on `ace88d2`, a release build without link-time optimisation.
+Each run was made once, four at a time, on the shared VM at a load of up to about 85. The old program is 0.3.0, and runs with `--slow` had five relays.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Longest waits, s | The longest was for | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 462, `--slow --narrow` | 47,489 | 4,652 | 105 | 13 | 275 | 298 | 47, 30, 16 | 107, 66, 43 | A guardian change | Passed |
+| 480, `--slow --narrow` | 51,401 | 5,273 | 119 | 10 | 163 | 251 | 51, 37, 16 | 93, 63, 53 | A guardian change | Passed |
+| 481, `--slow` | 29,372 | 2,885 | 120 | 15 | 172 | 284 | 40, 36, 16 | 31, 27, 23 | A guardian to heal | Passed |
+| 482 | 11,399 | 1,347 | 59 | 8 | | | 39, 28 | 19, 15, 14 | A guardian to heal | Passed |
+| 483, `--rot` | 9,552 | 1,156 | 50 | 5 | | | 31, 26 | 8, 8, 7 | A guardian to heal | Passed |
+| 484, `--upgrade-from` | 19,626 | 2,696 | 91 | 12 | | | 32, 33 | 10, 9, 8 | A guardian to heal | Passed |
+
+The check is unchanged since 87b92ae, and still tests each of the five promises against the record, within [what is not covered](#not-covered).
+
+**The long waits were whole journals being copied over slow relays.** This time the records were kept.
+
+| Seed | Wait, s | What the record shows |
+| --- | --- | --- |
+| 462 | 107 | A newcomer copied 80 to 100 MiB with slow trunks and stopped relays together, and was killed 7 times. Every look showed more, at most 8 s apart. For most of it that was 1 MiB in about 2 s. |
+| 462 | 66 | A recovery committed in 4 s, and then fetched 80 MiB from stopped relays. Every look showed more. |
+| 480 | 93 | A newcomer copied 72 to 90 MiB under both kinds of slowness, and was killed 7 times. It gained only 7 MiB in one stretch of 29 s, with three kills and no look, so a short stall there is not ruled out. |
+| 480 | 63, 53 | Newcomers copied about 60 and 100 MiB, and were killed 3 and 4 times. |
+
+So they are finding 17's arithmetic. `--narrow` has twice the clients, and its journals grow through the rushes. A slightly larger
+one would overrun the 120 s. The earlier 83 s left no record, so that it had the same cause is only likely.
 
 **Finding 20 is as the limits say.** 32 `get` commands of 24 MiB were suspended, each with a reply due, and `serve` went from 40 to 52 MiB.
 64 more, afterwards, added under 1 MiB. Each time 12 got the whole value when they went on, and the rest exited with 1. Two flaws remain:
