@@ -28,8 +28,9 @@ An invitation is not signed and anyone may use it, so a thief can accept the sam
 last acceptance counts, and an owner who accepts twice leaves the saves in between as orphans.
 The note is one row in the store. If it is lost with the data folder, nothing is repeated.
 
-A recovery request counts as an acceptance. It matters only if an earlier invitation seats the phone while the request is open.
-It needs no note, because asking empties the vault's list of own logs.
+An earlier invitation can seat a phone while its request for a recovery is open. If that recovery is what ends the seat, its
+saves are repeated too. The first rule (`4c54a1c`) repeated all that followed the request, and was wrong: a second reader had the phone
+stolen, removed, found and then recovered under the old request, and the thief's writes were acknowledged.
 
 The vault's list of own logs is the list of work, and a log leaves it in the
 flush that stores its copies. If a crash comes between the two, each copy is already a newer write

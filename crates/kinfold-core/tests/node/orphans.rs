@@ -58,22 +58,28 @@ fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
 }
 
 #[test]
-fn a_phone_that_is_seated_while_it_waits_for_its_recovery_saves_again_what_that_orphans() {
-    let (mut world, phone) = (World::new(1), SPARE[0]);
-    let key = world.enlist(OWNER, Role::Device, &[phone])[0];
-    let link = world.journal;
-    let link = world.call(2, |node| node.recovery_link(link)).unwrap();
-    let (recovery, request) = world.call(phone, |node| node.recover(&link)).unwrap();
-    world.propose(OWNER, Operation::AddDevice(key));
-    world.run();
-    world.set_online(phone, false);
-    world.put(phone, "note", b"mine");
-    [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
-    world.run();
-    world.set_online(phone, true);
-    world.run();
-    assert!(world.done(phone, recovery));
-    assert_eq!(world.settled(phone, "note"), [b"mine"]);
+fn a_phone_saves_again_what_its_own_recovery_orphans_but_not_what_a_removal_did() {
+    for was_stolen in [false, true] {
+        let (mut world, phone) = (World::new(1), SPARE[0]);
+        let key = world.enlist(OWNER, Role::Device, &[phone])[0];
+        let journal = world.journal;
+        let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+        let (recovery, request) = world.call(phone, |node| node.recover(&link)).unwrap();
+        world.propose(OWNER, Operation::AddDevice(key));
+        world.run();
+        world.set_online(phone, false);
+        world.put(phone, "note", b"offline");
+        if was_stolen {
+            world.propose(OWNER, Operation::RemoveDevice(key));
+            world.run();
+        }
+        [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
+        world.run();
+        world.set_online(phone, true);
+        world.run();
+        assert!(world.done(phone, recovery));
+        assert_eq!(world.settled(phone, "note").is_empty(), was_stolen);
+    }
 }
 
 #[test]

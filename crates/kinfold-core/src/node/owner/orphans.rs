@@ -32,14 +32,19 @@ impl Node {
         if tips.is_empty() || !self.sees_newer_writes(journal, device)? {
             return Ok(());
         }
-        let (adopted, before) = (self.adopted(journal)?, self.written_before(journal, device)?);
+        let (adopted, before) =
+            (self.adopted(journal)?, self.written_before(journal, device.seat.key)?);
         let followed = self.followed(journal)?;
         tips.sort_by_key(|tip| Reverse(tip.log.seat));
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
             let Some(last) = journal.find(&mut self.rows, &tip)? else { continue };
-            let earlier = before.as_ref().map_or(last.seq, |before| {
-                before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
-            });
+            let left = journal.tenure(&mut self.rows, tip.log.seat)?.and_then(|tenure| tenure.left);
+            let earlier = match &before {
+                // Only this phone's own recovery ended that seat, so nobody had distrusted it.
+                _ if left == Some(device.joined) => 0,
+                Some(before) => before.iter().find(|it| it.log == tip.log).map_or(0, |it| it.seq),
+                None => last.seq,
+            };
             let mut seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
             let saved = seqs.try_for_each(|seq| {
                 self.save_again(journal, Place { seq, ..last }, &followed)?;
@@ -59,16 +64,10 @@ impl Node {
         Ok(())
     }
 
-    /// The tips of its logs when it began to wait for its seat, unless the store has lost them.
-    fn written_before(&mut self, journal: &Journal, device: &Device) -> Result<Option<Vec<Head>>> {
-        // Only a recovery both seats a device and begins a generation. Its request forgot all tips.
-        if device.joined > 0
-            && journal.epoch_at(&mut self.rows, device.joined)?.generation == device.joined
-        {
-            return Ok(Some(Vec::new()));
-        }
+    /// The tips of its logs when it began to wait for `seat`, unless the store has lost them.
+    fn written_before(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<Vec<Head>>> {
         let noted = self.rows.get::<(SeatKey, Vec<Head>)>(&journal.key(Table::Awaited))?;
-        Ok(noted.filter(|(awaited, _)| *awaited == device.seat.key).map(|(_, heads)| heads))
+        Ok(noted.filter(|(awaited, _)| *awaited == seat).map(|(_, heads)| heads))
     }
 
     /// Whether its index has all that was acknowledged while it was out, and all that a peer has.
