@@ -261,7 +261,8 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
                 let is_saved_again = || {
                     let key = entry.key().unwrap_or_default().into();
                     let get = |node: &mut Node| node.get(&key, Scope::Settled);
-                    truth::read(trial.world.disk(*phone), get).is_some_and(|it| !it.is_empty())
+                    let settled = truth::read(trial.world.disk(*phone), get).unwrap_or_default();
+                    settled.iter().any(|copy| Some(copy.save.fact) != entry.fact)
                 };
                 *harmed
                     || trial.plan.small_quota
