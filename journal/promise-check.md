@@ -230,11 +230,11 @@ three failed guardians and knew of two (finding 14).
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
-| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased, by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md). Not closed: all 20 slow runs here since then met the same bounds, but [one steady copy took 107 s](#after-the-last-fixes-for-040). A copy still moves one link window for each round trip, so a large enough journal would overrun. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased, by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md). Not closed: all 21 slow runs here since then met the same bounds, but [one steady copy took 107 s](#after-the-last-fixes-for-040). A copy still moves one link window for each round trip, so a large enough journal would overrun. |
 | 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
 | 19 | A served phone took about 9 MiB for each large `put` that was under way, and nothing bounded their number. 16 at once took it to 160 MiB. | Fixed in 0.4.0: 32 at once take 52 MiB. See [below](#finding-19-memory-for-each-open-put). |
-| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | The memory is bounded: 12 keep their message, and the rest fail. The hold-up remains, at 1 s for every four: see [below](#after-the-last-fixes-for-040). |
-| 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Open: see [below](#finding-21-a-recovery-that-repeats-a-thiefs-writes). |
+| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | The memory is bounded: 12 keep their message, and the rest fail, with a message that is true since 31f87ee. The hold-up remains, at 1 s for every four: see [below](#after-the-fix-for-finding-21). |
+| 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Fixed by dbc0f40 if the removal was committed. If it was only queued when that phone's recovery won, the thief's writes are still applied: see [below](#after-the-fix-for-finding-21). |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -489,10 +489,10 @@ So they are finding 17's arithmetic. `--narrow` has twice the clients, and its j
 one would overrun the 120 s. The earlier 83 s left no record, so that it had the same cause is only likely.
 
 **Finding 20 is as the limits say.** 32 `get` commands of 24 MiB were suspended, each with a reply due, and `serve` went from 40 to 52 MiB.
-64 more, afterwards, added under 1 MiB. Each time 12 got the whole value when they went on, and the rest exited with 1. Two flaws remain:
+64 more, afterwards, added under 1 MiB. Each time 12 got the whole value when they went on, and the rest exited with 1. Two flaws were left:
 
 - The first `list` waited 8 s behind the 32, and 16 s behind the 64. `status` answered at once.
-- The failed commands say that "`kinfold serve` stopped", which is untrue. "Too many commands are suspended" never reaches them.
+- The failed commands said that "`kinfold serve` stopped", which was untrue. "Too many commands are suspended" never reaches them.
 
 **Three commits had a second reading.** ace88d2 showed nothing more, and 4c54a1c has finding 21. 300f249 changed the simulator's check twice:
 
@@ -513,6 +513,47 @@ that request again, and forgets nothing. On a cluster from `kinfold up`:
 On ace88d2 the thief's put and delete were then acknowledged. Before 4c54a1c both stayed orphans, and the owner's values stood.
 The replaced values are still in the history, and keys that the owner wrote after the removal were left alone. It takes an
 unfinished request on a phone that is in use, so it is rare. But [orphans.md](orphans.md#options) rejects two designs for this very outcome.
+
+## After the fix for finding 21
+
+A model that had written neither the code nor the check repeated it on `31f87ee`, a release build without link-time optimisation.
+Each run was made once, all four together on 28 cores. The VM's load began at 430 to 550 and fell to 40, so the three
+short runs did about half of the usual work. The old program is 0.3.0.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Longest waits, s | The longest was for | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 485, `--relays 5 --slow` | 33,642 | 3,833 | 113 | 12 | 312 | 272 | 35, 32, 16 | 61, 60, 26 | A guardian to heal | Passed |
+| 486 | 8,128 | 1,007 | 40 | 9 | | | 28, 24 | 27, 14, 10 | A guardian to heal | Passed |
+| 487, `--narrow` | 10,093 | 1,386 | 36 | 4 | | | 27, 23 | 39, 26, 20 | A guardian to heal | Passed |
+| 488, `--upgrade-from` | 13,823 | 1,761 | 81 | 7 | | | 28, 29 | 21, 18, 17 | A guardian to heal | Passed |
+
+The check is unchanged, and still tests each of the five promises against the record, within [what is not covered](#not-covered).
+It has no thief, so finding 21 was tried apart, once for each row. In each, a phone that was seated while its request was open
+puts and deletes while offline, and is then recovered.
+
+| Before that recovery | Its puts and deletes |
+| --- | --- |
+| The owner removes it, and it hears of that: finding 21 | Stay orphans. On ace88d2 the same script has them acknowledged. |
+| The owner removes it, and it does not hear | Stay orphans. |
+| The thief tries to accept an invitation first, and the owner removes it | Stay orphans. `accept` is refused while the request is open. |
+| The owner recovers on another phone | Stay orphans. |
+| Nobody removes it, and the owner writes one of its keys and deletes another | The owner's newer put and delete stand. Its put of a third key is saved again. |
+| **The owner's removal is still queued, on a device that is offline** | **Are acknowledged,** and the removal is refused. In 0.3.0 the owner's values stood. |
+
+The last row is the rule as [the guarantees](../docs/guarantees.md#limits-of-trust) state it: only the recovery ended that seat, and no commit
+records the owner's distrust. It needs a quorum's yes for the stolen phone itself, and that phone could have had the same writes
+acknowledged by going online first. The replaced values stay in the history. Reading dbc0f40 showed no other way to apply
+distrusted writes, undo a newer write or lose something acknowledged.
+
+**Finding 20.** With 32 suspended `get` commands `serve` went from 32 to 47 MiB, and with 64 more to 49. Each time 12 got the whole value.
+The rest exited with 1, saying that `serve` "stopped, or hung up while this command was suspended". The first `list` still waited 8 and 16 s.
+
+**The simulator's probe is stricter since bdd44dc, but could demand more.** A probe with no `acked` now needs another fact settled under its
+key, so the original settling in silence fails. The checks of views compare that copy's bytes, and the last recovery must restore it. Seed 2089031 passes.
+Two gaps were read, not reproduced:
+
+- The copy is never counted on a quorum's disks, as a save with an `acked` is.
+- Nothing demands that the original is an orphan, or that the phone's own recovery made it one. Any two seatings, asked for or done, will do.
 
 ## Where the checks were wrong
 
