@@ -139,6 +139,10 @@ So ten times the best pace keeps 89 to 92%, where 0.2.0 took half as long again.
 the disk's interrupts. That was noticed afterwards, and no best time was taken there, so they stand as 64 to 83%.
 The rest of the loss is probably handshakes: a waiting phone dials again every 50 s.
 
+On `ace88d2`, two at a time, the best was 138 s. All in 11 s took 158 s, and 168 s on the disk's core. That core's own best was to be
+taken too, but other work reached the disk in the run's last minute, and its 192 s mean nothing. An earlier try, on `11a6d03` while the disk
+was saturated, took 148 s for 11 and 174 s for 90, and its run on the disk's core was stopped after more than 210 s.
+
 On three links of 100 Mbit/s nothing changed: 132 s for both versions, side by side. That is 83% of the links' rate,
 which `slow_relays.sh` now shares between both directions.
 

@@ -84,3 +84,10 @@ phone has just sent, so it seemed to lack them, and 36 of 44 wakes with a small 
 No test timed a wake. A channel now remembers what went out on it, and none of the 44 waits. If two phones offer the same facts at once, one still does.
 
 The table above is from before these fixes. [promise-check.md](promise-check.md) has the whole runs.
+
+## What is left
+
+No slow run has overrun since, but under `--narrow` the longest waits were 93 and 107 s. Those were steady copies of 60 to 100 MiB,
+whose newcomer was killed seven times. The check's clients save as fast as they are answered, so a quicker system also has larger
+journals to copy. A relay that runs a seventh of the time sends about one window in each of its bursts. The next step would be a window that
+grows with the round trip, or both mailboxes sending at once.
