@@ -197,7 +197,7 @@ Two failed on `87b92ae`. 5,000 of each other kind, from the same start, did not.
 | 2,089,031 | A phone asked for a recovery, was seated meanwhile by an earlier invitation, and saved. Its own recovery then removed that seat, and the save stayed an orphan for good. | It [saves it again](orphans.md) (`dbc0f40`). The first fact is still never acknowledged, so the checker now requires a copy of such a probe to be settled (`bdd44dc`). |
 | 2,098,268 | The checker's fault. A paused guardian resumed, gave a receipt, learnt that it had been replaced and dropped the data, all before the checker next read its disk. | It reads the disk after each arrival that a resumed holder handles (`300f249`). |
 
-All 16 planted bugs were caught on `300f249`. Each 100,000 fresh seeds have so far found about one fault in the product, none of which lost acknowledged data. So more are likely.
+All 115,000 were clean on `31f87ee`, and all 16 planted bugs were caught on `300f249`. Each 100,000 fresh seeds have so far found about one fault in the product, none of which lost acknowledged data. So more are likely.
 
 ## Wrong guesses
 
