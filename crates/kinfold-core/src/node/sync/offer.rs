@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::UNHURRIED_MS;
+use super::{Channel, UNHURRIED_MS};
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::Timer;
@@ -17,11 +17,8 @@ const REOFFERS_MAX: u8 = 5;
 impl Node {
     /// Awaits a pull if a mailbox's `tips` lack something.
     pub(super) fn offer_beyond(&mut self, journal: &Journal, link: LinkId, tips: &[Head]) {
-        let ours = journal.branches().map(|(_, branch)| &branch.tip);
-        let (metered, is_relay) = (self.net.metered, self.is_relay());
-        let Some(channel) = self.net.channel(journal.id, link).filter(|_| !is_relay) else {
-            return;
-        };
+        let (ours, metered) = (journal.branches().map(|(_, branch)| &branch.tip), self.net.metered);
+        let Some(channel) = self.offering(journal.id, link) else { return };
         let is_lacking = |tip: &Head| {
             let held = tips.iter().filter(|it| it.log == tip.log).map(|it| it.seq).max();
             let next = held.unwrap_or(0).saturating_add(1);
@@ -38,8 +35,7 @@ impl Node {
 
     /// Notes that these facts of `log` have left, or are about to.
     pub(super) fn note_sent(&mut self, id: JournalId, link: LinkId, log: LogId, new: Range<u64>) {
-        let is_relay = self.is_relay();
-        let Some(channel) = self.net.channel(id, link).filter(|_| !is_relay) else { return };
+        let Some(channel) = self.offering(id, link) else { return };
         match channel.sent.iter_mut().find(|(known, _)| *known == log) {
             Some((_, span)) if span.end == new.start => span.end = new.end,
             Some((_, span)) => *span = new,
@@ -71,5 +67,10 @@ impl Node {
     pub(in crate::node) fn reoffer(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
         self.net.channel(journal.id, link).into_iter().for_each(|channel| channel.reoffers += 1);
         self.reopen(journal, link)
+    }
+
+    /// Only phones wait for a pull, so a relay does not even look for the channel.
+    fn offering(&mut self, id: JournalId, link: LinkId) -> Option<&mut Channel> {
+        if self.is_relay() { None } else { self.net.channel(id, link) }
     }
 }
