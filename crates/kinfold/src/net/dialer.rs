@@ -69,15 +69,15 @@ impl Dialer {
     /// A link through a gateway is returned at once, and goes down later if it cannot be had.
     /// Any other dial ends in [`Arrival::Dialled`] or [`Arrival::DialFailed`].
     pub fn dial(&mut self, peer: Contact) -> Option<(LinkId, End)> {
-        if self.is_routed(&peer) {
-            return Some(self.open_routed(&peer, &self.host.directory.relays()));
+        let relays = self.host.directory.relays();
+        if self.is_routed(&peer, &relays) {
+            return Some(self.open_routed(&peer, &relays));
         }
         self.dial_straight(peer);
         None
     }
 
-    pub fn is_routed(&self, peer: &Contact) -> bool {
-        let relays = self.host.directory.relays();
+    pub fn is_routed(&self, peer: &Contact, relays: &[Contact]) -> bool {
         self.routing == Routing::Gateways
             && relays.len() > GATEWAYS
             && relays.contains(peer)

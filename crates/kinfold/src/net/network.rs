@@ -230,8 +230,9 @@ impl Network {
 
     /// Dials `relay` itself, if its links go by a gateway and a place is to be had.
     fn bypass(&mut self, node: &mut Node, relay: PeerKey) -> bool {
-        let routed = self.host.directory.get(relay).filter(|it| self.dialer.is_routed(it));
-        let Some(relay) = routed else { return false };
+        let relays = self.host.directory.relays();
+        let routed = relays.iter().find(|it| it.key == relay && self.dialer.is_routed(it, &relays));
+        let Some(relay) = routed.cloned() else { return false };
         let spare = self.bypasses.spare_for(relay.key);
         if let Some(former) = spare.and_then(|spare| self.replace(node, spare))
             && let Some(former) = self.host.directory.get(former)
