@@ -100,5 +100,8 @@ impl Client {
 }
 
 fn cut(_: io::Error) -> Failure {
-    Kind::Failed.because("`kinfold serve` stopped, or hung up while this command was suspended, so the last step may or may not have been taken")
+    Kind::Failed.because(
+        "`kinfold serve` stopped, or hung up while this command was suspended, \
+         so the last step may or may not have been taken",
+    )
 }
