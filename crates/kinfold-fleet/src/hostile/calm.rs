@@ -111,7 +111,7 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
         trial.world.disk(host).set_full(false);
     }
     trial.world.set_relays(state, None);
-    trial.resume_all();
+    hosts(trial).into_iter().for_each(|host| trial.world.resume(host));
     trial.check()?;
     if trial.dice.percent(70) {
         scrub(trial);

@@ -43,8 +43,6 @@ pub(super) fn tell(trial: &mut Trial<'_>) -> Result<()> {
         if trial.status(source).is_none_or(|status| status.members.is_empty()) {
             continue;
         }
-        // What it vouches for now has been durable there, even if it is dropped later.
-        trial.durable.survey(&trial.world, source, trial.journal);
         let liar = &mut trial.turned[index].liar;
         let Some(lie) = truth::read(trial.world.disk(source), |node| liar.lie(node)) else {
             continue;
@@ -84,7 +82,6 @@ fn swing(trial: &mut Trial<'_>, index: usize) -> Result<()> {
     let gap_us = trial.dice.within(SECOND_US..=10 * SECOND_US);
     trial.run_for(gap_us, 0)?;
 
-    trial.durable.survey(&trial.world, host, trial.journal);
     let liar = &mut trial.turned[index].liar;
     let lies = truth::read(trial.world.disk(host), |node| liar.give_and_take_back(node));
     let Some([given, taken_back]) = lies.flatten() else { return Ok(()) };

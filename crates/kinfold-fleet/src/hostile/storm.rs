@@ -347,7 +347,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
             trial.record("pause", host, format_args!(""));
             trial.world.pause(host);
         }
-        Move::Pause => trial.resume_all(),
+        Move::Pause => hosts(trial).into_iter().for_each(|host| trial.world.resume(host)),
         Move::Crash => befall(trial, "crash", host, Fault::Crash),
         Move::FailWrite => {
             let (point, most) = if on { (Point::Sync, 5) } else { (Point::Write, 20) };

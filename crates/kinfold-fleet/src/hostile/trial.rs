@@ -11,7 +11,7 @@ use super::dice::Dice;
 use super::ledger::{Ledger, Outcome, Values};
 use super::lies::Turned;
 use super::plan::{OWNER, Plan};
-use super::weather::Foul;
+use super::weather::{Deed, Foul};
 use super::{Kind, truth};
 use crate::actor;
 use crate::history::Event;
@@ -151,7 +151,7 @@ impl<'a> Trial<'a> {
         self.world.perform(&Step { line, at: 0.0, action });
         self.check()?;
         if let Some(save) = self.ledger.0.get_mut(&line).filter(|entry| entry.fact.is_some()) {
-            save.past = Some(self.durable.survey(&self.world, phone, self.journal).clone());
+            save.past = Some(self.durable.held(phone).facts.clone());
         }
         Ok(line)
     }
@@ -188,24 +188,11 @@ impl<'a> Trial<'a> {
         if self.world.is_lost(host) || !(spared || self.plan.reckless) {
             return false;
         }
-        self.durable.survey(&self.world, host, self.journal);
         let worst = self.failed.entry(host).or_insert(harm);
         *worst = harm.max(*worst);
         let calls = self.ledger.0.values_mut().filter(|entry| entry.phone == host);
         calls.for_each(|entry| entry.harmed = true);
         true
-    }
-
-    /// A leaver may give a receipt in one turn and drop the data in the next, before any check.
-    pub(super) fn resume_all(&mut self) {
-        for host in super::storm::hosts(self) {
-            let is_holder = self.plan.holders.contains(&host);
-            self.world.resume(host, |world| {
-                if is_holder {
-                    self.durable.survey(world, host, self.journal);
-                }
-            });
-        }
     }
 
     /// The holders that count as failed now.
@@ -237,18 +224,15 @@ impl<'a> Trial<'a> {
     /// Checks all that was sent and reported since the last check. Returns whether any phone
     /// reported anything.
     pub(super) fn check(&mut self) -> Result<bool> {
-        // A repair may drop facts that were durable for a moment, under a statement that leaves later.
-        for (phone, _) in self.failed.iter().filter(|(_, harm)| **harm == Harm::Rotten) {
-            if self.world.node(*phone).is_none() {
-                self.durable.survey(&self.world, *phone, self.journal);
+        for (host, deed) in std::mem::take(&mut self.world.weather.deeds) {
+            match deed {
+                Deed::Synced(snapshot) => {
+                    self.durable.synced(host, snapshot.to_disk(), self.journal)
+                }
+                Deed::Sent(to, frame) => {
+                    self.sent(host, to, &frame).with_context(|| self.name(host))?
+                }
             }
-        }
-        // So may a guardian whose notice runs out.
-        for phone in &self.resigned {
-            self.durable.survey(&self.world, *phone, self.journal);
-        }
-        for (from, to, frame) in std::mem::take(&mut self.world.weather.sent) {
-            self.sent(from, to, &frame).with_context(|| self.name(from))?;
         }
         let reports = self.world.take_reports();
         let reported = !reports.is_empty();
@@ -272,9 +256,9 @@ impl<'a> Trial<'a> {
             if self.turned.iter().any(|turned| turned.liar.seat() == said.author) {
                 self.words.lied(said);
             } else if self.words.is_new(&said) {
-                let held = self.durable.survey(&self.world, from, self.journal);
-                let stored = |epoch| truth::closings(self.world.disk(from), self.journal, epoch);
-                self.words.said(said, held, self.plan.threshold, stored)?;
+                let held = self.durable.held(from);
+                let stored = |epoch| truth::closings(&held.disk, self.journal, epoch);
+                self.words.said(said, &held.facts, self.plan.threshold, stored)?;
             }
         }
         Bounded::sent(frame)
@@ -316,7 +300,7 @@ impl<'a> Trial<'a> {
                 let fact = entry.fact.context("it was never saved")?;
                 self.note_roster(phone);
                 let holders = &self.plan.holders;
-                self.durable.acknowledged(&self.world, self.journal, phone, fact, holders)?;
+                self.durable.acknowledged(&self.world, phone, fact, holders)?;
                 self.recovery.all_restored(&self.ledger)?;
                 self.recovery.acknowledged(*line, &self.plan, &self.ledger)?;
             }
@@ -330,7 +314,7 @@ impl<'a> Trial<'a> {
                 self.one_commit.done(*line, values.is_some())?;
                 self.note_roster(phone);
                 if let Some(values) = values {
-                    let facts = self.durable.survey(&self.world, phone, self.journal).clone();
+                    let facts = self.durable.held(phone).facts.clone();
                     self.recovery.done(*line, facts, values, &self.ledger, &self.durable)?;
                 }
             }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kinfold_core::memory::{MemoryDisk, Snapshot};
+
 use super::dice::Dice;
 use crate::sim::{HostId, MILLISECOND_US, Weather};
 
@@ -23,8 +25,18 @@ pub(super) struct Foul {
     /// Frames that relays hold back, by sender and receiver.
     withheld: BTreeMap<(HostId, HostId), Vec<Vec<u8>>>,
     recorded: Vec<Vec<u8>>,
-    /// The frames that hosts sent since the checkers last looked, by sender and receiver.
-    pub(super) sent: Vec<(HostId, HostId, Vec<u8>)>,
+    /// The version of each phone's disk that was seen last.
+    versions: BTreeMap<HostId, u64>,
+    /// What hosts did since the checkers last looked, in order.
+    pub(super) deeds: Vec<(HostId, Deed)>,
+}
+
+/// What a host did.
+pub(super) enum Deed {
+    /// It is a phone, and this became durable.
+    Synced(Snapshot),
+    /// It sent a frame to that host.
+    Sent(HostId, Vec<u8>),
 }
 
 impl Foul {
@@ -38,7 +50,8 @@ impl Foul {
             batch_ms_max: 1,
             withheld: BTreeMap::new(),
             recorded: Vec::new(),
-            sent: Vec::new(),
+            versions: BTreeMap::new(),
+            deeds: Vec::new(),
         }
     }
 
@@ -55,7 +68,7 @@ impl Weather for Foul {
     }
 
     fn carry(&mut self, from: HostId, to: HostId, frame: Vec<u8>) -> Vec<Vec<u8>> {
-        self.sent.push((from, to, frame.clone()));
+        self.deeds.push((from, Deed::Sent(to, frame.clone())));
         // A phone's stream is authenticated and ordered, so only a relay can tamper with one.
         if from.max(to) < self.first_relay {
             return vec![frame];
@@ -82,6 +95,13 @@ impl Weather for Foul {
                 vec![frame]
             }
             _ => self.dice.sample(&self.recorded, 1).into_iter().chain([frame]).collect(),
+        }
+    }
+
+    fn watch(&mut self, host: HostId, disk: &MemoryDisk) {
+        let version = disk.version();
+        if host < self.first_relay && self.versions.insert(host, version) != Some(version) {
+            self.deeds.push((host, Deed::Synced(disk.snapshot())));
         }
     }
 

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{Contact, LinkId, PeerKey};
 
 use super::agenda::{Agenda, MILLISECOND_US, SECOND_US};
@@ -26,6 +27,9 @@ pub(crate) trait Weather {
     fn carry(&mut self, _from: HostId, _to: HostId, frame: Vec<u8>) -> Vec<Vec<u8>> {
         vec![frame]
     }
+
+    /// Sees a host's disk whenever its node may have synced, before the frames that follow leave.
+    fn watch(&mut self, _host: HostId, _disk: &MemoryDisk) {}
 
     /// How long a stream stalls before its next frame.
     fn stall_us(&mut self) -> u64 {

@@ -156,7 +156,7 @@ impl<W: Weather> World<W> {
 
     /// Begins or ends a phone's window. Its links end without a goodbye.
     pub(crate) fn set_online(&mut self, id: HostId, online: bool) {
-        self.resume(id, |_| {});
+        self.resume(id);
         let host = &mut self.hosts[id];
         if host.lost || host.online == online {
             return;
@@ -241,15 +241,13 @@ impl<W: Weather> World<W> {
         self.hosts[id].paused.get_or_insert_default();
     }
 
-    /// Thaws a host, which learns at once all that it missed. That may take it several turns, so
-    /// `watch` is called after each arrival.
-    pub(crate) fn resume(&mut self, id: HostId, mut watch: impl FnMut(&Self)) {
+    /// Thaws a host, which learns at once all that it missed.
+    pub(crate) fn resume(&mut self, id: HostId) {
         if let Some(missed) = self.hosts[id].paused.take() {
             let life = self.network.life(id);
             for arrival in missed {
                 if self.network.life(id) == life {
                     self.arrive(id, arrival);
-                    watch(self);
                 }
             }
             self.turn(id);
@@ -390,7 +388,9 @@ impl<W: Weather> World<W> {
         while self.hosts[id].actor.has_work() && self.flush(id) {}
         let host = &mut self.hosts[id];
         if !host.online {
-            if let Some(Err(error)) = host.node.take().map(|node| node.close()) {
+            let closed = host.node.take().map(|node| node.close());
+            self.weather.watch(id, &host.disk);
+            if let Some(Err(error)) = closed {
                 self.fail(id, error);
             }
         } else if let Some(timer_ms) = host.node.as_ref().and_then(|node| node.next_timer()) {
@@ -444,6 +444,7 @@ impl<W: Weather> World<W> {
             node.set_time(host.time(now_us));
             work(host.node.insert(node), &mut host.actor)
         });
+        self.weather.watch(id, &host.disk);
         result.map_err(|error| self.fail(id, error)).ok()
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{FactId, JournalId, Role, Status};
 
 use crate::hostile::trial::Stage;
@@ -12,9 +13,17 @@ use crate::sim::HostId;
 /// Knows what has ever been durable on each phone, and who has ever been seated.
 #[derive(Default)]
 pub(in crate::hostile) struct Durable {
-    /// Each phone's facts, and the version of its disk that was read last.
-    held: BTreeMap<HostId, (u64, BTreeSet<FactId>)>,
+    phones: BTreeMap<HostId, Held>,
     rosters: BTreeMap<u64, Roster>,
+}
+
+/// What has been durable on one phone, as of the deed that is being checked.
+#[derive(Default)]
+pub(in crate::hostile) struct Held {
+    /// The facts of every sync, since a statement may leave after its facts have been dropped.
+    pub(in crate::hostile) facts: BTreeSet<FactId>,
+    /// A copy of its disk after the last sync.
+    pub(in crate::hostile) disk: MemoryDisk,
 }
 
 /// One epoch's seats, by name.
@@ -25,18 +34,14 @@ pub(in crate::hostile) struct Roster {
 }
 
 impl Durable {
-    /// Reads a phone's disk. This has to come before any fault that takes facts from it.
-    pub(in crate::hostile) fn survey(
-        &mut self,
-        world: &Stage,
-        phone: HostId,
-        journal: JournalId,
-    ) -> &BTreeSet<FactId> {
-        let (disk, (version, facts)) = (world.disk(phone), self.held.entry(phone).or_default());
-        if std::mem::replace(version, disk.version()) != disk.version() {
-            facts.extend(truth::facts(disk, journal));
-        }
-        facts
+    pub(in crate::hostile) fn synced(&mut self, phone: HostId, disk: MemoryDisk, id: JournalId) {
+        let held = self.phones.entry(phone).or_default();
+        held.facts.extend(truth::facts(&disk, id));
+        held.disk = disk;
+    }
+
+    pub(in crate::hostile) fn held(&mut self, host: HostId) -> &Held {
+        self.phones.entry(host).or_default()
     }
 
     pub(in crate::hostile) fn note_roster(&mut self, status: &Status) {
@@ -57,17 +62,13 @@ impl Durable {
     }
 
     pub(in crate::hostile) fn acknowledged(
-        &mut self,
+        &self,
         world: &Stage,
-        journal: JournalId,
         origin: HostId,
         fact: FactId,
         holders: &[HostId],
     ) -> Result<()> {
-        let mut has = |phone| {
-            self.held.get(&phone).is_some_and(|(_, facts)| facts.contains(&fact))
-                || self.survey(world, phone, journal).contains(&fact)
-        };
+        let has = |phone| self.phones.get(&phone).is_some_and(|held| held.facts.contains(&fact));
         ensure!(has(origin), "promise 1: acknowledged, but never durable on its origin");
         let holders: Vec<_> = holders.iter().filter(|p| has(**p)).map(|p| world.name(*p)).collect();
         let is_quorum = |roster: &Roster| {
