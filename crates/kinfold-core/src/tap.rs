@@ -2,10 +2,10 @@
 
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
-use crate::proposal::ProposalId;
+use crate::proposal::{Motion, ProposalId};
 use crate::statement::{Body, Statement};
 use crate::wire::{Addressed, Header, Message};
-use crate::{Hash, Head, JournalId, Node, Result, SeatKey};
+use crate::{Hash, Head, JournalId, LogId, Node, Result, SeatKey};
 
 /// A statement that binds a guardian (R13).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +48,14 @@ pub fn said(frame: &[u8], journal: JournalId) -> Vec<Said> {
 /// The closings of `epoch` that `node` has stored, whether or not they have left it.
 pub fn stored_closings(node: &mut Node, journal: JournalId, epoch: u64) -> Result<Vec<Said>> {
     Ok(node.closings(journal, epoch)?.into_iter().filter_map(read).collect())
+}
+
+/// The name of the phone whose recovery ended the seat of `log`, if it was a recovery that did.
+pub fn recoverer(node: &mut Node, journal: JournalId, log: LogId) -> Result<Option<String>> {
+    Ok(match node.unseating(journal, log.seat)? {
+        Some(Motion::Recover(request)) => Some(request.seat.card.name),
+        _ => None,
+    })
 }
 
 /// A frame's messages on one line, without their contents.

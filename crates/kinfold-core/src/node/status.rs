@@ -93,6 +93,16 @@ impl Node {
         self.with(self.own()?, |node, journal| node.progress(journal))
     }
 
+    /// The motion that ended the device seat with `number`, if one has.
+    pub(crate) fn unseating(&mut self, journal: JournalId, number: u32) -> Result<Option<Motion>> {
+        self.with(journal, |node, journal| {
+            let tenure = journal.tenure(&mut node.rows, number)?;
+            let Some(left) = tenure.and_then(|tenure| tenure.left) else { return Ok(None) };
+            let beginning = journal.beginning(&mut node.rows, left)?;
+            Ok(beginning.proposal().map(|proposal| proposal.motion.clone()))
+        })
+    }
+
     pub(crate) fn closings(&mut self, journal: JournalId, epoch: u64) -> Result<Vec<Statement>> {
         self.with(journal, |node, journal| {
             journal.statements(&mut node.rows, Section::of(epoch), Kind::Closing)

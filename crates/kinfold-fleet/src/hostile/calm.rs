@@ -4,22 +4,19 @@
 //! phone has to recover all that was ever acknowledged or shown.
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{Node, Phase, Role, Scope};
+use kinfold_core::{Phase, Role};
 
 use super::check::{Recovery, untold};
-use super::ledger::{Entry, Outcome};
+use super::ledger::{Entry, Outcome, PROBE};
 use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones};
 use super::trial::{Harm, Trial};
-use super::truth;
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
 /// How many times each phone wakes before what is unfinished counts as stuck.
 const ROUNDS_MAX: usize = 24;
 const WAKE_US: u64 = 20 * SECOND_US;
-/// What the keys of the saves that are made in the calm start with.
-const PROBE: &str = "probe";
 /// The most frames that one host sends in a wake's time, once there is nothing left to do.
 const IDLE_FRAMES_MAX: u64 = 40;
 
@@ -245,7 +242,6 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
     let mut blocked = Vec::new();
     for (line, entry) in trial.ledger.0.iter().filter(|(_, entry)| entry.outcome.is_none()) {
         let Entry { phone, call, harmed, .. } = entry;
-        let is_probe = entry.key().is_some_and(|key| key.starts_with(PROBE));
         let may_wait = match call {
             // A save is an orphan if its device was removed first, and waits if guardians are full.
             Call::Put { .. } | Call::Delete { .. } => {
@@ -256,18 +252,9 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
                 };
                 let seatings = trial.ledger.0.values().filter(seats).count()
                     + usize::from(trial.plan.devices.contains(phone));
-                let was_removed = !is_active_device(trial, *phone) || (!is_probe && seatings > 1);
-                // Its own recovery may yet take the seat that made a probe. It then saves it again.
-                let is_saved_again = || {
-                    let key = entry.key().unwrap_or_default().into();
-                    let get = |node: &mut Node| node.get(&key, Scope::Settled);
-                    let settled = truth::read(trial.world.disk(*phone), get).unwrap_or_default();
-                    settled.iter().any(|copy| Some(copy.save.fact) != entry.fact)
-                };
-                *harmed
-                    || trial.plan.small_quota
-                    || was_removed
-                    || (is_probe && seatings > 1 && is_saved_again())
+                let was_removed =
+                    !is_active_device(trial, *phone) || (!entry.is_probe() && seatings > 1);
+                *harmed || trial.plan.small_quota || was_removed || entry.saved_again
             }
             _ if blocked.contains(phone) => true,
             // Whoever accepted a seat in this change has to confirm it, also a present guardian.

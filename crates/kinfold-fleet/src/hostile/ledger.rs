@@ -8,6 +8,9 @@ use crate::history;
 use crate::script::{Call, Line};
 use crate::sim::HostId;
 
+/// What the keys of the saves that are made in the calm start with. Each is written once.
+pub(super) const PROBE: &str = "probe";
+
 /// The digests of each key's settled values.
 pub(super) type Values = BTreeMap<String, Vec<String>>;
 
@@ -27,6 +30,8 @@ pub(super) struct Entry {
     pub(super) outcome: Option<Outcome>,
     /// Its phone's disk had hidden rot, or was harmed later, so the phone may have lost it.
     pub(super) harmed: bool,
+    /// It is a probe that its phone's own recovery made an orphan, and a copy is acknowledged.
+    pub(super) saved_again: bool,
 }
 
 /// How a call ended.
@@ -44,8 +49,9 @@ impl Ledger {
             Call::Put { bytes, .. } => Some(history::digest(&history::value(line, bytes as usize))),
             _ => None,
         };
-        let (fact, past, outcome) = Default::default();
-        self.0.insert(line, Entry { phone, call, digest, fact, past, outcome, harmed });
+        let (fact, past, outcome, saved_again) = Default::default();
+        self.0
+            .insert(line, Entry { phone, call, digest, fact, past, outcome, harmed, saved_again });
     }
 
     /// The saves that were acknowledged.
@@ -85,5 +91,9 @@ impl Entry {
             Call::Put { key, .. } | Call::Delete { key } => Some(key),
             _ => None,
         }
+    }
+
+    pub(super) fn is_probe(&self) -> bool {
+        self.key().is_some_and(|key| key.starts_with(PROBE))
     }
 }

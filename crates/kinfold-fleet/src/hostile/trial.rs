@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{JournalId, Node, Phase, Status, tap};
+use kinfold_core::memory::MemoryDisk;
+use kinfold_core::{JournalId, Node, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{Bounded, Durable, Forward, OneCommit, Recovery, Sight, Words};
 use super::dice::Dice;
@@ -227,7 +228,7 @@ impl<'a> Trial<'a> {
         for (host, deed) in std::mem::take(&mut self.world.weather.deeds) {
             match deed {
                 Deed::Synced(snapshot) => {
-                    self.durable.synced(host, snapshot.to_disk(), self.journal)
+                    self.synced(host, snapshot.to_disk()).with_context(|| self.name(host))?
                 }
                 Deed::Sent(to, frame) => {
                     self.sent(host, to, &frame).with_context(|| self.name(host))?
@@ -246,6 +247,31 @@ impl<'a> Trial<'a> {
             }
         }
         Ok(reported)
+    }
+
+    /// A phone's own recovery may take the seat that made its probe, which it then saves again. No
+    /// answer tells of that copy, so it counts as acknowledged once the disk shows it as settled.
+    fn synced(&mut self, phone: HostId, disk: MemoryDisk) -> Result<()> {
+        self.durable.synced(phone, disk.clone(), self.journal);
+        let mut open = self.ledger.0.values_mut().filter(|entry| entry.outcome.is_none());
+        let probe = open.find(|entry| entry.phone == phone && entry.is_probe());
+        let Some(probe) = probe else { return Ok(()) };
+        let (Some(key), Some(fact)) = (probe.key(), probe.fact) else { return Ok(()) };
+        let settled = truth::versions(&disk, key, Scope::Settled);
+        let Some(copy) = settled.iter().find(|it| it.save.fact != fact) else { return Ok(()) };
+        truth::status(&disk, self.journal).inspect(|status| self.durable.note_roster(status));
+        self.durable
+            .acknowledged(&self.world, phone, copy.save.fact, &self.plan.holders)
+            .context("the copy of its probe")?;
+
+        let history = truth::versions(&disk, key, Scope::History);
+        let orphan =
+            history.iter().find(|it| (it.save.fact, it.state) == (fact, SaveState::Orphaned));
+        let recoverer = orphan.and_then(|it| {
+            truth::read(&disk, |node| tap::recoverer(node, self.journal, it.save.log))
+        });
+        probe.saved_again |= recoverer.flatten().as_deref() == Some(self.world.name(phone));
+        Ok(())
     }
 
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {

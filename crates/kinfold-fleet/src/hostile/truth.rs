@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::tap::{self, Said};
-use kinfold_core::{Config, FactId, JournalId, Node, Result, Status, Time};
+use kinfold_core::{Config, FactId, JournalId, Node, Result, Scope, Status, Time, Version};
 
 /// The facts of `journal` that are durable on `disk`.
 pub(super) fn facts(disk: &MemoryDisk, journal: JournalId) -> BTreeSet<FactId> {
@@ -22,6 +22,11 @@ pub(super) fn status(disk: &MemoryDisk, journal: JournalId) -> Option<Status> {
 /// The closings of `epoch` that are durable on `disk`.
 pub(super) fn closings(disk: &MemoryDisk, journal: JournalId, epoch: u64) -> Vec<Said> {
     read(disk, |node| tap::stored_closings(node, journal, epoch)).unwrap_or_default()
+}
+
+/// The values of `key` in `scope` that are durable on `disk`.
+pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Version> {
+    read(disk, |node| node.get(&key.into(), scope)).unwrap_or_default()
 }
 
 /// The bytes that a relay on `disk` would say that it holds, and those that it does.
