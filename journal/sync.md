@@ -64,3 +64,7 @@ Two peers with full queues would then each have waited for the other.
 - A node that stops serving a pull must say so. One path did not, and the puller's timeout, which any
   facts on the link renew, then never ran out (`47d4c27`). The timeout stays as it is: a pull may
   rightly wait behind other journals for as long as they flow.
+- A channel counted a push as delivered, so that a summary which crossed it would cost no wait. But a mailbox drops a push
+  if it has answered the `Open` with `busy`, or lacks the commit that seated the author. If it was also waiting for a phone
+  that had vanished, the wake ended as idle without the save. The channel now forgets what it sent in those two cases.
+  Forgetting at every comparison would be less code, but an earlier summary could then cross a push and cost a second again.

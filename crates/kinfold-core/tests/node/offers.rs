@@ -1,5 +1,7 @@
 //! When a phone with facts for its mailboxes may end its wake.
 
+use kinfold_core::*;
+
 use crate::world::*;
 
 #[test]
@@ -8,10 +10,7 @@ fn a_wake_is_not_idle_while_its_mailbox_waits_for_a_phone_that_vanished() {
         let mut world = World::new(1);
         world.only(&[OWNER, SECOND]);
         world.set_online(OWNER, is_saved_online);
-        world.put(SECOND, "film", &bytes(1, 8_000_000));
-        world.run_frames(6);
-        world.vanish(SECOND);
-        world.run_for(100);
+        stall_mailbox(&mut world);
         let save = world.put(OWNER, "photo", &bytes(2, 300_000));
         world.set_online(OWNER, true);
         while !world.call(OWNER, |node| Ok(node.is_idle())).unwrap() {
@@ -23,6 +22,48 @@ fn a_wake_is_not_idle_while_its_mailbox_waits_for_a_phone_that_vanished() {
         world.set_online(OWNER, true);
         world.run();
         assert!(world.acked(OWNER, save));
+    }
+}
+
+/// The second device vanishes amid an upload, so that the mailbox goes on waiting for it.
+fn stall_mailbox(world: &mut World) {
+    world.put(SECOND, "film", &bytes(1, 8_000_000));
+    world.run_frames(6);
+    world.vanish(SECOND);
+    world.run_for(100);
+}
+
+#[test]
+fn a_wake_is_not_idle_with_a_save_that_its_mailbox_dropped() {
+    for (phone, is_busy) in [(SPARE[0], false), (OWNER, true)] {
+        let mut world = World::new(1);
+        world.set_online(PHONES, false);
+        if is_busy {
+            world.peers[PHONES].config.limits.channels_max = 2;
+            world.restart(PHONES);
+        } else {
+            // The mailbox misses the commit that seats the phone.
+            world.only(&[OWNER, phone, 2, 3, 4]);
+            let key = world.enlist(OWNER, Role::Device, &[phone])[0];
+            world.propose(OWNER, Operation::AddDevice(key));
+            world.run();
+        }
+        world.only(&[]);
+        world.set_online(PHONES, true);
+        world.only(&[SECOND, 6]);
+        stall_mailbox(&mut world);
+        world.delay_ms = 20;
+        let mut save = None;
+        sync_ms(&mut world, phone, |world, at_ms| match at_ms {
+            10 => save = Some(world.put(phone, "note", b"pushed")),
+            100 => world.set_online(6, false),
+            _ => {}
+        });
+        world.run_for(20_000);
+        world.wake(&[2, 3, 4]);
+        world.only(&[]);
+        sync_ms(&mut world, phone, |_, _| {});
+        assert!(world.acked(phone, save.unwrap()), "phone {phone}");
     }
 }
 

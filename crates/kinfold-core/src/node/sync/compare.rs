@@ -22,6 +22,10 @@ impl Node {
         if self.net.channel(journal.id, link).is_some() && self.is_crowded(link) {
             self.arm(Timer::Reopen(journal.id, link), super::REOPEN_MS);
         } else if let Some(channel) = self.net.channel(journal.id, link) {
+            // A peer that had no channel, or gave no access, has dropped what was pushed to it.
+            if channel.declined {
+                channel.sent.clear();
+            }
             (channel.declined, channel.paused, channel.incomplete) = (false, false, false);
             let claim =
                 self.keeper.own().request().filter(|request| request.journal() == journal.id);
@@ -43,6 +47,10 @@ impl Node {
         let (id, peer) = (journal.id, self.net.links.get(&link).map(|link| link.peer));
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
         let equal = chain == journal.root.chain && holds == journal.holds().short().to_le_bytes();
+        // What was pushed to it may have been dropped, also for want of a commit.
+        if channel.declined || chain < journal.root.chain {
+            channel.sent.clear();
+        }
         (channel.declined, channel.paused, channel.deferred) = (false, false, false);
         if let Some(claim) = claim
             && channel.access == Access::None
