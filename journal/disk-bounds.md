@@ -47,3 +47,24 @@ Whatever is refused past a bound, someone can get refused by filling it. So the 
 - A phone's reserve of a quarter is 4 GiB by default, which is more than five guardians' different junk by
   weight. The worst case in rows is larger: see [room-for-recovery.md](room-for-recovery.md).
   One friend cannot use it up for the others.
+
+## What a full guardian downloads in vain
+
+A guardian at its quota pulls, refuses the first run and says `full`. By then each mailbox has sent a window. With a quota
+of 1 MiB, 6 MB waiting and a round trip of 40 ms, on memory disks:
+
+| Facts that wait | Room left, by weight | Bytes in each wake, one mailbox | Two mailboxes |
+| --- | --- | --- | --- |
+| 300 B each | 873 | 1,105,999 | 2,212,003 |
+| 60 KB each | 97,776 | 1,142,490 | 2,284,985 |
+| Chunks | 46,777 | 1,133,242 | 2,266,489 |
+
+This is left as it is. A full node nearly always has some room, and an offer gives no sizes, so it cannot know that it will refuse.
+
+| Option | Why not |
+| --- | --- |
+| No pull when the room is zero | It hardly ever is. |
+| No pull when the room is under one run | It would keep out deletes, for which the last eighth is meant. |
+| No chunks when the room is under one chunk | It helps one row of three, and repeats each rule of the reserve in a second place. Under a quota below 512 KiB it could keep out the end of an honest value for good. |
+| Remember the refused run, or skip the second mailbox | Room is checked before the signature, so one peer's junk could keep out the others' facts. Remembering also needs a row. |
+| Say in `Pull` how much room there is | The sender could stop at one run. But it changes the wire, and the sender does not know what the reserve is for. |
