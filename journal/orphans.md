@@ -26,11 +26,31 @@ Two were built.
 Whoever accepts the invitation holds the phone with the owner's consent, so that is where trust begins.
 An invitation is not signed and anyone may use it, so a thief can accept the same one earlier. Hence the
 last acceptance counts, and an owner who accepts twice leaves the saves in between as orphans.
-The note is one row in the store. If it is lost with the data folder, nothing is repeated.
+The note is one row in the store. If the data folder is lost, damaged or put back, nothing is repeated.
 
 An earlier invitation can seat a phone while its request for a recovery is open. If that recovery is what ends the seat, its
 saves are repeated too. The first rule (`4c54a1c`) repeated all that followed the request, and was wrong: a second reader had the phone
 stolen, removed, found and then recovered under the old request, and the thief's writes were acknowledged.
+The second (`dbc0f40`) asked that no removal had committed, and so still applied them if the removal was only queued.
+Now each `recover` with a link moves the note, as each acceptance does, even one that is refused. Both conditions stay,
+because guardians can approve an old request without anyone touching the phone.
+
+| Where to mark the last `recover` | Why not |
+| --- | --- |
+| In the vault | A new format, for a very rare case. |
+| Start a new log, and forget the old tips | Three lines, but with the faults in the table above. |
+| **The same note** | The first `recover` has no journal to note it in, so it is made when an invitation seats the phone. A phone that 0.4.0 had seated makes it at its first wake, and its earlier saves stay orphans. |
+
+Looking for other ways to apply a thief's writes found three, each now with a test:
+
+| Way | Cure |
+| --- | --- |
+| The thief replaces the key and writes offline under the old one. The phone is removed and added again, and its base adopts the old log. | A log is adopted only if replacements alone lead from its seat to the present one. |
+| The thief accepts the invitation and writes. The phone hears of its removal, so the owner's acceptance made no note and left the thief's. | It deletes the note. |
+| A backup of the data folder brings back the thief's note. | A store that is behind deletes the note. |
+
+The new test at first passed for the wrong reason. With just three guardians online, the phone tried to repeat its orphans
+once, a moment before its recovery was marked done, and was refused. They then waited for the next news. It now looks again.
 
 The vault's list of own logs is the list of work, and a log leaves it in the
 flush that stores its copies. If a crash comes between the two, each copy is already a newer write

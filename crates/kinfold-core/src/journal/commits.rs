@@ -179,6 +179,16 @@ impl Journal {
         }
     }
 
+    /// The epoch that began with the removal of device `number`, or of a seat that took its place.
+    pub fn removal_of(&self, rows: &mut Rows, mut number: u32) -> Result<Option<u64>> {
+        while let Some(left) = self.tenure(rows, number)?.and_then(|tenure| tenure.left) {
+            let winner = self.winner(rows, left - 1)?;
+            let Some(Change::SeatDevice(next, _)) = winner.change() else { return Ok(Some(left)) };
+            number = self.epoch_at(rows, left)?.device(next.key).ok_or_else(missing)?.number;
+        }
+        Ok(None)
+    }
+
     /// Whether a seat is or was in the roster.
     pub fn was_seated(&self, rows: &mut Rows, seat: SeatKey) -> Result<bool> {
         Ok(self.epoch.seat(seat).is_some()

@@ -178,6 +178,8 @@ impl Node {
     /// The data folder may hold less than the vault remembers of this journal.
     fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
         self.unsay(journal)?;
+        // A later acceptance or request may have replaced this note.
+        self.forget_awaited(journal)?;
         let record = self.keeper.record_mut(journal.id)?;
         record.behind = true;
         record.skip_versions();

@@ -57,20 +57,27 @@ fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
     world.assert_equal(&ROSTER);
 }
 
+/// An earlier invitation seats `phone` while its request is open. It then goes offline.
+fn seated_while_it_asks(phone: usize) -> (World, OperationId, Request) {
+    let mut world = World::new(1);
+    let key = world.enlist(OWNER, Role::Device, &[phone])[0];
+    let journal = world.journal;
+    let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+    let (recovery, request) = world.call(phone, |node| node.recover(&link)).unwrap();
+    world.propose(OWNER, Operation::AddDevice(key));
+    world.run();
+    world.set_online(phone, false);
+    (world, recovery, request)
+}
+
 #[test]
 fn a_phone_saves_again_what_its_own_recovery_orphans_but_not_what_a_removal_did() {
     for was_stolen in [false, true] {
-        let (mut world, phone) = (World::new(1), SPARE[0]);
-        let key = world.enlist(OWNER, Role::Device, &[phone])[0];
-        let journal = world.journal;
-        let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
-        let (recovery, request) = world.call(phone, |node| node.recover(&link)).unwrap();
-        world.propose(OWNER, Operation::AddDevice(key));
-        world.run();
-        world.set_online(phone, false);
+        let phone = SPARE[0];
+        let (mut world, recovery, request) = seated_while_it_asks(phone);
         world.put(phone, "note", b"offline");
         if was_stolen {
-            world.propose(OWNER, Operation::RemoveDevice(key));
+            world.propose(OWNER, Operation::RemoveDevice(world.peers[phone].key));
             world.run();
         }
         [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
@@ -80,6 +87,77 @@ fn a_phone_saves_again_what_its_own_recovery_orphans_but_not_what_a_removal_did(
         assert!(world.done(phone, recovery));
         assert_eq!(world.settled(phone, "note").is_empty(), was_stolen);
     }
+}
+
+#[test]
+fn a_phone_saves_nothing_again_from_before_it_last_asked_to_recover() {
+    for (has_won, is_put_back) in [(false, false), (true, false), (false, true)] {
+        let phone = SPARE[0];
+        let (mut world, recovery, request) = seated_while_it_asks(phone);
+        world.put(OWNER, "changed", b"old");
+        world.put(OWNER, "deleted", b"old");
+        world.only(&[OWNER, phone, 2, 3, 4]);
+        world.only(&GUARDIANS);
+        world.put(phone, "changed", b"thief");
+        delete(&mut world, phone, "deleted");
+        world.propose(OWNER, Operation::RemoveDevice(world.peers[phone].key));
+        let backup = world.peers[phone].disk.snapshot();
+
+        if has_won {
+            [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
+            world.run();
+            // The link is of the next generation, which the phone has not heard of.
+            let link = world.call(2, |node| node.recovery_link(request.journal())).unwrap();
+            assert!(world.call(phone, |node| node.recover(&link)).is_err());
+        } else {
+            assert_eq!(world.recover(phone, &[2, 3, 4]), recovery);
+            world.run();
+        }
+        if is_put_back {
+            world.peers[phone].disk.restore_data(&backup);
+        } else {
+            world.put(phone, "later", b"mine");
+        }
+        world.restart(phone);
+        world.only(&[phone, 2, 3, 4]);
+        assert!(world.done(phone, recovery));
+        assert_eq!(world.settled(phone, "changed"), [b"old"]);
+        assert_eq!(world.settled(phone, "deleted"), [b"old"]);
+        assert_eq!(world.settled(phone, "later").is_empty(), is_put_back);
+    }
+}
+
+#[test]
+fn a_thief_gains_nothing_by_replacing_the_key_before_the_removal() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"old");
+    world.run();
+    world.only(&[SECOND]);
+    world.propose(SECOND, Operation::ReplaceKey);
+    world.run();
+    world.only(&OTHERS);
+    world.put(SECOND, "note", b"thief");
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    add_again(&mut world, OWNER);
+    world.put(SECOND, "other", b"hello");
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "other"), [b"hello"]);
+    assert_eq!(world.settled(OWNER, "note"), [b"old"]);
+}
+
+#[test]
+fn a_backup_does_not_bring_back_a_thiefs_acceptance() {
+    let mut world = removed_while_away(&["note"]);
+    let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+    world.call(SECOND, |node| node.accept(&invitation)).unwrap();
+    delete(&mut world, SECOND, "note");
+    let backup = world.peers[SECOND].disk.snapshot();
+    add_again(&mut world, OWNER);
+    world.peers[SECOND].disk.restore_data(&backup);
+    world.restart(SECOND);
+    world.only(&ROSTER);
+    assert_eq!(world.settled(SECOND, "note"), [b"old"]);
 }
 
 #[test]
@@ -139,16 +217,25 @@ fn what_a_thief_wrote_stays_an_orphan_when_the_phone_is_found_and_added_again() 
 
 #[test]
 fn a_thief_gains_nothing_by_accepting_the_invitation_first() {
-    let mut world = removed_while_away(&["note"]);
-    // Anyone may use an invitation, and it is not signed, so a thief can also guess it.
-    let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
-    world.call(SECOND, |node| node.accept(&invitation)).unwrap();
-    delete(&mut world, SECOND, "note");
-    add_again(&mut world, OWNER);
-    world.put(SECOND, "other", b"hello");
-    world.only(&ROSTER);
-    assert_eq!(world.settled(OWNER, "other"), [b"hello"]);
-    assert_eq!(world.settled(OWNER, "note"), [b"old"]);
+    for hears_first in [false, true] {
+        let mut world = removed_while_away(&["note"]);
+        // Anyone may use an invitation, and it is not signed, so a thief can also guess it.
+        let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+        world.call(SECOND, |node| node.accept(&invitation)).unwrap();
+        delete(&mut world, SECOND, "note");
+        if hears_first {
+            world.only(&ROSTER);
+            world.only(&OTHERS);
+        }
+        add_again(&mut world, OWNER);
+        if hears_first {
+            world.only(&ROSTER);
+        }
+        world.put(SECOND, "other", b"hello");
+        world.only(&ROSTER);
+        assert_eq!(world.settled(OWNER, "other"), [b"hello"]);
+        assert_eq!(world.settled(OWNER, "note"), [b"old"]);
+    }
 }
 
 #[test]

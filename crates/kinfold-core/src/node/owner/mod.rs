@@ -46,6 +46,7 @@ impl Node {
                 self.sign_base(journal, &device)?;
                 self.publish_objections(journal, &device)?;
             }
+            self.note_request(journal, &device)?;
             self.become_ready(journal, &device)?;
             self.review_saves(journal, &device)?;
             if self.keeper.record(journal.id)?.device.ready {
@@ -107,6 +108,8 @@ impl Node {
             self.expect_no_answers()?;
             self.bind_view(journal)?;
             self.emit(crate::Event::Changed(None));
+            // It cannot save until its recovery is done, at the end of these duties.
+            self.due.insert(journal.id);
         }
         Ok(())
     }

@@ -2,7 +2,8 @@
 //!
 //! A phone that accepts a new seat before it hears of its removal goes on saving under the old one,
 //! and its user has no reason to doubt those saves. The orphans themselves never settle (R11), so
-//! it makes new facts of them. What it wrote before it accepted may be a thief's, and is left alone.
+//! it makes new facts of them. What it wrote before it last accepted, or asked to recover, may be a
+//! thief's, and is left alone.
 
 use std::cmp::Reverse;
 
@@ -17,13 +18,29 @@ use crate::{Error, Head, Key, Lane, Result, SeatKey};
 
 impl Node {
     /// Notes where the writes begin that this phone makes while it waits for `seat`. The last
-    /// acceptance counts, because a thief can make an earlier one.
+    /// acceptance or request counts, because a thief can make an earlier one.
     pub(in crate::node) fn note_awaited(&mut self, journal: &Journal, seat: SeatKey) -> Result<()> {
-        if self.device(journal).is_some() {
-            let written = &self.keeper.record(journal.id)?.device.written;
-            self.rows.put(&journal.key(Table::Awaited), &(seat, written))?;
+        if self.device(journal).is_none() {
+            return self.forget_awaited(journal);
         }
-        Ok(())
+        // The vault is written too, so that a store with an earlier note is seen to be behind.
+        let written = &self.keeper.record_mut(journal.id)?.device.written;
+        self.rows.put(&journal.key(Table::Awaited), &(seat, written))
+    }
+
+    /// An earlier invitation can seat a phone while its request is open, and so let it write.
+    pub(super) fn note_request(&mut self, journal: &Journal, device: &Device) -> Result<()> {
+        match self.requested_seat(journal.id).filter(|seat| *seat != device.seat.key) {
+            Some(seat) if self.written_before(journal, seat)?.is_none() => {
+                self.note_awaited(journal, seat)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Without a note, nothing is saved again.
+    pub(in crate::node) fn forget_awaited(&mut self, journal: &Journal) -> Result<()> {
+        self.rows.delete(&journal.key(Table::Awaited))
     }
 
     pub(super) fn save_orphans(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
@@ -35,16 +52,18 @@ impl Node {
         let (adopted, before) =
             (self.adopted(journal)?, self.written_before(journal, device.seat.key)?);
         let followed = self.followed(journal)?;
+        // Only a recovery both seats a device and begins a generation.
+        let has_recovered =
+            journal.epoch_at(&mut self.rows, device.joined)?.generation == device.joined;
         tips.sort_by_key(|tip| Reverse(tip.log.seat));
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
             let Some(last) = journal.find(&mut self.rows, &tip)? else { continue };
-            let left = journal.tenure(&mut self.rows, tip.log.seat)?.and_then(|tenure| tenure.left);
-            let earlier = match &before {
-                // Only this phone's own recovery ended that seat, so nobody had distrusted it.
-                _ if left == Some(device.joined) => 0,
-                Some(before) => before.iter().find(|it| it.log == tip.log).map_or(0, |it| it.seq),
-                None => last.seq,
-            };
+            // A request stays open through a removal, so there the note alone shows no consent.
+            let is_trusted = !has_recovered
+                || journal.removal_of(&mut self.rows, tip.log.seat)? == Some(device.joined);
+            let earlier = before.as_ref().filter(|_| is_trusted).map_or(last.seq, |before| {
+                before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
+            });
             let mut seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
             let saved = seqs.try_for_each(|seq| {
                 self.save_again(journal, Place { seq, ..last }, &followed)?;

@@ -12,7 +12,7 @@ use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
 use crate::node::record::advance;
-use crate::proposal::{Change, Span};
+use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Phase, Result, SeatKey};
@@ -244,10 +244,8 @@ impl Node {
     pub(super) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
         for head in &self.keeper.record(journal.id)?.device.written {
-            if let Some(left) =
-                journal.tenure(&mut self.rows, head.log.seat)?.and_then(|tenure| tenure.left)
-                && let Some(Change::SeatDevice(..)) =
-                    journal.winner(&mut self.rows, left - 1)?.change()
+            if journal.tenure(&mut self.rows, head.log.seat)?.is_some_and(|it| it.left.is_some())
+                && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
                 && journal.find(&mut self.rows, head)?.is_some()
             {
                 heads.push(*head);

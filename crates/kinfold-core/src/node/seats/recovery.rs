@@ -2,7 +2,7 @@
 
 use crate::node::Node;
 use crate::node::record::{Intent, Record};
-use crate::{Busy, Error, JournalId, OperationId, RecoveryLink, Request, Result, Role};
+use crate::{Busy, Error, JournalId, OperationId, RecoveryLink, Request, Result, Role, SeatKey};
 
 impl Node {
     /// What a guardian gives an owner who has lost every device.
@@ -28,6 +28,10 @@ impl Node {
 
     /// Asks to become the identity's only device. Each guardian must be handed the request.
     pub fn recover(&mut self, link: &RecoveryLink) -> Result<(OperationId, Request)> {
+        if let Some(seat) = self.requested_seat(link.journal) {
+            // The phone may have been in other hands since it last asked.
+            self.with(link.journal, |node, journal| node.note_awaited(journal, seat))?;
+        }
         let open = self.keeper.own().open.first().map(|operation| operation.id);
         if let Some((id, request)) = open.zip(self.keeper.own().request())
             && request.journal() == link.journal
@@ -73,5 +77,11 @@ impl Node {
     /// This phone's newest recovery, open or finished.
     pub fn recovery(&self) -> Option<OperationId> {
         self.keeper.own().recovery
+    }
+
+    /// The seat that this phone's open request asks for in journal `id`.
+    pub(in crate::node) fn requested_seat(&self, id: JournalId) -> Option<SeatKey> {
+        let request = self.keeper.own().request().filter(|request| request.journal() == id);
+        request.map(|request| request.seat.key)
     }
 }
