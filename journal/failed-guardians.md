@@ -59,6 +59,17 @@ prior state, and reports whichever wins. That also takes the dead question off t
 phones. It costs one commit, and needs nobody's yes. The rotation is an ordinary rival, and the
 report is [model-checked](rule-changes-checked.md).
 
+## An acceptance that another device overtook
+
+A newcomer's acceptance outlives a refused change, so that the owner can try again. If another device then seated that
+phone under another key, this device's next change gave it a new seat unasked, and waited for it.
+
+| Option | Why not |
+| --- | --- |
+| Forget newcomers' acceptances at every refusal | A cancel for one absent newcomer would have all the others admitted again. It misses an acceptance that no change has named. |
+| Forget one whenever its phone is seated | A newcomer that lost its key amid this device's own change, and accepted again, would lose the acceptance that it needs. |
+| **Forget it when another device's change seats its phone** | An acceptance has no date. So a device that admits a newer one before it hears of that change forgets it too, and must admit it again. |
+
 ## Silence
 
 Devices already challenged their guardians weekly, but only `health` showed the answers. The first

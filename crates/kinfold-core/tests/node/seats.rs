@@ -228,6 +228,39 @@ fn a_change_that_lost_leaves_no_acceptance_to_hold_up_the_next() {
 }
 
 #[test]
+fn an_acceptance_holds_up_no_change_once_another_device_has_seated_its_phone() {
+    let mut world = World::new(2);
+    let cancelled = change_guardians(&mut world, &[3, 4, 5, 6], &[NEW]);
+    world.call(OWNER, |node| node.cancel(cancelled)).unwrap();
+    world.propose(OWNER, Operation::Rotate);
+    world.run();
+    let mut holders = world.call(SECOND, Node::holders).unwrap();
+    holders.guardians[0] = world.enlist(SECOND, Role::Guardian, &[NEW])[0];
+    let winner = world.propose(SECOND, Operation::SetHolders(holders));
+    world.run();
+    world.approve_all(&[3, 4, 5]);
+    world.run();
+    assert!(world.done(SECOND, winner));
+    world.set_online(NEW, false);
+    seat(&mut world, &[NEW, 3, 4, 5, 6], &[]);
+}
+
+#[test]
+fn an_acceptance_that_was_admitted_during_a_change_outlives_it() {
+    let mut world = World::new(2);
+    let backup = world.peers[NEW].disk.snapshot();
+    let change = change_guardians(&mut world, &[3, 4, 5, 6], &[NEW]);
+    world.run();
+    world.only(&[]);
+    world.approve_all(&[3, 4, 5]);
+    put_back(&mut world, NEW, &backup);
+    world.enlist(OWNER, Role::Guardian, &[NEW]);
+    world.only(&[OWNER, 3, 4, 5, 6]);
+    assert!(world.done(OWNER, change));
+    assert_eq!(world.call(OWNER, Node::admitted).unwrap().len(), 1);
+}
+
+#[test]
 fn a_withdrawn_change_leaves_no_acceptance_to_hold_up_the_next() {
     let mut world = World::new(2);
     world.set_online(2, false);

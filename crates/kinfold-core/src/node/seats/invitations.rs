@@ -3,6 +3,7 @@
 use crate::journal::Journal;
 use crate::limits::HOLDERS_MAX;
 use crate::node::Node;
+use crate::proposal::{Change, Motion};
 use crate::roster::{Circle, Seat};
 use crate::rows::{RowKey, Table};
 use crate::{Acceptance, Busy, Error, Holders, Invitation, PeerKey, Result, Role};
@@ -26,7 +27,7 @@ impl Node {
     /// Agrees to hold a journal. The owner must be handed the acceptance.
     pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
         let Invitation { journal: id, role, .. } = *invitation;
-        if self.keeper.own().request().is_some_and(|request| request.journal() == id) {
+        if self.requested_seat(id).is_some() {
             return Err(Error::Refused("this phone has asked to recover that identity, and takes no other seat until the guardians have answered".into()));
         }
         self.expect_seat(id, role, &invitation.owner, invitation.identity, &invitation.contacts)?;
@@ -129,6 +130,25 @@ impl Node {
             }
         }
         Ok(why)
+    }
+
+    /// Forgets the acceptances of the phones that another device's change seated in epoch `number`.
+    /// The next change from here would otherwise give them new seats unasked, and wait for them.
+    pub(in crate::node) fn forget_overtaken(
+        &mut self,
+        journal: &Journal,
+        number: u64,
+    ) -> Result<()> {
+        if let Motion::Change { proposer, change: Change::Deal { circle, .. }, .. } =
+            journal.winner(&mut self.rows, number - 1)?.motion
+            && !self.keeper.record(journal.id)?.seats.contains(&proposer)
+        {
+            let before = journal.epoch_at(&mut self.rows, number - 1)?;
+            for seat in circle.seats().filter(|seat| before.seat(seat.key).is_none()) {
+                self.rows.delete(&admitted_key(journal, seat.phone()))?;
+            }
+        }
+        Ok(())
     }
 
     /// Forgets the acceptance of `seat`, but not a later one by the same phone.

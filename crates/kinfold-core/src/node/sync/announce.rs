@@ -128,7 +128,10 @@ impl Node {
         match news {
             News::Epoch { number: 0, .. } | News::Settled => self.emit(Event::Settled(id)),
             News::Halted => self.emit(Event::Halted(id)),
-            News::Epoch { prior, state, .. } => {
+            News::Epoch { number, prior, state } => {
+                if self.own_journal() == Some(id) {
+                    self.forget_overtaken(journal, *number)?;
+                }
                 self.counters.commits_applied += 1;
                 self.emit(Event::Committed { journal: id, prior: *prior, state: *state });
             }
