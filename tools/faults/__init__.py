@@ -1,0 +1,1 @@
+"""Runs a fleet of many machines on one, under faults. See docs/many-machines.md."""
