@@ -246,7 +246,7 @@ impl Node {
         let Some(topic) = self.net.topics.get_mut(&journal.id) else { return };
         let (slot, small) = (receipt.slot(), heads <= OFFERED_HEADS_MAX);
         let room = topic.parked.len() < PARKED_RECEIPTS_MAX
-            && self.net.parked < self.config.limits.transfers_max.max(PARKED_RECEIPTS_MAX) * 2;
+            && self.net.parked / 2 < self.config.limits.transfers_max.max(PARKED_RECEIPTS_MAX);
         match topic.parked.iter_mut().find(|(parked, _)| parked.slot() == slot) {
             Some((parked, _)) if parked.version >= receipt.version => {}
             Some(parked) if small => *parked = (receipt, link),
