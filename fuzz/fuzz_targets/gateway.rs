@@ -1,6 +1,7 @@
 //! Records sent to real relays and a real phone, on loopback, from each side that can send them.
 //!
-//! The first byte of an input picks the side, and the rest is written inside TLS.
+//! The first byte of an input picks the side, and the rest is written inside TLS, or else to a
+//! relay's HTTP port.
 
 #![no_main]
 
@@ -26,7 +27,7 @@ use record::{Header, Kind, prefix};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use tls::{Credentials, Socket};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
@@ -66,7 +67,8 @@ fn seeds() -> Vec<Vec<u8>> {
     ];
     let sides =
         |script: &[Vec<u8>; 3]| [0, 1, 2, 3].map(|side| [vec![side], script.concat()].concat());
-    scripts.iter().flat_map(sides).collect()
+    let get = |path| format!("\x04GET /{path} HTTP/1.1\r\nHost: relay\r\n\r\n").into_bytes();
+    scripts.iter().flat_map(sides).chain(["metrics", "health"].map(get)).collect()
 }
 
 fn run(input: &[u8]) {
@@ -95,6 +97,7 @@ impl Stage {
         for byte in RELAYS {
             let mut options = RelayOptions::new(folder.join(format!("relay-{byte}")));
             options.listen = ([127, 0, 0, 1], 0).into();
+            options.metrics = Some(options.listen);
             options.key_file = folder.join(format!("{byte}.key"));
             fs::write(&options.key_file, format!("{byte:02x}").repeat(32)).unwrap();
             relays.push(Relay::start(options).await.unwrap());
@@ -117,7 +120,7 @@ impl Stage {
 
     async fn send(&self, side: u8, records: &[u8]) -> io::Result<()> {
         let dial = async |key| tls::connect(&credentials(key), &self.relays[0].contact()).await;
-        match side % 4 {
+        match side % 5 {
             0 => write(dial(STRANGER).await?, records).await,
             1 => write(dial(LISTED).await?, records).await,
             // The far end of a trunk, which the gateway dials to carry this link.
@@ -128,9 +131,16 @@ impl Stage {
                 write(accept(&self.listeners[0]).await?, records).await
             }
             // A phone's gateway.
-            _ => {
+            3 => {
                 self.phone.connect().await.expect("the phone runs");
                 write(accept(&self.listeners[1]).await?, records).await
+            }
+            // The relay gives no answer to a client that has hung up.
+            _ => {
+                let port = self.relays[0].metrics_address().expect("it serves metrics");
+                let mut stream = TcpStream::connect(port).await?;
+                stream.write_all(&[records, b"\r\n\r\n"].concat()).await?;
+                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
             }
         }
     }

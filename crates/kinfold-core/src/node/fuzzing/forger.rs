@@ -40,25 +40,19 @@ impl Forger {
 
     /// `frame`, confirming `received_bytes`, with every message that can be decoded signed afresh.
     pub fn forge(&self, frame: &[u8], received_bytes: u64) -> Vec<u8> {
-        let Ok((header, mut rest)) = postcard::take_from_bytes::<Header>(frame) else {
-            return frame.to_vec();
-        };
-        let mut forged = encode(&Header { received_bytes, ..header });
-        while let Ok(((id, mut message), after)) = postcard::take_from_bytes::<Addressed>(rest) {
-            match &mut message {
-                Message::Statement(statement) => self.sign_statement(id, statement),
-                Message::Facts { runs, .. } => {
-                    runs.iter_mut().for_each(|run| self.sign_run(id, run))
-                }
-                Message::Commits { beginnings, .. } => {
-                    beginnings.iter_mut().for_each(|beginning| self.sign_beginning(id, beginning));
-                }
-                _ => {}
+        rewrite(frame, received_bytes, |id, message| match message {
+            Message::Statement(statement) => self.sign_statement(id, statement),
+            Message::Facts { runs, .. } => runs.iter_mut().for_each(|run| self.sign_run(id, run)),
+            Message::Commits { beginnings, .. } => {
+                beginnings.iter_mut().for_each(|beginning| self.sign_beginning(id, beginning));
             }
-            forged.extend(encode(&(id, message)));
-            rest = after;
-        }
-        [&forged, rest].concat()
+            _ => {}
+        })
+    }
+
+    /// The secret of a seat of the story.
+    pub fn secret(&self, seat: SeatKey) -> &SigningSecret {
+        &self.seats[&seat].seat
     }
 
     fn sign_statement(&self, id: JournalId, statement: &mut Statement) {
@@ -93,4 +87,22 @@ impl Forger {
             }
         }
     }
+}
+
+/// `frame`, confirming `received_bytes`, after `change` has had each message that can be decoded.
+pub(super) fn rewrite(
+    frame: &[u8],
+    received_bytes: u64,
+    mut change: impl FnMut(JournalId, &mut Message),
+) -> Vec<u8> {
+    let Ok((header, mut rest)) = postcard::take_from_bytes::<Header>(frame) else {
+        return frame.to_vec();
+    };
+    let mut rewritten = encode(&Header { received_bytes, ..header });
+    while let Ok(((id, mut message), after)) = postcard::take_from_bytes::<Addressed>(rest) {
+        change(id, &mut message);
+        rewritten.extend(encode(&(id, message)));
+        rest = after;
+    }
+    [&rewritten, rest].concat()
 }

@@ -4,13 +4,15 @@
 //! and changes nothing else.
 
 mod forger;
+mod secrets;
 mod story;
 mod targets;
 
 use std::sync::LazyLock;
 
+pub use self::secrets::SECRETS;
 pub use self::story::Story;
-pub use self::targets::{BODIES, CHAIN, FRAMES, ROWS, TOKENS, VAULT};
+pub use self::targets::{BODIES, CHAIN, FRAMES, ROWS, TOKENS, VAULT, play_within};
 
 /// One decoder, with all that stands behind it.
 pub struct Target {
@@ -35,6 +37,7 @@ mod tests {
     use proptest::test_runner::{Config, TestRunner};
 
     use super::*;
+    use crate::limits::Limits;
 
     /// Runs `target` on seeds with a few bytes changed, cut out or put in.
     fn mutate(target: &Target, cases: u32) {
@@ -96,6 +99,25 @@ mod tests {
     #[test]
     fn changed_bodies_fail_no_device() {
         mutate(&BODIES, 500);
+    }
+
+    #[test]
+    fn changed_secrets_fail_no_phone() {
+        mutate(&SECRETS, 300);
+    }
+
+    #[test]
+    fn extreme_limits_cause_no_panic() {
+        let defaults = serde_json::to_value(Limits::phone()).unwrap();
+        let mut scenes = (0..).step_by(7);
+        for name in defaults.as_object().unwrap().keys() {
+            for value in [0, 1, u64::MAX] {
+                let mut limits = defaults.clone();
+                limits[name] = value.into();
+                let limits: Limits = serde_json::from_value(limits).unwrap();
+                scenes.by_ref().take(10).for_each(|scene| play_within(limits.clone(), scene));
+            }
+        }
     }
 
     #[test]

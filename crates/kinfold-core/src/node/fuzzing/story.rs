@@ -64,7 +64,12 @@ impl Story {
 impl Scene {
     /// Opens this scene's node on `disk`.
     pub fn open(&self, disk: &MemoryDisk, repair: bool) -> Result<Node> {
-        open(self.node, disk, self.now, repair)
+        open(self.node, disk, self.now, repair, None)
+    }
+
+    /// The same with other limits than the story's.
+    pub fn open_within(&self, disk: &MemoryDisk, limits: Limits) -> Result<Node> {
+        open(self.node, disk, self.now, false, Some(limits))
     }
 
     pub fn has_vault(&self) -> bool {
@@ -77,7 +82,7 @@ impl Stage {
         let now = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
         let nodes = (0..=RELAY).map(|index| {
             let disk = MemoryDisk::default();
-            let node = open(index, &disk, now, false)?;
+            let node = open(index, &disk, now, false, None)?;
             let key = if index == RELAY { RELAY_KEY } else { node.card()?.contact.key };
             Ok((node, disk, key))
         });
@@ -240,16 +245,23 @@ impl Stage {
     }
 }
 
-fn open(index: usize, disk: &MemoryDisk, now: Time, repair: bool) -> Result<Node> {
+fn open(
+    index: usize,
+    disk: &MemoryDisk,
+    now: Time,
+    repair: bool,
+    limits: Option<Limits>,
+) -> Result<Node> {
     let seed = crate::Hash::of("kinfold story", &(index, now.monotonic_ms)).0;
     if index == RELAY {
-        let config = Config { limits: Limits::relay(), ..Config::default() };
+        let config = Config { limits: limits.unwrap_or_else(Limits::relay), ..Config::default() };
         return Node::open_relay(disk.store(), config, seed, now, repair);
     }
     let config = Config {
         name: format!("phone {index}"),
         address: Some(format!("phone{index}.test:1")),
         relays: vec![Contact { key: RELAY_KEY, address: Some("relay.test:1".into()) }],
+        limits: limits.unwrap_or_default(),
         ..Config::default()
     };
     Node::open_phone(disk.store(), disk.vault(), config, seed, now, repair)

@@ -8,7 +8,7 @@ use std::str::FromStr;
 use super::story::Scene;
 use super::{Target, story};
 use crate::ids::{decode, encode};
-use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
+use crate::limits::{CHUNK_BYTES, Limits, VALUE_BYTES_MAX};
 use crate::memory::MemoryDisk;
 use crate::{
     Acceptance, Card, Chain, Contact, Counters, DiskError, Error, Invitation, Lane, LinkId, Node,
@@ -35,7 +35,10 @@ pub const BODIES: Target = Target {
     seeds: || {
         let (key, chunks) = (("", "note"), (2u8, 2 * CHUNK_BYTES, vec![(1u8, 1u8), (2, 1)]));
         let whole = (1u8, "value");
-        let bodies = [encode(&(key, 0u8)), encode(&(key, whole)), encode(&(key, chunks))];
+        let invitation =
+            story().tokens.iter().find_map(|it| text::from_text("invitation", it).ok());
+        let ward = encode(&(("kinfold:wards", "ward"), 1u8, invitation.unwrap_or_default()));
+        let bodies = [encode(&(key, 0u8)), encode(&(key, whole)), encode(&(key, chunks)), ward];
         let is_device = |scene: &Scene| write_body(scene, &[]).is_ok();
         for_each_scene(7, |scene| if is_device(scene) { bodies.to_vec() } else { Vec::new() })
     },
@@ -121,8 +124,16 @@ pub const ROWS: Target = Target {
     },
 };
 
+/// Plays a scene on a phone or relay with `limits`, which a file may set. It must not panic.
+pub fn play_within(limits: Limits, scene: u64) {
+    let scene = &story().scenes[(scene % story().scenes.len() as u64) as usize];
+    if let Ok(mut node) = scene.open_within(&scene.disk.to_disk(), limits) {
+        drop(talk(scene, &mut node, &scene.frames.join(FRAME_END)));
+    }
+}
+
 /// The inputs that `tails` gives for every `step`th scene.
-fn for_each_scene(step: usize, tails: impl Fn(&Scene) -> Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+pub(super) fn for_each_scene(step: usize, tails: impl Fn(&Scene) -> Vec<Vec<u8>>) -> Vec<Vec<u8>> {
     let scenes = story().scenes.iter().zip(0u16..).step_by(step);
     let inputs = scenes.flat_map(|(scene, number)| {
         tails(scene).into_iter().map(move |tail| [&number.to_le_bytes(), &tail[..]].concat())
@@ -130,7 +141,7 @@ fn for_each_scene(step: usize, tails: impl Fn(&Scene) -> Vec<Vec<u8>>) -> Vec<Ve
     inputs.collect()
 }
 
-fn pick_scene(input: &[u8]) -> Option<(&'static Scene, &[u8])> {
+pub(super) fn pick_scene(input: &[u8]) -> Option<(&'static Scene, &[u8])> {
     let ((number, rest), scenes) = (input.split_first_chunk()?, &story().scenes);
     Some((&scenes[usize::from(u16::from_le_bytes(*number)) % scenes.len()], rest))
 }
@@ -154,7 +165,7 @@ fn restart(scene: &Scene, disk: &MemoryDisk) -> Result<()> {
     }
 }
 
-fn talk(scene: &Scene, node: &mut Node, mut frames: &[u8]) -> Result<()> {
+pub(super) fn talk(scene: &Scene, node: &mut Node, mut frames: &[u8]) -> Result<()> {
     let (mut now, mut sent_bytes) = (scene.now, 0);
     let mut flush = |node: &mut Node| -> Result<u64> {
         now = Time { monotonic_ms: now.monotonic_ms + 60, ..now };
