@@ -50,6 +50,8 @@ pub const OFFERED_HEADS_MAX: usize = 16;
 pub const LINK_CHANNELS_MAX: usize = 2048;
 /// Messages that wait for one link. Past it, news is skipped and the journal compared later.
 pub const LINK_QUEUE_BYTES_FULL: usize = 512 << 10;
+/// What a link may have unconfirmed until its path has shown that it carries more.
+pub const LINK_WINDOW_BYTES_FIRST: usize = 1 << 20;
 /// News of up to this size is pushed to peers unasked. They pull anything larger.
 pub const PUSH_BYTES_MAX: usize = 96 << 10;
 /// The most receipts of one journal that wait in memory for the facts that they name.
@@ -103,7 +105,8 @@ pub struct Limits {
     /// Journals open on all links together, about 200 bytes each: 8,192 on a phone, 1,000,000 on
     /// a relay. Past it, `busy`.
     pub channels_max: usize,
-    /// Bytes sent on one link and not yet confirmed: 1 MiB. At it, the link's facts wait.
+    /// Bytes sent on one link and not yet confirmed: 2 MiB on a phone, 4 MiB on a relay. At it, the
+    /// link's facts wait. A link gets more than 1 MiB only while its path carries that in a round trip or two.
     pub link_window_bytes: usize,
     /// The same over all links: 4 MiB on a phone, 32 MiB on a relay. At it, links take turns.
     /// Pushes and answers, which never wait for it, count for half of it at most. Queued
@@ -125,7 +128,7 @@ impl Limits {
             cached_journals_max: 256,
             links_max: 512,
             channels_max: 8192,
-            link_window_bytes: 1 << 20,
+            link_window_bytes: 2 << 20,
             window_bytes: 4 << 20,
             transfers_max: 512,
         }
@@ -138,6 +141,7 @@ impl Limits {
             cached_journals_max: 8192,
             links_max: 200_000,
             channels_max: 1_000_000,
+            link_window_bytes: 4 << 20,
             window_bytes: 32 << 20,
             transfers_max: 16_384,
             ..Self::phone()

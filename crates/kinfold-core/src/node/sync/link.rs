@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::pace::Size;
+use super::window::Window;
 use crate::ids::encode;
 use crate::journal::Cut;
 use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, HELD_MS_MAX, LINK_QUEUE_BYTES_FULL};
@@ -59,6 +60,7 @@ pub(super) struct Link {
     /// The end of the last frame of a transfer.
     served: u64,
     confirmed: u64,
+    window: Window,
     answered: u64,
     received: u64,
     /// When a confirmation is due.
@@ -111,6 +113,10 @@ impl Link {
 
     fn in_flight_bytes(&self) -> usize {
         self.awaited.saturating_sub(self.confirmed) as usize
+    }
+
+    fn is_full(&self, window_bytes_max: usize) -> bool {
+        self.in_flight_bytes() >= self.window.bytes(window_bytes_max)
     }
 
     fn served_bytes(&self) -> usize {
@@ -191,6 +197,10 @@ impl Node {
         // Small frames that confirm nothing must not let a peer keep its share of the window.
         if header.received_bytes > state.confirmed || frame.len() as u64 > UNCONFIRMED_BYTES_MAX {
             state.heard_ms = self.now.monotonic_ms;
+        }
+        if header.received_bytes > state.confirmed {
+            let bytes_max = self.config.limits.link_window_bytes;
+            state.window.confirm(self.now.monotonic_ms, header.received_bytes, bytes_max);
         }
         self.net.in_flight.track(state, |state| state.confirmed = header.received_bytes);
         state.received += frame.len() as u64;
@@ -381,11 +391,9 @@ impl Node {
 
     /// A frame's worth of queued messages, and whether the link's window is open.
     fn take_queue(&mut self, link: LinkId) -> (Vec<u8>, bool) {
-        let window_bytes = self.config.limits.link_window_bytes;
+        let bytes_max = self.config.limits.link_window_bytes;
         let mut frame = Vec::new();
-        let Some(state) =
-            self.net.links.get_mut(&link).filter(|s| s.in_flight_bytes() < window_bytes)
-        else {
+        let Some(state) = self.net.links.get_mut(&link).filter(|s| !s.is_full(bytes_max)) else {
             return (frame, false);
         };
         while frame.len() < FRAME_BYTES_FULL
@@ -430,10 +438,6 @@ impl Node {
             Header { version: WIRE_VERSION, received_bytes: state.received, answered, awaits };
         let frame = [encode(&header), messages].concat();
         state.sent += frame.len() as u64;
-        if serves {
-            state.used_ms = self.now.monotonic_ms;
-            self.net.in_flight.track(state, |state| state.served = state.sent);
-        }
         let urgent = std::mem::take(&mut state.urgent);
         state.owes_answer = (state.confirm_ms.take().is_some() || state.owes_answer) && !answered;
         if awaits != Awaits::No {
@@ -441,6 +445,12 @@ impl Node {
                 state.heard_ms = self.now.monotonic_ms;
             }
             self.net.in_flight.track(state, |state| state.awaited = state.sent);
+            if serves {
+                let fills = state.is_full(self.config.limits.link_window_bytes);
+                state.window.sent(now_ms, state.sent, state.served_bytes() == 0, fills);
+                state.used_ms = now_ms;
+                self.net.in_flight.track(state, |state| state.served = state.sent);
+            }
             self.arm(Timer::Stall(link), STALL_MS);
         }
         if answered {

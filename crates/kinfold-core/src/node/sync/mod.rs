@@ -16,6 +16,7 @@ mod refill;
 mod search;
 mod transfer;
 mod urgency;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

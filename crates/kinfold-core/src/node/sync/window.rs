@@ -1,0 +1,144 @@
+//! How much one link may have unconfirmed.
+//!
+//! A fixed window caps a copy at that much for each round trip. A large one lets votes queue behind
+//! facts on a slow path. So it is twice what the path delivers in the time that a frame spends on
+//! anything but waiting behind others: on distance, or on a peer that is not running.
+
+use crate::limits::LINK_WINDOW_BYTES_FIRST;
+
+/// A window that is confirmed sooner than this says too little, and is not what holds a copy back.
+const ROUND_MS_MIN: u64 = 100;
+
+/// Times one link's transfers. Offsets count frame bytes since the link began.
+#[derive(Default)]
+pub(super) struct Window {
+    wanted_bytes: usize,
+    /// A frame with no other of a transfer ahead of it.
+    lone: Option<Timed>,
+    /// The least time that such a frame has taken.
+    trip_ms: Option<u64>,
+    /// The frame that filled the window.
+    filling: Option<Timed>,
+    /// The longest wait for a confirmation since then.
+    silence_ms: u64,
+    confirmed_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Timed {
+    end: u64,
+    sent_ms: u64,
+}
+
+impl Window {
+    pub fn bytes(&self, bytes_max: usize) -> usize {
+        self.wanted_bytes.max(LINK_WINDOW_BYTES_FIRST).min(bytes_max)
+    }
+
+    /// Notes a frame of a transfer.
+    pub fn sent(&mut self, now_ms: u64, end: u64, is_lone: bool, fills: bool) {
+        let timed = Timed { end, sent_ms: now_ms };
+        self.lone = self.lone.or(is_lone.then_some(timed));
+        self.filling = self.filling.or(fills.then_some(timed));
+    }
+
+    /// Notes that the peer has confirmed more.
+    pub fn confirm(&mut self, now_ms: u64, confirmed: u64, bytes_max: usize) {
+        let before_ms = std::mem::replace(&mut self.confirmed_ms, now_ms);
+        if let Some(lone) = self.lone.take_if(|it| it.end <= confirmed) {
+            self.trip_ms = Some(self.trip_ms.unwrap_or(u64::MAX).min(now_ms - lone.sent_ms));
+        }
+        let Some(Timed { end, sent_ms }) = self.filling else { return };
+        self.silence_ms = self.silence_ms.max(now_ms - before_ms.max(sent_ms));
+        if end <= confirmed {
+            let round_ms = now_ms - sent_ms;
+            let idle_ms = self.silence_ms.max(self.trip_ms.unwrap_or(0)).min(round_ms);
+            if round_ms >= ROUND_MS_MIN {
+                let carried_bytes = self.bytes(bytes_max) as f64 * idle_ms as f64 / round_ms as f64;
+                self.wanted_bytes = (2.0 * carried_bytes) as usize;
+            }
+            (self.filling, self.silence_ms) = (None, 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+    const FRAME_BYTES: u64 = 64 << 10;
+    const BYTES_MAX: usize = 4 << 20;
+
+    /// A sender that always has more, on a path that carries one frame at a time.
+    #[derive(Default)]
+    struct Path {
+        window: Window,
+        now_ms: u64,
+        free_ms: u64,
+        sent: u64,
+        /// When each frame in flight will be confirmed.
+        flight: VecDeque<u64>,
+    }
+
+    impl Path {
+        /// Sends 64 MiB. Returns the window, and how long the last frame took.
+        fn copy(&mut self, bytes_per_s: u64, arrival_ms: impl Fn(u64) -> u64) -> (u64, u64) {
+            let mut took_ms = 0;
+            for _ in 0..64 * MIB / FRAME_BYTES {
+                while self.is_full() {
+                    self.now_ms = self.now_ms.max(self.flight.pop_front().unwrap());
+                    self.window.confirm(self.now_ms, self.sent - self.flight_bytes(), BYTES_MAX);
+                }
+                self.free_ms = self.free_ms.max(self.now_ms) + FRAME_BYTES * 1000 / bytes_per_s;
+                self.flight.push_back(arrival_ms(self.free_ms));
+                self.sent += FRAME_BYTES;
+                self.window.sent(self.now_ms, self.sent, self.flight.len() == 1, self.is_full());
+                took_ms = arrival_ms(self.free_ms) - self.now_ms;
+            }
+            (self.window.bytes(BYTES_MAX) as u64, took_ms)
+        }
+
+        fn flight_bytes(&self) -> u64 {
+            self.flight.len() as u64 * FRAME_BYTES
+        }
+
+        fn is_full(&self) -> bool {
+            self.flight_bytes() >= self.window.bytes(BYTES_MAX) as u64
+        }
+    }
+
+    #[test]
+    fn it_grows_to_its_limit_on_a_long_fast_path() {
+        assert_eq!(Path::default().copy(30 * MIB, |at_ms| at_ms + 400).0, 4 * MIB);
+    }
+
+    #[test]
+    fn it_grows_while_a_near_peer_answers_only_once_a_second() {
+        let mut path = Path::default();
+        assert_eq!(path.copy(60 * MIB, |at_ms| at_ms + 2).0, MIB);
+        assert_eq!(path.copy(60 * MIB, |at_ms| (at_ms + 2).next_multiple_of(1_000)).0, 4 * MIB);
+    }
+
+    #[test]
+    fn it_stays_small_where_more_would_only_queue() {
+        for (bytes_per_s, trip_ms) in [(MIB / 16, 600), (MIB, 300), (4 * MIB, 50)] {
+            assert_eq!(Path::default().copy(bytes_per_s, |at_ms| at_ms + trip_ms).0, MIB);
+        }
+    }
+
+    #[test]
+    fn a_frame_queues_for_about_one_round_trip_on_a_path_that_is_full() {
+        let (bytes, took_ms) = Path::default().copy(4 * MIB, |at_ms| at_ms + 300);
+        assert!(bytes > 2 * MIB && took_ms < 700, "{bytes} {took_ms}");
+    }
+
+    #[test]
+    fn it_shrinks_when_the_path_slows_down() {
+        let mut path = Path::default();
+        assert_eq!(path.copy(30 * MIB, |at_ms| at_ms + 200).0, 4 * MIB);
+        assert_eq!(path.copy(MIB, |at_ms| at_ms + 200).0, MIB);
+    }
+}
