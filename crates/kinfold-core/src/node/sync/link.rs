@@ -85,6 +85,7 @@ pub(super) struct Serving {
     pub bulk: bool,
     /// If small, its next message may pass the line.
     pub size: Size,
+    pub since_ms: u64,
 }
 
 /// What all links have sent and their peers have not confirmed.
@@ -379,8 +380,12 @@ impl Node {
             let (message, done) = self.serve(link, &mut serving)?;
             frame.extend(message);
             (serves, serving.size) = (true, serving.size.max(Size::Middling));
+            let gives_way = !done && self.must_give_way(&serving);
+            if gives_way {
+                self.answer_busy(link, serving.id);
+            }
             match self.net.links.get_mut(&link) {
-                Some(state) if !done => state.serving.push_back(serving),
+                Some(state) if !done && !gives_way => state.serving.push_back(serving),
                 _ => self.end_transfer(),
             }
         }

@@ -12,6 +12,7 @@ mod dial;
 mod link;
 mod offer;
 mod pace;
+mod places;
 mod refill;
 mod search;
 mod transfer;
@@ -65,6 +66,8 @@ pub(super) struct Net {
     /// could each spend theirs on a pull that the other then has no room to serve.
     servings: usize,
     pulls: usize,
+    /// Until when the last place for sending is kept for a peer that is [owed one](places).
+    place_kept_until_ms: u64,
     parked: usize,
     queued_bytes: usize,
     in_flight: link::InFlight,
@@ -104,6 +107,8 @@ struct Channel {
     reoffers: u8,
     /// On a phone: for each log, the latest unbroken span of facts that went out on this link.
     sent: Vec<(LogId, Range<u64>)>,
+    /// Since when the peer's pulls have found no place.
+    placeless_ms: Option<u64>,
     /// The peer's last answer was `Denied` or `Busy`.
     declined: bool,
     /// One side said `Busy` or `Full`, so no facts are pulled until the next comparison.
@@ -333,6 +338,7 @@ impl Node {
             asking: 0,
             reoffers: 0,
             sent: Vec::new(),
+            placeless_ms: None,
             declined: false,
             paused: false,
             deferred: false,

@@ -145,8 +145,7 @@ impl Node {
     pub(super) fn may_serve(&self, link: LinkId, small: bool) -> bool {
         let begun = self.net.links.get(&link).is_some_and(|link| !link.serving.is_empty());
         let full = |(since_ms, _): &(u64, _)| since_ms + LINE_FULL_MS <= self.now.monotonic_ms;
-        self.net.servings < self.config.limits.transfers_max
-            && (small || begun || !self.net.line.front().is_some_and(full))
+        small || begun || !self.net.line.front().is_some_and(full)
     }
 
     /// Whether `link` leads to a mailbox, while this phone is sending the journal to another that is

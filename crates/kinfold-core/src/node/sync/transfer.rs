@@ -184,14 +184,15 @@ impl Node {
         });
         let size = Size::of(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
         let small = size == Size::Small;
-        if !self.may_serve(link, small) {
+        if !self.offer_place(journal.id, link) || !self.may_serve(link, small) {
             self.defer(link, journal.id);
         } else if !small && self.fills_other_mailbox(journal.id, link) {
             self.answer_busy(link, journal.id);
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         } else if let Some(state) = self.net.links.get_mut(&link) {
             let place = state.serving.iter().take_while(|it| it.size == Size::Small).count();
-            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, size });
+            let since_ms = self.now.monotonic_ms;
+            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, size, since_ms });
             self.net.servings += 1;
             self.wake_link(link);
         }
