@@ -141,7 +141,7 @@ impl Node {
         }
     }
 
-    /// Whether to serve a pull on `link`. A peer that has begun may go on, so that it finishes.
+    /// Whether the line takes a pull on `link`. A peer that has begun may go on, so that it finishes.
     pub(super) fn may_serve(&self, link: LinkId, small: bool) -> bool {
         let begun = self.net.links.get(&link).is_some_and(|link| !link.serving.is_empty());
         let full = |(since_ms, _): &(u64, _)| since_ms + LINE_FULL_MS <= self.now.monotonic_ms;

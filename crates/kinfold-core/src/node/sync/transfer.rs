@@ -184,7 +184,7 @@ impl Node {
         });
         let size = Size::of(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
         let small = size == Size::Small;
-        if !self.offer_place(journal.id, link) || !self.may_serve(link, small) {
+        if !self.may_serve(link, small) || !self.offer_place(journal.id, link) {
             self.defer(link, journal.id);
         } else if !small && self.fills_other_mailbox(journal.id, link) {
             self.answer_busy(link, journal.id);
