@@ -21,7 +21,7 @@ pub struct Link {
 }
 
 pub struct Direction {
-    bits_per_s: f64,
+    pub bits_per_s: f64,
     delay: Duration,
     /// When all that it has taken will have been sent, and how many bytes that is.
     taken: Mutex<(Instant, u64)>,

@@ -12,12 +12,18 @@ use crate::process::{Process, Service, relay_contact, reserve_port};
 use crate::proxy::Link;
 
 const BYTES: usize = 50_000_000;
-const BITS_PER_S: f64 = 20e6;
-const ROUND_TRIP: Duration = Duration::from_millis(60);
-const LINK_S: f64 = 8.0 * BYTES as f64 / BITS_PER_S;
+
+/// A link's bits a second, and its round trip.
+type Shape = (f64, Duration);
 
 pub async fn run() {
-    println!("50 MB on links of 20 Mbit/s and 60 ms, which is {LINK_S} s; bytes are the device's");
+    run_on((20e6, Duration::from_millis(60))).await;
+    run_on((100e6, Duration::from_millis(300))).await;
+}
+
+async fn run_on(shape @ (bits_per_s, round_trip): Shape) {
+    let mbit = bits_per_s / 1e6;
+    println!("50 MB on links of {mbit} Mbit/s and {round_trip:?}; bytes are the device's");
     println!("{:40} seconds  of the link's  MB up  MB down", "");
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let folder = folder.path();
@@ -34,10 +40,10 @@ pub async fn run() {
     let processes = services.each_ref().map(Process::start);
     let mut guardians = Vec::new();
     for index in 0..5 {
-        guardians.push(phone(folder, &format!("guardian-{index}"), &relays).await.0);
+        guardians.push(phone(folder, &format!("guardian-{index}"), &relays, shape).await.0);
     }
 
-    let (owner, link) = phone(folder, "owner", &relays).await;
+    let (owner, link) = phone(folder, "owner", &relays, shape).await;
     let journal = found(&owner, &guardians).await;
     save(&owner, "note", b"first").await;
     let mut data = vec![0; BYTES];
@@ -52,13 +58,13 @@ pub async fn run() {
     }
     owner.close().await.unwrap();
 
-    let new = phone(folder, "second", &relays).await;
+    let new = phone(folder, "second", &relays, shape).await;
     recover("recovery", new, &guardians, journal, &data).await;
 
     drop(processes);
     services.iter().for_each(|it| wipe(&it.home));
     let _processes = services.each_ref().map(Process::start);
-    let new = phone(folder, "third", &relays).await;
+    let new = phone(folder, "third", &relays, shape).await;
     recover("recovery through relays just wiped", new, &guardians, journal, &data).await;
 }
 
@@ -69,9 +75,8 @@ fn wipe(home: &Path) {
     fs::remove_dir_all(home).and(fs::create_dir(home)).and(fs::write(key_file, key)).unwrap();
 }
 
-async fn phone(folder: &Path, name: &str, relays: &[Contact]) -> (Phone, Link) {
-    let (mut options, link) =
-        (PhoneOptions::new(folder.join(name)), Link::new(BITS_PER_S, ROUND_TRIP));
+async fn phone(folder: &Path, name: &str, relays: &[Contact], shape: Shape) -> (Phone, Link) {
+    let (mut options, link) = (PhoneOptions::new(folder.join(name)), Link::new(shape.0, shape.1));
     options.config.relays = link.lead_to(relays).await;
     (Phone::open(options).await.unwrap(), link)
 }
@@ -103,5 +108,6 @@ async fn recover(
 fn print(what: &str, start: Instant, link: &Link) {
     let seconds = start.elapsed().as_secs_f64();
     let [up, down] = [&link.up, &link.down].map(|it| it.bytes() as f64 / 1e6);
-    println!("{what:40} {seconds:7.1} {:14.2} {up:6.1} {down:8.1}", seconds / LINK_S);
+    let link_s = 8.0 * BYTES as f64 / link.up.bits_per_s;
+    println!("{what:40} {seconds:7.1} {:14.2} {up:6.1} {down:8.1}", seconds / link_s);
 }
