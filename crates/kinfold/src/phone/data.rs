@@ -1,40 +1,16 @@
 //! The owner's data.
 
-use std::sync::Arc;
-
 use kinfold_core::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
-use kinfold_core::{Busy, Entry, Head, Key, Node, SaveState, Scope, Upload, Version};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use kinfold_core::{Entry, Head, Key, Node, SaveState, Scope, Version};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::{Phone, forward};
 use crate::driver::Driver;
 use crate::files::cannot;
 use crate::{Error, Result};
 
-/// How much of a streamed value goes to the node's thread at a time. Each block costs a flush.
-const BLOCK_BYTES: usize = 8 << 20;
-/// What all blocks may hold together. It leaves room in the queue for other calls.
-const BLOCKS_BYTES_MAX: usize = 10 << 20;
-/// How much is asked of a reader at a time.
-const STEP_BYTES: usize = 4 * CHUNK_BYTES;
-/// How many streamed values may be open, each with two chunks in memory.
-const PUTS_MAX: usize = 256;
 /// How many chunks of a streamed value come from the node's thread at a time.
 const READ_CHUNKS: usize = (1 << 20) / CHUNK_BYTES;
-
-/// The memory that a phone's streamed values share.
-pub(super) struct PutRoom {
-    puts: Arc<Semaphore>,
-    blocks: Arc<Semaphore>,
-}
-
-impl PutRoom {
-    pub fn new() -> Self {
-        let [puts, blocks] = [PUTS_MAX, BLOCKS_BYTES_MAX].map(Semaphore::new).map(Arc::new);
-        Self { puts, blocks }
-    }
-}
 
 impl Phone {
     forward! {
@@ -75,42 +51,6 @@ impl Phone {
             items.into_iter().map(put).collect()
         };
         self.handle.call(Some(self.handle.place(bytes)?), put).await
-    }
-
-    /// Starts a value that the caller writes piece by piece. Past 256 at once, it is answered `busy`.
-    pub async fn begin_put(&self, key: &Key) -> Result<Put> {
-        let take = |from: &Arc<Semaphore>, count| {
-            from.clone().try_acquire_many_owned(count).map_err(|_| Error::Busy(Busy::Overloaded))
-        };
-        let (open, room) = (take(&self.put_room.puts, 1)?, take(&self.put_room.blocks, 0)?);
-        let key = key.clone();
-        let begin =
-            move |driver: &mut Driver| Ok((driver.openings, driver.node()?.begin_put(&key)?));
-        let (opening, upload) = self.handle.call(Some(self.handle.place(0)?), begin).await?;
-        Ok(Put {
-            phone: self.clone(),
-            opening,
-            upload: Some(upload),
-            block: Vec::new(),
-            _open: open,
-            room,
-        })
-    }
-
-    /// Saves all that `reader` yields. If it fails, the key keeps its old value.
-    pub async fn put_from(&self, key: &Key, mut reader: impl AsyncRead + Unpin) -> Result<Head> {
-        let mut put = self.begin_put(key).await?;
-        loop {
-            let Some(bytes) = [STEP_BYTES, CHUNK_BYTES].into_iter().find(|it| put.reserve(*it))
-            else {
-                put.store_block(&[]).await?;
-                continue;
-            };
-            let mut step = (&mut reader).take(bytes as u64);
-            if step.read_to_end(&mut put.block).await.map_err(cannot("read the value"))? < bytes {
-                return put.finish().await;
-            }
-        }
     }
 
     /// Writes a value to `writer`, and returns its length.
@@ -169,73 +109,6 @@ impl Phone {
             SaveState::Pending => later.await.unwrap_or(Err(Error::Closed)),
             state => Ok(state),
         }
-    }
-}
-
-/// A value that is being written. The key keeps its old value until [`Put::finish`], and for good
-/// if this is dropped or one of its calls fails or is cancelled.
-pub struct Put {
-    phone: Phone,
-    /// The opening of the node that the upload belongs to.
-    opening: u64,
-    upload: Option<Upload>,
-    block: Vec<u8>,
-    _open: OwnedSemaphorePermit,
-    /// A permit for each byte that the block may hold beyond one chunk.
-    room: OwnedSemaphorePermit,
-}
-
-impl Put {
-    /// Appends `bytes`. It waits when the phone is overloaded, and is never answered `busy`.
-    pub async fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        for piece in bytes.chunks(BLOCK_BYTES) {
-            match self.reserve(piece.len()) {
-                true => self.block.extend_from_slice(piece),
-                false => self.store_block(piece).await?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Saves the value.
-    pub async fn finish(mut self) -> Result<Head> {
-        self.step(&[], Node::finish_put).await
-    }
-
-    /// Whether the block may grow by `bytes`. It never waits for room, whose holders may be idle.
-    fn reserve(&mut self, bytes: usize) -> bool {
-        let total = self.block.len() + bytes;
-        let lacking = total.saturating_sub(CHUNK_BYTES + self.room.num_permits()) as u32;
-        let more = || self.phone.put_room.blocks.clone().try_acquire_many_owned(lacking).ok();
-        (total <= BLOCK_BYTES).then(more).flatten().map(|more| self.room.merge(more)).is_some()
-    }
-
-    async fn store_block(&mut self, more: &[u8]) -> Result<()> {
-        self.upload = Some(self.step(more, |_, upload| Ok(upload)).await?);
-        Ok(())
-    }
-
-    /// Writes the block and `more`, and hands the upload to `then`.
-    async fn step<T: Send + 'static>(
-        &mut self,
-        more: &[u8],
-        then: fn(&mut Node, Upload) -> Result<T>,
-    ) -> Result<T> {
-        let interrupted = || Error::Refused("this put was interrupted; start it again".into());
-        let (mut block, opening) = (std::mem::take(&mut self.block), self.opening);
-        let _room = self.room.split(self.room.num_permits());
-        let mut upload = self.upload.take().ok_or_else(interrupted)?;
-        let place = self.phone.handle.await_place(block.len() + more.len()).await?;
-        block.extend_from_slice(more);
-        let step = move |driver: &mut Driver| {
-            if driver.openings != opening {
-                return Err(interrupted());
-            }
-            let node = driver.node()?;
-            node.write(&mut upload, &block)?;
-            then(node, upload)
-        };
-        self.phone.handle.call(Some(place), step).await
     }
 }
 

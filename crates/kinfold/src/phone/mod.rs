@@ -5,6 +5,7 @@ mod events;
 mod home;
 mod options;
 mod people;
+mod put;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,11 +13,11 @@ use std::time::{Duration, Instant};
 use kinfold_core::{Contact, Counters, Node, PeerKey};
 use tokio::sync::broadcast;
 
-pub use self::data::Put;
-use self::data::PutRoom;
 pub use self::events::{Events, Notice};
 use self::home::{AppVault, Home, LIST_FILE};
 pub use self::options::PhoneOptions;
+pub use self::put::Put;
+use self::put::PutRoom;
 use crate::driver::Handle;
 use crate::net::{Bounds, Directory, Meter, Role, Settings};
 use crate::relay_list::check_relays;

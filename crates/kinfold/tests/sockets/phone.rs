@@ -121,6 +121,26 @@ async fn a_phone_reopens_itself_after_its_vault_failed() {
 }
 
 #[tokio::test]
+async fn a_streamed_value_fails_with_the_cause_of_a_flush_that_failed() {
+    let cluster = Cluster::start(0).await;
+    let locked = Arc::new(AtomicBool::new(false));
+    let mut options = cluster.phone_options("ann");
+    let vault = MemoryDisk::default().vault();
+    options.vault = Some(Box::new(Keychain { vault, locked: locked.clone() }));
+    let ann = Phone::open(options).await.unwrap();
+    ann.create_identity().await.unwrap();
+    let mut upload = ann.begin_put(&"film".into()).await.unwrap();
+
+    locked.store(true, SeqCst);
+    let written = upload.write(&vec![1; 9 << 20]).await;
+    assert!(ann.card().await.is_err());
+    locked.store(false, SeqCst);
+    eventually("the phone to reopen", async || ann.card().await.ok()).await;
+    assert!(matches!(written.and(upload.finish().await), Err(Error::Disk(_))));
+    assert_eq!(ann.get(&"film".into(), Scope::Latest).await, Ok(Vec::new()));
+}
+
+#[tokio::test]
 async fn a_wake_ends_with_the_error_of_a_disk_that_fails() {
     let cluster = Cluster::start(1).await;
     let locked = Arc::new(AtomicBool::new(false));

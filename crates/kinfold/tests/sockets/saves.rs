@@ -72,6 +72,67 @@ async fn idle_streamed_values_hold_up_no_other_and_too_many_are_answered_busy() 
 }
 
 #[tokio::test]
+async fn idle_streamed_values_cost_another_no_more_syncs_and_stay_whole() {
+    let cluster = Cluster::start(0).await;
+    let ann = cluster.phone("ann").await;
+    ann.create_identity().await.unwrap();
+    let film: Vec<u8> = (0..4_000_001_u32).flat_map(u32::to_le_bytes).collect();
+    let (start, rest) = film[..3 << 20].split_at((5 << 19) + (64 << 10));
+    let mut idle = Vec::new();
+    for name in ["a", "b", "c", "d"] {
+        let mut put = ann.begin_put(&name.into()).await.unwrap();
+        put.write(start).await.unwrap();
+        idle.push((name, put));
+    }
+    let before = ann.counters().await.unwrap().store_commits;
+    ann.put_from(&"film".into(), &film[..]).await.unwrap();
+    let commits = ann.counters().await.unwrap().store_commits - before;
+    assert!(commits <= 5, "{commits} commits");
+    assert!(value(&ann, "film").await == film);
+
+    for (name, mut put) in idle {
+        assert_eq!(ann.get(&name.into(), Scope::Latest).await, Ok(Vec::new()));
+        put.write(rest).await.unwrap();
+        put.finish().await.unwrap();
+        assert!(value(&ann, name).await == film[..3 << 20]);
+    }
+}
+
+#[tokio::test]
+async fn a_streamed_value_learns_of_a_refusal_that_came_while_it_was_idle() {
+    let cluster = Cluster::start(0).await;
+    let mut options = cluster.phone_options("ann");
+    options.config.limits.journal_bytes_max = 1 << 20;
+    let ann = Phone::open(options).await.unwrap();
+    ann.create_identity().await.unwrap();
+    let mut idle = ann.begin_put(&"film".into()).await.unwrap();
+    idle.write(&vec![1; 8 << 20]).await.unwrap();
+    // This one makes room, and is not the one that is refused.
+    let mut other = ann.begin_put(&"note".into()).await.unwrap();
+    other.write(b"milk").await.unwrap();
+    assert!(matches!(idle.write(b"more").await, Err(Error::Full { .. })));
+    assert!(idle.finish().await.is_err());
+    assert_eq!(ann.get(&"film".into(), Scope::Latest).await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_streamed_value_is_never_saved_after_a_write_was_cancelled() {
+    let cluster = Cluster::start(0).await;
+    let ann = cluster.phone("ann").await;
+    ann.create_identity().await.unwrap();
+    let mut put = ann.begin_put(&"film".into()).await.unwrap();
+    let (film, (resume, paused)) = (vec![1; 9 << 20], std::sync::mpsc::channel::<()>());
+    tokio::select! {
+        biased;
+        _ = ann.call(move |_| Ok(paused.recv())) => panic!("the node went on"),
+        _ = put.write(&film) => panic!("the write did not wait"),
+        () = async {} => drop(resume),
+    }
+    assert!(matches!(put.finish().await, Err(Error::Refused(_))));
+    assert_eq!(ann.get(&"film".into(), Scope::Latest).await, Ok(Vec::new()));
+}
+
+#[tokio::test]
 async fn phones_with_no_relays_acknowledge_among_themselves() {
     let cluster = Cluster::start(0).await;
     let (ann, _guardians, _) = cluster.family().await;
