@@ -1,6 +1,6 @@
 //! The end that a command holds. Its calls block, and are listed in `calls`.
 
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 
 use super::calls::Call;
 use super::door::{self, Entry};
-use super::{GREETING, Host, decode, encode, frame_length};
+use super::tray::{SMALL_BYTES_MAX, Tray};
+use super::{GREETING, Host, LENGTH_BYTES, decode, encode, frame_length};
 use crate::failure::{Failure, Kind, Result};
 use crate::settings::Settings;
 
@@ -18,7 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A phone, wherever it is open.
 pub struct Client {
-    stream: BufReader<UnixStream>,
+    stream: UnixStream,
+    tray: Tray,
     frame: Vec<u8>,
     timeout: Option<Duration>,
     host: Option<Host>,
@@ -72,36 +74,39 @@ impl Client {
     }
 
     pub(super) fn greet(
-        stream: UnixStream,
+        mut stream: UnixStream,
         host: Option<Host>,
         timeout: Option<Duration>,
     ) -> Result<Self> {
-        let mut client = Self { stream: BufReader::new(stream), frame: Vec::new(), timeout, host };
-        let greeting: String = client.receive()?;
+        let mut frame = vec![0; read_length(&mut stream)?];
+        stream.read_exact(&mut frame).map_err(cut)?;
+        let greeting: String = decode(&frame)?;
         if greeting != GREETING {
             let message = format!("{greeting} serves this phone; restart it as {GREETING}");
             return Err(Kind::Refused.because(message));
         }
-        Ok(client)
+        let tray = Tray::receive(&stream).map_err(cut)?;
+        Ok(Self { stream, tray, frame, timeout, host })
     }
 
     pub(super) fn call<T: DeserializeOwned>(&mut self, call: &Call) -> Result<T> {
-        self.stream.get_mut().write_all(&encode(call)?).map_err(cut)?;
-        self.receive()?
-    }
-
-    fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let mut length = [0; 4];
-        self.stream.read_exact(&mut length).map_err(cut)?;
-        self.frame.resize(frame_length(u32::from_le_bytes(length))?, 0);
-        self.stream.read_exact(&mut self.frame).map_err(cut)?;
-        decode(&self.frame)
+        self.stream.write_all(&self.tray.load(encode(call)?)?).map_err(cut)?;
+        self.frame.resize(read_length(&mut self.stream)?, 0);
+        if self.frame.len() > SMALL_BYTES_MAX {
+            self.tray.unload(&mut self.frame)?;
+        } else {
+            self.stream.read_exact(&mut self.frame).map_err(cut)?;
+        }
+        decode(&self.frame)?
     }
 }
 
+fn read_length(stream: &mut UnixStream) -> Result<usize> {
+    let mut length = [0; LENGTH_BYTES];
+    stream.read_exact(&mut length).map_err(cut)?;
+    frame_length(u32::from_le_bytes(length))
+}
+
 fn cut(_: io::Error) -> Failure {
-    Kind::Failed.because(
-        "`kinfold serve` stopped, or hung up while this command was suspended, \
-         so the last step may or may not have been taken",
-    )
+    Kind::Failed.because("`kinfold serve` stopped, so the last step may or may not have been taken")
 }

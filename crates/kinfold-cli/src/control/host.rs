@@ -6,35 +6,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kinfold::Phone;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixListener;
 use tokio::runtime::Runtime;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use super::calls::{Call, Session};
 use super::door::{self, Door, Entry};
+use super::tray::{SMALL_BYTES_MAX, Tray};
 use super::{Client, GREETING, decode, encode, frame_length};
 use crate::failure::{About, Kind, Result};
 use crate::settings::Settings;
 
 /// How many calls with a large message or reply are under way at once. Further ones wait unread.
 const LARGE_CALLS_MAX: usize = 4;
-/// How many more may wait for a client that has stopped. The host hangs up on a further one.
-const SUSPENDED_CALLS_MAX: usize = 12;
-/// A longer message is large.
-const SMALL_BYTES_MAX: usize = 16 << 10;
-
-/// The places for large calls.
-struct Turns {
-    active: Semaphore,
-    suspended: Semaphore,
-}
 
 /// An open phone, and the runtime that carries its links and calls.
 pub struct Host {
     pub phone: Phone,
     pub runtime: Runtime,
-    turns: Arc<Turns>,
+    turns: Arc<Semaphore>,
     /// Last, so that the lock outlasts the phone.
     door: Door,
 }
@@ -64,22 +56,25 @@ impl Host {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let opening = async { Phone::open(settings.options(home)?).await.at(home) };
-        let [active, suspended] = [LARGE_CALLS_MAX, SUSPENDED_CALLS_MAX].map(Semaphore::new);
-        let turns = Arc::new(Turns { active, suspended });
+        let turns = Arc::new(Semaphore::new(LARGE_CALLS_MAX));
         Ok(Self { phone: runtime.block_on(opening)?, runtime, turns, door })
     }
 
     /// Lets other processes in.
     pub(super) fn shared(self) -> Result<Self> {
+        // Each client takes two descriptors. Those past the limit wait to be let in.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let listener = self.door.listen()?;
         listener.set_nonblocking(true)?;
         let listener = self.runtime.block_on(async { UnixListener::from_std(listener) })?;
         let (phone, turns) = (self.phone.clone(), self.turns.clone());
         self.runtime.spawn(async move {
             loop {
-                match listener.accept().await {
-                    Ok((stream, _)) => {
-                        drop(tokio::spawn(answer(stream, phone.clone(), turns.clone())))
+                match async { std::io::Result::Ok((Tray::new()?, listener.accept().await?)) }.await
+                {
+                    Ok((tray, (stream, _))) => {
+                        drop(tokio::spawn(answer(stream, tray, phone.clone(), turns.clone())))
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot take a command");
@@ -96,7 +91,7 @@ impl Host {
         let (near, far) = UnixStream::pair()?;
         far.set_nonblocking(true)?;
         let far = self.runtime.block_on(async { tokio::net::UnixStream::from_std(far) })?;
-        self.runtime.spawn(answer(far, self.phone.clone(), self.turns.clone()));
+        self.runtime.spawn(answer(far, Tray::new()?, self.phone.clone(), self.turns.clone()));
         Client::greet(near, Some(self), timeout)
     }
 }
@@ -110,44 +105,36 @@ impl Drop for Host {
     }
 }
 
-/// Answers one client until it hangs up, which drops any value that it had half sent.
-async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Turns>) -> Result<()> {
+/// Answers one client until it hangs up, which drops any value that it had half sent. It never
+/// waits for the client while it has a turn or a large frame.
+async fn answer(
+    stream: tokio::net::UnixStream,
+    tray: Tray,
+    phone: Phone,
+    turns: Arc<Semaphore>,
+) -> Result<()> {
     let mut stream = tokio::io::BufReader::new(stream);
     let mut session = Session::new(phone);
     stream.write_all(&encode(&GREETING)?).await?;
+    tray.send(stream.get_ref())?;
     loop {
         let length = frame_length(stream.read_u32_le().await?)?;
-        let mut turn =
-            if length > SMALL_BYTES_MAX { turns.active.acquire().await.ok() } else { None };
+        let mut turn = if length > SMALL_BYTES_MAX { turns.acquire().await.ok() } else { None };
         let call: Call = {
-            let mut frame = vec![0; length];
-            turns.patiently(&mut turn, stream.read_exact(&mut frame)).await?;
-            decode(&frame)?
+            let mut body = vec![0; length];
+            if length > SMALL_BYTES_MAX {
+                tray.unload(&mut body)?;
+            } else {
+                stream.read_exact(&mut body).await?;
+            }
+            decode(&body)?
         };
         if turn.is_none() && call.has_large_reply() {
-            turn = turns.active.acquire().await.ok();
+            turn = turns.acquire().await.ok();
         }
-        let reply = session.answer(call).await?;
-        turns.patiently(&mut turn, stream.write_all(&reply)).await?;
-    }
-}
-
-impl Turns {
-    /// Does `io` with a client. One that is slow, as a suspended one is, steps out of `turn`.
-    async fn patiently<'a, T>(
-        &'a self,
-        turn: &mut Option<SemaphorePermit<'a>>,
-        io: impl Future<Output = std::io::Result<T>>,
-    ) -> Result<T> {
-        let mut io = std::pin::pin!(io);
-        if turn.is_some() {
-            if let Ok(done) = tokio::time::timeout(Duration::from_secs(1), &mut io).await {
-                return Ok(done?);
-            }
-            let aside = self.suspended.try_acquire();
-            *turn = Some(aside.map_err(|_| Kind::Busy.because("too many commands are suspended"))?);
-        }
-        Ok(io.await?)
+        let reply = tray.load(session.answer(call).await?);
+        drop(turn);
+        stream.write_all(&reply.or_else(|failure| encode(&Err::<(), _>(failure)))?).await?;
     }
 }
 
@@ -155,33 +142,47 @@ impl Turns {
 mod tests {
     use std::io::{Read, Write};
 
+    use super::super::LENGTH_BYTES;
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
 
     #[test]
-    fn suspended_commands_block_no_other_and_only_so_many_are_kept() {
+    fn a_client_that_stops_amid_a_call_blocks_no_other_and_is_kept() {
         let home = tempfile::tempdir().unwrap();
         std::fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
         let _server = Host::serve(home.path(), None).unwrap();
-        let suspend = |_| {
+        let mut command = Client::open(home.path(), None).unwrap();
+        command.create_identity().unwrap();
+        let suspend = |index: usize| {
             let Ok(Entry::Served(mut stream)) = door::enter(home.path(), HOUR, door::pause) else {
                 panic!("nobody serves")
             };
             stream.read_exact(&mut encode(&GREETING).unwrap()).unwrap();
-            stream.write_all(&(1u32 << 20).to_le_bytes()).unwrap();
-            stream.set_nonblocking(true).unwrap();
-            stream
+            let value = vec![7; [100, 100_000][index % 2]].into();
+            let call = encode(&Call::put { key: "note".into(), value }).unwrap();
+            let mut frame = Tray::receive(&stream).unwrap().load(call).unwrap();
+            let last = frame.pop().unwrap();
+            stream.write_all(&frame).unwrap();
+            (stream, last)
         };
-        let streams: Vec<_> = (0..SUSPENDED_CALLS_MAX + LARGE_CALLS_MAX).map(suspend).collect();
-        let is_ended = |mut stream: &UnixStream| stream.read(&mut [0]).is_ok();
-        while streams.iter().filter(|it| is_ended(it)).count() < LARGE_CALLS_MAX {
-            door::pause();
-        }
-        let mut command = Client::open(home.path(), None).unwrap();
-        command.create_identity().unwrap();
+        let suspended: Vec<_> = (0..8 * LARGE_CALLS_MAX).map(suspend).collect();
         command.put("photo".into(), vec![7; 100_000].into()).unwrap();
-        assert_eq!(streams.iter().filter(|it| !is_ended(it)).count(), SUSPENDED_CALLS_MAX);
+        for (mut stream, last) in suspended {
+            stream.write_all(&[last]).unwrap();
+            stream.shutdown(std::net::Shutdown::Write).unwrap();
+            let mut reply = Vec::new();
+            stream.read_to_end(&mut reply).unwrap();
+            decode::<Result<kinfold::Head>>(&reply[LENGTH_BYTES..]).unwrap().unwrap();
+        }
+    }
+
+    #[test]
+    fn a_host_that_passes_no_tray_is_refused_by_its_greeting() {
+        let (near, mut far) = UnixStream::pair().unwrap();
+        far.write_all(&encode(&"kinfold 0.4.0").unwrap()).unwrap();
+        let failure = Client::greet(near, None, None).err().unwrap();
+        assert!(failure.message.starts_with("kinfold 0.4.0 serves this phone; restart it"));
     }
 
     #[test]

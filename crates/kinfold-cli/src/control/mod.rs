@@ -8,6 +8,7 @@ mod calls;
 mod client;
 mod door;
 mod host;
+mod tray;
 
 pub use calls::{Part, Scrubbed};
 pub use client::Client;
@@ -15,15 +16,19 @@ pub use host::Host;
 
 /// How much of a value, or of a batch of small values, goes in one call.
 pub const PIECE_BYTES: usize = 1 << 20;
-/// The largest call or reply. Each is a little-endian `u32` length and that many bytes.
+/// A frame is a little-endian `u32` length and a body of that many bytes. A large body goes by
+/// the [`tray`].
+const LENGTH_BYTES: usize = 4;
+/// The largest call or reply.
 const FRAME_BYTES_MAX: usize = 64 << 20;
-/// A host's first frame. Calls have no stable encoding, so both ends must be one version.
-const GREETING: &str = concat!("kinfold ", env!("CARGO_PKG_VERSION"));
+/// A host's first frame, which its tray follows. Calls have no stable encoding, so both ends must
+/// be one version.
+const GREETING: &str = concat!("kinfold ", env!("CARGO_PKG_VERSION"), " (socket format 2)");
 
 fn encode(message: &impl serde::Serialize) -> crate::Result<Vec<u8>> {
-    let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(garbled)?;
-    let length = frame_length(u32::try_from(frame.len() - 4).map_err(garbled)?)? as u32;
-    frame[..4].copy_from_slice(&length.to_le_bytes());
+    let mut frame = postcard::to_extend(message, vec![0; LENGTH_BYTES]).map_err(garbled)?;
+    let length = frame_length(u32::try_from(frame.len() - LENGTH_BYTES).map_err(garbled)?)? as u32;
+    frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     Ok(frame)
 }
 

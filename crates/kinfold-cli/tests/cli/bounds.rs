@@ -1,9 +1,12 @@
 //! What its work costs a phone: its disk, and its memory.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::process::{Child, Stdio};
 
 use kinfold::{Key, Phone, PhoneOptions};
 use kinfold_cli::cluster::{GUARDIANS, OWNER};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::World;
 
@@ -74,6 +77,78 @@ fn many_large_saves_at_once_take_a_server_little_more_memory_than_two() {
     assert!(peaks_kib[1] < peaks_kib[0] + 40 * 1024, "{peaks_kib:?}");
 }
 
+#[test]
+fn commands_suspended_amid_large_values_hold_up_no_other_and_go_on_when_resumed() {
+    const MIB: usize = 1 << 20;
+    let mut world = World::draft();
+    world.start(OWNER).unwrap();
+    let server = world.process_id(OWNER).unwrap();
+    let film: Vec<u8> = (0..2 * MIB + 100).map(|index| 32 + (index % 91) as u8).collect();
+    assert!(world.plain(OWNER, &["put", "film"], &film).status.success());
+    let peak_before_kib = peak_kib(server);
+
+    let spawn = |arguments: &[&str]| {
+        let mut command = world.command(OWNER);
+        Running(
+            command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(),
+        )
+    };
+    let keys: Vec<_> = (0..20).map(|index| format!("copy-{index}")).collect();
+    let mut puts: Vec<_> = keys.iter().map(|key| spawn(&["put", key])).collect();
+    let mut gets: Vec<_> = (0..64).map(|_| spawn(&["get", "film"])).collect();
+    let mut pass = |input: &[u8], output: &[u8]| {
+        puts.iter_mut().for_each(|put| put.0.stdin.as_mut().unwrap().write_all(input).unwrap());
+        for get in &mut gets {
+            let mut read = vec![0; output.len()];
+            get.0.stdout.as_mut().unwrap().read_exact(&mut read).unwrap();
+            assert!(read == output);
+        }
+        puts.iter().chain(&gets).map(|command| command.0.id()).collect::<Vec<_>>()
+    };
+    // Each command makes the call for its second MiB while the server stands still.
+    pass(&film[..3 * MIB / 2], &film[..1]);
+    signal(server, Signal::STOP);
+    await_state(server, "T");
+    let commands = pass(&film[3 * MIB / 2..2 * MIB], &film[1..MIB]);
+    for &command in &commands {
+        await_state(command, "S");
+        signal(command, Signal::STOP);
+        await_state(command, "T");
+    }
+    signal(server, Signal::CONT);
+
+    assert!(world.plain(OWNER, &["put", "other"], &film).status.success());
+    assert!(world.value(OWNER, "other") == film);
+    let peaks_kib = [peak_before_kib, peak_kib(server)];
+    assert!(peaks_kib[1] < peaks_kib[0] + 48 * 1024, "{peaks_kib:?}");
+
+    commands.iter().for_each(|&command| signal(command, Signal::CONT));
+    pass(&film[2 * MIB..], &film[MIB..]);
+    assert!(puts.iter_mut().chain(&mut gets).all(|command| command.0.wait().unwrap().success()));
+    assert!(keys.iter().all(|key| world.value(OWNER, key) == film));
+}
+
+/// A command that does not outlast a test that fails, even if it is suspended.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn signal(process: u32, signal: Signal) {
+    kill_process(Pid::from_raw(process as i32).unwrap(), signal).unwrap();
+}
+
+/// Waits until a process sleeps (`S`) or is stopped (`T`).
+fn await_state(process: u32, state: &str) {
+    while status_of(process, "State:") != state {
+        assert_ne!(status_of(process, "State:"), "Z", "the process has ended");
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn save_many(world: &World, count: usize) {
     let options = PhoneOptions { online: false, ..PhoneOptions::new(world.home(OWNER)) };
@@ -87,7 +162,10 @@ async fn save_many(world: &World, count: usize) {
 
 /// The most memory that a process has had resident.
 fn peak_kib(process: u32) -> u64 {
+    status_of(process, "VmHWM:").parse().unwrap()
+}
+
+fn status_of(process: u32, field: &str) -> String {
     let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap();
-    let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
-    words.nth(1).unwrap().parse().unwrap()
+    status.split_whitespace().skip_while(|word| *word != field).nth(1).unwrap().into()
 }
