@@ -43,6 +43,9 @@ driver a kind of call that is answered before it is durable, and it has none.
 What is left on small values is starting a process. `kinfold --version` takes 3.4 ms of CPU, and a
 `get` alone 6.3 ms (`perf stat`). `import` shares one flush among up to 2,048 files for that reason.
 
+In versions after 0.4.0 a large body goes by a file in memory and not through the socket, so that a suspended command holds nothing
+up: see [overload.md](overload.md#suspended-commands).
+
 ## What using it showed
 
 - **A file too large for the quota filled the quota.** Its chunks were stored until the journal was

@@ -177,3 +177,62 @@ One that stops for 1 s now gives it up.
 | 2 of 32 MiB | 39 to 47 MiB, 292 to 316 ms | 43 to 53 MiB, **368 to 447 ms** |
 | 32 of 8 MiB | 322 to 328 MiB, 1.0 to 1.1 s, up to one `busy` | 45 to 47 MiB, 0.8 to 1.2 s |
 | 128 of 8 MiB | 1,184 to 1,224 MiB, 4.7 to 5.1 s, 7 to 11 `busy` | 53 to 54 MiB, 4.8 to 5.3 s |
+
+### Suspended commands
+
+That left two flaws in 0.4.0, the promise check's finding 20. Each four suspended commands cost the next one a second, and past
+12 they failed. The cause was that `serve` waited for a client while it held a turn and a large frame.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter patience | Not built. The wait still grows with their number, and a busy machine looks suspended. |
+| Only frames that fit the socket's buffer | Not built. It suits pieces of a value, but not a chain, a key's history or the 4 MiB of an import that share a flush. |
+| Drop a stalled frame, and have the client ask again | Not built. It still needs a patience. |
+| Spill a stalled frame to disk | Not built. It is plaintext, and the disk may be full. |
+| **Put a large body in a memfd, and then send its length** | Chosen. `serve` never waits amid one, so the timer and the second kind of turn are gone. |
+
+Release builds without link-time optimisation, on the shared VM at a load of 45 to 70, three runs each. To catch every command amid
+a piece of a 4 MiB value, `serve` was stopped until each had made its call, and went on once all were suspended. A `list` began at that moment.
+
+| Suspended | The `list` in 0.4.0 | Now | Whole on resuming, in 0.4.0 and now | Peak of `serve` in MiB, in 0.4.0 and now |
+| --- | --- | --- | --- | --- |
+| 32 `get` | 8.0 s | 44 to 53 ms | 12 or 13, all | 41 to 43, 23 to 24 |
+| 64 `get` | 16.1 s | 59 to 106 ms | 12 to 15, all | 41 to 42, 24 to 25 |
+| 64 `put` | 16.0 s | 229 to 382 ms | 12, all | 41 to 44, 38 to 44 |
+| 500 `get` | Not measured | 437 to 676 ms | All | 27 to 28 |
+| 250 `put` | Not measured | 485 to 904 ms | All | 54 to 57 |
+
+What is left of the wait is those commands' own calls, done once. A second `list` took 4 to 12 ms, but 161 and 259 ms in one run of each
+of the last two rows. A `get` of 32 MiB took 67 to 124 ms, against 64 to 220 (seven runs).
+
+The price is that each command that moves a large value keeps 1 MiB of shared memory until it ends, or one batch for an `import`. No process's
+resident size shows it: the 500 held 501 MiB. A control group would charge a reply's pages to `serve`, which writes them. And `ulimit -f`
+applies to a memfd, so under `ulimit -f 100` a large `get` into a pipe now fails when it works alone.
+
+### Idle and parallel puts
+
+In 0.4.0 only a put itself could store what it had gathered, so idle ones kept the room. And two active ones got less than a block each.
+
+| Option | Verdict |
+| --- | --- |
+| Send each piece on at once, and do not wait for its flush | Not built. A slow reader would cause a sync for each piece. |
+| Answer a block without a flush | Not built. The driver has no call that is answered before it is durable. |
+| One room of 8 MiB, and the put that finds it full has every block written | It cures the idle case. But all puts then wait for the same flush, and two took a median of 512 ms, as in 0.4.0 (527). |
+| **The same, and the room fills again during the flush** | 321 ms in that series of seven, where 0.3.0 took 435. The put keeps the flush's result for later, so that a failure keeps its cause. |
+
+The guess was that two puts were slow for their smaller blocks. Whole blocks did not help: what 0.3.0 had was one put gathering while the
+other was flushed. The same builds and machine took turns at a load of 48 to 76. These are medians and ranges in ms, and all but the first two rows
+are `kinfold put --file` through a fresh `serve`.
+
+| | Runs | 0.3.0 | 0.4.0 | Now | Peak in MiB, in 0.4.0 and now |
+| --- | --- | --- | --- | --- | --- |
+| `put_from` a file of 32 MiB | 5 | | 186 (120 to 223) | 175 (103 to 191) | |
+| The same beside four idle puts | 5 | | 3,196 (2,998 to 3,997), 512 commits | 163 (106 to 194), 5 commits | |
+| 1 of 32 MiB | 7 | 309 (222 to 345) | 328 (192 to 402) | 264 (157 to 277) | 44, 40 |
+| The same beside two idle puts | 7 | 239 (159 to 351) | 360 (264 to 495) | 202 (162 to 233) | 32, 41 |
+| 2 of 32 MiB | 25 | 383 (245 to 608) | 436 (328 to 672) | 377 (250 to 619) | 62, 44 |
+| 32 of 8 MiB | 3 | | 1,534 (1,342 to 1,705) | 1,089 (990 to 1,103) | 51, 41 |
+| 128 of 8 MiB | 3 | | 5,865 (5,801 to 7,069) | 4,130 (3,687 to 6,085) | 61, 49 |
+
+So two puts are level with 0.3.0 again, within much noise. In another series of seven the medians were 334, 469 and 374. The gap of 0.4.0 was
+14 to 40%, by the series.
