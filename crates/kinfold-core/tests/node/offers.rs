@@ -25,6 +25,20 @@ fn a_wake_is_not_idle_while_its_mailbox_waits_for_a_phone_that_vanished() {
     }
 }
 
+#[test]
+fn a_device_does_not_wait_for_a_mailbox_to_take_what_is_acknowledged() {
+    let mut world = World::new(2);
+    world.only(&[SECOND]);
+    world.set_online(PHONES + 1, false);
+    stall_mailbox(&mut world);
+    world.set_online(PHONES + 1, true);
+    [2, 3, 4].into_iter().for_each(|guardian| world.set_online(guardian, true));
+    world.run_for(100);
+    let save = world.put(OWNER, "photo", &bytes(2, 300_000));
+    assert!(sync_ms(&mut world, OWNER, |_, _| {}) < 2_000);
+    assert!(world.acked(OWNER, save));
+}
+
 /// The second device vanishes amid an upload, so that the mailbox goes on waiting for it.
 fn stall_mailbox(world: &mut World) {
     world.put(SECOND, "film", &bytes(1, 8_000_000));

@@ -15,9 +15,13 @@ use crate::{Head, JournalId, Lane, LinkId, LogId, Result};
 const REOFFERS_MAX: u8 = 5;
 
 impl Node {
-    /// Awaits a pull if a mailbox's `tips` lack something.
+    /// Awaits a pull if a mailbox's `tips` lack something. A device leaves what is settled to its
+    /// guardians, one of which may be sending it already.
     pub(super) fn offer_beyond(&mut self, journal: &Journal, link: LinkId, tips: &[Head]) {
-        let (ours, metered) = (journal.branches().map(|(_, branch)| &branch.tip), self.net.metered);
+        let (is_own, metered) = (self.own_journal() == Some(journal.id), self.net.metered);
+        let owed =
+            journal.branches().filter(|(tip, _)| !(is_own && journal.root.settled.has(*tip)));
+        let ours = owed.map(|(_, branch)| &branch.tip);
         let Some(channel) = self.offering(journal.id, link) else { return };
         let is_lacking = |tip: &Head| {
             let held = tips.iter().filter(|it| it.log == tip.log).map(|it| it.seq).max();
