@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 
 use super::calls::Call;
-use super::door::{self, Entry};
+use super::door::{self, Caller, Entry};
 use super::tray::{SMALL_BYTES_MAX, Tray};
 use super::{GREETING, Host, LENGTH_BYTES, decode, encode, frame_length};
 use crate::failure::{Failure, Kind, Result};
@@ -67,7 +67,7 @@ impl Client {
         prepare: fn(Host) -> Result<Host>,
     ) -> Result<Self> {
         let settings = Settings::load(home)?;
-        match door::enter(home, timeout.unwrap_or(door::PATIENCE), door::pause)? {
+        match door::enter(home, Caller::Command, timeout.unwrap_or(door::PATIENCE), door::pause)? {
             Entry::Served(stream) => Self::greet(stream, None, timeout),
             Entry::Own(door) => prepare(Host::open(home, settings, door)?)?.into_client(timeout),
         }

@@ -11,8 +11,18 @@ use std::time::{Duration, Instant};
 use crate::failure::{About, Kind, Result};
 
 const SOCKET: &str = "serve.sock";
+/// A server locks this file while it waits.
+const NEXT: &str = "next";
 /// How long to wait for a command that works alone to finish, unless the user says.
 pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Who wants to come in.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Caller {
+    Command,
+    /// It goes before all commands that wait, since they can then share the phone.
+    Server,
+}
 
 /// The way in to a home's phone.
 pub enum Entry {
@@ -39,6 +49,7 @@ pub fn pause() -> Duration {
 /// `pause`, until those add up to its `patience`.
 pub fn enter(
     home: &Path,
+    caller: Caller,
     patience: Duration,
     mut pause: impl FnMut() -> Duration,
 ) -> Result<Entry> {
@@ -50,12 +61,22 @@ pub fn enter(
         // A socket's path has about 100 bytes at most, so name the folder by its descriptor.
         socket = format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into();
     }
+    let next = path.join(NEXT);
+    let claim = (caller == Caller::Server).then(|| File::create(&next)).transpose().at(&next)?;
     let mut waited = Duration::ZERO;
     loop {
-        match folder.try_lock() {
-            Ok(()) => return Ok(Entry::Own(Door { folder, socket })),
-            Err(TryLockError::WouldBlock) => {}
-            Err(TryLockError::Error(error)) => return Err(error).at(&path),
+        let may_try = match &claim {
+            Some(claim) => {
+                // It may fail while a command looks, and is then tried again.
+                let _ = claim.try_lock();
+                true
+            }
+            None => !File::open(&next).is_ok_and(|next| next.try_lock_shared().is_err()),
+        };
+        match may_try.then(|| folder.try_lock()) {
+            Some(Ok(())) => return Ok(Entry::Own(Door { folder, socket })),
+            Some(Err(TryLockError::Error(error))) => return Err(error).at(&path),
+            Some(Err(TryLockError::WouldBlock)) | None => {}
         }
         match UnixStream::connect(&socket) {
             Ok(stream) => return Ok(Entry::Served(stream)),

@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
 use super::calls::{Call, Session};
-use super::door::{self, Door, Entry};
+use super::door::{self, Caller, Door, Entry};
 use super::tray::{SMALL_BYTES_MAX, Tray};
 use super::{Client, GREETING, decode, encode, frame_length};
 use crate::failure::{About, Kind, Result};
@@ -44,7 +44,7 @@ impl Host {
         pause: impl FnMut() -> Duration,
     ) -> Result<Self> {
         let settings = Settings::load(home)?;
-        match door::enter(home, patience.unwrap_or(Duration::MAX), pause)? {
+        match door::enter(home, Caller::Server, patience.unwrap_or(Duration::MAX), pause)? {
             Entry::Own(door) => Self::open(home, settings, door)?.shared(),
             Entry::Served(_) => {
                 Err(Kind::Refused.because("another process already serves this phone")).at(home)
@@ -155,7 +155,9 @@ mod tests {
         let mut command = Client::open(home.path(), None).unwrap();
         command.create_identity().unwrap();
         let suspend = |index: usize| {
-            let Ok(Entry::Served(mut stream)) = door::enter(home.path(), HOUR, door::pause) else {
+            let Ok(Entry::Served(mut stream)) =
+                door::enter(home.path(), Caller::Command, HOUR, door::pause)
+            else {
                 panic!("nobody serves")
             };
             stream.read_exact(&mut encode(&GREETING).unwrap()).unwrap();
@@ -201,5 +203,20 @@ mod tests {
         });
         let _server = server.unwrap();
         assert!(command.is_none() && !Client::open(home.path(), None).unwrap().is_alone());
+    }
+
+    #[test]
+    fn no_command_goes_before_a_server_that_waits() {
+        let home = tempfile::tempdir().unwrap();
+        std::fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
+        let mut first = Some(Client::open(home.path(), None).unwrap());
+        let server = Host::serve_with(home.path(), None, || {
+            first.take();
+            let second = Client::open(home.path(), Some(Duration::ZERO));
+            assert_eq!(second.err().map(|failure| failure.kind), Some(Kind::Busy));
+            HOUR
+        });
+        drop(server.unwrap());
+        assert!(first.is_none() && Client::open(home.path(), None).unwrap().is_alone());
     }
 }
