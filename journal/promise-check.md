@@ -230,11 +230,11 @@ three failed guardians and knew of two (finding 14).
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
-| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased, by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md). Not closed: all 21 slow runs here since then met the same bounds, but [one steady copy took 107 s](#after-the-last-fixes-for-040). A copy still moves one link window for each round trip, so a large enough journal would overrun. |
-| 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits a command that holds the home for 36 s. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md), after which [one steady copy still took 107 s](#after-the-last-fixes-for-040). 0.5.0 has [three more fixes](link-window.md). |
+| 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits other commands, and since 0.5.0 goes before those that wait. |
 | 19 | A served phone took about 9 MiB for each large `put` that was under way, and nothing bounded their number. 16 at once took it to 160 MiB. | Fixed in 0.4.0: 32 at once take 52 MiB. See [below](#finding-19-memory-for-each-open-put). |
-| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | The memory is bounded: 12 keep their message, and the rest fail, with a message that is true since 31f87ee. The hold-up remains, at 1 s for every four: see [below](#after-the-fix-for-finding-21). |
-| 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Fixed by dbc0f40 if the removal was committed. If it was only queued when that phone's recovery won, the thief's writes are still applied: see [below](#after-the-fix-for-finding-21). |
+| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | Fixed in 0.5.0: [no command holds up another](overload.md#suspended-commands), and all go on when resumed. Each keeps 1 MiB of shared memory until it ends, which no resident size shows. |
+| 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Fixed by dbc0f40 if the removal was committed, and by 35c2a2b if it was [only queued](#after-the-fix-for-finding-21). A stolen phone that connects while it has its seat is still believed. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but

@@ -23,7 +23,7 @@ A copy moved 1 MiB for each such round trip. Yet the phone's own path to the mai
 | Option | Verdict |
 | --- | --- |
 | Mark urgent frames on the wire, so that gateways pass them at once | Not built. It saves the gathering, but neither the trunks nor the gate, and it needs a new record. |
-| A window that grows with the round trip | Not built. It helps only copies, a node with a small `window_bytes` has no room for it, and votes would queue behind it. |
+| A window that grows with the round trip | Not built then. It helps only copies, a node with a small `window_bytes` has no room for it, and votes would queue behind it. |
 | Choose as gateways the two relays that cover most journals | Not built. It would empty the trunks of a test with 5 relays, and do next to nothing with 100. |
 | Dial the mailboxes of every open agreement | Not built. At 11 operations a second that stay open for 8 hours, a sixth of all journals have one, so nearly every wake would need more connections. |
 | Dial straight for every large copy | Not built. Changing links wastes up to a window of the phone's data, which is a bad trade while the gateway is prompt. |
@@ -89,5 +89,5 @@ The table above is from before these fixes. [promise-check.md](promise-check.md)
 
 No slow run has overrun since, but under `--narrow` the longest waits were 93 and 107 s. Those were steady copies of 60 to 100 MiB,
 whose newcomer was killed seven times. The check's clients save as fast as they are answered, so a quicker system also has larger
-journals to copy. A relay that runs a seventh of the time sends about one window in each of its bursts. The next step would be a window that
-grows with the round trip, or both mailboxes sending at once.
+journals to copy. A relay that runs a seventh of the time sends about one window in each of its bursts. [link-window.md](link-window.md)
+has what came next.

@@ -1,0 +1,85 @@
+# A window that grows, and turns at a relay's places
+
+**Decision:** a link's window starts at 1 MiB, and follows its path up to 2 MiB from a phone and 4 MiB from a relay. A peer
+that has been refused a place for 3 s is given one.
+
+## The problem
+
+After [urgent frames](urgent-frames.md), the [promise check's](promise-check.md) finding 17 still had guardian changes of 93 and
+107 s, of the 120 s allowed. The records showed only that the newcomer's count rose, so the cause was taken to be arithmetic.
+This time a trace of every pull, `busy` and large frame was put in a scratch build. It showed three causes, and only the first had been guessed.
+
+| Cause | In the trace |
+| --- | --- |
+| One window for each round trip | A relay that runs a seventh of the time sent 1.0 MiB in most of its bursts. |
+| Places went by luck | With `transfers_max = 2`, one newcomer spent 35 of its 56 s being refused. Two long copies shut out everyone else. |
+| A restarted `serve` had no priority | Clients that each held the home for 8 s kept it out for 50 s. Finding 18's fix had only made it wait longer. |
+
+With disks in memory the first cause hardly shows, since phones then confirm within the relay's burst. That is how earlier
+measurements missed it.
+
+## The window
+
+| Option | Verdict |
+| --- | --- |
+| A fixed 4 MiB | Not built. At 2 Mbit/s a vote would queue for 17 s, and eight slow phones would hold a relay's whole window. |
+| Both mailboxes send at once | Not built. A log is stored in order, and one log has nearly all the bytes. |
+| Grow while the round trip stays near its least | Not built. A peer that is stopped now and then looks like a queue, and that is where a larger window helps most. |
+| Grow while confirmations come in bunches | Not built. A kernel that paces its packets spreads them over the round trip. |
+| **Twice what the path delivers in the longer of the two: the least trip, or the longest silence** (`074e4c8`) | Below. One formula grows and shrinks it. |
+| The same, but only into room that `window_bytes` has left | Under the check's `--narrow` that is the fixed window, since `window_bytes` is 128 KiB there. |
+
+The last row matters for reading the figures. A turn may pass `window_bytes` by one link's window, so a relay under `--narrow` may now have
+4.1 MiB unconfirmed, and not 1.1. The check's settings are the same, but they bind less. That was accepted because an operator sets a small
+window for a slow line, where it does not grow, or for memory, where it costs 3 MiB once. `link_window_bytes = 1048576` gives the old bound.
+
+A relay stops at 4 MiB, which is all that Linux buffers for a socket by default. A phone stops at half of its own window, so
+that one dead mailbox cannot block the other.
+
+`cargo bench -p kinfold --bench network -- recovery`, three runs each on a busy machine, in seconds:
+
+| 50 MB | Link | Fixed | Growing | The link needs |
+| --- | --- | --- | --- | --- |
+| Recovery | 100 Mbit/s, 300 ms | 16.8 | 6.3 to 6.4 | 4 |
+| A save, until acknowledged | | 16.3 to 16.5 | 9.2 to 9.3 | 4 |
+| Recovery | 20 Mbit/s, 60 ms | 20.5 | 20.5 to 20.6 | 20 |
+| A save, until acknowledged | | 21.1 to 21.2 | 21.2 to 21.4 | 20 |
+
+Then three journals of 80 MiB each changed a guardian at once, under the check's load, kills, crowd, slow trunks and stopped relays.
+Six runs shared 12 cores and a real disk.
+
+| Limits | Fixed | Growing |
+| --- | --- | --- |
+| Default | 37, 49, 53 | 12, 13, 16 |
+| `--narrow`, two runs | 17 to 56 | 31 to 44 |
+
+## The places
+
+| Option | Verdict |
+| --- | --- |
+| A line of refused pulls | Not built. Each place would stand idle until the next peer came back, and most pulls need it only for a moment. |
+| Keep the refused pull, and answer it later | Not built. That is a larger `transfers_max` under another name. |
+| One place more for a peer that has waited | Not built, for the same reason. |
+| **After 3 s of refusals, a transfer that has had 3 s gives way, and the last place is kept for such peers** (`5e64954`) | Below. It does nothing under `transfers_max`. |
+
+The same changes under `--narrow`, three runs each, with the growing window:
+
+| | By luck | With turns |
+| --- | --- | --- |
+| Each run's longest row of five or more refusals, s | 13, 20, 26 | 12, 13, 14 |
+| The nine changes, s | 15 to 50 | 17 to 35, and one of **78** |
+
+So it trims the tail and makes copies no quicker. Peers that are all owed a place still race for it, and a restart forgets the debt.
+
+The 78 s was the third cause: the owner's `invite` could not open the home. A `serve` that waits now locks a second file, and commands
+leave the home alone while it does (`602fb4e`).
+
+## What else it showed
+
+The benchmark's phone stayed awake for 12 s after its save was acknowledged, in five of six runs, with either window. Since 0.4.0 a phone waits
+until each mailbox has pulled what it lacks, and the second was pulling from a guardian. A device now leaves settled facts to its guardians (`c57c341`).
+
+## What is left
+
+A copy still takes time in proportion to its size. At 4 MiB for each burst of such a relay, a full journal of 256 MiB needs about 50 s if it has
+the relay to itself, and twice that if it shares.
