@@ -1,9 +1,10 @@
 //! From receipts and closings to the settled facts (R4, R5) and to take-overs (R10).
 
 use super::{Cut, Journal, News, Place};
+use crate::chain::Beginning;
 use crate::ids::encode;
 use crate::roster::Epoch;
-use crate::rows::{RowKey, Rows, Table, unreadable};
+use crate::rows::{RowKey, Rows, Table, missing, unreadable};
 use crate::statement::{Kind, Section, Statement};
 use crate::{Head, LogId, Result, SeatKey};
 
@@ -125,11 +126,18 @@ impl Journal {
     /// Every fact that was acknowledged before that epoch is below those heads.
     pub fn take_over(&self, rows: &mut Rows, number: u64) -> Result<Option<Vec<Statement>>> {
         let Some(closed) = number.checked_sub(1) else { return Ok(Some(Vec::new())) };
-        let won = self.winner(rows, closed)?.id();
+        let Beginning::Commit(commit) = self.beginning(rows, number)? else {
+            return Err(missing());
+        };
+        let won = commit.proposal.id();
         let quorum = self.epoch_at(rows, closed)?.quorum();
-        let mut whole = Vec::new();
-        for statement in self.statements(rows, Section::of(closed), Kind::Closing)? {
+        let newest = self.statements(rows, Section::of(closed), Kind::Closing)?;
+        let mut whole: Vec<Statement> = Vec::new();
+        // A liar can replace its closing with one that names facts that exist nowhere, but not the
+        // copy in the commit. By then the leavers may be gone, so that no other closing can come.
+        for statement in newest.into_iter().chain(commit.closings) {
             if whole.len() < quorum
+                && whole.iter().all(|counted| counted.author != statement.author)
                 && let Some(closing) = statement.closing().filter(|c| c.proposal == won)
                 && self.find_all(rows, &closing.heads)?.is_some()
             {

@@ -204,6 +204,23 @@ fn a_closing_that_is_signed_again_leaves_no_awaited_heads_behind() {
 }
 
 #[test]
+fn a_closing_that_is_signed_again_does_not_undo_a_take_over() {
+    let people = People::new(1);
+    let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
+    let ((run, head), (_, nowhere)) =
+        (people.run(0, None, &[], &[1]), people.run(1, None, &[], &[2]));
+    let closings = commit(&people, &mut replica, Change::Rotate, &[head]);
+    let (proposal, _) = people.propose(&epoch, Change::Rotate);
+    let body = people.closing(0, &epoch, &proposal, &[head, nowhere]).body;
+    assert_eq!(replica.journal.take_over(&mut replica.rows, 1).unwrap(), None);
+    assert_eq!(replica.run(&run), Verdict::Stored);
+    assert_eq!(replica.statement(&people.say(DEVICES, 0, 2, body)), Verdict::Stored);
+
+    let quorum = replica.journal.take_over(&mut replica.rows, 1).unwrap().unwrap();
+    assert!(closings.iter().all(|closing| quorum.contains(closing)));
+}
+
+#[test]
 fn a_guardian_that_keeps_changing_its_approvals_lets_in_a_bounded_number_of_proposals() {
     let people = People::new(1);
     let (mut replica, proposer) = (people.replica(), people.genesis.devices[0].key);
