@@ -28,6 +28,13 @@ impl Journal {
         statement: &Statement,
         other: &Statement,
     ) -> Result<bool> {
+        // A closing counts toward a take-over only while all that it names is held (R10).
+        if let (Some(closing), Some(other)) = (statement.closing(), other.closing())
+            && self.find_all(rows, &closing.heads)?.is_none()
+            && self.find_all(rows, &other.heads)?.is_some()
+        {
+            return Ok(false);
+        }
         let vouched = self.vouched(rows, epoch, statement)?;
         for head in counted_heads(epoch, other) {
             // Where a log has not forked, the position says enough and no row need be read.

@@ -204,7 +204,7 @@ fn a_closing_that_is_signed_again_leaves_no_awaited_heads_behind() {
 }
 
 #[test]
-fn a_closing_that_is_signed_again_does_not_undo_a_take_over() {
+fn a_closing_in_the_commit_counts_toward_a_take_over_though_it_is_signed_again() {
     let people = People::new(1);
     let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
     let ((run, head), (_, nowhere)) =
@@ -212,12 +212,30 @@ fn a_closing_that_is_signed_again_does_not_undo_a_take_over() {
     let closings = commit(&people, &mut replica, Change::Rotate, &[head]);
     let (proposal, _) = people.propose(&epoch, Change::Rotate);
     let body = people.closing(0, &epoch, &proposal, &[head, nowhere]).body;
+    assert_eq!(replica.statement(&people.say(DEVICES, 0, 2, body)), Verdict::Stored);
     assert_eq!(replica.journal.take_over(&mut replica.rows, 1).unwrap(), None);
     assert_eq!(replica.run(&run), Verdict::Stored);
-    assert_eq!(replica.statement(&people.say(DEVICES, 0, 2, body)), Verdict::Stored);
 
     let quorum = replica.journal.take_over(&mut replica.rows, 1).unwrap().unwrap();
     assert!(closings.iter().all(|closing| quorum.contains(closing)));
+}
+
+#[test]
+fn a_closing_that_is_signed_again_does_not_undo_a_take_over() {
+    let people = People::new(1);
+    let (mut replica, epoch) = (people.replica(), people.genesis.begin().unwrap());
+    let (_, nowhere) = people.run(1, None, &[], &[2]);
+    let (proposal, proposed) = people.propose(&epoch, Change::Rotate);
+    let lie = |version, heads: &[Head]| {
+        people.say(DEVICES, 0, version, people.closing(0, &epoch, &proposal, heads).body)
+    };
+    let [one, two] = [1, 2].map(|guardian| people.closing(guardian, &epoch, &proposal, &[]));
+    for statement in [proposed, lie(1, &[nowhere]), one, two, lie(2, &[])] {
+        assert_eq!(replica.statement(&statement), Verdict::Stored);
+    }
+    assert!(replica.journal.take_over(&mut replica.rows, 1).unwrap().is_some());
+    replica.statement(&lie(3, &[nowhere]));
+    assert!(replica.journal.take_over(&mut replica.rows, 1).unwrap().is_some());
 }
 
 #[test]
