@@ -11,9 +11,9 @@ This time a trace of every pull, `busy` and large frame was put in a scratch bui
 
 | Cause | In the trace |
 | --- | --- |
-| One window for each round trip | A relay that runs a seventh of the time sent 1.0 MiB in most of its bursts. |
-| Places went by luck | With `transfers_max = 2`, one newcomer spent 35 of its 56 s being refused. Two long copies shut out everyone else. |
-| A restarted `serve` had no priority | Clients that each held the home for 8 s kept it out for 50 s. Finding 18's fix had only made it wait longer. |
+| One window for each round trip | A relay that runs a seventh of the time often sent just 1 MiB in a burst. |
+| Places went by luck | With `transfers_max = 2`, one newcomer spent 30 of its 56 s being refused or restarted. Two long copies shut out everyone else. |
+| A restarted `serve` had no priority | Clients that each held the home for 8 s kept it out for a minute. Finding 18's fix had only made it wait longer. |
 
 With disks in memory the first cause hardly shows, since phones then confirm within the relay's burst. That is how earlier
 measurements missed it.
