@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Cut, Journal, News, Verdict};
 use crate::chain::{Beginning, COMMIT_NAMESPACE, Commit};
 use crate::proposal::{Change, Proposal};
-use crate::roster::{Epoch, Seat};
+use crate::roster::{Device, Epoch, Seat};
 use crate::rows::{Rows, Table, missing};
 use crate::statement::{Kind, Section};
 use crate::{JournalId, PeerKey, Result, SeatKey};
@@ -187,6 +187,20 @@ impl Journal {
             number = self.epoch_at(rows, left)?.device(next.key).ok_or_else(missing)?.number;
         }
         Ok(None)
+    }
+
+    /// Whether replacements alone lead from `seat` to `device`.
+    pub fn has_replaced(&self, rows: &mut Rows, device: &Device, seat: SeatKey) -> Result<bool> {
+        let (phone, mut joined) = (device.seat.phone(), device.joined);
+        while joined > 0 && self.winner(rows, joined - 1)?.change().is_some() {
+            let before = self.epoch_at(rows, joined - 1)?;
+            match before.devices.iter().find(|earlier| earlier.seat.phone() == phone) {
+                Some(earlier) if earlier.seat.key == seat => return Ok(true),
+                Some(earlier) => joined = earlier.joined,
+                None => break,
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a seat is or was in the roster.

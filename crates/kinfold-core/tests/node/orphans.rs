@@ -272,3 +272,102 @@ fn a_crash_at_any_sync_neither_loses_an_orphan_nor_saves_it_twice() {
         }
     }
 }
+
+/// The owner does all that docs/guardians.md says. The thief has only cancelled the request.
+#[test]
+fn a_thief_gains_nothing_by_cancelling_the_request() {
+    let phone = SPARE[0];
+    let (mut world, recovery, request) = seated_while_it_asks(phone);
+    world.put(OWNER, "changed", b"old");
+    world.put(OWNER, "deleted", b"old");
+    world.only(&[OWNER, phone, 2, 3, 4]);
+    world.only(&GUARDIANS);
+    world.put(phone, "changed", b"thief");
+    delete(&mut world, phone, "deleted");
+    world.call(phone, |node| node.cancel(recovery)).unwrap();
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[phone].key));
+    [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
+    world.run();
+    let link = world.call(2, |node| node.recovery_link(request.journal())).unwrap();
+    assert!(world.call(phone, |node| node.recover(&link)).is_err());
+    world.only(&[phone, 2, 3, 4]);
+    world.run();
+    assert_eq!(world.settled(phone, "changed"), [b"old"]);
+    assert_eq!(world.settled(phone, "deleted"), [b"old"]);
+}
+
+/// The thief accepts, so the note is for another seat. Then the old request wins.
+#[test]
+fn a_thief_gains_nothing_by_cancelling_and_accepting() {
+    let phone = SPARE[0];
+    let (mut world, recovery, request) = seated_while_it_asks(phone);
+    world.put(OWNER, "changed", b"old");
+    world.only(&[OWNER, phone, 2, 3, 4]);
+    world.only(&GUARDIANS);
+    world.call(phone, |node| node.cancel(recovery)).unwrap();
+    let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+    world.call(phone, |node| node.accept(&invitation)).unwrap();
+    world.put(phone, "changed", b"thief");
+    [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
+    world.run();
+    world.only(&[phone, 2, 3, 4]);
+    assert_eq!(world.settled(phone, "changed"), [b"old"]);
+}
+
+/// The thief replaces the key, and the owner's own acceptance follows a committed removal.
+#[test]
+fn a_removal_of_a_twice_replaced_key_adopts_nothing() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"old");
+    world.run();
+    world.propose(SECOND, Operation::ReplaceKey);
+    world.run();
+    world.only(&[SECOND]);
+    world.propose(SECOND, Operation::ReplaceKey);
+    world.run();
+    world.only(&OTHERS);
+    world.put(SECOND, "note", b"thief");
+    world.only(&[]);
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    assert!(world.done(SPARE[0], recovery));
+    add_again(&mut world, SPARE[0]);
+    world.put(SECOND, "other", b"hello");
+    world.only(&[SPARE[0], SECOND, 2, 3, 4]);
+    assert_eq!(world.settled(SPARE[0], "other"), [b"hello"]);
+    assert_eq!(world.settled(SPARE[0], "note"), [b"old"]);
+}
+
+/// Offline, the thief queues the addition of a phone of their own.
+#[test]
+fn a_thiefs_queued_operation_does_not_outlive_the_removal() {
+    let (mut world, thief) = (removed_while_away(&["secret"]), SPARE[1]);
+    world.set_online(thief, false);
+    let key = world.enlist(SECOND, Role::Device, &[thief])[0];
+    let queued = world.propose(SECOND, Operation::AddDevice(key));
+    add_again(&mut world, OWNER);
+    world.only(&ROSTER);
+    world.set_online(thief, true);
+    world.run();
+    let read = world.get(thief, "secret", Scope::Settled);
+    assert!(!world.done(SECOND, queued), "the thief's phone reads {read:?}");
+}
+
+#[test]
+fn a_thiefs_queued_operation_does_not_outlive_the_recovery() {
+    let (phone, thief) = (SPARE[0], SPARE[1]);
+    let (mut world, recovery, _) = seated_while_it_asks(phone);
+    world.put(OWNER, "secret", b"old");
+    world.set_online(thief, false);
+    let key = world.enlist(phone, Role::Device, &[thief])[0];
+    let queued = world.propose(phone, Operation::AddDevice(key));
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[phone].key));
+    world.run();
+    world.wake(&[phone]);
+    assert_eq!(world.recover(phone, &[2, 3, 4]), recovery);
+    world.only(&[phone, thief, 2, 3, 4]);
+    world.run();
+    assert!(world.done(phone, recovery));
+    let read = world.get(thief, "secret", Scope::Settled);
+    assert!(!world.done(phone, queued), "the thief's phone reads {read:?}");
+}

@@ -42,6 +42,7 @@ impl Node {
     /// A device's duties. It holds all that its vault remembers.
     pub(super) fn serve_owner(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
         if let Some(device) = self.device(journal) {
+            self.end_removed_seats(journal, &device)?;
             if may_sign {
                 self.sign_base(journal, &device)?;
                 self.publish_objections(journal, &device)?;

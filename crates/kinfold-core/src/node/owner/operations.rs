@@ -5,6 +5,7 @@ use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
+use crate::roster::Device;
 use crate::statement::{Body, Kind, Section};
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Request, Result, Role,
@@ -77,6 +78,11 @@ impl Node {
             Intent::Deal(circle) => self.with(self.own()?, |node, journal| {
                 node.forget_acceptances(journal, &circle, why.into())
             })?,
+            Intent::Recover { request, .. } => {
+                // Guardians may still approve it, and `recover` could no longer move the note.
+                self.with(request.journal(), |node, journal| node.forget_awaited(journal))?;
+                why.into()
+            }
             _ => why.into(),
         };
         self.set_state(id, OperationState::Refused(why));
@@ -114,6 +120,36 @@ impl Node {
         }
     }
 
+    /// A phone can have a new seat by the time that it hears of its removal. What was queued in the
+    /// old one may be a thief's, so it ends as if the phone had no seat. A rotation harms nobody.
+    pub(super) fn end_removed_seats(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+    ) -> Result<()> {
+        let mut removed = Vec::new();
+        for &seat in &self.keeper.record(journal.id)?.seats {
+            if seat != device.seat.key
+                && journal.was_seated(&mut self.rows, seat)?
+                && !journal.has_replaced(&mut self.rows, device, seat)?
+            {
+                removed.push(seat);
+            }
+        }
+        if removed.is_empty() {
+            return Ok(());
+        }
+        for operation in self.keeper.own().open.clone() {
+            if !matches!(operation.intent, Intent::Recover { .. } | Intent::Rotate)
+                && operation.proposed.is_none_or(|(_, seat)| removed.contains(&seat))
+            {
+                self.advance_change(journal, &operation, None, false)?;
+            }
+        }
+        self.keeper.record_mut(journal.id)?.seats.retain(|seat| !removed.contains(seat));
+        Ok(())
+    }
+
     pub(super) fn advance_operations(
         &mut self,
         journal: &mut Journal,
@@ -124,7 +160,7 @@ impl Node {
                 Intent::Recover { request, .. } => {
                     self.advance_recovery(journal, &operation, request)?
                 }
-                _ => self.advance_change(journal, &operation, may_sign)?,
+                _ => self.advance_change(journal, &operation, self.device(journal), may_sign)?,
             }
             if self.keeper.own().open.first().is_some_and(|first| first.id == operation.id) {
                 break;
@@ -184,9 +220,10 @@ impl Node {
         &mut self,
         journal: &mut Journal,
         operation: &OpenOperation,
+        device: Option<Device>,
         may_sign: bool,
     ) -> Result<()> {
-        let (id, device) = (operation.id, self.device(journal));
+        let id = operation.id;
         if let Some((number, seat)) =
             operation.proposed.filter(|(number, _)| *number < journal.epoch.number)
         {
