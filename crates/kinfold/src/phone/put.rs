@@ -137,7 +137,8 @@ impl PutRoom {
     /// Only the disk's failure is the caller's. Each put learns of its own at its next call.
     fn write_blocks(&self, driver: &mut Driver) -> Result<()> {
         for stream in self.streams.lock().iter().filter_map(Weak::upgrade) {
-            if let Err(error @ Error::Disk(_)) = stream.write_block(driver) {
+            let has_failed = stream.block.lock().is_err();
+            if !has_failed && let Err(error @ Error::Disk(_)) = stream.write_block(driver) {
                 return Err(error);
             }
         }

@@ -271,3 +271,35 @@ async fn a_wake_ends_when_its_time_is_up() {
     let report = ann.sync(Duration::from_millis(50)).await.unwrap();
     assert!(!report.idle && !report.caught_up, "{report:?}");
 }
+
+#[tokio::test]
+async fn an_idle_put_that_met_a_disk_error_fails_no_later_put() {
+    let cluster = Cluster::start(0).await;
+    let locked = Arc::new(AtomicBool::new(false));
+    let mut options = cluster.phone_options("ann");
+    let vault = MemoryDisk::default().vault();
+    options.vault = Some(Box::new(Keychain { vault, locked: locked.clone() }));
+    let ann = Phone::open(options).await.unwrap();
+    ann.create_identity().await.unwrap();
+    let mut idle = ann.begin_put(&"idle".into()).await.unwrap();
+    idle.write(b"x").await.unwrap();
+    let mut busy = ann.begin_put(&"busy".into()).await.unwrap();
+
+    let film = vec![1; 9 << 20];
+    locked.store(true, SeqCst);
+    assert!(ann.put(&"during".into(), b"two").await.is_err());
+    assert!(busy.write(&film).await.is_err());
+    drop(busy);
+    locked.store(false, SeqCst);
+
+    let mut results = Vec::new();
+    for _ in 0..3 {
+        eventually("the phone to reopen", async || ann.card().await.ok()).await;
+        ann.put(&"note".into(), b"the disk is well").await.unwrap();
+        results.push(ann.put_from(&"film".into(), &film[..]).await.map(drop));
+    }
+    drop(idle);
+    eventually("the phone to reopen", async || ann.card().await.ok()).await;
+    ann.put_from(&"film".into(), &film[..]).await.unwrap();
+    assert_eq!(results, [Ok(()), Ok(()), Ok(())]);
+}
