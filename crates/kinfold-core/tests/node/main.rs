@@ -19,4 +19,5 @@ mod saves;
 mod seats;
 mod turns;
 mod urgency;
+mod windows;
 mod world;

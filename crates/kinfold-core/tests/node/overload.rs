@@ -277,48 +277,6 @@ fn a_relay_whose_every_transfer_is_a_pull_still_serves() {
     assert!(world.status(2).bytes > 3_000_000);
 }
 
-/// The same relay, with a film in place of the photo.
-fn far_from_a_film(change: impl Fn(&mut limits::Limits)) -> World {
-    let mut world = far_from_a_photo(change);
-    world.delay_ms = 0;
-    world.put(OWNER, "film", &bytes(2, 57_000_000));
-    world.run();
-    world.delay_ms = 1_500;
-    world
-}
-
-#[test]
-fn a_far_copy_moves_several_mebibytes_in_a_round_trip() {
-    let mut world = far_from_a_film(|_| {});
-    world.set_online(2, true);
-    world.run_for(20 * 3_000);
-    assert!(world.status(2).bytes > 60_000_000);
-}
-
-#[test]
-fn a_link_whose_window_is_set_to_a_mebibyte_never_has_more_in_flight() {
-    let mut world = far_from_a_film(|limits| limits.link_window_bytes = 1 << 20);
-    world.set_online(2, true);
-    world.run_for(20 * 3_000);
-    assert!((15_000_000..23_000_000).contains(&world.status(2).bytes));
-}
-
-#[test]
-fn long_copies_that_hold_every_place_give_way_in_turn_and_still_end() {
-    for places in [1, 2] {
-        let mut world = far_from_a_film(|limits| limits.transfers_max = places);
-        world.delay_ms = 500;
-        (3..3 + places).for_each(|guardian| world.set_online(guardian, true));
-        world.run_for(3_000);
-        world.set_online(2, true);
-        world.run_for(11_000);
-        assert!(world.status(2).bytes > 1_000_000, "{places} places");
-        assert!(world.status(3).bytes < 60_000_000);
-        world.run_for(90_000);
-        assert!((2..3 + places).all(|guardian| world.status(guardian).bytes > 60_000_000));
-    }
-}
-
 #[test]
 fn a_journal_whose_mailboxes_are_both_busy_does_not_keep_a_phone_from_its_others() {
     let mut world = World::new(8);

@@ -47,6 +47,10 @@ pub struct World {
     pub disorder: Option<Rng>,
     /// How long each frame is on its way.
     pub delay_ms: u64,
+    /// Receivers whose links share one queue: its bytes per second, and when it is next free in us.
+    pub downlinks: BTreeMap<usize, (u64, u64)>,
+    /// The longest that a frame waited in such a queue.
+    pub queued_ms_max: u64,
     links: BTreeMap<u64, (usize, usize)>,
     wire: VecDeque<Carried>,
     /// What is on its way, each with the time at which it arrives.
@@ -104,6 +108,8 @@ impl World {
             cut_after: None,
             disorder: None,
             delay_ms: 0,
+            downlinks: BTreeMap::new(),
+            queued_ms_max: 0,
             links: BTreeMap::new(),
             wire: VecDeque::new(),
             delayed: VecDeque::new(),
@@ -423,9 +429,19 @@ impl World {
     fn carry(&mut self, from: usize, link: u64, frame: Option<Vec<u8>>) {
         let Some((a, b)) = self.links.get(&link) else { return };
         let carried = (link, a + b - from, frame);
+        let mut at_ms = self.now_ms + self.delay_ms;
+        if let Some((rate, free_us)) = self.downlinks.get_mut(&carried.1) {
+            let bytes = carried.2.as_ref().map_or(0, Vec::len) as u64;
+            *free_us = (*free_us).max(self.now_ms * 1000) + bytes * 1_000_000 / *rate;
+            at_ms = *free_us / 1000 + self.delay_ms;
+            self.queued_ms_max = self.queued_ms_max.max(*free_us / 1000 - self.now_ms);
+        }
         match self.delay_ms {
             0 => self.wire.push_back(carried),
-            delay_ms => self.delayed.push_back((self.now_ms + delay_ms, carried)),
+            _ => {
+                let index = self.delayed.partition_point(|it| it.0 <= at_ms);
+                self.delayed.insert(index, (at_ms, carried))
+            }
         }
     }
 

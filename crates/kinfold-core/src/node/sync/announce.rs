@@ -33,6 +33,7 @@ impl Node {
         journal: &mut Journal,
         source: Option<LinkId>,
     ) -> Result<()> {
+        self.review_offers(journal);
         if journal.news.is_empty() {
             return Ok(());
         }

@@ -6,7 +6,10 @@ use super::pace::Size;
 use super::window::Window;
 use crate::ids::encode;
 use crate::journal::Cut;
-use crate::limits::{FRAME_BYTES_FULL, FRAME_BYTES_MAX, HELD_MS_MAX, LINK_QUEUE_BYTES_FULL};
+use crate::limits::{
+    FRAME_BYTES_FULL, FRAME_BYTES_MAX, HELD_MS_MAX, LINK_QUEUE_BYTES_FULL, LINK_WINDOW_BYTES_FIRST,
+    Limits,
+};
 use crate::node::Node;
 use crate::node::timers::{Timer, on_beat};
 use crate::wire::{Addressed, Awaits, Header, WIRE_VERSION};
@@ -97,6 +100,14 @@ pub(super) struct InFlight {
 }
 
 impl InFlight {
+    /// Whether `link` has used its window. That grows only into the first half of the node's, so
+    /// that a few peers which vanish do not hold all of it.
+    fn is_full(&self, link: &Link, limits: &Limits) -> bool {
+        let is_spare = self.served_bytes - link.served_bytes() < limits.window_bytes / 2;
+        let bytes = if is_spare { link.window.bytes() } else { LINK_WINDOW_BYTES_FIRST };
+        link.in_flight_bytes() >= bytes.min(limits.link_window_bytes)
+    }
+
     /// Changes a link's counts, and these sums with them.
     fn track(&mut self, link: &mut Link, change: impl FnOnce(&mut Link)) {
         self.bytes -= link.in_flight_bytes();
@@ -114,10 +125,6 @@ impl Link {
 
     fn in_flight_bytes(&self) -> usize {
         self.awaited.saturating_sub(self.confirmed) as usize
-    }
-
-    fn is_full(&self, window_bytes_max: usize) -> bool {
-        self.in_flight_bytes() >= self.window.bytes(window_bytes_max)
     }
 
     fn served_bytes(&self) -> usize {
@@ -200,8 +207,7 @@ impl Node {
             state.heard_ms = self.now.monotonic_ms;
         }
         if header.received_bytes > state.confirmed {
-            let bytes_max = self.config.limits.link_window_bytes;
-            state.window.confirm(self.now.monotonic_ms, header.received_bytes, bytes_max);
+            state.window.confirm(self.now.monotonic_ms, header.received_bytes);
         }
         self.net.in_flight.track(state, |state| state.confirmed = header.received_bytes);
         state.received += frame.len() as u64;
@@ -382,7 +388,7 @@ impl Node {
             (serves, serving.size) = (true, serving.size.max(Size::Middling));
             let gives_way = !done && self.must_give_way(&serving);
             if gives_way {
-                self.answer_busy(link, serving.id);
+                self.defer_serving(link, serving.id);
             }
             match self.net.links.get_mut(&link) {
                 Some(state) if !done && !gives_way => state.serving.push_back(serving),
@@ -396,9 +402,10 @@ impl Node {
 
     /// A frame's worth of queued messages, and whether the link's window is open.
     fn take_queue(&mut self, link: LinkId) -> (Vec<u8>, bool) {
-        let bytes_max = self.config.limits.link_window_bytes;
+        let (in_flight, limits) = (self.net.in_flight, &self.config.limits);
         let mut frame = Vec::new();
-        let Some(state) = self.net.links.get_mut(&link).filter(|s| !s.is_full(bytes_max)) else {
+        let Some(state) = self.net.links.get_mut(&link).filter(|s| !in_flight.is_full(s, limits))
+        else {
             return (frame, false);
         };
         while frame.len() < FRAME_BYTES_FULL
@@ -443,6 +450,10 @@ impl Node {
             Header { version: WIRE_VERSION, received_bytes: state.received, answered, awaits };
         let frame = [encode(&header), messages].concat();
         state.sent += frame.len() as u64;
+        if serves {
+            state.used_ms = self.now.monotonic_ms;
+            self.net.in_flight.track(state, |state| state.served = state.sent);
+        }
         let urgent = std::mem::take(&mut state.urgent);
         state.owes_answer = (state.confirm_ms.take().is_some() || state.owes_answer) && !answered;
         if awaits != Awaits::No {
@@ -450,12 +461,10 @@ impl Node {
                 state.heard_ms = self.now.monotonic_ms;
             }
             self.net.in_flight.track(state, |state| state.awaited = state.sent);
-            if serves {
-                let fills = state.is_full(self.config.limits.link_window_bytes);
-                state.window.sent(now_ms, state.sent, state.served_bytes() == 0, fills);
-                state.used_ms = now_ms;
-                self.net.in_flight.track(state, |state| state.served = state.sent);
-            }
+        }
+        let fills = serves && self.net.in_flight.is_full(state, &self.config.limits);
+        state.window.sent(now_ms, state.sent, fills.then_some(state.in_flight_bytes()));
+        if awaits != Awaits::No {
             self.arm(Timer::Stall(link), STALL_MS);
         }
         if answered {

@@ -87,6 +87,8 @@ struct Topic {
     fetched: bool,
     /// On a phone: heads that it lacks, from peers that have since stalled or gone.
     missed: Vec<Head>,
+    /// On a device: nothing is pending, so no wake waits for its [offers](offer).
+    is_settled: bool,
     /// Until when its messages are [urgent](urgency).
     live_until_ms: u64,
     /// On a phone: the journal's mailboxes, and all the peers that it wants links to.
@@ -180,9 +182,11 @@ impl Node {
     /// Whether no dial, offer, transfer, comparison or unconfirmed frame is outstanding.
     pub fn is_idle(&self) -> bool {
         let calm = |(id, topic): (&JournalId, &Topic)| {
-            let timers = |c: &Channel| [Timer::Reopen(*id, c.link), Timer::Offer(*id, c.link)];
-            let mut timers = topic.channels.iter().flat_map(timers);
-            topic.pull.is_none() && !timers.any(|timer| self.timers.is_armed(timer))
+            let waits = |c: &Channel| {
+                self.timers.is_armed(Timer::Reopen(*id, c.link))
+                    || (!topic.is_settled && self.timers.is_armed(Timer::Offer(*id, c.link)))
+            };
+            topic.pull.is_none() && !topic.channels.iter().any(waits)
         };
         self.due.is_empty()
             && self.net.peers.values().all(Peer::is_idle)

@@ -15,13 +15,9 @@ use crate::{Head, JournalId, Lane, LinkId, LogId, Result};
 const REOFFERS_MAX: u8 = 5;
 
 impl Node {
-    /// Awaits a pull if a mailbox's `tips` lack something. A device leaves what is settled to its
-    /// guardians, one of which may be sending it already.
+    /// Awaits a pull if a mailbox's `tips` lack something.
     pub(super) fn offer_beyond(&mut self, journal: &Journal, link: LinkId, tips: &[Head]) {
-        let (is_own, metered) = (self.own_journal() == Some(journal.id), self.net.metered);
-        let owed =
-            journal.branches().filter(|(tip, _)| !(is_own && journal.root.settled.has(*tip)));
-        let ours = owed.map(|(_, branch)| &branch.tip);
+        let (ours, metered) = (journal.branches().map(|(_, branch)| &branch.tip), self.net.metered);
         let Some(channel) = self.offering(journal.id, link) else { return };
         let is_lacking = |tip: &Head| {
             let held = tips.iter().filter(|it| it.log == tip.log).map(|it| it.seq).max();
@@ -34,6 +30,17 @@ impl Node {
             self.await_pull(journal.id, link);
         } else {
             self.end_offer(journal.id, link);
+        }
+    }
+
+    /// A device leaves what is settled to its guardians, one of which may be sending it already. Its
+    /// offers stand, since the mailbox would drop a further save that follows from those facts.
+    pub(super) fn review_offers(&mut self, journal: &Journal) {
+        if self.own_journal() == Some(journal.id)
+            && let Some(topic) = self.net.topics.get_mut(&journal.id)
+        {
+            topic.is_settled =
+                journal.live_branches().all(|(tip, _)| journal.root.settled.has(tip));
         }
     }
 

@@ -128,7 +128,7 @@ impl Node {
             self.net.line.pop_front_if(|(since_ms, _)| *since_ms + LINE_WAIT_MS_MAX <= now_ms)
         {
             for serving in self.leave_line(link) {
-                self.defer(link, serving.id);
+                self.defer_serving(link, serving.id);
             }
         }
         self.watch_line();
@@ -169,6 +169,12 @@ impl Node {
         let begun = self.net.links.get(&link).is_some_and(|link| link.pulls > 0);
         self.net.pulls < self.config.limits.transfers_max
             && (small || begun || self.net.pace.has_room_for_sender())
+    }
+
+    /// Answers a pull `busy`. A phone stays awake for its mailbox to ask again.
+    pub(super) fn defer_serving(&mut self, link: LinkId, id: JournalId) {
+        self.defer(link, id);
+        self.await_pull(id, link);
     }
 
     /// Answers a transfer `busy`, with a time at which there should be room for it. All journals of

@@ -185,7 +185,7 @@ impl Node {
         let size = Size::of(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
         let small = size == Size::Small;
         if !self.may_serve(link, small) || !self.offer_place(journal.id, link) {
-            self.defer(link, journal.id);
+            self.defer_serving(link, journal.id);
         } else if !small && self.fills_other_mailbox(journal.id, link) {
             self.answer_busy(link, journal.id);
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);

@@ -8,18 +8,20 @@ use crate::limits::LINK_WINDOW_BYTES_FIRST;
 
 /// A window that is confirmed sooner than this says too little, and is not what holds a copy back.
 const ROUND_MS_MIN: u64 = 100;
+/// No more of a round counts as idle. It may have been spent behind other links on the same path,
+/// and so all their growth together adds at most twice this to its queue.
+const IDLE_MS_MAX: u64 = 1_000;
 
-/// Times one link's transfers. Offsets count frame bytes since the link began.
+/// Times one link's frames. Offsets count frame bytes since the link began.
 #[derive(Default)]
 pub(super) struct Window {
     wanted_bytes: usize,
-    /// A frame with no other of a transfer ahead of it.
-    lone: Option<Timed>,
-    /// The least time that such a frame has taken.
+    sample: Option<Timed>,
+    /// The least time that a sample has taken.
     trip_ms: Option<u64>,
-    /// The frame that filled the window.
-    filling: Option<Timed>,
-    /// The longest wait for a confirmation since then.
+    /// The frame that filled the window, and all that was unconfirmed then.
+    round: Option<(Timed, usize)>,
+    /// The longest wait for a confirmation in this round.
     silence_ms: u64,
     confirmed_ms: u64,
 }
@@ -31,33 +33,33 @@ struct Timed {
 }
 
 impl Window {
-    pub fn bytes(&self, bytes_max: usize) -> usize {
-        self.wanted_bytes.max(LINK_WINDOW_BYTES_FIRST).min(bytes_max)
+    pub fn bytes(&self) -> usize {
+        self.wanted_bytes.max(LINK_WINDOW_BYTES_FIRST)
     }
 
-    /// Notes a frame of a transfer.
-    pub fn sent(&mut self, now_ms: u64, end: u64, is_lone: bool, fills: bool) {
+    /// Notes a frame, with what is now unconfirmed if that is all that the link may have.
+    pub fn sent(&mut self, now_ms: u64, end: u64, full_bytes: Option<usize>) {
         let timed = Timed { end, sent_ms: now_ms };
-        self.lone = self.lone.or(is_lone.then_some(timed));
-        self.filling = self.filling.or(fills.then_some(timed));
+        self.sample.get_or_insert(timed);
+        self.round = self.round.or(full_bytes.map(|bytes| (timed, bytes)));
     }
 
     /// Notes that the peer has confirmed more.
-    pub fn confirm(&mut self, now_ms: u64, confirmed: u64, bytes_max: usize) {
+    pub fn confirm(&mut self, now_ms: u64, confirmed: u64) {
         let before_ms = std::mem::replace(&mut self.confirmed_ms, now_ms);
-        if let Some(lone) = self.lone.take_if(|it| it.end <= confirmed) {
-            self.trip_ms = Some(self.trip_ms.unwrap_or(u64::MAX).min(now_ms - lone.sent_ms));
+        let since = |then_ms| now_ms.saturating_sub(then_ms);
+        if let Some(sample) = self.sample.take_if(|it| it.end <= confirmed) {
+            self.trip_ms = Some(self.trip_ms.unwrap_or(u64::MAX).min(since(sample.sent_ms)));
         }
-        let Some(Timed { end, sent_ms }) = self.filling else { return };
-        self.silence_ms = self.silence_ms.max(now_ms - before_ms.max(sent_ms));
+        let Some((Timed { end, sent_ms }, bytes)) = self.round else { return };
+        self.silence_ms = self.silence_ms.max(since(before_ms.max(sent_ms)));
         if end <= confirmed {
-            let round_ms = now_ms - sent_ms;
-            let idle_ms = self.silence_ms.max(self.trip_ms.unwrap_or(0)).min(round_ms);
+            let round_ms = since(sent_ms);
+            let idle_ms = self.silence_ms.max(self.trip_ms.unwrap_or(0)).min(IDLE_MS_MAX);
             if round_ms >= ROUND_MS_MIN {
-                let carried_bytes = self.bytes(bytes_max) as f64 * idle_ms as f64 / round_ms as f64;
-                self.wanted_bytes = (2.0 * carried_bytes) as usize;
+                self.wanted_bytes = (2 * bytes as u64 * idle_ms / round_ms) as usize;
             }
-            (self.filling, self.silence_ms) = (None, 0);
+            (self.round, self.silence_ms) = (None, 0);
         }
     }
 }
@@ -70,7 +72,7 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
     const FRAME_BYTES: u64 = 64 << 10;
-    const BYTES_MAX: usize = 4 << 20;
+    const BYTES_MAX: u64 = 4 * MIB;
 
     /// A sender that always has more, on a path that carries one frame at a time.
     #[derive(Default)]
@@ -90,15 +92,16 @@ mod tests {
             for _ in 0..64 * MIB / FRAME_BYTES {
                 while self.is_full() {
                     self.now_ms = self.now_ms.max(self.flight.pop_front().unwrap());
-                    self.window.confirm(self.now_ms, self.sent - self.flight_bytes(), BYTES_MAX);
+                    self.window.confirm(self.now_ms, self.sent - self.flight_bytes());
                 }
                 self.free_ms = self.free_ms.max(self.now_ms) + FRAME_BYTES * 1000 / bytes_per_s;
                 self.flight.push_back(arrival_ms(self.free_ms));
                 self.sent += FRAME_BYTES;
-                self.window.sent(self.now_ms, self.sent, self.flight.len() == 1, self.is_full());
+                let full_bytes = self.is_full().then_some(self.flight_bytes() as usize);
+                self.window.sent(self.now_ms, self.sent, full_bytes);
                 took_ms = arrival_ms(self.free_ms) - self.now_ms;
             }
-            (self.window.bytes(BYTES_MAX) as u64, took_ms)
+            (BYTES_MAX.min(self.window.bytes() as u64), took_ms)
         }
 
         fn flight_bytes(&self) -> u64 {
@@ -106,7 +109,7 @@ mod tests {
         }
 
         fn is_full(&self) -> bool {
-            self.flight_bytes() >= self.window.bytes(BYTES_MAX) as u64
+            self.flight_bytes() >= BYTES_MAX.min(self.window.bytes() as u64)
         }
     }
 

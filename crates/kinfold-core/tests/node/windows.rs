@@ -1,0 +1,87 @@
+//! Large copies: how much a link has in flight, and whose turn it is.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+/// A relay 400 ms away, with a film whose guardians sleep.
+fn far_from_a_film(change: impl Fn(&mut limits::Limits)) -> World {
+    let mut world = World::with_limits(1, change);
+    world.only(&[OWNER]);
+    world.put(OWNER, "film", &bytes(2, 60_000_000));
+    world.run();
+    world.delay_ms = 400;
+    world
+}
+
+#[test]
+fn a_far_copy_moves_several_mebibytes_in_a_round_trip() {
+    let mut world = far_from_a_film(|_| {});
+    world.set_online(2, true);
+    world.run_for(20 * 800);
+    assert!(world.status(2).bytes > 60_000_000);
+}
+
+#[test]
+fn a_link_whose_window_is_set_to_a_mebibyte_never_has_more_in_flight() {
+    let mut world = far_from_a_film(|limits| limits.link_window_bytes = 1 << 20);
+    world.set_online(2, true);
+    world.run_for(20 * 800);
+    assert!((15_000_000..23_000_000).contains(&world.status(2).bytes));
+}
+
+#[test]
+fn links_that_share_a_slow_path_queue_no_more_than_their_first_windows() {
+    let mut world = World::new(12);
+    let journals = [0, 1, 2, 3].map(|index| world.found(SPARE[index], &[], &GUARDIANS, 0));
+    world.run();
+    world.only(&SPARE);
+    for owner in &SPARE[..4] {
+        world.put(*owner, "film", &bytes(1, 20_000_000));
+        world.run();
+        world.frames.clear();
+    }
+    world.delay_ms = 25;
+    world.downlinks.insert(2, (1_000_000, 0));
+    world.set_online(2, true);
+    world.run_for(85_000);
+    for id in journals {
+        assert!(world.call(2, |node| node.status(id)).unwrap().bytes > 20_000_000);
+    }
+    assert!(world.queued_ms_max < 5_000, "{}", world.queued_ms_max);
+}
+
+#[test]
+fn two_guardians_that_vanish_amid_a_copy_do_not_hold_a_phones_whole_window() {
+    let mut world = World::new(0);
+    world.only(&[OWNER]);
+    world.put(OWNER, "film", &bytes(1, 30_000_000));
+    world.delay_ms = 100;
+    for guardian in [2, 3] {
+        world.set_online(guardian, true);
+        while world.status(guardian).bytes < 6_000_000 {
+            world.run_for(10);
+        }
+        world.vanish(guardian);
+        world.run_for(500);
+    }
+    world.set_online(4, true);
+    world.run_for(1_000);
+    assert!(world.status(4).bytes > 1_000_000);
+}
+
+#[test]
+fn long_copies_that_hold_every_place_give_way_in_turn_and_still_end() {
+    for places in [1, 2] {
+        let mut world = far_from_a_film(|limits| limits.transfers_max = places);
+        world.delay_ms = 500;
+        (3..3 + places).for_each(|guardian| world.set_online(guardian, true));
+        world.run_for(3_000);
+        world.set_online(2, true);
+        world.run_for(11_000);
+        assert!(world.status(2).bytes > 1_000_000, "{places} places");
+        assert!(world.status(3).bytes < 60_000_000);
+        world.run_for(90_000);
+        assert!((2..3 + places).all(|guardian| world.status(guardian).bytes > 60_000_000));
+    }
+}
