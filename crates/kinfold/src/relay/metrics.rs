@@ -37,7 +37,9 @@ pub async fn serve(incoming: Incoming, relay: Weak<Handle>) {
             let relay = relay.upgrade();
             async move { Ok::<_, Infallible>(respond(request.uri().path(), relay).await) }
         });
-        let served = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+        // `writev` can raise `SIGPIPE`.
+        let served =
+            http1::Builder::new().keep_alive(false).writev(false).serve_connection(stream, service);
         requests.spawn(timeout(2 * PATIENCE, served));
     }
 }
