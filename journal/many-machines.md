@@ -87,6 +87,61 @@ that lives faster makes the same wakes and facts a second, with full backlogs, b
 the page cache. The runs use both, and say which. At the peak's own rate a cohort of 30 on each host
 wakes only every 288 s, so `full.toml` first lets it live through twelve hours at ten times that.
 
+## Every fault on one machine
+
+The mix of faults had last run on real machines before 0.2.0, and since then only power cuts had.
+`python3 -m tools.faults scenarios/machines/faults.toml DIR --seed N` now runs all of it, on one machine
+and one kernel. Each seed was run once, two or three at a time but for the last, on 32 AMD EPYC cores
+that other work kept at a load of 40 to 110. A run took 4 min 15 s to 4 min 56 s.
+
+| Seed | Code | Faults | Restarts | Identities recovered | Acknowledged facts, all restored | On time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 41 | 76 | 540 of 540 | 25,271 | 58% |
+| 2 | 0.4.0 | 42 | 83 | 540 | 21,658 | 38% |
+| 3 | 0.4.0 | 40 | 86 | 540 | 22,485 | 51% |
+| 4 | `0af18aa` | 43 | 78 | 540 | 25,174 | 58% |
+| 5 | `0af18aa` | 39 | 73 | 540 | 23,582 | 57% |
+| 6 | `45ced4b` | 37 | 70 | 540 | 23,425 | 54% |
+
+Each kind of fault hit each role at least twice in every run. Seed 100 ran twice on 0.4.0 while the tool
+was being written: see the first wrong guess below.
+
+In seeds 2, 4 and 5 the drain gave up on one phone. Each time its owner had proposed a guardian who was
+then destroyed, and a rotation was queued behind that change, as it is meant to be. The drain leaves out
+such a change, but not what waits behind it. The recovery ended both.
+
+### That it can fail
+
+A guardian was made to send its receipts before it syncs: `Node::flush` committed only on its timer, or
+when the phone's own journal had been due. Seed 1 then failed, with 44 violations, 19 identities that
+never recovered and 570 acknowledged facts not restored. The violations shown were all lost seats: after
+a power loss, guardians met words of their own that they did not remember.
+
+### Choices
+
+- **Partitions are wrong neighbour entries.** The kernel had no `drop` action for `tc`, and a blackhole
+  route gives the sender an error. A wrong hardware address needs only a bridge and veth, and the port
+  that it leads to counts the lost packets.
+- **A power loss moves the wire to a new namespace.** A killed process's sockets would otherwise close,
+  and tell its peers.
+- **The kernel cleans up.** The tool unshares itself, its images have no name, and its children get a
+  signal when it dies. After `SIGKILL`, `SIGTERM` and `SIGINT` no process or mount was left, and
+  after `SIGKILL` the 12 loop devices were seen to go.
+- **A destroyed host does not return,** as on the real machines. The harness cannot give a host new
+  phones in the middle of a run.
+
+### Wrong guesses
+
+- That the partners' copies of a destroyed host's notes were safe. They are synced at the end of a phase,
+  so a later power loss on all hosts took them. The first run reported no violation and restored all of
+  17,627 facts, but had forgotten every acknowledgement of the two destroyed hosts. Its hosts also stood
+  idle from 117 s on, waiting for a partner's word that set-up had ended. The count of faults by role
+  gave it away. The tool now keeps the notes off its disks, and the same seed audits 23,613 facts.
+  On real machines the gap remains. A sync of the copies in each tick would narrow it, but adds eight
+  syncs to each host whose CPU is being measured.
+- That `receipt-before-fsync` of `tools/planted_bugs.py` would show. Seed 1 passed with it. It changes only
+  phones with no identity of their own, and every guardian here has one.
+
 ## What went wrong
 
 - The first scenario recovered identities straight after the storm. Their owners had not woken to

@@ -64,7 +64,8 @@ and a passing failure would make every holder upload whole journals to relays th
 ## Power cuts on one machine
 
 Machines were refused six times in an hour, while the store's way of writing was changing. So
-`tools/power_cuts.py` gives each process an ext4 image, and shuts that down without a flush. On `9d1e493`,
+`tools/power_cuts.py`, which has become [`tools/faults`](many-machines.md#every-fault-on-one-machine),
+gave each process an ext4 image, and shut that down without a flush. On `9d1e493`,
 119 cuts lost none of 27,249 acknowledged facts, and on `1a6c0ad` 69 cuts none of 27,497. On `f2de0d4`, 118 cuts lost none of 26,346. With syncs turned off by `eatmydata`, the first cuts
 destroyed even the fleet's own files and the run could not go on, so the cuts do drop what is unsynced.
 
