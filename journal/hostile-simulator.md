@@ -199,6 +199,66 @@ Two failed on `87b92ae`. 5,000 of each other kind, from the same start, did not.
 
 All 115,000 were clean on `31f87ee`, and all 16 planted bugs were caught on `300f249`. Each 100,000 fresh seeds have so far found about one fault in the product, none of which lost acknowledged data. So more are likely.
 
+## Three stricter checks
+
+A [second reader](promise-check.md#after-the-fix-for-finding-21) had named gaps in the last two changes.
+
+**Every sync is read, in order with the frames (`e5e08d3`).** Reading a disk only when its holder sends would have kept two
+special cases, because a statement can leave after its facts were dropped. So the world shows each disk to the checker after
+each use of its node. That replaced the surveys on a resume, a repair, a resignation, a harm and a lie. It cost 4% of CPU
+time, in one run of 300 seeds. "Has been durable" is now exact, so it can include a fact that the old samples missed.
+
+**A probe's copy (`c858044`)** is counted on a quorum's disks at the first sync that shows it as settled, which may be 10 s
+after it settled. It excuses the probe only if that is an orphan, and the commit that ended its seat is that phone's recovery.
+
+| Bug, planted for one run | Old checker | New |
+| --- | --- | --- |
+| A copy settles as soon as it is made. Seed 2,089,031. | Passes | Promise 1 fails |
+| An orphan is called pending. The same seed. | Passes | Stuck |
+| Every orphan is saved again, and the calm removes a device after its probe and adds it back. 9 of seeds 0 to 59 get there. | None fails | 8 fail |
+| A holder's frames leave one flush before its sync, within the same step. Seeds 0 to 59. | 5 fail | 57 fail |
+
+None is in `planted_bugs.py`. Two rest on one seed, and the others need a changed simulator. The whole traces of seeds 0 to 99
+of each kind, and of the nine that had failed, are the same before and after. All 16 planted bugs were caught on `c858044`.
+
+Since `35c2a2b` a phone also saves again if it replaced its key between the save and its own recovery. The checker would call that
+probe stuck. No seed has done it.
+
+## Seeds from 3,000,000
+
+| Commit | `honest` | `liars` | `narrow` | `disks` | Failures |
+| --- | --- | --- | --- | --- | --- |
+| `1489fa0` (0.4.0) | 3,000,000 to 3,039,999 | | | | None |
+| `c858044`, the same product | To 3,099,999 | 10,000 from 3,100,000 | The same | | 3,109,269 of `liars` |
+| `ae33fc7` | | | | 10,000 from 3,100,000 | None |
+| `8f1c6f0` | 10,000 | 5,000 | 5,000 | | 3,114,801 of `narrow` |
+| `ab2da32` | 5,000 | 20,000, of which 5,000 again | 10,000 | | None |
+| `ab2da32` with the change to `resume` below | 10,000 | 5,000 | 10,000 | | None |
+
+Seeds below 3,160,000 now count as used.
+
+**Seed 3,109,269: one lying guardian stopped a journal for good.** After a guardian change, only three closings of the old epoch
+existed, because two leavers were freed before they had signed theirs. The liar signed its closing again, with one more head that
+exists nowhere. That counted for no less (R3), so it replaced the first everywhere. Then nobody could take the epoch over (R10),
+so nothing could commit, not even a recovery. 0.4.0 fails the same way. No data was lost, but none could be recovered.
+
+| Fix | Covers |
+| --- | --- |
+| The closings inside the commit count too (`8f1c6f0`) | The seed, and a replica that hears of the false closing first. |
+| A closing whose facts are held never gives way to one whose facts are not (`ab2da32`) | A liar that puts a false closing in the commit, lends a true one until the leavers are gone, and takes it back. Found by reading. The simulator's liar makes no commits. |
+
+After that second trick, a guardian that loses its data folder may still fail to take the epoch over again, if it hears of the
+false closing first and that names more real facts too. That was read, not reproduced.
+
+**Seed 3,114,801: dead links took turns at a relay's only transfer.** `resume` gives a free transfer to the oldest offer that was
+turned away. Its link was dead, so the pull stalled for 10 s. Since others still waited, the live offers then went to the back, and
+were dead by their turn. None of 47 pulls was answered. The relay so never found that it was full, nobody went round it, and a
+recovery never ended. It is the mistake of serving in order of arrival once more, and the code is in 0.4.0. The cure is to open a
+silent offer's turn to the journal's other deferred offers, of which the one that spoke last is pulled.
+
+Two tests of it passed without the cure. In the first, no other journal waited, so no line formed. In the second, that journal's
+retries filled the line with copies of its own offer, which kept the dead ones out.
+
 ## Wrong guesses
 
 - I expected safety bugs in the ballots, and none turned up. The bugs were in sync, and in what a
