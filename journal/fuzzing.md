@@ -32,6 +32,23 @@ libFuzzer on a heavily shared AMD EPYC, 1 to 4 processes a target, without a san
 
 These are short runs. `files` is the weakest, because each input builds a store with real syncs.
 
+After 0.4.0, the decoders that had no target got one:
+
+| Target | Minutes | Inputs | Edges covered | Found | How it is known that inputs arrive |
+| --- | --- | --- | --- | --- | --- |
+| `secrets` | 13 | 95,000 | 9,299 | nothing | A test: the true plaintext and an empty one end differently, for each of the three kinds |
+| `settings` | 13 | 791,000 | 18,059 | finding 4, through its twin among the tests | Each start asserts that all seven kinds of file load |
+| `control` | 13 | 912,000 | 10,868 | nothing | Each start asserts that its calls read a value back through the socket |
+| `gateway`, with the HTTP port | 25 | 502,000 | 8,603 | finding 5 | The fuzzer's dictionary picked up the names of metrics |
+| `bodies`, with the note of a ward | 3 | 61,000 | 8,269 | nothing | Under proptest, 41 of 500 cases reached the note's decoder |
+
+The last 6 minutes of `control` were on the socket that passes large frames through shared memory. The
+target writes nothing into that memory, so those bodies are fuzzed only as small ones.
+
+A deal's shares and wrapped keys are under a threshold signature, which the forger cannot make. So
+`secrets` changes the deal where it is stored. One bad guardian's key shares changed nothing at first,
+since the other four made a quorum. The target now silences two of them.
+
 ## Findings
 
 1. **A value without end.** A fact could name the same chunks any number of times, under any length.
@@ -41,8 +58,15 @@ These are short runs. `files` is the weakest, because each input builds a store 
    log never got past it. Segments and a journal's summary are now checked as they are loaded, and a
    contradiction is reported as damage, which starts a repair (`6365b6d`).
 3. **Counters that overflow,** in the vault and the store's totals.
+4. **`transfers_max` of 2^63 or more overflowed** when a receipt was parked (`705c740`). A release build
+   wrapped, and at worst parked no receipts.
+5. **A peer could raise `SIGPIPE`.** Sockets were written with `writev`, which has no flag against it. Rust's
+   own `main` ignores the signal, but libFuzzer's does not, and neither need a program that embeds the library.
+   `gateway` died twice with no message and no saved input, once with status 141 seen. Writes now use `sendmsg`
+   with `MSG_NOSIGNAL` (`1e385f9`). After that, 231,000 inputs passed, and a trace showed four `EPIPE` and no signal.
+   No test guards it but this target.
 
-The last two need a row or a vault that is wrong and still passes its checksum.
+Findings 2 and 3 need a row or a vault that is wrong and still passes its checksum.
 
 ## Wrong guesses
 
@@ -55,5 +79,4 @@ The last two need a row or a vault that is wrong and still passes its checksum.
 
 ## Not covered
 
-The plaintext of key shares and wrapped keys, proposals under a valid threshold signature, TLS
-itself, and the code that acts on records after their headers are decoded.
+Proposals under a valid threshold signature, and what [fuzz/README.md](../fuzz/README.md#not-fuzzed) lists.

@@ -91,8 +91,8 @@ wakes only every 288 s, so `full.toml` first lets it live through twelve hours a
 
 The mix of faults had last run on real machines before 0.2.0, and since then only power cuts had.
 `python3 -m tools.faults scenarios/machines/faults.toml DIR --seed N` now runs all of it, on one machine
-and one kernel. Each seed was run once, two or three at a time but for the last, on 32 AMD EPYC cores
-that other work kept at a load of 40 to 110. A run took 4 min 15 s to 4 min 56 s.
+and one kernel. Each seed was run once, up to three at a time, on 32 AMD EPYC cores that were shared
+with other work, at loads of up to 110. A run took 4 min 15 s to 4 min 56 s.
 
 | Seed | Code | Faults | Restarts | Identities recovered | Acknowledged facts, all restored | On time |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -102,11 +102,12 @@ that other work kept at a load of 40 to 110. A run took 4 min 15 s to 4 min 56 s
 | 4 | `0af18aa` | 43 | 78 | 540 | 25,174 | 58% |
 | 5 | `0af18aa` | 39 | 73 | 540 | 23,582 | 57% |
 | 6 | `45ced4b` | 37 | 70 | 540 | 23,425 | 54% |
+| 7 | `bd9abae` | 41 | 85 | 540 | 24,331 | 55% |
 
 Each kind of fault hit each role at least twice in every run. Seed 100 ran twice on 0.4.0 while the tool
 was being written: see the first wrong guess below.
 
-In seeds 2, 4 and 5 the drain gave up on one phone. Each time its owner had proposed a guardian who was
+In seeds 2, 4, 5 and 7 the drain gave up on one phone. Each time its owner had proposed a guardian who was
 then destroyed, and a rotation was queued behind that change, as it is meant to be. The drain leaves out
 such a change, but not what waits behind it. The recovery ended both.
 
