@@ -71,6 +71,36 @@ fn offers_on_dead_links_do_not_keep_a_mailbox_from_a_live_one() {
 }
 
 #[test]
+fn dead_links_do_not_take_turns_at_a_relays_last_transfer() {
+    let mut world = World::with_limits(1, |limits| limits.transfers_max = 1);
+    world.found(SPARE[0], &[], &GUARDIANS, 0);
+    world.only(&[]);
+    let before = world.counters(PHONES).facts_stored;
+    for owner in [OWNER, SPARE[0]] {
+        world.put(owner, "note", b"hi");
+    }
+    for _ in 0..5 {
+        world.frames.clear();
+        world.set_online(OWNER, true);
+        let offers = |(from, _, frame): &(_, _, Vec<u8>)| {
+            *from == OWNER && tap::describe(frame).contains("summary")
+        };
+        while !world.frames.iter().any(offers) {
+            world.run_frames(1);
+        }
+        world.vanish(OWNER);
+        world.run_for(100);
+    }
+    // Another journal waits too, so the dead offers go into the line when the first pull stalls.
+    world.run_for(9_200);
+    world.set_online(SPARE[0], true);
+    world.run_for(2_000);
+    world.set_online(OWNER, true);
+    world.run_for(15_000);
+    assert_eq!(world.counters(PHONES).facts_stored - before, 2);
+}
+
+#[test]
 fn dead_links_do_not_take_turns_at_a_relays_window() {
     let mut world = World::with_limits(1, |limits| limits.window_bytes = 8 << 10);
     world.only(&[]);

@@ -388,6 +388,14 @@ impl Node {
             }
             _ => return Ok(()),
         }
+        // Its peer may have vanished, so the journal's turn is open to those that came later too.
+        let spoke_ms = self.net.links.get(&link).map_or(0, |link| link.frame_ms);
+        if spoke_ms + PULL_STALL_MS <= self.now.monotonic_ms {
+            let channels = self.net.topics.get_mut(&id).into_iter().flat_map(|t| &mut t.channels);
+            for channel in channels.filter(|c| c.deferred && !c.declined && !c.offered.is_empty()) {
+                (channel.paused, channel.deferred) = (false, false);
+            }
+        }
         self.with(id, |node, journal| node.pull_or_defer(journal, true))
     }
 
