@@ -46,12 +46,27 @@ that one dead mailbox cannot block the other.
 | A save, until acknowledged | | 21.1 to 21.2 | 21.2 to 21.4 | 20 |
 
 Then three journals of 80 MiB each changed a guardian at once, under the check's load, kills, crowd, slow trunks and stopped relays.
-Six runs shared 12 cores and a real disk.
+Six runs at a time, half of each kind, shared the cores and a real disk. Times are the range of all changes, in seconds.
 
-| Limits | Fixed | Growing |
-| --- | --- | --- |
-| Default | 37, 49, 53 | 12, 13, 16 |
-| `--narrow`, two runs | 17 to 56 | 31 to 44 |
+| Code | Cores | Limits | Runs | Fixed | Growing |
+| --- | --- | --- | --- | --- | --- |
+| `074e4c8` | 12 | Default | 1 | 37 to 53 | 12 to 16 |
+| | 12 | `--narrow` | 2 | 17 to 56 | 31 to 44 |
+| `cb3008f`, against 0.4.0 | 12 | Default | 3 | 16 to 32 | 8 to 20 |
+| | 12 | `--narrow` | 3 | 25 to 44 | 14 to 37 |
+| | 4 | `--narrow` | 3 | 104 to 141 | 54 to 95, and **126 to 140** in one run |
+
+The last row has about 60 processes for each core. No window helps a machine that is short of CPU.
+
+### What went wrong
+
+Every test of the first formula had one link. A second reader gave a guardian 12 backlogs on different relays, behind one line of 8 Mbit/s.
+Each link took the others' bursts for silence, all grew, and pulls timed out in the queue and were repeated. **Catching up took 273 s and
+273 MB, where the fixed window needed 169 s and 168 MB.** A sender cannot tell that queue from a stopped peer. So at most 1 s of a round now counts as
+idle, and all growth on one path adds 2 s to its queue at most (`cb3008f`). The price is that a round trip of 2 s or more gets no growth.
+
+The same reader found that two guardians which vanished with grown windows held all of a phone's. A link now grows only while the others use
+under half of the node's window. And a path that suddenly slows to 2 Mbit/s still has 4 MiB to drain, so one save waited 17 s and not 4.6. That is left.
 
 ## The places
 
@@ -69,6 +84,8 @@ The same changes under `--narrow`, three runs each, with the growing window:
 | Each run's longest row of five or more refusals, s | 13, 20, 26 | 12, 13, 14 |
 | The nine changes, s | 15 to 50 | 17 to 35, and one of **78** |
 
+A phone that gave way then ended its wake with the upload half sent, as it always had after answering a pull with `busy`. It now waits to be asked again.
+
 So it trims the tail and makes copies no quicker. Peers that are all owed a place still race for it, and a restart forgets the debt.
 
 The 78 s was the third cause: the owner's `invite` could not open the home. A `serve` that waits now locks a second file, and commands
@@ -77,7 +94,9 @@ leave the home alone while it does (`602fb4e`).
 ## What else it showed
 
 The benchmark's phone stayed awake for 12 s after its save was acknowledged, in five of six runs, with either window. Since 0.4.0 a phone waits
-until each mailbox has pulled what it lacks, and the second was pulling from a guardian. A device now leaves settled facts to its guardians (`c57c341`).
+until each mailbox has pulled what it lacks, and the second was pulling from a guardian. The first cure dropped the offer of settled
+facts (`c57c341`). Two readers showed that the mailbox then drops a new save which follows from them, and the wake ends without it. So the offer
+stands, and is only ignored while nothing is pending (`cb3008f`).
 
 ## What is left
 

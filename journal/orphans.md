@@ -61,6 +61,19 @@ count, or a thief could block it, unless a current device's fact names them: the
 those, and so replace them. The phone first waits until it has every key, has taken over the
 epoch that seated it, and has drained a peer.
 
+## Operations
+
+A second reader then had the thief queue `devices add` for a phone of their own. The queue is in the vault, and was refused only if the phone saw itself
+without a seat. After a re-add or a recovery it never did, so **the thief's phone became a device.** 0.4.0 has this fault.
+
+| Option | Why not |
+| --- | --- |
+| Cancel the queue at `accept` and `recover` | A proposal may still commit while the seat lasts, and guardians can approve an old request with no such call. |
+| Refuse it when the removal's commit arrives | A crash between the store's sync and the vault's would lose the refusal. |
+| **Refuse it whenever the vault has the key of a removed seat, and erase that key in the same write** (`e725807`) | An honest operation that was queued after the acceptance is refused too. |
+
+The thief could also cancel the request, after which `recover` no longer moved the note. A cancel now deletes it.
+
 ## The price
 
 - The first fact's own state stays `orphaned`, and a fleet history has no `acked` for its line. Calling it

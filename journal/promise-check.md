@@ -555,6 +555,8 @@ Two gaps were read, not reproduced:
 - The copy is never counted on a quorum's disks, as a save with an `acked` is.
 - Nothing demands that the original is an orphan, or that the phone's own recovery made it one. Any two seatings, asked for or done, will do.
 
+c858044 closed both: see [the simulator's journal](hostile-simulator.md#three-stricter-checks).
+
 ## Where the checks were wrong
 
 - Finding 12 was first tried with 226 starts on one damaged page, and none provoked it. Only one page
@@ -594,7 +596,7 @@ Two gaps were read, not reproduced:
 
 ## Not covered
 
-A power loss, since `kill -9` keeps what the kernel has: `tools/power_cuts.py` does that. Lying peers,
+A power loss, since `kill -9` keeps what the kernel has: `python3 -m tools.faults` does that. Lying peers,
 full disks, and all that takes days: waiting periods, silence and a compaction's release. Damage to a
 guardian that never scrubs. Phones that dial each other, except in fleet scripts. A change of the relay list. Old and
 new relays in one list. A wait at the gate that reaches 50 s. `Phone::wait_caught_up`, which may answer before a wake ends. Under

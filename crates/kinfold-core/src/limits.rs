@@ -106,7 +106,8 @@ pub struct Limits {
     /// a relay. Past it, `busy`.
     pub channels_max: usize,
     /// Bytes sent on one link and not yet confirmed: 2 MiB on a phone, 4 MiB on a relay. At it, the
-    /// link's facts wait. A link gets more than 1 MiB only while its path carries that in a round trip or two.
+    /// link's facts wait. A link gets more than 1 MiB only while its path carries that
+    /// within 2 s.
     pub link_window_bytes: usize,
     /// The same over all links: 4 MiB on a phone, 32 MiB on a relay. At it, links take turns.
     /// Pushes and answers, which never wait for it, count for half of it at most. Queued

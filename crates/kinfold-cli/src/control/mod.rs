@@ -23,7 +23,7 @@ const LENGTH_BYTES: usize = 4;
 const FRAME_BYTES_MAX: usize = 64 << 20;
 /// A host's first frame, which its tray follows. Calls have no stable encoding, so both ends must
 /// be one version.
-const GREETING: &str = concat!("kinfold ", env!("CARGO_PKG_VERSION"), " (socket format 2)");
+const GREETING: &str = concat!("kinfold ", env!("CARGO_PKG_VERSION"));
 
 fn encode(message: &impl serde::Serialize) -> crate::Result<Vec<u8>> {
     let mut frame = postcard::to_extend(message, vec![0; LENGTH_BYTES]).map_err(garbled)?;
