@@ -56,7 +56,7 @@ Six runs at a time, half of each kind, shared the cores and a real disk. Times a
 | | 12 | `--narrow` | 3 | 25 to 44 | 14 to 37 |
 | | 4 | `--narrow` | 3 | 104 to 141 | 54 to 95, and **126 to 140** in one run |
 
-The last row has about 60 processes for each core. No window helps a machine that is short of CPU.
+In the last row six whole clusters share four cores. No window helps a machine that is short of CPU.
 
 ### What went wrong
 
