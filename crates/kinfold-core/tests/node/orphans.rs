@@ -371,3 +371,132 @@ fn a_thiefs_queued_operation_does_not_outlive_the_recovery() {
     let read = world.get(thief, "secret", Scope::Settled);
     assert!(!world.done(phone, queued), "the thief's phone reads {read:?}");
 }
+
+#[test]
+fn a_thiefs_queued_operation_is_refused_through_crashes_wipes_and_restores() {
+    for turn in 0.. {
+        let (mut world, thief) = (removed_while_away(&["secret"]), SPARE[1]);
+        world.set_online(thief, false);
+        let key = world.enlist(SECOND, Role::Device, &[thief])[0];
+        world.propose(SECOND, Operation::Rotate);
+        let queued = world.propose(SECOND, Operation::AddDevice(key));
+        add_again(&mut world, OWNER);
+        world.put(SECOND, "note", b"mine");
+        let backup = world.peers[SECOND].disk.snapshot();
+        if turn == 0 {
+            world.peers[SECOND].disk.wipe();
+            world.restart(SECOND);
+        } else {
+            let (after, lands) = ((turn - 1) / 2, turn % 2 == 1);
+            let error = DiskError::Failed("power".into());
+            world.peers[SECOND].disk.set_fault(Some(Fault {
+                point: Point::Sync,
+                after,
+                error,
+                lands,
+            }));
+        }
+        world.only(&ROSTER);
+        world.run();
+        let failed = !world.peers[SECOND].failures.is_empty();
+        world.peers[SECOND].disk.set_fault(None);
+        assert!(matches!(world.operation(SECOND, queued), OperationState::Refused(_)), "{turn}");
+        assert!(turn == 0 || world.settled(OWNER, "note") == [b"mine"]);
+        for wipes in [false, true] {
+            if wipes {
+                world.peers[SECOND].disk.wipe()
+            } else {
+                world.peers[SECOND].disk.restore_data(&backup)
+            }
+            world.restart(SECOND);
+            world.run();
+            assert_eq!(world.settled(SECOND, "secret"), [b"old"]);
+            let rotation = world.propose(SECOND, Operation::Rotate);
+            world.run();
+            assert!(world.done(SECOND, rotation));
+        }
+        assert!(!world.peers[SECOND].events.iter().any(|e| matches!(e, Event::SeatLost(_))));
+        if turn > 0 && !failed {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_thiefs_acceptances_do_not_outlive_the_removal() {
+    [false, true].into_iter().for_each(admit_after_a_thief);
+}
+
+fn admit_after_a_thief(hears: bool) {
+    let mut world = removed_while_away(&[]);
+    let invitation = world.call(SECOND, |node| node.invite(Role::Guardian)).unwrap();
+    for _ in 0..72 {
+        world.peers[SPARE[1]].disk = Default::default();
+        world.peers[SPARE[1]].online = false;
+        world.restart(SPARE[1]);
+        let acceptance = world.call(SPARE[1], |node| node.accept(&invitation)).unwrap();
+        world.call(SECOND, |node| node.admit(&acceptance)).unwrap();
+    }
+    if hears {
+        world.wake(&[SECOND]);
+        world.only(&OTHERS);
+    }
+    add_again(&mut world, OWNER);
+    world.only(&ROSTER);
+    let acceptance = world.call(SPARE[2], |node| node.accept(&invitation)).unwrap();
+    world.call(SECOND, |node| node.admit(&acceptance)).unwrap();
+    assert_eq!(world.call(SECOND, Node::admitted).unwrap().len(), 1);
+}
+
+#[test]
+fn a_thiefs_objection_does_not_outlive_the_removal() {
+    let mut world = World::new(1);
+    world.recover(SPARE[0], &[2]);
+    world.run();
+    world.only(&OTHERS);
+    let question = world.call(SECOND, Node::questions).unwrap()[0].id;
+    world.call(SECOND, |node| node.object(question)).unwrap();
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    add_again(&mut world, OWNER);
+    world.only(&ROSTER);
+    assert_eq!(world.call(2, Node::questions).unwrap()[0].objections, Vec::<String>::new());
+}
+
+/// The seat that it is given is not the one that it last accepted.
+#[test]
+fn an_erased_seat_is_not_taken_for_a_forgotten_one() {
+    let mut world = World::new(1);
+    world.set_online(6, false);
+    world.only(&[OWNER, 2, 3, 4]);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    let key = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.propose(OWNER, Operation::AddDevice(key));
+    world.run();
+    let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+    world.call(SECOND, |node| node.accept(&invitation)).unwrap();
+    world.only(&[SECOND]);
+    world.only(&[]);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.set_online(PHONES, false);
+    world.only(&[SECOND, 6]);
+    world.run_for(60_000);
+    assert!(!world.peers[SECOND].events.iter().any(|e| matches!(e, Event::SeatLost(_))));
+}
+
+/// The thief queues an addition, and the owner adds the phone again before the removal commits.
+#[test]
+fn a_thiefs_operation_is_refused_if_the_new_seat_comes_right_behind_the_removal() {
+    let (mut world, thief) = (World::new(1), SPARE[1]);
+    world.only(&[]);
+    let key = world.enlist(SECOND, Role::Device, &[thief])[0];
+    let queued = world.propose(SECOND, Operation::AddDevice(key));
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.only(&OTHERS);
+    world.only(&ROSTER);
+    assert!(matches!(world.operation(SECOND, queued), OperationState::Refused(_)));
+}

@@ -66,6 +66,8 @@ impl Node {
                 *journal = rebuilt.ok_or_else(crate::rows::missing)?;
             }
             self.due.extend(self.own_journal());
+        } else {
+            self.forget_admitted(journal)?;
         }
         self.review_access(journal)?;
         self.plan(journal)

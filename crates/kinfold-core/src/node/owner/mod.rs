@@ -8,6 +8,7 @@ mod keys;
 mod operations;
 mod orphans;
 mod read;
+mod removal;
 mod wards;
 mod write;
 mod writes;
@@ -41,8 +42,8 @@ impl Node {
 
     /// A device's duties. It holds all that its vault remembers.
     pub(super) fn serve_owner(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
+        self.end_removed_seats(journal)?;
         if let Some(device) = self.device(journal) {
-            self.end_removed_seats(journal, &device)?;
             if may_sign {
                 self.sign_base(journal, &device)?;
                 self.publish_objections(journal, &device)?;

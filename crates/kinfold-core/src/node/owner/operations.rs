@@ -24,6 +24,7 @@ impl Node {
                 Phase::SeatLost => return Err(Error::Refused(Busy::SeatLost.to_string())),
                 phase => return Err(node.inactive(journal, phase)?),
             }
+            node.end_removed_seats(journal)?;
             let queued = node.keeper.own().open.len();
             if queued >= OPERATIONS_MAX {
                 return Err(Error::Busy(Busy::Overloaded));
@@ -120,36 +121,6 @@ impl Node {
         }
     }
 
-    /// A phone can have a new seat by the time that it hears of its removal. What was queued in the
-    /// old one may be a thief's, so it ends as if the phone had no seat. A rotation harms nobody.
-    pub(super) fn end_removed_seats(
-        &mut self,
-        journal: &mut Journal,
-        device: &Device,
-    ) -> Result<()> {
-        let mut removed = Vec::new();
-        for &seat in &self.keeper.record(journal.id)?.seats {
-            if seat != device.seat.key
-                && journal.was_seated(&mut self.rows, seat)?
-                && !journal.has_replaced(&mut self.rows, device, seat)?
-            {
-                removed.push(seat);
-            }
-        }
-        if removed.is_empty() {
-            return Ok(());
-        }
-        for operation in self.keeper.own().open.clone() {
-            if !matches!(operation.intent, Intent::Recover { .. } | Intent::Rotate)
-                && operation.proposed.is_none_or(|(_, seat)| removed.contains(&seat))
-            {
-                self.advance_change(journal, &operation, None, false)?;
-            }
-        }
-        self.keeper.record_mut(journal.id)?.seats.retain(|seat| !removed.contains(seat));
-        Ok(())
-    }
-
     pub(super) fn advance_operations(
         &mut self,
         journal: &mut Journal,
@@ -216,7 +187,7 @@ impl Node {
         Ok(())
     }
 
-    fn advance_change(
+    pub(super) fn advance_change(
         &mut self,
         journal: &mut Journal,
         operation: &OpenOperation,
@@ -254,7 +225,7 @@ impl Node {
             }
         }
         let Some(device) = device else {
-            let why = "this phone is no longer a device".into();
+            let why = "this phone has been removed as a device since it was queued".into();
             return self.refuse_change(journal, operation, why);
         };
         let proposer = device.seat.key;

@@ -151,6 +151,11 @@ impl Node {
         Ok(())
     }
 
+    pub(in crate::node) fn forget_admitted(&mut self, journal: &Journal) -> Result<()> {
+        let table = journal.key(Table::Admitted);
+        self.rows.delete_range(&table, &table.clone().end())
+    }
+
     /// Forgets the acceptance of `seat`, but not a later one by the same phone.
     pub(in crate::node) fn forget_acceptance(
         &mut self,
