@@ -30,25 +30,37 @@ fn a_link_whose_window_is_set_to_a_mebibyte_never_has_more_in_flight() {
     assert!((15_000_000..23_000_000).contains(&world.status(2).bytes));
 }
 
-#[test]
-fn links_that_share_a_slow_path_queue_no_more_than_their_first_windows() {
+/// A guardian fetches these many films from various relays through one queue, in a little more than
+/// the time that their bytes need.
+fn fetch_films(films: usize, film_bytes: usize, bytes_per_s: u64) -> World {
     let mut world = World::new(12);
-    let journals = [0, 1, 2, 3].map(|index| world.found(SPARE[index], &[], &GUARDIANS, 0));
+    let owners = &SPARE[..films];
+    let journals: Vec<_> = owners.iter().map(|it| world.found(*it, &[], &GUARDIANS, 0)).collect();
     world.run();
     world.only(&SPARE);
-    for owner in &SPARE[..4] {
-        world.put(*owner, "film", &bytes(1, 20_000_000));
+    for owner in owners {
+        world.put(*owner, "film", &bytes(1, film_bytes));
         world.run();
         world.frames.clear();
     }
     world.delay_ms = 25;
-    world.downlinks.insert(2, (1_000_000, 0));
+    world.downlinks.insert(2, (bytes_per_s, 0));
     world.set_online(2, true);
-    world.run_for(85_000);
+    world.run_for((films * film_bytes) as u64 * 1_060 / bytes_per_s);
     for id in journals {
-        assert!(world.call(2, |node| node.status(id)).unwrap().bytes > 20_000_000);
+        assert!(world.call(2, |node| node.status(id)).unwrap().bytes > film_bytes as u64);
     }
-    assert!(world.queued_ms_max < 5_000, "{}", world.queued_ms_max);
+    world
+}
+
+#[test]
+fn links_that_share_a_slow_path_queue_no_more_than_their_first_windows() {
+    assert!(fetch_films(4, 20_000_000, 1_000_000).queued_ms_max < 5_000);
+}
+
+#[test]
+fn a_pull_that_queues_behind_other_links_is_not_made_twice() {
+    assert!(fetch_films(7, 6_000_000, 250_000).queued_ms_max > 15_000);
 }
 
 #[test]

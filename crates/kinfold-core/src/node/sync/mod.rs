@@ -55,6 +55,8 @@ pub(super) struct Net {
     /// Links whose facts wait for the node's window, each with the time at which it joined.
     line: VecDeque<(u64, LinkId)>,
     pace: pace::Pace,
+    /// On a phone: the link that last brought a part of a pull, and until when that counts.
+    flowing: Option<(LinkId, u64)>,
     /// Offers that were answered `busy`, oldest first. They are pulled once there is room.
     turned_away: VecDeque<(JournalId, LinkId)>,
     /// Where the next search for an idle link starts.

@@ -17,6 +17,10 @@ use crate::{Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
 const PULL_STALL_MS: u64 = 10_000;
+/// A phone waits up to this long while its other links are bringing facts, since they share a path.
+const PULL_QUEUED_MS: u64 = 30_000;
+/// They count as bringing facts for this long after a part of a pull.
+const FLOWING_MS: u64 = 3_000;
 /// How long a phone has not caught up for lack of what a lost peer offered.
 const MISSED_MS: u64 = 30_000;
 /// While a pull has more of a lane to bring, that lane's receipts and syncs wait this long at most.
@@ -27,6 +31,7 @@ const CLOSING_PATIENCE_MS: u64 = 1_000;
 
 pub(super) struct Pull {
     link: LinkId,
+    since_ms: u64,
     exact: bool,
     progress: bool,
     /// A run was left out for want of room.
@@ -84,6 +89,9 @@ impl Node {
     ) -> Result<()> {
         let (id, mut progress, mut full, mut offered) = (journal.id, false, false, Vec::new());
         let dirty = self.rows.dirty;
+        if !done && self.pulled_link(id) == Some(link) && !self.is_relay() {
+            self.net.flowing = Some((link, self.now.monotonic_ms + FLOWING_MS));
+        }
         for run in runs {
             let ids = run.ids(id);
             let last = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
@@ -285,14 +293,18 @@ impl Node {
 
     /// Starts a pull if there is none, and moves one that has stalled.
     pub(in crate::node) fn check_pull(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(link) = self.pulled_link(journal.id) else { return self.pull_next(journal) };
+        let pull = self.net.topics.get(&journal.id).and_then(|topic| topic.pull.as_ref());
+        let Some(&Pull { link, since_ms, .. }) = pull else { return self.pull_next(journal) };
         // A peer can keep a pull alive with nothing new, so while another waits only news counts.
         let mut channels = self.net.topics.get(&journal.id).into_iter().flat_map(|t| &t.channels);
         let rival = channels.any(|c| c.link != link && !c.paused && !c.offered.is_empty());
         let facts_ms = (self.net.links.get(&link))
             .map_or(0, |link| if rival { link.stored_ms } else { link.facts_ms });
-        if self.now.monotonic_ms < facts_ms + PULL_STALL_MS {
-            self.timers.arm(Timer::Pull(journal.id), facts_ms + PULL_STALL_MS);
+        let flows_ms = self.net.flowing.filter(|(other, _)| *other != link).map_or(0, |it| it.1);
+        let queued_ms = flows_ms.min(facts_ms.max(since_ms) + PULL_QUEUED_MS);
+        let due_ms = queued_ms.max(facts_ms + PULL_STALL_MS);
+        if self.now.monotonic_ms < due_ms {
+            self.timers.arm(Timer::Pull(journal.id), due_ms);
             return Ok(());
         }
         self.miss_offer(journal.id, link);
@@ -426,8 +438,15 @@ impl Node {
         }
         have.truncate(2 * HEADS_MAX);
         if let Some(topic) = self.net.topics.get_mut(&journal.id) {
-            topic.pull =
-                Some(Pull { link, exact, progress: false, full: false, receipt_ms: [None; 2] });
+            let since_ms = self.now.monotonic_ms;
+            topic.pull = Some(Pull {
+                link,
+                since_ms,
+                exact,
+                progress: false,
+                full: false,
+                receipt_ms: [None; 2],
+            });
             self.net.pulls += 1;
             if let Some(state) = self.net.links.get_mut(&link) {
                 self.net.pace.senders += usize::from(state.pulls == 0);
