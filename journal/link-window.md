@@ -61,11 +61,16 @@ In the last row six whole clusters share four cores. No window helps a machine t
 ### What went wrong
 
 Every test of the first formula had one link. A second reader gave a guardian 12 backlogs on different relays, behind one line of 8 Mbit/s.
-Each link took the others' bursts for silence, all grew, and pulls timed out in the queue and were repeated. **Catching up took 273 s and
-273 MB, where the fixed window needed 169 s and 168 MB.** A sender cannot tell that queue from a stopped peer. So at most 1 s of a round now counts as
+Each link took the others' bursts for silence, all grew, and pulls timed out in the queue and were repeated. **In memory, seven such backlogs took 303 s and
+303 MB, where the fixed window needed 140 s and 140 MB.** A sender cannot tell that queue from a stopped peer. So at most 1 s of a round now counts as
 idle, and all growth on one path adds 2 s to its queue at most (`cb3008f`). The price is that a round trip of 2 s or more gets no growth.
 
-The same reader found that two guardians which vanished with grown windows held all of a phone's. A link now grows only while the others use
+On real sockets that reader had one run of each: 273 s against 169. A third reader made eight of each after the fix, and got 168 to 323 s against
+169 to 284. So the fixed window had always fetched facts twice there, in over half of the runs. Ten links with 1 MiB each queue for longer than a pull's 10 s.
+A phone now keeps a pull for up to 30 s while its other links are bringing facts. Fewer pulls at once would also cure it, but would cost every short
+wake round trips.
+
+The second reader found that two guardians which vanished with grown windows held all of a phone's. A link now grows only while the others use
 under half of the node's window. And a path that suddenly slows to 2 Mbit/s still has 4 MiB to drain, so one save waited 17 s and not 4.6. That is left.
 
 ## The places

@@ -74,6 +74,9 @@ without a seat. After a re-add or a recovery it never did, so **the thief's phon
 
 The thief could also cancel the request, after which `recover` no longer moved the note. A cancel now deletes it.
 
+A third reader found that the thief's admitted acceptances and objections outlived the seat too, so they go with the queue. And erasing the key early
+made a wiped phone take its old seat for a forgotten one, until the vault noted the chain's length in the same write.
+
 ## The price
 
 - The first fact's own state stays `orphaned`, and a fleet history has no `acked` for its line. Calling it
