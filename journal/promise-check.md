@@ -230,11 +230,12 @@ three failed guardians and knew of two (finding 14).
 | 14 | A guardian put back from a copy made while it did not guard that owner, before its first seat or between two, never learns of its seat. The owner's `status` shows a good one. | Fixed: the phone asks its relays and peers, and disowns the seat. |
 | 15 | Under `--narrow`, a guardian with every fact went at least 8 s without three receipts that its peers had, though all were online. | Fixed, with three more faults of its kind: see [below](#finding-15-statements-that-nobody-sent-again). Nothing was lost. The calm fails if replicas still differ after 120 s. |
 | 16 | A rival commit took a newcomer's access while it copied the journal, and the relay dropped its pull in silence. Facts of its other journals kept putting off the pull's 10 s timeout, so the change stood still for 125 s, until those fell quiet. 0.2.0 has it too. | Fixed: the relay says `Denied`. With one relay and a friend who saves for 45 s, the change took 64 s and now takes 2 s. |
-| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Eased by [three fixes for starvation](#finding-17-waits-on-slow-relays) and by [urgent frames](urgent-frames.md), after which [one steady copy still took 107 s](#after-the-last-fixes-for-040). 0.5.0 has [three more fixes](link-window.md). |
-| 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits other commands, and since 0.5.0 goes before those that wait. |
+| 17 | On slow relays a guardian change can pass the check's 120 s. Under `--narrow`, a newcomer got nothing of one journal for 92 s, and a lost seat took 53 s to show. | Closed as a fault by [three fixes for starvation](#finding-17-waits-on-slow-relays), [urgent frames](urgent-frames.md) and [three more in 0.5.0](link-window.md). [A limit remains](#before-050): a change waits for its copy and for the changes before it. The longest wait was 90 s, and 120 s can still be passed. |
+| 18 | A restarted `serve` has no priority for the home's lock. Clients that each waited 8 s kept it out for 30 s, and it exited with 5, advising the user to run `kinfold serve`. | Fixed: `serve` outwaits other commands, and since 0.5.0 goes before those that wait. [Confirmed](#before-050). |
 | 19 | A served phone took about 9 MiB for each large `put` that was under way, and nothing bounded their number. 16 at once took it to 160 MiB. | Fixed in 0.4.0: 32 at once take 52 MiB. See [below](#finding-19-memory-for-each-open-put). |
-| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | Fixed in 0.5.0: [no command holds up another](overload.md#suspended-commands), and all go on when resumed. Each keeps 1 MiB of shared memory until it ends, which no resident size shows. |
-| 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Fixed by dbc0f40 if the removal was committed, and by 35c2a2b if it was [only queued](#after-the-fix-for-finding-21). A stolen phone that connects while it has its seat is still believed. |
+| 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | Fixed in 0.5.0: [no command holds up another](overload.md#suspended-commands), and all go on when resumed. Each keeps 1 MiB of shared memory until it ends, which no resident size shows. [Confirmed](#before-050). |
+| 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Fixed by dbc0f40 if the removal was committed, and by 35c2a2b if it was [only queued](#after-the-fix-for-finding-21). [Confirmed](#before-050). With no committed removal, a stolen phone is still believed if it connects, or if guardians approve its old request and `recover` is given no new link. |
+| 22 | A thief's queued operations, admitted acceptances and objections [outlived the phone's removal](orphans.md#operations) if it was seated again. In 0.4.0 a queued `devices add` thus made the thief's own phone a device. | Fixed in 0.5.0 by e725807 and c5ce7ba, and [confirmed](#before-050). One gap is open: an old copy of the data folder brings the acceptances back. |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -556,6 +557,63 @@ Two gaps were read, not reproduced:
 - Nothing demands that the original is an orphan, or that the phone's own recovery made it one. Any two seatings, asked for or done, will do.
 
 c858044 closed both: see [the simulator's journal](hostile-simulator.md#three-stricter-checks).
+
+## Before 0.5.0
+
+A model that had written neither the code nor the check repeated it on `31a3ab8`, a release build without link-time optimisation.
+Each run was made once, six at a time, on the shared 32-core VM at a load of 21 to 96, mostly about 35. The old program is 0.4.0, and runs
+with `--slow` had five relays. The check is unchanged since 0.4.0, and still tests each of the five promises against the record,
+within [what is not covered](#not-covered).
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Longest waits, s | The longest was for | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 414, `--slow --narrow` | 45,663 | 5,068 | 123 | 16 | 367 | 286 | 41, 33, 16 | 90, 60, 49 | A guardian to heal | Passed |
+| 462, `--slow --narrow` | 33,997 | 3,835 | 97 | 12 | 152 | 285 | 37, 33, 15 | 58, 34, 33 | A guardian to heal | Passed |
+| 480, `--slow --narrow` | 44,900 | 5,582 | 110 | 10 | 273 | 259 | 44, 34, 16 | 62, 40, 33 | A guardian change | Passed |
+| 490, `--slow --narrow` | 41,525 | 4,265 | 113 | 14 | 261 | 270 | 35, 38, 16 | 68, 50, 47 | A guardian to heal | Passed |
+| 491, `--slow --narrow` | 40,462 | 5,066 | 129 | 11 | 326 | 266 | 35, 32, 16 | 71, 69, 35 | A guardian to heal | Passed |
+| 429, `--slow` | 31,922 | 3,924 | 147 | 12 | 225 | 298 | 36, 37, 15 | 36, 17, 16 | A guardian to heal | Passed |
+| 492, `--slow --calm-first` | 27,710 | 2,996 | 118 | 20 | 159 | 254 | 30, 45, 16 | 48, 47, 27 | A guardian to heal | Passed |
+| 493, `--slow --old-phones` | 34,118 | 4,045 | 151 | 16 | 205 | 300 | 42, 51, 16 | 30, 23, 20 | A guardian to heal | Passed |
+| 494, `--slow --old-relays` | 32,304 | 3,592 | 155 | 16 | 239 | 262 | 35, 40, 16 | 27, 26, 23 | A guardian change | Passed |
+| 495 | 13,197 | 1,660 | 74 | 5 | | | 30, 30 | 19, 16, 13 | A guardian to heal | Passed |
+| 496, `--narrow` | 15,299 | 2,211 | 48 | 8 | | | 29, 25 | 22, 20, 20 | A guardian to heal | Passed |
+| 497, `--rot` | 10,013 | 1,180 | 49 | 7 | | | 26, 23 | 9, 7, 6 | A recovery | Passed |
+| 498, `--upgrade-from` | 16,956 | 2,222 | 96 | 10 | | | 33, 32 | 16, 13, 8 | A guardian to heal | Passed |
+
+| Seed | Wait, s | What the record shows |
+| --- | --- | --- |
+| 414 | 90 | One owner seated the guardian again only after 69 s, behind another guardian change, a change of devices and a recovery. That took 4 s. The wait also covered a third owner's change, which made the same guardian a newcomer. |
+| 491 | 71, 69 | Two guardians lost their seats. One owner was in a rotation amid cut trunks, and then seated them in turn, in 30 and 4 s. |
+| 490 | 68 | The last owner invited the guardian after 63 s, behind a guardian change and rotations. Seating it took 3 s. |
+| 480 | 62 | A newcomer caught up with a journal that grew from 32 to 56 MiB, from stopped relays, and was killed 4 times. |
+| 490, 414 | 50, 48 | Newcomers copied 80 MiB or more under both kinds of slowness, and were killed 4 and 5 times. That is about 2 MiB/s, where 0.4.0 had about 1. |
+
+**Finding 17 is closed as a fault, and what remains is a limit.** No change of guardians took over 62 s, where 0.4.0 had 93 and 107. The brief promises
+no time, and [the limits](../docs/limits.md#overload) say that a change waits for its copy. But the check can still overrun its 120 s, in two ways. At 2 MiB/s a full
+journal needs more, and [starved cores](link-window.md#the-window) took 140 s. And the longest waits are now an owner's changes queueing behind each other,
+as in seed 429 before 0.3.0. No window shortens that, and 90 s is the longest such wait in a pass since urgent frames.
+
+**The larger turn makes `--narrow` milder, for time only.** A relay may have 4.1 MiB unconfirmed and not 1.1, so the quicker copies
+show the new default, and not that the old bound is now met. That is fair, since the check never set `link_window_bytes`. It is still an overload: in each
+run with `--slow --narrow` one relay said `busy` 776 to 1,197 times, and none passed 38 MiB. No run has `link_window_bytes` at 1 MiB.
+
+The other findings were tried apart, through the client, once for each case.
+
+| Finding | Case | 0.4.0 | Now | Verdict |
+| --- | --- | --- | --- | --- |
+| 18 | `serve` starts four times behind eight clients that each hold the home for 8 s | 14 s, 24 s, and twice over 45 s | 6.1 s each time, the rest of one client's turn | Closed |
+| 20 | 32 `get` commands of 24 MiB are suspended with a reply due | A `list` waits 8 s, and 12 end whole | 0.06 s, and all end whole. `serve` peaks at 23 MiB. | Closed |
+| | 96 such, or 64 `put` | | 0.2 s, all whole, and 21 or 38 MiB | Each command keeps 1 MiB of shared memory, as the limits say. The check's peaks cannot see that. |
+| 21 | The removal is committed, or `recover` is given a link again: 14 cases, with queued removals and upgrades | With a queued removal, the thief's writes are acknowledged | The owner's values stand | Closed |
+| | Neither: three cases | | The phone's writes are saved again, except on keys written since | The rule in [the guarantees](../docs/guarantees.md#limits-of-trust) |
+| 22 | A thief queues `devices add`, and the phone is removed and added again | The thief's phone reads the data | Refused, also after a recovery | Closed |
+| | The thief admits an acceptance, and objects to a recovery | The acceptance stays. So does the objection, if the phone did not hear of its removal. | Both are gone | Closed, but for the next row |
+| | The data folder is then put back from a copy made before the removal | | **The acceptance is back,** and `guardians change` takes it | Open, and small: the owner must name that phone, and a quorum say yes |
+
+**Three commits had a second reading:** c5ce7ba, e9831f4 and c065532. It found nothing that loses data, answers wrongly or stalls for good. The last row above
+is a gap in c5ce7ba: the acceptances are in the store, and the mark that they must go is erased from the vault. With e9831f4, a phone that is
+receiving on another link leaves a dead mailbox after up to 30 s and not 10. That was read, not reproduced.
 
 ## Where the checks were wrong
 
