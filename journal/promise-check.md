@@ -605,8 +605,8 @@ The other findings were tried apart, through the client, once for each case.
 | 18 | `serve` starts four times behind eight clients that each hold the home for 8 s | 14 s, 24 s, and twice over 45 s | 6.1 s each time, the rest of one client's turn | Closed |
 | 20 | 32 `get` commands of 24 MiB are suspended with a reply due | A `list` waits 8 s, and 12 end whole | 0.06 s, and all end whole. `serve` peaks at 23 MiB. | Closed |
 | | 96 such, or 64 `put` | | 0.2 s, all whole, and 21 or 38 MiB | Each command keeps 1 MiB of shared memory, as the limits say. The check's peaks cannot see that. |
-| 21 | The removal is committed, or `recover` is given a link again: 14 cases, with queued removals and upgrades | With a queued removal, the thief's writes are acknowledged | The owner's values stand | Closed |
-| | Neither: three cases | | The phone's writes are saved again, except on keys written since | The rule in [the guarantees](../docs/guarantees.md#limits-of-trust) |
+| 21 | The removal is committed, or `recover` is given a link again: 13 cases, with queued removals and upgrades | With a queued removal, the thief's writes are acknowledged | The owner's values stand | Closed |
+| | Neither: four cases | | The phone's writes are saved again, except on keys written since, or from before its first wake on 0.5.0 | The rule in [the guarantees](../docs/guarantees.md#limits-of-trust) |
 | 22 | A thief queues `devices add`, and the phone is removed and added again | The thief's phone reads the data | Refused, also after a recovery | Closed |
 | | The thief admits an acceptance, and objects to a recovery | The acceptance stays. So does the objection, if the phone did not hear of its removal. | Both are gone | Closed, but for the next row |
 | | The data folder is then put back from a copy made before the removal | | **The acceptance is back,** and `guardians change` takes it | Open, and small: the owner must name that phone, and a quorum say yes |
