@@ -259,6 +259,22 @@ silent offer's turn to the journal's other deferred offers, of which the one tha
 Two tests of it passed without the cure. In the first, no other journal waited, so no line formed. In the second, that journal's
 retries filled the line with copies of its own offer, which kept the dead ones out.
 
+### Seed 5,076,769 is not fixed
+
+On `f5cc6be`, 100,000 seeds from 4,000,000 were clean, with 5,000 of each other kind. On `31a3ab8` the same from 5,000,000 had one failure, which 0.4.0 has too.
+
+Three guardians accepted a device's proposal. One then lost its data folder. Before it could fetch anything, the other two and both devices were destroyed, and
+the relay was wiped. Its vault still bound it to a proposal that existed nowhere, so it could promise nothing else, and the two remaining guardians are no
+quorum. The recovery never ended. No fact had been acknowledged in that seed, but one could have been.
+
+By R14 that guardian is a third failure. The simulator allowed the other two because the phone said that it was active.
+
+| Option | Why not, or not yet |
+| --- | --- |
+| Let it drop an accept whose proposal is gone | The proposal had been decided, and the lost guardians might only be asleep. |
+| Stay "catching up" until it has the proposal | The seed would pass, because the simulator would then destroy fewer. No identity is saved by it, and the guardian would also stop giving receipts. |
+| Keep the proposal and its approvals in the vault | This is the cure. It needs a new vault format, and a deal can have 768 KiB, which a platform's keychain may not take. |
+
 ## Wrong guesses
 
 - I expected safety bugs in the ballots, and none turned up. The bugs were in sync, and in what a
