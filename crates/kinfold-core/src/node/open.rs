@@ -180,6 +180,10 @@ impl Node {
         self.unsay(journal)?;
         // A later acceptance or request may have replaced this note.
         self.forget_awaited(journal)?;
+        if journal.root.chain > 0 {
+            // They may be from a seat that has since been removed.
+            self.forget_admitted(journal)?;
+        }
         let record = self.keeper.record_mut(journal.id)?;
         record.behind = true;
         record.skip_versions();

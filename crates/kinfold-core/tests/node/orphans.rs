@@ -437,6 +437,7 @@ fn admit_after_a_thief(hears: bool) {
         let acceptance = world.call(SPARE[1], |node| node.accept(&invitation)).unwrap();
         world.call(SECOND, |node| node.admit(&acceptance)).unwrap();
     }
+    let backup = world.peers[SECOND].disk.snapshot();
     if hears {
         world.wake(&[SECOND]);
         world.only(&OTHERS);
@@ -446,6 +447,10 @@ fn admit_after_a_thief(hears: bool) {
     let acceptance = world.call(SPARE[2], |node| node.accept(&invitation)).unwrap();
     world.call(SECOND, |node| node.admit(&acceptance)).unwrap();
     assert_eq!(world.call(SECOND, Node::admitted).unwrap().len(), 1);
+    world.peers[SECOND].disk.restore_data(&backup);
+    world.restart(SECOND);
+    world.run();
+    assert_eq!(world.call(SECOND, Node::admitted).unwrap().len(), 0);
 }
 
 #[test]
