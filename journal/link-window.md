@@ -103,7 +103,13 @@ until each mailbox has pulled what it lacks, and the second was pulling from a g
 facts (`c57c341`). Two readers showed that the mailbox then drops a new save which follows from them, and the wake ends without it. So the offer
 stands, and is only ignored while nothing is pending (`cb3008f`).
 
+## What it cost
+
+The main benchmark had 2.3% fewer facts for each CPU second than 0.4.0 in three alternating runs, at the median. With the order swapped, on a crowded
+host, 0.5.0 was ahead in two pairs of three. In the simulator the two differ by 0.06% of instructions, so any real cost is outside the core. The change from
+`writev` to `sendmsg` was not timed apart.
+
 ## What is left
 
-A copy still takes time in proportion to its size. At 4 MiB for each burst of such a relay, a full journal of 256 MiB needs about 50 s if it has
+The independent check's longest guardian change fell from 107 s to 62. A copy still takes time in proportion to its size. At 4 MiB for each burst of such a relay, a full journal of 256 MiB needs about 50 s if it has
 the relay to itself, and twice that if it shares.

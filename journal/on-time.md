@@ -84,6 +84,7 @@ five of a row ran together, on a machine whose load average went from 5 to over 
 | On time, `bd0e5f1` | 99.91% | 99.97% | 100% | 99.94% | 0.50% |
 | **On time, `ea221de`** | 99.97% | 99.97% | 100% | 100% | 0.50% |
 | On time, `e8155cb` | 99.90% | 99.80% | 99.90% | 99.75% | 0.50% |
+| On time, `f5cc6be`, at a load of 30 to 115 | 99.96% | 99.89% | 99.98% | 99.97% | |
 | Identities that change guardians, `ea221de` | 100% of 1,037 | 100% of 16 | 100% of 13 | 100% of 16 | 0 of 16 |
 
 The relay dies at `down_day = 0.125`. On `ea221de`, each of the 6 late saves with relays needed a contact
