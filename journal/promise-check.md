@@ -235,7 +235,7 @@ three failed guardians and knew of two (finding 14).
 | 19 | A served phone took about 9 MiB for each large `put` that was under way, and nothing bounded their number. 16 at once took it to 160 MiB. | Fixed in 0.4.0: 32 at once take 52 MiB. See [below](#finding-19-memory-for-each-open-put). |
 | 20 | Each command that is suspended amid a large message keeps about 1 MiB in `serve`, and nothing bounds their number. 32 took it to 52 MiB, and held up a `list` for 8 s. | Fixed in 0.5.0: [no command holds up another](overload.md#suspended-commands), and all go on when resumed. Each keeps 1 MiB of shared memory until it ends, which no resident size shows. [Confirmed](#before-050). |
 | 21 | Since 4c54a1c, a phone that is seated while its request to recover is open, then stolen, removed, found and recovered, applies the thief's puts and deletes. | Fixed by dbc0f40 if the removal was committed, and by 35c2a2b if it was [only queued](#after-the-fix-for-finding-21). [Confirmed](#before-050). With no committed removal, a stolen phone is still believed if it connects, or if guardians approve its old request and `recover` is given no new link. |
-| 22 | A thief's queued operations, admitted acceptances and objections [outlived the phone's removal](orphans.md#operations) if it was seated again. In 0.4.0 a queued `devices add` thus made the thief's own phone a device. | Fixed in 0.5.0 by e725807 and c5ce7ba, and [confirmed](#before-050). One gap is open: an old copy of the data folder brings the acceptances back. |
+| 22 | A thief's queued operations, admitted acceptances and objections [outlived the phone's removal](orphans.md#operations) if it was seated again. In 0.4.0 a queued `devices add` thus made the thief's own phone a device. | Fixed in 0.5.0 by e725807 and c5ce7ba, and [confirmed](#before-050). An old copy of the data folder still brought the acceptances back. 205a098 fixed that, also [confirmed](#after-the-last-fix-for-050). |
 
 Finding 14 failed 3 of 24 runs. In seed 30 the disaster then took two more guardians, and the
 recovery rightly stayed at 2 of 3 approvals. That is beyond the two failures that are promised, but
@@ -614,6 +614,40 @@ The other findings were tried apart, through the client, once for each case.
 **Three commits had a second reading:** c5ce7ba, e9831f4 and c065532. It found nothing that loses data, answers wrongly or stalls for good. The last row above
 is a gap in c5ce7ba: the acceptances are in the store, and the mark that they must go is erased from the vault. With e9831f4, a phone that is
 receiving on another link leaves a dead mailbox after up to 30 s and not 10. That was read, not reproduced.
+
+## After the last fix for 0.5.0
+
+A model that had written neither the code nor the check repeated it on `205a098`, a release build without link-time optimisation.
+Each run was made once, all five at once, on the shared 32-core VM. The load was 25 to 78 for the four minutes that the first four took,
+and fell to 4 while seed 504 ran on alone. So that seed had a milder machine than the slow runs above. The check is unchanged, and the old program is 0.4.0.
+
+| Seed | Calls | Acknowledged | Commits | Recoveries | Kept waiting | Claims | MiB | Longest waits, s | The longest was for | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 500 | 8,833 | 1,114 | 46 | 7 | | | 29, 26 | 28, 17, 8 | A guardian to heal | Passed |
+| 501, `--narrow` | 10,893 | 1,492 | 34 | 5 | | | 29, 24 | 20, 20, 19 | A guardian to heal | Passed |
+| 502, `--rot` | 7,658 | 898 | 41 | 6 | | | 30, 28 | 15, 10, 9 | A guardian to heal | Passed |
+| 503, `--upgrade-from` | 13,406 | 1,608 | 78 | 10 | | | 29, 27 | 13, 9, 7 | A guardian to heal | Passed |
+| 504, `--relays 5 --slow` | 29,082 | 3,357 | 153 | 19 | 267 | 274 | 36, 39, 16 | 44, 39, 15 | A guardian to heal | Passed |
+
+**The gap in finding 22 is closed.** It was tried apart, through the client. A thief admits an acceptance and the home is copied.
+The phone is removed and added again, and the copy is put back.
+
+| Case | Before 205a098 | Now |
+| --- | --- | --- |
+| The data folder is put back, whether or not the phone heard of its removal | The acceptance is back, and `guardians change` seats that phone | It is gone, and `--add` answers `not_found` |
+| The whole home is put back, and the phone is added once more | The same, if it had heard. The other case was not tried. | Gone in both |
+| The data folder is put back while the phone is offline, before it is added again | Not tried | Gone once the phone hears of its new seat |
+| The data folder is put back, damaged and scrubbed | Not tried | Gone |
+| The owner admits someone after any of these | Not tried | The change is done, the old value is there, and a new save is acknowledged |
+| No thief: a guardian change is queued, then the data folder is put back | Not tried | The change is done, with its newcomer |
+| No thief: five kills, then a scrub that has nothing to repair | Not tried | The acceptance stays |
+
+A phone that has not yet heard of its removal still lists the thief's acceptance. A change that named it in that moment was queued, and then refused.
+
+**A second reading of 205a098** found nothing that loses data, answers wrongly or stalls. A queued operation keeps its own copy of each seat in the vault,
+and an identity that is not yet founded keeps its acceptances when the folder is put back. The cost is that an honest acceptance must be admitted again, as
+[the manual](../docs/guardians.md#when-a-guardian-change-waits) says. Until then a present guardian who accepted anew keeps its old seat in a change
+that does not name it. That was read, not reproduced.
 
 ## Where the checks were wrong
 
