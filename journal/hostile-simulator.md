@@ -262,6 +262,7 @@ retries filled the line with copies of its own offer, which kept the dead ones o
 ### Seed 5,076,769 is not fixed
 
 On `f5cc6be`, 100,000 seeds from 4,000,000 were clean, with 5,000 of each other kind. On `31a3ab8` the same from 5,000,000 had one failure, which 0.4.0 has too.
+Seeds 0 to 99,999 were clean there, and all 16 planted bugs were caught. On `205a098`, 10,000 each of `honest` and `disks` were clean.
 
 Three guardians accepted a device's proposal. One then lost its data folder. Before it could fetch anything, the other two and both devices were destroyed, and
 the relay was wiped. Its vault still bound it to a proposal that existed nowhere, so it could promise nothing else, and the two remaining guardians are no
