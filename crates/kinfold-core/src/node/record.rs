@@ -214,6 +214,11 @@ impl Own {
             _ => None,
         })
     }
+
+    /// Its open request to recover, if that is for journal `id`.
+    pub fn request_for(&self, id: JournalId) -> Option<&Request> {
+        self.request().filter(|request| request.journal() == id)
+    }
 }
 
 /// Puts `heads` in place of the earlier heads of their logs.

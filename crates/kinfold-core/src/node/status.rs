@@ -98,8 +98,7 @@ impl Node {
         self.with(journal, |node, journal| {
             let tenure = journal.tenure(&mut node.rows, number)?;
             let Some(left) = tenure.and_then(|tenure| tenure.left) else { return Ok(None) };
-            let beginning = journal.beginning(&mut node.rows, left)?;
-            Ok(beginning.proposal().map(|proposal| proposal.motion.clone()))
+            Ok(Some(journal.winner(&mut node.rows, left - 1)?.motion))
         })
     }
 

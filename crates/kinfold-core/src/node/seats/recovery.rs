@@ -33,8 +33,7 @@ impl Node {
             self.with(link.journal, |node, journal| node.note_awaited(journal, seat))?;
         }
         let open = self.keeper.own().open.first().map(|operation| operation.id);
-        if let Some((id, request)) = open.zip(self.keeper.own().request())
-            && request.journal() == link.journal
+        if let Some((id, request)) = open.zip(self.keeper.own().request_for(link.journal))
             && request.generation >= link.generation
         {
             return Ok((id, request.clone()));
@@ -81,7 +80,6 @@ impl Node {
 
     /// The seat that this phone's open request asks for in journal `id`.
     pub(in crate::node) fn requested_seat(&self, id: JournalId) -> Option<SeatKey> {
-        let request = self.keeper.own().request().filter(|request| request.journal() == id);
-        request.map(|request| request.seat.key)
+        self.keeper.own().request_for(id).map(|request| request.seat.key)
     }
 }

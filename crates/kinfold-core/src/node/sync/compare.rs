@@ -27,8 +27,7 @@ impl Node {
                 channel.sent.clear();
             }
             (channel.declined, channel.paused, channel.incomplete) = (false, false, false);
-            let claim =
-                self.keeper.own().request().filter(|request| request.journal() == journal.id);
+            let claim = self.keeper.own().request_for(journal.id);
             let (claim, holds) =
                 (claim.cloned().map(Box::new), journal.holds().short().to_le_bytes());
             self.send(link, journal.id, &Message::Open { chain: journal.root.chain, holds, claim });

@@ -265,12 +265,7 @@ impl Node {
             Message::Denied => {
                 channel.declined = true;
                 // A requester whose mailbox lacks the journal can learn its fate only from the guardians.
-                if self
-                    .keeper
-                    .own()
-                    .request()
-                    .is_some_and(|request| request.journal() == journal.id)
-                {
+                if self.keeper.own().request_for(journal.id).is_some() {
                     channel.full = true;
                     self.due.insert(journal.id);
                 }
