@@ -48,11 +48,8 @@ fn a_recovery_over_short_windows_shows_progress_and_resumes() {
     assert_eq!(world.settled(NEW, "archive"), [bytes(1, 12_000_000)]);
 }
 
-#[test]
-fn offers_on_dead_links_do_not_keep_a_mailbox_from_a_live_one() {
-    let mut world = World::new(1);
-    world.only(&[]);
-    world.put(OWNER, "note", b"hi");
+/// Five times, the owner vanishes just after it has offered its facts.
+fn leave_dead_offers(world: &mut World) {
     for _ in 0..5 {
         world.frames.clear();
         world.set_online(OWNER, true);
@@ -65,6 +62,14 @@ fn offers_on_dead_links_do_not_keep_a_mailbox_from_a_live_one() {
         world.vanish(OWNER);
         world.run_for(100);
     }
+}
+
+#[test]
+fn offers_on_dead_links_do_not_keep_a_mailbox_from_a_live_one() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "note", b"hi");
+    leave_dead_offers(&mut world);
     world.set_online(OWNER, true);
     world.run_for(15_000);
     assert_eq!(world.counters(PHONES).facts_stored, 1);
@@ -79,18 +84,7 @@ fn dead_links_do_not_take_turns_at_a_relays_last_transfer() {
     for owner in [OWNER, SPARE[0]] {
         world.put(owner, "note", b"hi");
     }
-    for _ in 0..5 {
-        world.frames.clear();
-        world.set_online(OWNER, true);
-        let offers = |(from, _, frame): &(_, _, Vec<u8>)| {
-            *from == OWNER && tap::describe(frame).contains("summary")
-        };
-        while !world.frames.iter().any(offers) {
-            world.run_frames(1);
-        }
-        world.vanish(OWNER);
-        world.run_for(100);
-    }
+    leave_dead_offers(&mut world);
     // Another journal waits too, so the dead offers go into the line when the first pull stalls.
     world.run_for(9_200);
     world.set_online(SPARE[0], true);

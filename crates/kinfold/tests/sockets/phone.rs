@@ -94,14 +94,20 @@ impl Vault for Keychain {
     }
 }
 
-#[tokio::test]
-async fn a_phone_reopens_itself_after_its_vault_failed() {
-    let cluster = Cluster::start(1).await;
+/// Ann's phone, whose vault fails while the flag is set.
+async fn lockable_phone(cluster: &Cluster) -> (Phone, Arc<AtomicBool>) {
     let locked = Arc::new(AtomicBool::new(false));
     let mut options = cluster.phone_options("ann");
     let vault = MemoryDisk::default().vault();
     options.vault = Some(Box::new(Keychain { vault, locked: locked.clone() }));
-    let (ann, guardians) = (Phone::open(options).await.unwrap(), cluster.guardians().await);
+    (Phone::open(options).await.unwrap(), locked)
+}
+
+#[tokio::test]
+async fn a_phone_reopens_itself_after_its_vault_failed() {
+    let cluster = Cluster::start(1).await;
+    let (ann, locked) = lockable_phone(&cluster).await;
+    let guardians = cluster.guardians().await;
     found(&ann, &guardians).await;
     connect(guardians.iter().chain([&ann])).await;
     save(&ann, "before", b"one").await;
@@ -123,11 +129,7 @@ async fn a_phone_reopens_itself_after_its_vault_failed() {
 #[tokio::test]
 async fn a_streamed_value_fails_with_the_cause_of_a_flush_that_failed() {
     let cluster = Cluster::start(0).await;
-    let locked = Arc::new(AtomicBool::new(false));
-    let mut options = cluster.phone_options("ann");
-    let vault = MemoryDisk::default().vault();
-    options.vault = Some(Box::new(Keychain { vault, locked: locked.clone() }));
-    let ann = Phone::open(options).await.unwrap();
+    let (ann, locked) = lockable_phone(&cluster).await;
     ann.create_identity().await.unwrap();
     let mut upload = ann.begin_put(&"film".into()).await.unwrap();
 
@@ -275,11 +277,7 @@ async fn a_wake_ends_when_its_time_is_up() {
 #[tokio::test]
 async fn an_idle_put_that_met_a_disk_error_fails_no_later_put() {
     let cluster = Cluster::start(0).await;
-    let locked = Arc::new(AtomicBool::new(false));
-    let mut options = cluster.phone_options("ann");
-    let vault = MemoryDisk::default().vault();
-    options.vault = Some(Box::new(Keychain { vault, locked: locked.clone() }));
-    let ann = Phone::open(options).await.unwrap();
+    let (ann, locked) = lockable_phone(&cluster).await;
     ann.create_identity().await.unwrap();
     let mut idle = ann.begin_put(&"idle".into()).await.unwrap();
     idle.write(b"x").await.unwrap();
