@@ -1,11 +1,12 @@
 //! What each release wrote to disk must open whole in every later one.
 //!
-//! `fixtures/VERSION` holds an owner, a guardian and a relay, with what they showed at the time.
+//! `fixtures/VERSION` holds the homes of phones and a relay, with what they showed at the time.
 //! Their keys were made for this test. Never change a fixture: add one for each new format, with
 //! `cargo test -p kinfold --test formats -- --ignored`.
 
 #![cfg(test)]
 
+mod carry_on;
 mod nodes;
 mod write;
 
@@ -74,15 +75,21 @@ fn shown(phone: &mut Node) -> Value {
         "questions": Vec::from_iter(questions.iter().map(|asked| json!([asked.code, asked.approvals]))),
         "operations": phone.operations().len(),
         "values": view.device.then(|| [Scope::Settled, Scope::Latest, Scope::History].map(|s| values(phone, s))),
+        "active": status.phase == Phase::Active,
+        "owner": status.owner,
+        "members": Vec::from_iter(status.members.iter().map(|member| json!([member.name, member.phone]))),
     })
 }
 
 #[test]
 fn phones_show_what_they_showed() {
     for (folder, expected) in releases() {
-        for name in ["owner", "guardian"] {
+        for (name, expected) in expected.as_object().unwrap() {
             let mut phone = open(&folder.path().join(name), Opening::InPlace);
-            assert_eq!(shown(&mut phone), expected[name], "{name}");
+            let shown = shown(&mut phone);
+            for (part, expected) in expected.as_object().unwrap() {
+                assert_eq!(&shown[part], expected, "{part} on {name}");
+            }
             assert_eq!(phone.scrub(u64::MAX), Ok(true));
         }
     }

@@ -11,10 +11,11 @@ use kinfold_core::{
 };
 
 const RELAY: PeerKey = PeerKey([7; 32]);
-const NOW: Time = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
+pub const NOW: Time = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
 
 static SERIAL: AtomicU64 = AtomicU64::new(0);
 
+#[derive(Clone, Copy)]
 pub enum Opening {
     Relay,
     AsItIs,
