@@ -4,6 +4,8 @@
 //! vault's stamp before it. So a node that opens can tell a crash between the two writes, which it
 //! completes, from an old data folder or an old vault.
 
+mod contents_2;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use postcard::take_from_bytes;
@@ -18,21 +20,19 @@ use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
 /// The version of the vault's contents.
-const VAULT_VERSION: u32 = 2;
+const VAULT_VERSION: u32 = 3;
 /// On how many days a phone with a stale vault asks for the seats that it has forgotten.
 const SEARCH_DAYS: u8 = 30;
 
 /// The vault in memory. A relay has an empty one that is never stored.
 pub(super) struct Keeper {
     vault: Option<Box<dyn Vault>>,
-    search: Search,
-    secrets: Secrets,
+    unbound: Unbound,
     bound: Bound,
     /// `bound` as the vault holds it.
     stored: Vec<u8>,
     changed: BTreeSet<JournalId>,
     own_changed: bool,
-    /// `secrets` or `search` waits to be stored.
     unbound_changed: bool,
 }
 
@@ -51,14 +51,16 @@ pub(super) enum Standing {
     VaultStale,
 }
 
+/// What the store has no copy of: the secrets, and what is true of the phone whatever its store.
 #[derive(Serialize, Deserialize)]
-struct Secrets {
+struct Unbound {
     phone: SigningSecret,
     /// Encrypts the data keys in the store, which may be backed up.
     local: DataKey,
     seats: BTreeMap<SeatKey, SigningSecret>,
     /// A repair has begun, so the store may lack rows.
     repair: Repair,
+    search: Search,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -77,7 +79,7 @@ struct Stamp {
 /// One change to [`Bound`]: the stamps before and after, and the parts that changed.
 type Binding<R, O> = (Stamp, Stamp, Vec<(JournalId, R)>, O);
 
-/// The last repair of the store. The first two are encoded as 0.1.0's `false` and `true`.
+/// The last repair of the store.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Repair {
     Never,
@@ -88,8 +90,9 @@ enum Repair {
 impl Keeper {
     pub fn new(vault: Option<Box<dyn Vault>>, rng: &mut Rng) -> Self {
         let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
-        let secrets = Secrets { phone, local, seats: BTreeMap::new(), repair: Repair::Never };
-        Self::with(vault, secrets, Bound::default(), encode(&Bound::default()))
+        let (seats, repair, search) = (BTreeMap::new(), Repair::Never, Search::default());
+        let unbound = Unbound { phone, local, seats, repair, search };
+        Self::with(vault, unbound, Bound::default(), encode(&Bound::default()))
     }
 
     /// Reads the vault, and says whether it is a copy. An empty one makes a new phone.
@@ -101,22 +104,26 @@ impl Keeper {
         };
         let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
         let (version, rest) = take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
-        let contents = match version {
-            1 => take_from_bytes(rest).map(|(secrets, rest)| ((Search::default(), secrets), rest)),
-            VAULT_VERSION => take_from_bytes(rest),
+        let mut keeper = match version {
+            1 | 2 => {
+                let (unbound, bound) = contents_2::read(version, rest).ok_or_else(unreadable)?;
+                let stored = encode(&bound);
+                Self::with(Some(vault), unbound, bound, stored)
+            }
+            VAULT_VERSION => {
+                let (unbound, rest) = take_from_bytes(rest).map_err(|_| unreadable())?;
+                let (bound, start) =
+                    (decode(rest).ok_or_else(unreadable)?, blob.len() - rest.len());
+                // What is left of the blob is `bound` as it is stored, which spares a second copy.
+                blob[..start].zeroize();
+                blob.drain(..start);
+                Self::with(Some(vault), unbound, bound, std::mem::take(&mut *blob))
+            }
             _ => {
-                return Err(Error::Invalid(format!(
-                    "vault format {version} needs a newer Kinfold"
-                )));
+                let why = format!("vault format {version} needs a newer Kinfold");
+                return Err(Error::Invalid(why));
             }
         };
-        let ((search, secrets), rest) = contents.map_err(|_| unreadable())?;
-        let (bound, start) = (decode(rest).ok_or_else(unreadable)?, blob.len() - rest.len());
-        // What is left of the blob is `bound` as it is stored, which spares a start a second copy.
-        blob[..start].zeroize();
-        blob.drain(..start);
-        let stored = std::mem::take(&mut *blob);
-        let mut keeper = Self { search, ..Self::with(Some(vault), secrets, bound, stored) };
         if copied {
             keeper.begin_search();
         }
@@ -125,7 +132,10 @@ impl Keeper {
 
     /// Compares the store with the vault, and completes a change that a crash cut in two.
     pub fn compare(&mut self, rows: &mut Rows) -> Result<Standing> {
-        let binding: Option<Binding<Record, Own>> = rows.get(&binding_key())?;
+        let binding: Option<Binding<Record, Own>> = match rows.get(&binding_key())? {
+            None => rows.get::<contents_2::Binding>(&binding_key_2())?.map(Into::into),
+            found => found,
+        };
         let Some((before, after, records, own)) = binding else { return Ok(Standing::StoreBehind) };
         if before == self.bound.stamp && before.count > 0 {
             self.bound.records.extend(records);
@@ -192,56 +202,56 @@ impl Keeper {
     }
 
     pub fn is_repairing(&self) -> bool {
-        self.secrets.repair == Repair::Begun
+        self.unbound.repair == Repair::Begun
     }
 
     pub fn was_repaired(&self) -> bool {
-        self.secrets.repair == Repair::Ended
+        self.unbound.repair == Repair::Ended
     }
 
     /// Notes, before any row goes, that the store is about to lose some.
     pub fn begin_repair(&mut self) -> Result<()> {
-        self.secrets.repair = Repair::Begun;
+        self.unbound.repair = Repair::Begun;
         self.store_vault()
     }
 
     /// Takes effect with the next commit.
     pub fn end_repair(&mut self) {
         if self.is_repairing() {
-            self.secrets.repair = Repair::Ended;
+            self.unbound.repair = Repair::Ended;
         }
     }
 
     /// Whether this vault was lately found stale, so that seats may exist which it does not name.
     pub fn is_searching(&self) -> bool {
-        self.search.days_left > 0
+        self.unbound.search.days_left > 0
     }
 
     pub fn begin_search(&mut self) {
-        self.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
+        self.unbound.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
         self.unbound_changed = true;
     }
 
     /// Notes that a peer has answered in full.
     pub fn count_search(&mut self, wall_s: u64) {
-        let Search { days_left, answered_day } = self.search;
+        let Search { days_left, answered_day } = self.unbound.search;
         if answered_day != wall_s / DAY_S {
-            self.search =
+            self.unbound.search =
                 Search { days_left: days_left.saturating_sub(1), answered_day: wall_s / DAY_S };
             self.unbound_changed = true;
         }
     }
 
     pub fn phone(&self) -> &SigningSecret {
-        &self.secrets.phone
+        &self.unbound.phone
     }
 
     pub fn local_key(&self) -> &DataKey {
-        &self.secrets.local
+        &self.unbound.local
     }
 
     pub fn secret(&self, seat: SeatKey) -> Result<&SigningSecret> {
-        let secret = self.secrets.seats.get(&seat);
+        let secret = self.unbound.seats.get(&seat);
         secret.ok_or_else(|| Error::Refused("this phone no longer has that seat".into()))
     }
 
@@ -249,7 +259,7 @@ impl Keeper {
     pub fn new_secret(&mut self, rng: &mut Rng) -> SeatKey {
         let secret = SigningSecret::generate(rng);
         let key = SeatKey(secret.public());
-        self.secrets.seats.insert(key, secret);
+        self.unbound.seats.insert(key, secret);
         self.unbound_changed = true;
         key
     }
@@ -284,27 +294,18 @@ impl Keeper {
 
     fn with(
         vault: Option<Box<dyn Vault>>,
-        secrets: Secrets,
+        unbound: Unbound,
         bound: Bound,
         stored: Vec<u8>,
     ) -> Self {
         let changed = BTreeSet::new();
-        Self {
-            vault,
-            secrets,
-            bound,
-            stored,
-            changed,
-            own_changed: false,
-            search: Search::default(),
-            unbound_changed: false,
-        }
+        Self { vault, unbound, bound, stored, changed, own_changed: false, unbound_changed: false }
     }
 
     fn store_bound(&mut self) -> Result<()> {
         let records = self.bound.records.values();
         let named: BTreeSet<_> = records.flat_map(|r| r.seats.iter().chain(&r.founding)).collect();
-        self.secrets.seats.retain(|key, _| named.contains(key));
+        self.unbound.seats.retain(|key, _| named.contains(key));
         self.stored.clear();
         encode_into(&mut self.stored, &self.bound);
         self.store_vault()
@@ -312,7 +313,7 @@ impl Keeper {
 
     fn store_vault(&mut self) -> Result<()> {
         let Some(vault) = &mut self.vault else { return Ok(()) };
-        let start = (VAULT_VERSION, self.search, &self.secrets);
+        let start = (VAULT_VERSION, &self.unbound);
         // A vector that grew would leave copies of the secrets behind.
         let start_bytes = postcard::experimental::serialized_size(&start).unwrap_or(0);
         let mut blob = Erased(Vec::with_capacity(start_bytes + self.stored.len()));
@@ -323,6 +324,11 @@ impl Keeper {
 }
 
 fn binding_key() -> RowKey {
+    binding_key_2().bytes(&[VAULT_VERSION as u8])
+}
+
+/// Where 0.5.0 put its last change. It counts until this release has made one.
+fn binding_key_2() -> RowKey {
     RowKey::new(0, Table::Binding)
 }
 

@@ -1,0 +1,278 @@
+//! The vault's contents as 0.5.0 stored them, and their conversion to today's.
+//!
+//! The types here never change. Those that they borrow are signed or hashed, so their encodings
+//! are fixed too. A field that is new since then gets its first value in the conversions below.
+
+use std::collections::BTreeMap;
+
+use postcard::take_from_bytes;
+use serde::Deserialize;
+
+use crate::Role;
+use crate::crypto::{DataKey, Signature, SigningSecret};
+use crate::node::record;
+use crate::roster::{Circle, Seat};
+use crate::statement::Statement;
+use crate::{Contact, Hash, Head, IdentityId, JournalId, OperationId, PeerKey, Request, SeatKey};
+
+/// Reads what follows the version. Version 1 lacks only the search, and 0.5.0 left it in place
+/// until it had something to store.
+pub(super) fn read(version: u32, bytes: &[u8]) -> Option<(super::Unbound, super::Bound)> {
+    let ((days_left, answered_day), bytes) =
+        if version == 1 { ((0, 0), bytes) } else { take_from_bytes(bytes).ok()? };
+    let Contents { phone, local, seats, repair, stamp, records, own } = crate::ids::decode(bytes)?;
+    let repair = match repair {
+        Repair::Never => super::Repair::Never,
+        Repair::Begun => super::Repair::Begun,
+        Repair::Ended => super::Repair::Ended,
+    };
+    let search = super::Search { days_left, answered_day };
+    let unbound = super::Unbound { phone, local, seats, repair, search };
+    let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
+    Some((unbound, super::Bound { stamp, records, own: own.into() }))
+}
+
+/// The store's copy of the last change to the vault.
+#[derive(Deserialize)]
+pub(super) struct Binding(super::Binding<Record, Own>);
+
+#[derive(Deserialize)]
+struct Contents {
+    phone: SigningSecret,
+    local: DataKey,
+    seats: BTreeMap<SeatKey, SigningSecret>,
+    repair: Repair,
+    stamp: super::Stamp,
+    records: BTreeMap<JournalId, Record>,
+    own: Own,
+}
+
+#[derive(Deserialize)]
+enum Repair {
+    Never,
+    Begun,
+    Ended,
+}
+
+#[derive(Deserialize)]
+struct Record {
+    role: Role,
+    owner: String,
+    identity: Option<IdentityId>,
+    contacts: Vec<Contact>,
+    seats: Vec<SeatKey>,
+    unseated: Option<SeatKey>,
+    invited: Option<(Role, u64)>,
+    lost: Vec<SeatKey>,
+    founding: Option<SeatKey>,
+    retired: bool,
+    noted: bool,
+    version: u64,
+    skips: Vec<u64>,
+    chain: u64,
+    shown: Vec<Head>,
+    behind: bool,
+    guardian: GuardianRecord,
+    device: DeviceRecord,
+}
+
+#[derive(Deserialize)]
+struct GuardianRecord {
+    held: Vec<Head>,
+    vote: Option<Statement>,
+    closing: Option<Statement>,
+    next_closing: u64,
+    requests: Vec<(Request, Answer)>,
+    answers: Vec<(Hash, bool)>,
+    stance: Option<Hash>,
+    taken_over: u64,
+    resigned_until_s: Option<u64>,
+    free_at_s: Option<u64>,
+}
+
+#[derive(Deserialize)]
+enum Answer {
+    Open,
+    Waiting(u64),
+    Approved,
+    Declined,
+}
+
+#[derive(Deserialize)]
+struct DeviceRecord {
+    ready: bool,
+    needs_base: bool,
+    stream: u32,
+    written: Vec<Head>,
+    unsure: bool,
+    objections: Vec<Hash>,
+    challenged_s: u64,
+    wants_challenge: bool,
+    proved: Vec<(SeatKey, u64)>,
+}
+
+#[derive(Deserialize)]
+struct Own {
+    journal: Option<JournalId>,
+    open: Vec<OpenOperation>,
+    finished: Vec<(OperationId, OperationState)>,
+    operations: u64,
+    recovery: Option<OperationId>,
+}
+
+#[derive(Deserialize)]
+struct OpenOperation {
+    id: OperationId,
+    nonce: u64,
+    intent: Intent,
+    state: OperationState,
+    proposed: Option<(u64, SeatKey)>,
+}
+
+#[derive(Deserialize)]
+enum Intent {
+    Rotate,
+    SeatDevice(Seat, Signature),
+    RemoveDevice(PeerKey),
+    Deal(Circle),
+    Compact,
+    Recover { request: Request, threshold: u8, expected_bytes: u64 },
+    Withdraw(String),
+}
+
+#[derive(Deserialize)]
+enum OperationState {
+    Queued,
+    Proposed(Hash),
+    Committed(Hash),
+    Done(Hash),
+    Refused(String),
+}
+
+impl From<Binding> for super::Binding<record::Record, record::Own> {
+    fn from(Binding((before, after, records, own)): Binding) -> Self {
+        let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
+        (before, after, records, own.into())
+    }
+}
+
+impl From<Record> for record::Record {
+    fn from(old: Record) -> Self {
+        Self {
+            role: old.role,
+            owner: old.owner,
+            identity: old.identity,
+            contacts: old.contacts,
+            seats: old.seats,
+            unseated: old.unseated,
+            invited: old.invited,
+            lost: old.lost,
+            founding: old.founding,
+            retired: old.retired,
+            noted: old.noted,
+            version: old.version,
+            skips: old.skips,
+            chain: old.chain,
+            shown: old.shown,
+            behind: old.behind,
+            guardian: old.guardian.into(),
+            device: old.device.into(),
+        }
+    }
+}
+
+impl From<GuardianRecord> for record::GuardianRecord {
+    fn from(old: GuardianRecord) -> Self {
+        Self {
+            held: old.held,
+            vote: old.vote,
+            closing: old.closing,
+            next_closing: old.next_closing,
+            requests: old.requests.into_iter().map(|(it, answer)| (it, answer.into())).collect(),
+            answers: old.answers,
+            stance: old.stance,
+            taken_over: old.taken_over,
+            resigned_until_s: old.resigned_until_s,
+            free_at_s: old.free_at_s,
+        }
+    }
+}
+
+impl From<Answer> for crate::Answer {
+    fn from(old: Answer) -> Self {
+        match old {
+            Answer::Open => Self::Open,
+            Answer::Waiting(until_s) => Self::Waiting(until_s),
+            Answer::Approved => Self::Approved,
+            Answer::Declined => Self::Declined,
+        }
+    }
+}
+
+impl From<DeviceRecord> for record::DeviceRecord {
+    fn from(old: DeviceRecord) -> Self {
+        Self {
+            ready: old.ready,
+            needs_base: old.needs_base,
+            stream: old.stream,
+            written: old.written,
+            unsure: old.unsure,
+            objections: old.objections,
+            challenged_s: old.challenged_s,
+            wants_challenge: old.wants_challenge,
+            proved: old.proved,
+        }
+    }
+}
+
+impl From<Own> for record::Own {
+    fn from(old: Own) -> Self {
+        Self {
+            journal: old.journal,
+            open: old.open.into_iter().map(Into::into).collect(),
+            finished: old.finished.into_iter().map(|(id, state)| (id, state.into())).collect(),
+            operations: old.operations,
+            recovery: old.recovery,
+        }
+    }
+}
+
+impl From<OpenOperation> for record::OpenOperation {
+    fn from(old: OpenOperation) -> Self {
+        Self {
+            id: old.id,
+            nonce: old.nonce,
+            intent: old.intent.into(),
+            state: old.state.into(),
+            proposed: old.proposed,
+        }
+    }
+}
+
+impl From<Intent> for record::Intent {
+    fn from(old: Intent) -> Self {
+        match old {
+            Intent::Rotate => Self::Rotate,
+            Intent::SeatDevice(seat, consent) => Self::SeatDevice(seat, consent),
+            Intent::RemoveDevice(phone) => Self::RemoveDevice(phone),
+            Intent::Deal(circle) => Self::Deal(circle),
+            Intent::Compact => Self::Compact,
+            Intent::Recover { request, threshold, expected_bytes } => {
+                Self::Recover { request, threshold, expected_bytes }
+            }
+            Intent::Withdraw(why) => Self::Withdraw(why),
+        }
+    }
+}
+
+impl From<OperationState> for crate::OperationState {
+    fn from(old: OperationState) -> Self {
+        match old {
+            OperationState::Queued => Self::Queued,
+            OperationState::Proposed(prior) => Self::Proposed(prior),
+            OperationState::Committed(prior) => Self::Committed(prior),
+            OperationState::Done(prior) => Self::Done(prior),
+            OperationState::Refused(why) => Self::Refused(why),
+        }
+    }
+}
