@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::ids::{decode, encode, encode_into};
+use crate::ids::{decode, encode_into};
 use crate::{DiskError, Error, Result, Store};
 
 /// The version of this layout.
-pub(crate) const STORE_VERSION: u32 = 2;
+pub(crate) const STORE_VERSION: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Table {
@@ -254,13 +254,6 @@ impl Rows {
         Ok(self.store.put(&key.0, value)?)
     }
 
-    /// Adds a last field to a row, for a migration.
-    pub fn append(&mut self, key: &RowKey, field: &impl Serialize) -> Result<()> {
-        let value = [self.store.get(&key.0)?.ok_or_else(missing)?, encode(field)].concat();
-        self.dirty = Dirty::Yes;
-        Ok(self.store.put(&key.0, &value)?)
-    }
-
     pub fn delete(&mut self, key: &RowKey) -> Result<()> {
         self.count(key, 0)?;
         self.delete_range(key, &key.clone().next())
@@ -297,18 +290,6 @@ impl Rows {
     /// The growth of all journals together.
     pub fn growth_bytes(&self) -> i64 {
         self.growth.values().map(|growth| growth.fact_bytes + growth.chain_bytes).sum()
-    }
-
-    /// Reads all rows of the journal with this local number.
-    pub fn measure(&mut self, number: u64) -> Result<Size> {
-        let (mut from, mut size) = (RowKey::journal(number), Growth::default());
-        let to = from.clone().end();
-        while let Some((key, value)) = self.first_bytes(&from, &to)? {
-            let bytes = (key.0.len() + value.len()) as i64;
-            size.share(&key.0).into_iter().for_each(|share| *share += bytes);
-            from = key.next();
-        }
-        Ok(size.apply(Size::default()))
     }
 
     /// Notes that the row under `key` is about to take `bytes`.

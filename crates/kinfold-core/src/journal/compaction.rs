@@ -20,7 +20,7 @@ const RELEASED: Option<u64> = Some(0);
 pub(crate) struct Due {
     pub epoch: u64,
     /// The wall time at which its 30 days are over, once this replica has started to count.
-    at_s: Option<u64>,
+    pub(super) at_s: Option<u64>,
 }
 
 impl Journal {

@@ -15,15 +15,6 @@ impl Journal {
         Ok(rows.get::<()>(&self.liar_key(guardian))?.is_some())
     }
 
-    /// Lets a journal go on that 0.1.0 stopped for two closings alone.
-    pub fn review_halt(&mut self, rows: &mut Rows) -> Result<()> {
-        if std::mem::take(&mut self.root.halted) {
-            self.dirty = true;
-            (0..self.root.chain).try_for_each(|number| self.judge_closings(rows, number))?;
-        }
-        Ok(())
-    }
-
     /// Notes who closed epoch `number` twice, and stops the journal if two proposals have won it.
     pub(super) fn judge_closings(&mut self, rows: &mut Rows, number: u64) -> Result<()> {
         let closings = tally(&self.statements(rows, Section::of(number), Kind::Closing)?);

@@ -18,16 +18,16 @@ pub(crate) struct Mailbox {
     /// For some branches, the first pruned fact that a member lacks and the relay has not.
     pub gaps: Vec<Place>,
     /// Whether any run was taken back.
-    refilled: bool,
-    members: Vec<Member>,
+    pub(super) refilled: bool,
+    pub(super) members: Vec<Member>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Member {
-    phone: PeerKey,
-    holds: Cut,
+pub(super) struct Member {
+    pub(super) phone: PeerKey,
+    pub(super) holds: Cut,
     /// To within a day.
-    seen_s: u64,
+    pub(super) seen_s: u64,
 }
 
 impl Mailbox {

@@ -6,6 +6,7 @@
 mod commits;
 mod compaction;
 mod cut;
+mod layout_2;
 mod liars;
 mod logs;
 mod mailbox;
@@ -140,15 +141,6 @@ impl Journal {
             }
         }
         Ok(journal)
-    }
-
-    /// Layout 1 kept the current roster with the past ones.
-    pub fn move_roster(rows: &mut Rows, id: JournalId) -> Result<()> {
-        let root: Root = rows.need(&Self::root_key(id))?;
-        let key = RowKey::new(root.number, Table::Epoch).number(root.chain.saturating_sub(1));
-        let epoch: Epoch = rows.need(&key)?;
-        rows.delete(&key)?;
-        rows.put(&Self::roster_key(id), &epoch)
     }
 
     pub fn empty(id: JournalId) -> Self {

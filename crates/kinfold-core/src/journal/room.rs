@@ -45,9 +45,9 @@ pub(crate) struct Admission {
 pub(crate) struct Room {
     pub recoveries: u64,
     /// The epoch that the last recovery began, or 0.
-    since: u64,
-    base_bytes: u64,
-    save_bytes: u64,
+    pub(super) since: u64,
+    pub(super) base_bytes: u64,
+    pub(super) save_bytes: u64,
 }
 
 /// Who starts a branch.

@@ -1,7 +1,6 @@
 //! What a journal's rows take in the store, to the byte (R16).
 
 use super::Journal;
-use crate::Result;
 use crate::rows::{Rows, Size};
 
 impl Journal {
@@ -25,14 +24,6 @@ impl Journal {
     pub fn charge(&mut self, bytes: i64) {
         self.root.chain_bytes = self.root.chain_bytes.saturating_add_signed(bytes);
         self.dirty = true;
-    }
-
-    /// Counts all rows afresh, and saves the summary.
-    pub fn recount(&mut self, rows: &mut Rows) -> Result<()> {
-        rows.take_growth(self.root.number);
-        self.dirty = true;
-        self.set_size(rows.measure(self.root.number)?);
-        self.save(rows)
     }
 
     pub(super) fn weigh_summary(&mut self) {

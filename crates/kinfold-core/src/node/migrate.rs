@@ -1,29 +1,33 @@
-//! Bringing a store that an earlier release wrote up to this one's layout.
+//! Bringing a store that 0.5.0 wrote, in layout 2, up to today's layout.
 
-use super::Node;
-use crate::journal::{Cut, Journal, Room};
+use serde::Deserialize;
+
+use super::{Node, Totals};
+use crate::journal::Journal;
 use crate::rows::{RowKey, Table, unreadable};
 use crate::{JournalId, Result};
 
+/// The totals as 0.5.0 stored them. This type is frozen.
+#[derive(Deserialize)]
+struct Totals2 {
+    numbers: u64,
+    _bytes: u64,
+    _scrubbed_s: u64,
+    _scrub_from: Vec<u8>,
+}
+
 impl Node {
-    /// Layout 1 guessed at the size of a journal's chain, and did not count the rows of its facts.
-    /// This reads every row once. It lands whole with the next commit, or not at all.
-    pub(super) fn migrate_from_1(&mut self) -> Result<()> {
-        self.totals.bytes = 0;
-        self.for_each_root(|node, key, id| {
-            let rows = &mut node.rows;
-            rows.append(key, &(0u64, Room::default()))?;
-            Journal::move_roster(rows, id)?;
-            let mut journal = Journal::load(rows, id)?;
-            journal.review_halt(rows)?;
-            // A device's index had a row for each write. It is made again from the facts.
-            rows.delete_range(&journal.key(Table::Newest), &journal.key(Table::Older).end())?;
-            journal.root.local.indexed = Cut::default();
-            journal.recount(rows)?;
-            node.totals.bytes += journal.total_bytes();
+    /// Rewrites a few rows for each journal, which takes a phone milliseconds. It lands whole with
+    /// the next commit, or not at all.
+    pub(super) fn migrate_from_2(&mut self) -> Result<()> {
+        let key = RowKey::new(0, Table::Totals);
+        let numbers = self.rows.get::<Totals2>(&key)?.map_or(0, |totals| totals.numbers);
+        self.totals = Totals { numbers, ..self.totals.clone() };
+        self.for_each_root(|node, _, id| {
+            node.totals.bytes += Journal::migrate_from_2(&mut node.rows, id)?.total_bytes();
             Ok(())
         })?;
-        self.rows.put(&RowKey::new(0, Table::Totals), &self.totals)
+        self.rows.put(&key, &self.totals)
     }
 
     /// Visits each stored journal, with the key of its summary. A key that names no journal is

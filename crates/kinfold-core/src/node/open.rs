@@ -111,7 +111,11 @@ impl Node {
         let version = self.rows.get::<u32>(&key)?;
         match version {
             Some(STORE_VERSION) => {}
-            None | Some(1) => self.rows.put(&key, &STORE_VERSION)?,
+            None | Some(2) => self.rows.put(&key, &STORE_VERSION)?,
+            Some(1) => {
+                let advice = "the store is from Kinfold 0.1.0: open it once with 0.5.0";
+                return Err(Error::Invalid(advice.into()));
+            }
             Some(other) => {
                 return Err(Error::Invalid(format!("store format {other} needs a newer Kinfold")));
             }
@@ -121,12 +125,11 @@ impl Node {
             self.rebuild_all()?;
             return self.index_all_seats();
         }
+        if version == Some(2) {
+            return self.migrate_from_2();
+        }
         if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
             (self.totals, self.totals_stored) = (totals.clone(), totals);
-        }
-        if version == Some(1) {
-            self.migrate_from_1()?;
-            self.index_all_seats()?;
         }
         Ok(())
     }

@@ -11,8 +11,6 @@ use super::vfs;
 
 /// The version of the files' layout, kept in SQLite's `user_version`.
 const FORMAT: u32 = 2;
-/// This one has no file beside the database and its log. The first commit raises it.
-const FORMAT_MIN: u32 = 1;
 
 /// Values stay out of the index, because SQLite loads a whole record to compare it with a key.
 /// `OR FAIL` spares SQLite the journal that would let it undo a single statement. A row that names
@@ -34,7 +32,11 @@ pub(super) fn connect(path: &Path) -> Result<Connection, DiskError> {
 /// Checks the format, and sets the database up for use.
 pub(super) fn configure(connection: &Connection, cache_bytes: usize) -> Result<(), DiskError> {
     match connection.query_row("PRAGMA user_version", [], |row| row.get(0)).disk()? {
-        FORMAT_MIN..=FORMAT => {}
+        FORMAT => {}
+        1 => {
+            let advice = "the store is from Kinfold 0.1.0: open it once with 0.5.0";
+            return Err(DiskError::Failed(advice.into()));
+        }
         0 => return Err(DiskError::Damaged("the store's file is empty".into())),
         other => {
             return Err(DiskError::Failed(format!(

@@ -127,9 +127,6 @@ fn a_guardian_with_two_closings_counts_as_failed_and_only_two_quorums_stop_the_j
     };
 
     let mut replica = lied_to();
-    // As 0.1.0 left it.
-    replica.journal.root.halted = true;
-    replica.journal.review_halt(&mut replica.rows).unwrap();
     replica.statement(&closing(3, &first));
     assert_eq!((replica.journal.epoch.number, replica.journal.root.halted), (1, false));
     let guardians = epoch.circle.guardians.iter();
@@ -142,8 +139,6 @@ fn a_guardian_with_two_closings_counts_as_failed_and_only_two_quorums_stop_the_j
         replica.statement(&closing(guardian, &second));
     }
     assert_eq!((replica.journal.epoch.number, replica.journal.root.halted), (0, true));
-    replica.journal.review_halt(&mut replica.rows).unwrap();
-    assert!(replica.journal.root.halted);
 }
 
 #[test]

@@ -1,0 +1,148 @@
+//! A journal's summary as 0.5.0 stored it, and what it becomes in today's layout.
+//!
+//! The types here are frozen: they must keep decoding those bytes.
+
+use serde::Deserialize;
+
+use super::compaction::Due;
+use super::mailbox::{Mailbox, Member};
+use super::{Branch, Cut, Journal, Lineage, Local, Place, Room, Root};
+use crate::rows::{Rows, Table};
+use crate::statement::Item;
+use crate::{Head, JournalId, PeerKey, Result};
+
+#[derive(Deserialize)]
+struct Root2 {
+    number: u64,
+    chain: u64,
+    branches: Vec<Branch2>,
+    settled: Cut,
+    covers: Vec<Cut>,
+    recent: Vec<Item>,
+    shelved: u64,
+    waiting: u64,
+    bytes: u64,
+    chain_bytes: u64,
+    leavers_free: bool,
+    halted: bool,
+    compactions: Vec<Due2>,
+    compacted: Vec<u64>,
+    owner_active_s: Option<u64>,
+    local: Local2,
+    mailbox: Mailbox2,
+    fact_bytes: u64,
+    room: Room2,
+}
+
+#[derive(Deserialize)]
+struct Branch2 {
+    tip: Head,
+    start: u64,
+    parent: Option<usize>,
+    lineage: Lineage,
+    lineage_from: u64,
+}
+
+#[derive(Deserialize)]
+struct Due2 {
+    epoch: u64,
+    at_s: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Local2 {
+    keys: u64,
+    newest_key: Option<u64>,
+    _indexed: Cut,
+    shared: u64,
+    checked: Option<(u64, bool)>,
+    answered: u64,
+}
+
+#[derive(Deserialize)]
+struct Mailbox2 {
+    pruned: Cut,
+    gaps: Vec<Place>,
+    refilled: bool,
+    /// Each member's phone, what it holds, and when it was last seen.
+    members: Vec<(PeerKey, Cut, u64)>,
+}
+
+#[derive(Deserialize)]
+struct Room2 {
+    recoveries: u64,
+    since: u64,
+    base_bytes: u64,
+    save_bytes: u64,
+}
+
+impl Journal {
+    /// Loads a journal of layout 2, and stores it in today's. It reads no facts, so its time does
+    /// not grow with the data. A device's index goes, and is made again when it is next needed.
+    pub fn migrate_from_2(rows: &mut Rows, id: JournalId) -> Result<Self> {
+        let root: Root2 = rows.need(&Self::root_key(id))?;
+        rows.put(&Self::root_key(id), &Root::from(root))?;
+        let journal = Self::load(rows, id)?;
+        for table in [Table::Newest, Table::Older, Table::Spill] {
+            rows.delete_range(&journal.key(table), &journal.key(table).end())?;
+        }
+        Ok(journal)
+    }
+}
+
+impl From<Root2> for Root {
+    fn from(old: Root2) -> Self {
+        Self {
+            number: old.number,
+            chain: old.chain,
+            branches: old.branches.into_iter().map(Branch::from).collect(),
+            settled: old.settled,
+            covers: old.covers,
+            recent: old.recent,
+            shelved: old.shelved,
+            waiting: old.waiting,
+            bytes: old.bytes,
+            chain_bytes: old.chain_bytes,
+            leavers_free: old.leavers_free,
+            halted: old.halted,
+            compactions: old.compactions.into_iter().map(Due::from).collect(),
+            compacted: old.compacted,
+            owner_active_s: old.owner_active_s,
+            local: old.local.into(),
+            mailbox: old.mailbox.into(),
+            fact_bytes: old.fact_bytes,
+            room: old.room.into(),
+        }
+    }
+}
+
+impl From<Branch2> for Branch {
+    fn from(Branch2 { tip, start, parent, lineage, lineage_from }: Branch2) -> Self {
+        Self { tip, start, parent, lineage, lineage_from }
+    }
+}
+
+impl From<Due2> for Due {
+    fn from(Due2 { epoch, at_s }: Due2) -> Self {
+        Self { epoch, at_s }
+    }
+}
+
+impl From<Local2> for Local {
+    fn from(Local2 { keys, newest_key, shared, checked, answered, .. }: Local2) -> Self {
+        Self { keys, newest_key, indexed: Cut::default(), shared, checked, answered }
+    }
+}
+
+impl From<Mailbox2> for Mailbox {
+    fn from(Mailbox2 { pruned, gaps, refilled, members }: Mailbox2) -> Self {
+        let member = |(phone, holds, seen_s)| Member { phone, holds, seen_s };
+        Self { pruned, gaps, refilled, members: members.into_iter().map(member).collect() }
+    }
+}
+
+impl From<Room2> for Room {
+    fn from(Room2 { recoveries, since, base_bytes, save_bytes }: Room2) -> Self {
+        Self { recoveries, since, base_bytes, save_bytes }
+    }
+}
