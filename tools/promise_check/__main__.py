@@ -36,8 +36,6 @@ def main() -> int:
     parser.add_argument(
         "--calm-first", action="store_true", help="with --slow: a calm before the relays restart"
     )
-    parser.add_argument("--old-phones", type=Path, help="run the phones on this older program")
-    parser.add_argument("--old-relays", type=Path, help="run the relays on this older program")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     arguments = parser.parse_args()
     if arguments.record:
@@ -49,16 +47,14 @@ def main() -> int:
     if arguments.calm_first and not arguments.slow:
         parser.error("--calm-first needs --slow")
     first = arguments.upgrade_from or arguments.binary
-    for binary in (arguments.binary, first, arguments.old_phones, arguments.old_relays):
-        if binary and not binary.is_file():
+    for binary in (arguments.binary, first):
+        if not binary.is_file():
             parser.error(f"{binary} is missing: run `cargo build --release`")
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix=f"promises-{arguments.seed}-"))
     print(f"running in {folder}", flush=True)
     world = World(str(first.resolve()), folder, arguments.narrow)
-    world.old_phones = arguments.old_phones and str(arguments.old_phones.resolve())
-    world.old_relays = arguments.old_relays and str(arguments.old_relays.resolve())
     try:
         world.add_relays(arguments.relays)
         story = Story(world, arguments.seed, arguments.identities)

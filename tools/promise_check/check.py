@@ -183,21 +183,12 @@ class Checker:
             yield "no batch was acknowledged"
 
     def consent(self) -> Iterator[str]:
-        """A yes counts only for the code that was typed. In 0.1.0 it could carry over."""
-        upgraded_s = max((event["end"] for event in self.events["upgraded"]), default=0)
+        """A yes counts only for the code that was typed."""
         yeses: dict[str, list[Entry]] = defaultdict(list)
         for call in self.calls["approve"]:
             yeses[call["words"][1]].append(call)
-        # A proposal that is open at the upgrade gets a new code, and keeps its own yeses once.
-        old_codes: dict[str, str] = {}
         for call in self.answers["requests"]:
             for request in call["out"].get("requests", []):
-                asked = json.dumps([request["journal"], request["asker"], request["subject"]])
-                if call["end"] < upgraded_s:
-                    old_codes[asked] = request["code"]
-                    continue
-                if asked in old_codes:
-                    yeses[request["code"]] += yeses[old_codes.pop(asked)]
                 said = {yes["node"] for yes in yeses[request["code"]] if yes["start"] < call["end"]}
                 if request["approvals"] > len(said):
                     yield f"{_where(call)} counts {request['approvals']} of {len(said)} yeses"

@@ -14,7 +14,6 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +24,6 @@ PATIENCE_S = 120
 CLIENT_TIMEOUT = "8s"
 MEASURE_EVERY_S = 0.1
 LOG_FILTER = "info,kinfold::net=debug"
-TOLD = "told to wait"
 NARROW_LIMITS = "[limits]\ntransfers_max = 2\nwindow_bytes = 131072\ncached_journals_max = 2\n"
 
 
@@ -53,7 +51,6 @@ class Node:
         self.world, self.name, self.home = world, name, world.folder / name
         self.log = world.folder / f"{name}.log"
         self.is_gone = False
-        self.signalled_s = 0.0
         self.vault_restored_s = -1.0
         self.wires: list[Wire] = []
         self.faulting = threading.RLock()
@@ -63,14 +60,9 @@ class Node:
         self._is_shut = False
         self._door = threading.Condition()
 
-    @property
-    def binary(self) -> str:
-        old = self.world.old_relays if isinstance(self, Relay) else self.world.old_phones
-        return old or self.world.binary
-
     def lay_wires(self) -> list[str]:
         """Gives the contacts by which this node, and no other, reaches the relays."""
-        self.wires = [Wire(r.port, partial(r.note_told, self)) for r in self.world.relays]
+        self.wires = [Wire(relay.port) for relay in self.world.relays]
         return [f"{r.key}@127.0.0.1:{w.port}" for r, w in zip(self.world.relays, self.wires)]
 
     def cut(self) -> None:
@@ -84,7 +76,7 @@ class Node:
     def start(self) -> None:
         if self._process is None and not self.is_gone:
             with self.log.open("ab") as log:
-                command = [self.binary, *self._command]
+                command = [self.world.binary, *self._command]
                 env = os.environ | {"KINFOLD_LOG": LOG_FILTER}
                 self._process = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env
@@ -92,7 +84,6 @@ class Node:
 
     def send(self, number: signal.Signals) -> None:
         if process := self._process:
-            self.signalled_s = time.monotonic()
             process.send_signal(number)
 
     def kill(self) -> None:
@@ -159,7 +150,9 @@ class Relay(Node):
         self.home.mkdir()
         ports = f'listen = "127.0.0.1:{self.port}"\nmetrics = "127.0.0.1:{self._metrics_port}"\n'
         self._config.write_text(ports + world.limits)
-        contact = subprocess.check_output([self.binary, *self._command, "--contact"], text=True)
+        contact = subprocess.check_output(
+            [self.world.binary, *self._command, "--contact"], text=True
+        )
         self.key = contact.split("@")[0]
 
     def join(self) -> None:
@@ -167,20 +160,6 @@ class Relay(Node):
         relays = f"relays = {json.dumps(self.lay_wires())}\n"
         self._config.write_text(relays + self._config.read_text())
         self.start()
-
-    @property
-    def logs_told(self) -> bool:
-        """Whether it logs each phone that its gate tells to wait. Up to 0.3.0, relays do not."""
-        return _can_say(self.binary, TOLD)
-
-    def note_told(self, node: Node, since_s: float) -> None:
-        """A wire's guess, which counts only for a relay that does not log it.
-
-        One that was paused meanwhile may have been late for that reason alone.
-        """
-        if isinstance(node, Phone) and self.signalled_s < since_s:
-            event = "seemed_waiting" if self.logs_told else "kept_waiting"
-            self.world.record.add(event, node=node.name, relay=self.name)
 
     def read_metrics(self) -> dict[str, int]:
         """Records and gives them, if it is up."""
@@ -230,7 +209,7 @@ class Phone(Node):
             if self.is_gone:
                 return None
             entry: Entry = {"start": self.world.record.now(), "out": None}
-            command = [self.binary, *options]
+            command = [self.world.binary, *options]
             try:
                 ran = self._run_measured(command) if is_measured else _run(command, value)
                 entry |= {"code": ran.returncode, "error": ran.stderr.decode()[-400:]}
@@ -277,8 +256,6 @@ class Phone(Node):
 class World:
     def __init__(self, binary: str, folder: Path, is_narrow: bool) -> None:
         self.binary, self.folder = binary, folder
-        self.old_phones: str | None = None
-        self.old_relays: str | None = None
         self.limits = NARROW_LIMITS if is_narrow else ""
         self._adding = threading.Lock()
         self.record = Record(folder / "record.jsonl")
@@ -287,7 +264,7 @@ class World:
 
     def add_relays(self, count: int) -> None:
         self.relays.extend(Relay(self, f"relay-{index}") for index in range(count))
-        self.record.add("relays", count=count, logs_told=self.relays[0].logs_told)
+        self.record.add("relays", count=count)
         for relay in self.relays:
             relay.join()
 
@@ -328,11 +305,6 @@ def _peak_bytes(pid: int) -> int:
     """Of a child that has not been waited for, or 0 if it has ended."""
     peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
     return int(peak[1]) * 1024 if peak else 0
-
-
-@cache
-def _can_say(binary: str, text: str) -> bool:
-    return text.encode() in Path(binary).read_bytes()
 
 
 def _digest(value: bytes) -> str:

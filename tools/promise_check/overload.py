@@ -43,10 +43,8 @@ class Overload:
         if self.events["slow"] and not any(claim.before < claim.owed for claim in claims):
             yield "no phone that was behind caught up while the relays were slow"
         for phase in self.events["gates"]:
-            counts = self._count(phase)
-            # Relays of 0.2.0 do not gather, and say nothing of their gate.
-            for name in ["kept_waiting"] if phase["is_old"] else counts:
-                if not counts[name]:
+            for name, count in self._count(phase).items():
+                if not count:
                     yield f"the {phase['phase']} had no {name}, so it was no overload"
 
     def figures(self) -> dict[str, int]:
@@ -54,7 +52,6 @@ class Overload:
             return {}
         counts = sum(map(self._count, self.events["gates"]), Counter[str]())
         claims = list(self.claims())
-        counts["seemed_waiting"] = len(self.events["seemed_waiting"])
         for calm in self.events["calm_first"]:
             counts["calm_first_s"] = round(calm["end"] - calm["start"])
         counts["crowd_wakes"] = len(self.syncs)

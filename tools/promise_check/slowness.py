@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from .crew import Crew
-from .nodes import TOLD, Relay, World, until
+from .nodes import Relay, World, until
 from .overload import GATHER_STEP_MS
 
 KINDS = ("slow_trunks", "slow_relays", "slow_both")
@@ -18,6 +18,7 @@ DELAY_S = (0.25, 1.0)
 STOPPED_S = (0.4, 1.0)
 RUNNING_S = (0.05, 0.2)
 UNITS_MS = {"s": 1e3, "ms": 1.0, "µs": 1e-3, "ns": 1e-6}
+TOLD = "told to wait"
 ECHO = re.compile(r"echo queued=([\d.]+)(\w+) gather=([\d.]+)(\w+)")
 
 
@@ -58,7 +59,6 @@ def watching_gates(world: World, phase: str) -> Iterator[None]:
         "gates",
         phase=phase,
         start=start,
-        is_old=world.old_relays is not None,
         queued_ms=[round(float(echo[0]) * UNITS_MS[echo[1]]) for echo in echoes],
         gather_ms=[int(float(echo[2]) * UNITS_MS[echo[3]]) for echo in echoes],
     )

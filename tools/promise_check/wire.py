@@ -5,42 +5,15 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
-
-# A ping has two bytes, and TLS 1.3 adds 22.
-PING_BYTES = 24
-# A gateway says "wait" after 1.5 s. A plain ping comes only after 3 s.
-TOLD_AFTER_S = (1.45, 2.5)
-
-
-class Opening:
-    """Tells from sizes and times alone whether a gateway's first word was "wait".
-
-    Relays up to 0.3.0 do not log it. The sides take turns: hello, hello, first records, answer.
-    """
-
-    def __init__(self, on_told: Callable[[float], None]) -> None:
-        self._on_told = on_told
-        self._turns = 0
-        self._asked_s = 0.0
-
-    def see(self, is_from_relay: bool, size: int) -> None:
-        if self._turns < 4 and is_from_relay == bool(self._turns % 2):
-            self._turns += 1
-            now = time.monotonic()
-            is_timely = TOLD_AFTER_S[0] < now - self._asked_s < TOLD_AFTER_S[1]
-            if self._turns == 4 and size == PING_BYTES and is_timely:
-                self._on_told(self._asked_s)
-            self._asked_s = now
 
 
 class Wire:
     """A cut one swallows bytes, and drops its sockets when mended. A slow one loses nothing."""
 
-    def __init__(self, port: int, on_told: Callable[[float], None]) -> None:
+    def __init__(self, port: int) -> None:
         self._target = ("127.0.0.1", port)
-        self._on_told = on_told
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._spoiled: set[socket.socket] = set()
         self.port: int = self._listener.getsockname()[1]
@@ -60,17 +33,14 @@ class Wire:
             threading.Thread(target=self._carry, args=(near,), daemon=True).start()
 
     def _carry(self, near: socket.socket) -> None:
-        opening = Opening(self._on_told)
         with near, suppress(OSError), socket.create_connection(self._target) as far:
-            back = threading.Thread(target=self._pump, args=(far, near, opening, True), daemon=True)
+            back = threading.Thread(target=self._pump, args=(far, near), daemon=True)
             back.start()
-            self._pump(near, far, opening, False)
+            self._pump(near, far)
             back.join()
         self._spoiled.discard(near)
 
-    def _pump(
-        self, source: socket.socket, sink: socket.socket, opening: Opening, is_from_relay: bool
-    ) -> None:
+    def _pump(self, source: socket.socket, sink: socket.socket) -> None:
         with suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             for data in self._receive(source):
@@ -79,7 +49,6 @@ class Wire:
                 elif source in self._spoiled:
                     break
                 else:
-                    opening.see(is_from_relay, len(data))
                     sink.sendall(data)
         self._spoiled.discard(source)
         for end in (source, sink):
