@@ -214,7 +214,7 @@ class WithGuardians(OnePhone):
         async def owner_knows() -> bool:
             health = await self.owner.health()
             resigned = [seat.phone for seat in health.guardians if seat.resigned_until_s]
-            return health.recoverable and resigned == [leaver.key()]
+            return health.recoverable is True and resigned == [leaver.key()]
 
         await take_turns(self.phones, owner_knows)
         self.phones.append(newcomer)

@@ -65,6 +65,11 @@ pub const CHANGED_KEYS_MAX: usize = 256;
 pub const KEY_SHARES_PAGE_MAX: usize = 128;
 /// The most facts that one health challenge samples.
 pub const CHALLENGE_FACTS_MAX: usize = 8;
+/// A device challenges its guardians this often: 20 hours, so that a daily wake never skips one.
+pub const CHALLENGE_EVERY_S: u64 = 20 * 3600;
+/// The oldest proof on which `health` says that the owner could recover: 3 days. A daily wake hears
+/// the answers to yesterday's challenge, so this leaves a guardian a day to spare.
+pub const PROOF_AGE_S_MAX: u64 = 3 * 24 * 3600;
 /// The most proposals of one device in one epoch. Further ones are taken only if a vote names them.
 pub const DEVICE_PROPOSALS_MAX: usize = 4;
 /// The most proposals that one guardian approves in one epoch.

@@ -10,8 +10,11 @@ use crate::roster::Invitation;
 /// Whether the owner could recover today.
 #[uniffi::remote(Record)]
 pub struct Health {
-    /// Whether a quorum of guardians has met a challenge in the last 30 days and not failed since.
-    pub recoverable: bool,
+    /// True if a quorum of guardians has met a challenge of the last 3 days. False if fewer than a
+    /// quorum are left that are not known to have failed. Otherwise it is unknown, and has no value.
+    pub recoverable: Option<bool>,
+    /// How long ago a quorum was last shown to hold the data, if one that is still sound ever was.
+    pub evidence_age_s: Option<u64>,
     pub threshold: Count,
     pub guardians: Vec<GuardianHealth>,
 }

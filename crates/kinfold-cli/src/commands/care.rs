@@ -58,20 +58,32 @@ impl ShowHealth {
                 note,
             ]
         };
-        let verdict = if health.recoverable {
-            "You could recover today: a quorum has"
-        } else {
-            "Not shown to be recoverable: no quorum has"
-        };
         Ok(Report::new(&health)
-            .line(format!("{verdict} proved, in the last 30 days, that it holds your data."))
+            .line(verdict(&health))
             .lines(table(["GUARDIAN", "PHONE", "PROVED", ""], health.guardians.iter().map(row)))
             .hint_if(
-                !self.check && !health.recoverable,
+                !self.check && health.recoverable.is_none(),
                 "Challenge them now with `kinfold health --check`.",
             )
             .hint_if(open, "Challenged. Look again once the guardians have woken.")
             .hint_if(open && phone.is_alone(), SYNC_HINT))
+    }
+}
+
+fn verdict(health: &Health) -> String {
+    let proved = health.evidence_age_s.map(|age_s| when(Some(wall_s().saturating_sub(age_s))));
+    match (health.recoverable, proved) {
+        (Some(false), _) if health.guardians.is_empty() => {
+            "Not recoverable: this identity has no guardians yet.".into()
+        }
+        (Some(false), _) => "Not recoverable: see `kinfold status` for what has failed.".into(),
+        (Some(true), Some(proved)) => {
+            format!("Recoverable: a quorum proved {proved} that it holds your data.")
+        }
+        (_, Some(proved)) => {
+            format!("Unknown: a quorum last proved {proved} that it holds your data.")
+        }
+        (_, None) => "Unknown: no quorum has answered this device's challenge yet.".into(),
     }
 }
 

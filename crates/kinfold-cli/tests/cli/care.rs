@@ -12,12 +12,16 @@ use crate::support::{World, member};
 fn health_shows_proofs_and_resignations() {
     let mut world = World::founded(2);
     world.save_sample();
-    assert_eq!(world.ok(OWNER, &["health"])["recoverable"], false);
+    let all = |now: &Value| (0..5).all(|index| now["guardians"][index]["proved_s"].is_u64());
+    let first = world.until(OWNER, &["health"], all).unwrap();
+    assert!(first["recoverable"] == true && first["evidence_age_s"].is_u64(), "{first}");
     world.kill_each(&["ed", "flo"]);
+    // A proof bears the second of its challenge.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     let health = world.ok(OWNER, &["health", "--check", "--wait"]);
     assert_eq!(health["recoverable"], true);
-    let proved: Vec<_> =
-        (0..5).map(|index| health["guardians"][index]["proved_s"].is_u64()).collect();
+    let at_s = |health: &Value, index: usize| health["guardians"][index]["proved_s"].as_u64();
+    let proved: Vec<_> = (0..5).map(|index| at_s(&health, index) > at_s(&first, index)).collect();
     assert_eq!(proved, [true, true, true, false, false]);
 
     world.ok("bob", &["resign", OWNER]);

@@ -1,15 +1,13 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
+use super::Node;
 use super::timers::Timer;
-use super::{DAY_S, Node};
 use crate::journal::{Journal, Place};
-use crate::limits::CHALLENGE_FACTS_MAX;
+use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey, Trouble};
 
 const NAMESPACE: &[u8] = b"kinfold 1 health";
-/// A device challenges its guardians this often by itself.
-const CHALLENGE_EVERY_S: u64 = 7 * DAY_S;
 
 impl Node {
     /// Challenges every guardian now. Each answers in its next wake.
@@ -26,7 +24,7 @@ impl Node {
         })
     }
 
-    /// When each guardian last proved that it holds the data and its share.
+    /// Whether the owner could recover today, as far as this device can tell.
     pub fn health(&mut self) -> Result<Health> {
         self.with(self.own()?, |node, journal| {
             let members =
@@ -45,17 +43,23 @@ impl Node {
                         .and_then(|(_, s)| s.resigned_until_s),
                 });
             let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.now.wall_s);
-            let sound = guardians.iter().filter(|guardian| {
-                guardian.proved_s.is_some()
-                    && guardian.resigned_until_s.is_none_or(|until_s| wall_s < until_s)
-                    && matches!(guardian.trouble, None | Some(Trouble::Resigned))
-            });
             let threshold = journal.epoch.quorum();
-            Ok(Health {
-                recoverable: threshold > 0 && sound.count() >= threshold,
-                threshold,
-                guardians,
-            })
+            let left = guardians.iter().filter(|guardian| !has_failed(guardian, wall_s));
+            let sound = left.clone().filter(|it| it.trouble != Some(Trouble::CatchingUp));
+            let mut ages_s: Vec<_> =
+                sound.filter_map(|it| Some(wall_s.abs_diff(it.proved_s?))).collect();
+            ages_s.sort_unstable();
+            let evidence_age_s =
+                threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
+            let recoverable = match node.phase(journal)? {
+                Phase::Draft | Phase::Halted => Some(false),
+                Phase::Active if left.count() < threshold => Some(false),
+                Phase::Active if evidence_age_s.is_some_and(|age| age <= PROOF_AGE_S_MAX) => {
+                    Some(true)
+                }
+                _ => None,
+            };
+            Ok(Health { recoverable, evidence_age_s, threshold, guardians })
         })
     }
 
@@ -177,6 +181,13 @@ impl Node {
         }
         Ok(Some(Hash(hasher.finalize().into())))
     }
+}
+
+/// Whether a guardian is known to be of no use in a recovery. Silence proves nothing.
+fn has_failed(guardian: &GuardianHealth, wall_s: u64) -> bool {
+    guardian.needs_seat
+        || guardian.trouble == Some(Trouble::Lied)
+        || guardian.resigned_until_s.is_some_and(|until_s| until_s <= wall_s)
 }
 
 fn proof_slot(guardian: SeatKey, device: SeatKey) -> Slot {

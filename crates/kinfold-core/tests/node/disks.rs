@@ -261,48 +261,6 @@ fn a_guardian_that_hears_a_receipt_of_its_own_that_it_forgot_stops_signing() {
 }
 
 #[test]
-fn guardians_prove_that_they_hold_the_data_and_one_that_is_away_does_not() {
-    let mut world = World::new(2);
-    world.put(OWNER, "photo", &bytes(1, 300_000));
-    world.run();
-    world.only(&[OWNER, 2, 3]);
-    world.call(OWNER, Node::check_health).unwrap();
-    world.run();
-    let health = world.call(OWNER, Node::health).unwrap();
-    assert!(!health.recoverable);
-    assert_eq!(health.guardians.iter().filter(|guardian| guardian.proved_s.is_some()).count(), 2);
-    world.wake(&[6, OWNER]);
-    assert!(world.call(OWNER, Node::health).unwrap().recoverable);
-    world.peers[OWNER].clock_s = 31 * 24 * 3600;
-    assert!(!world.call(OWNER, Node::health).unwrap().recoverable);
-}
-
-#[test]
-fn a_guardian_that_lacks_only_the_newest_save_proves_nothing_until_it_has_it() {
-    let mut world = World::unfounded(1, |_| {});
-    world.journal = world.found(OWNER, &[SECOND, SPARE[0]], &GUARDIANS, 0);
-    world.only(&(0..PHONES).collect::<Vec<_>>());
-    for device in [OWNER, SECOND, SPARE[0]] {
-        world.put(device, &format!("film {device}"), &bytes(1, 10_000_000));
-        (0..200).for_each(|note| _ = world.put(device, &format!("note {note}"), b"old"));
-        world.run();
-    }
-    let meter = |world: &mut World, metered| {
-        world.peers[6].node.as_mut().unwrap().set_metered(metered);
-        world.run();
-    };
-    meter(&mut world, true);
-    world.put(OWNER, "photo", &bytes(2, 100_000));
-    world.run();
-    world.call(OWNER, Node::check_health).unwrap();
-    for (metered, proofs) in [(true, 4), (false, 5)] {
-        meter(&mut world, metered);
-        let guardians = world.call(OWNER, Node::health).unwrap().guardians;
-        assert_eq!(guardians.iter().filter(|it| it.proved_s.is_some()).count(), proofs);
-    }
-}
-
-#[test]
 fn a_vote_that_a_crash_kept_from_the_vault_never_leaves_even_from_a_backup() {
     a_vote_from_between_the_syncs_never_leaves(MemoryDisk::restore_data, Phase::Active);
     a_vote_from_between_the_syncs_never_leaves(MemoryDisk::restore_everything, Phase::SeatLost);

@@ -143,13 +143,13 @@ fn a_guardian_that_is_gone_shows_as_silent_without_anyone_asking() {
     for day in 1..=20 {
         set_day(&mut world, day);
         world.wake(&[OWNER, 2, 3, 4, 5]);
-        let silent = (day >= 14).then_some(Trouble::Silent);
+        let silent = (day >= 9).then_some(Trouble::Silent);
         assert_eq!(troubles(&mut world), [None, None, None, None, silent], "on day {day}");
     }
     world.wake(&[6, OWNER]);
     assert_eq!(troubles(&mut world), [None; 5]);
     // A device that has heard nothing for a month vouches for nobody.
-    set_day(&mut world, 45);
+    set_day(&mut world, 51);
     assert_eq!(troubles(&mut world), [Some(Trouble::Silent); 5]);
 }
 

@@ -106,7 +106,7 @@ impl Node {
         }
         if ready {
             let record = &mut self.keeper.record_mut(journal.id)?.device;
-            (record.ready, record.needs_base, record.challenged_s) = (true, false, self.now.wall_s);
+            (record.ready, record.needs_base, record.wants_challenge) = (true, false, true);
             self.expect_no_answers()?;
             self.bind_view(journal)?;
             self.emit(crate::Event::Changed(None));

@@ -56,7 +56,7 @@ impl Node {
                 node.keep_key(journal, label, &key)?;
             }
             let record = node.keeper.record_mut(journal.id)?;
-            (record.founding, record.device.challenged_s) = (None, node.now.wall_s);
+            (record.founding, record.device.wants_challenge) = (None, true);
             Ok(identity)
         })
     }

@@ -1,0 +1,109 @@
+//! What a device says about whether its owner could recover, and on what evidence.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+const DAY_S: u64 = 24 * 3600;
+
+fn health(world: &mut World) -> Health {
+    world.call(OWNER, Node::health).unwrap()
+}
+
+/// How many guardians have met a challenge of the last hour.
+fn fresh_proofs(world: &mut World) -> usize {
+    let guardians = health(world).guardians;
+    let since_s = 1_800_000_000 + world.now_ms / 1000 - 3600;
+    guardians.iter().filter(|guardian| guardian.proved_s >= Some(since_s)).count()
+}
+
+fn sleep(world: &mut World, seconds: u64) {
+    world.only(&[]);
+    world.run_for(seconds * 1000);
+}
+
+#[test]
+fn a_new_identity_is_unknown_until_its_guardians_first_wakes_and_then_recoverable() {
+    let mut world = World::unfounded(2, |_| {});
+    world.call(OWNER, Node::create_identity).unwrap();
+    assert_eq!(health(&mut world).recoverable, Some(false), "a draft has no guardians");
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    for wakes in [&[][..], &[OWNER], &[2, 3, OWNER]] {
+        world.wake(wakes);
+        let health = health(&mut world);
+        assert_eq!((health.recoverable, health.evidence_age_s), (None, None));
+    }
+    world.wake(&[4, OWNER]);
+    let health = health(&mut world);
+    assert_eq!(health.recoverable, Some(true));
+    assert!(health.evidence_age_s.unwrap() < 60);
+}
+
+#[test]
+fn daily_wakes_keep_it_recoverable_and_three_days_without_a_quorum_make_it_unknown() {
+    let mut world = World::new(2);
+    world.put(OWNER, "note", b"hello");
+    for day in 0..20 {
+        sleep(&mut world, DAY_S - 3600 + 7200 * (day % 2));
+        assert_eq!(health(&mut world).recoverable, Some(true), "before the wake of day {day}");
+        world.wake(&[OWNER, 2, 3, 4, 5, 6]);
+    }
+    for day in 1..=40 {
+        sleep(&mut world, DAY_S);
+        world.wake(&[OWNER, 2, 3]);
+        let health = health(&mut world);
+        assert_eq!(health.recoverable, (day < 3).then_some(true), "on day {day}");
+        assert_eq!(health.evidence_age_s.unwrap() / DAY_S, day);
+    }
+    world.wake(&[6, OWNER]);
+    assert_eq!(health(&mut world).recoverable, Some(true));
+}
+
+#[test]
+fn three_lost_seats_make_it_not_recoverable_however_fresh_their_proofs() {
+    let mut world = World::new(2);
+    for (guardian, recoverable) in [(2, true), (3, true), (4, false)] {
+        let backup = world.peers[guardian].disk.snapshot();
+        world.peers[guardian].disk.restore_everything(&backup);
+        world.restart(guardian);
+        world.run();
+        assert_eq!(health(&mut world).recoverable, Some(recoverable));
+    }
+    assert_eq!(health(&mut world).evidence_age_s, None);
+}
+
+#[test]
+fn guardians_prove_that_they_hold_the_data_and_one_that_is_away_does_not() {
+    let mut world = World::new(2);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run();
+    sleep(&mut world, 4 * DAY_S);
+    world.only(&[OWNER, 2, 3]);
+    assert_eq!((health(&mut world).recoverable, fresh_proofs(&mut world)), (None, 2));
+    world.wake(&[6, OWNER]);
+    assert_eq!((health(&mut world).recoverable, fresh_proofs(&mut world)), (Some(true), 3));
+}
+
+#[test]
+fn a_guardian_that_lacks_only_the_newest_save_proves_nothing_until_it_has_it() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &[SECOND, SPARE[0]], &GUARDIANS, 0);
+    world.only(&(0..PHONES).collect::<Vec<_>>());
+    for device in [OWNER, SECOND, SPARE[0]] {
+        world.put(device, &format!("film {device}"), &bytes(1, 10_000_000));
+        (0..200).for_each(|note| _ = world.put(device, &format!("note {note}"), b"old"));
+        world.run();
+    }
+    let meter = |world: &mut World, metered| {
+        world.peers[6].node.as_mut().unwrap().set_metered(metered);
+        world.run();
+    };
+    meter(&mut world, true);
+    world.put(OWNER, "photo", &bytes(2, 100_000));
+    world.run_for(2 * 3_600_000);
+    world.call(OWNER, Node::check_health).unwrap();
+    for (metered, proofs) in [(true, 4), (false, 5)] {
+        meter(&mut world, metered);
+        assert_eq!(fresh_proofs(&mut world), proofs);
+    }
+}
