@@ -17,7 +17,7 @@ use kinfold_core::{
 };
 use kinfold_fuzz::Target;
 
-const NOW: Time = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
+const NOW: Time = Time::at(1_800_000_000);
 
 static FIXTURES: LazyLock<Vec<Fixture>> = LazyLock::new(|| {
     let all =

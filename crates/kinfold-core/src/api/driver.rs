@@ -60,13 +60,37 @@ pub struct Contact {
     pub address: Option<String>,
 }
 
-/// The two clocks. Neither decides anything in the protocol.
+/// The machine's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Time {
     /// Never goes back while a node is open. It paces retries.
     pub monotonic_ms: u64,
-    /// Seconds since 1970, possibly wrong. It paces waiting periods and labels reports.
+    /// Seconds since 1970, possibly wrong. It labels reports.
     pub wall_s: u64,
+    /// Waiting periods count this.
+    pub boot: Boot,
+}
+
+impl Time {
+    /// The clocks of a simulated machine that starts at the wall time `wall_s`.
+    pub const fn at(wall_s: u64) -> Self {
+        Self { monotonic_ms: 0, wall_s, boot: Boot { id: 0, up_ms: 0 } }
+    }
+
+    /// The same clocks once that machine has slept for `seconds`.
+    pub const fn after_sleep(self, seconds: u64) -> Self {
+        let boot = Boot { up_ms: self.boot.up_ms + seconds * 1000, ..self.boot };
+        Self { wall_s: self.wall_s + seconds, boot, ..self }
+    }
+}
+
+/// One run of the machine, from its start until now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Boot {
+    /// Differs from one run to the next, or is always 0 if the platform does not name its runs.
+    pub id: u64,
+    /// How long it has lasted, sleep included, by a clock that nobody can set.
+    pub up_ms: u64,
 }
 
 /// An authenticated, ordered stream of frames to one peer. A runtime never reuses an id.

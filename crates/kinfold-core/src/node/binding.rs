@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
 use super::DAY_S;
+use super::clock::Clock;
 use super::record::{Own, Record};
 use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
 use crate::ids::{decode, encode, encode_into};
 use crate::rows::{Dirty, RowKey, Rows, Table};
-use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Vault, VaultContents};
+use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Time, Vault, VaultContents};
 
 /// The version of the vault's contents.
 const VAULT_VERSION: u32 = 3;
@@ -34,6 +35,9 @@ pub(super) struct Keeper {
     changed: BTreeSet<JournalId>,
     own_changed: bool,
     unbound_changed: bool,
+    /// The clock as the vault holds it, and whether it waits for the vault's next write.
+    clock_stored: Clock,
+    clock_changed: bool,
 }
 
 /// What is left of a search. It counts days with an answer, so no sleep or wrong clock ends it.
@@ -61,6 +65,8 @@ struct Unbound {
     /// A repair has begun, so the store may lack rows.
     repair: Repair,
     search: Search,
+    /// `None` until it is first set.
+    clock: Option<Clock>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -91,7 +97,7 @@ impl Keeper {
     pub fn new(vault: Option<Box<dyn Vault>>, rng: &mut Rng) -> Self {
         let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
         let (seats, repair, search) = (BTreeMap::new(), Repair::Never, Search::default());
-        let unbound = Unbound { phone, local, seats, repair, search };
+        let unbound = Unbound { phone, local, seats, repair, search, clock: None };
         Self::with(vault, unbound, Bound::default(), encode(&Bound::default()))
     }
 
@@ -182,6 +188,9 @@ impl Keeper {
         if binds {
             counters.vault_writes += 1;
             self.store_bound()?;
+        } else if self.clock_changed {
+            counters.vault_writes += 1;
+            self.store_vault()?;
         }
         Ok(())
     }
@@ -194,7 +203,25 @@ impl Keeper {
 
     /// Whether the vault waits for a commit.
     pub fn is_changed(&self) -> bool {
-        self.unbound_changed || self.own_changed || !self.changed.is_empty()
+        self.unbound_changed || self.clock_changed || self.own_changed || !self.changed.is_empty()
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.unbound.clock.unwrap_or_default()
+    }
+
+    /// Moves the clock on. The first reading of a boot is stored before anything that rests on it,
+    /// because a second try might count the reboot for more.
+    pub fn set_time(&mut self, now: Time) {
+        let clock = self.unbound.clock;
+        self.unbound_changed |=
+            !self.is_relay() && clock.is_none_or(|it| !it.is_same_boot(now.boot));
+        self.unbound.clock = Some(clock.map_or(Clock::start(now), |clock| clock.at(now)));
+    }
+
+    /// Has the clock stored, if a reboot would lose much of a wait that is running.
+    pub fn keep_clock(&mut self) {
+        self.clock_changed |= !self.is_relay() && self.clock().is_well_past(self.clock_stored);
     }
 
     pub fn is_relay(&self) -> bool {
@@ -233,11 +260,11 @@ impl Keeper {
     }
 
     /// Notes that a peer has answered in full.
-    pub fn count_search(&mut self, wall_s: u64) {
+    pub fn count_search(&mut self, steady_s: u64) {
         let Search { days_left, answered_day } = self.unbound.search;
-        if answered_day != wall_s / DAY_S {
+        if answered_day != steady_s / DAY_S {
             self.unbound.search =
-                Search { days_left: days_left.saturating_sub(1), answered_day: wall_s / DAY_S };
+                Search { days_left: days_left.saturating_sub(1), answered_day: steady_s / DAY_S };
             self.unbound_changed = true;
         }
     }
@@ -298,8 +325,17 @@ impl Keeper {
         bound: Bound,
         stored: Vec<u8>,
     ) -> Self {
-        let changed = BTreeSet::new();
-        Self { vault, unbound, bound, stored, changed, own_changed: false, unbound_changed: false }
+        Self {
+            clock_stored: unbound.clock.unwrap_or_default(),
+            vault,
+            unbound,
+            bound,
+            stored,
+            changed: BTreeSet::new(),
+            own_changed: false,
+            unbound_changed: false,
+            clock_changed: false,
+        }
     }
 
     fn store_bound(&mut self) -> Result<()> {
@@ -312,6 +348,7 @@ impl Keeper {
     }
 
     fn store_vault(&mut self) -> Result<()> {
+        (self.clock_stored, self.clock_changed) = (self.clock(), false);
         let Some(vault) = &mut self.vault else { return Ok(()) };
         let start = (VAULT_VERSION, &self.unbound);
         // A vector that grew would leave copies of the secrets behind.

@@ -11,7 +11,8 @@ use crate::{Event, JournalId, Result, Role, SeatKey};
 impl Node {
     /// Does every step that what the phone holds allows.
     pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
-        journal.compact(&mut self.rows, self.now.wall_s)?;
+        let now_s = self.steady_s();
+        journal.compact(&mut self.rows, now_s)?;
         if self.keeper.record(journal.id).is_err() {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! A phone or relay: its journals, its vault and its links, driven by calls and frames.
 
 mod binding;
+mod clock;
 mod duties;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
@@ -99,9 +100,10 @@ struct Totals {
 }
 
 impl Node {
-    /// Sets both clocks. Call it before each batch of calls.
+    /// Sets the clocks. Call it before each batch of calls.
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
+        self.keeper.set_time(now);
     }
 
     /// Does every step that is possible now, syncs the store and then the vault, and only then

@@ -73,7 +73,8 @@ impl Node {
         Ok(node)
     }
 
-    fn new(store: Box<dyn Store>, keeper: Keeper, config: Config, rng: Rng, now: Time) -> Self {
+    fn new(store: Box<dyn Store>, mut keeper: Keeper, config: Config, rng: Rng, now: Time) -> Self {
+        keeper.set_time(now);
         Self {
             config,
             now,

@@ -112,11 +112,11 @@ impl Node {
         Ok(())
     }
 
-    /// A yes to a recovery that is given now, under the roster's waiting period.
+    /// A yes to a recovery that is given now, with the steady time at which its wait is over.
     pub(super) fn timed_yes(&self, journal: &Journal) -> Answer {
         match journal.epoch.circle.wait_s {
             0 => Answer::Approved,
-            wait_s => Answer::Waiting(self.now.wall_s.saturating_add(wait_s).min(UNTIMED - 1)),
+            wait_s => Answer::Waiting(self.end_of_wait(wait_s).min(UNTIMED - 1)),
         }
     }
 
@@ -211,9 +211,11 @@ impl Node {
         let guardian = &self.keeper.record(id)?.guardian;
         let request = guardian.requests.iter().find(|(request, _)| request.id() == question);
         Ok(match (request, guardian.answers.iter().find(|(answered, _)| *answered == question)) {
-            (Some((_, Answer::Waiting(until_s))), _) if *until_s <= self.now.wall_s => {
-                Answer::Approved
-            }
+            (Some((_, Answer::Waiting(until_s))), _) => match *until_s {
+                UNTIMED => Answer::Waiting(UNTIMED),
+                until_s if until_s <= self.steady_s() => Answer::Approved,
+                until_s => Answer::Waiting(self.wall_of(until_s).min(UNTIMED - 1)),
+            },
             (Some((_, answer)), _) => *answer,
             (None, Some((_, true))) => Answer::Approved,
             (None, Some((_, false))) => Answer::Declined,

@@ -17,7 +17,7 @@ fn compact(world: &mut World) {
 
 fn pass_days(world: &mut World, seconds: u64, phones: &[usize]) {
     world.only(&[]);
-    world.peers.iter_mut().for_each(|peer| peer.clock_s += seconds as i64);
+    world.pass(seconds);
     world.only(phones);
 }
 
@@ -174,7 +174,7 @@ fn it_takes_a_quorums_clocks_to_release_a_compaction() {
     compact(&mut world);
     for (ahead, released) in [(&[OWNER, 2, 3, PHONES][..], false), (&[4], true)] {
         world.only(&[]);
-        ahead.iter().for_each(|host| world.peers[*host].clock_s = GRACE_S as i64 + 10);
+        ahead.iter().for_each(|host| world.peers[*host].slept_s = GRACE_S + 10);
         world.only(&ROSTER);
         assert!(ROSTER.iter().all(|phone| (world.status(*phone).bytes < 100_000) == released));
     }
@@ -245,7 +245,7 @@ fn a_notice_does_not_start_on_a_phone_that_has_lost_its_links() {
     world.run();
     world.call(2, |node| node.resign(journal)).unwrap();
     world.only(&[]);
-    world.peers.iter_mut().for_each(|peer| peer.clock_s += 31 * 86_400);
+    world.pass(31 * 86_400);
     world.set_online(PHONES, true);
     world.only(&ROSTER);
     let trouble = world.call(OWNER, Node::health).unwrap().guardians[0].trouble;
@@ -434,3 +434,6 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
     assert!(world.done(SPARE[1], second), "{:?}", world.operation(SPARE[1], second));
     assert_eq!(world.settled(SPARE[1], "diary"), [b"mine"]);
 }
+
+#[path = "waits.rs"]
+mod waits;

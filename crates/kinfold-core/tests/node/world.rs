@@ -20,7 +20,12 @@ pub struct Peer {
     pub node: Option<Node>,
     pub key: PeerKey,
     pub online: bool,
+    /// How far its wall clock has been set ahead.
     pub clock_s: i64,
+    /// How long it has slept, on top of the world's own time.
+    pub slept_s: u64,
+    /// Its machine's last start, and the sum of those two times at that moment.
+    boot: (u64, u64),
     pub events: Vec<Event>,
     /// Disk errors that made it open again.
     pub failures: Vec<DiskError>,
@@ -93,6 +98,8 @@ impl World {
                 key,
                 online,
                 clock_s: 0,
+                slept_s: 0,
+                boot: (0, 0),
                 events: Vec::new(),
                 failures: Vec::new(),
                 backs_off: false,
@@ -247,6 +254,21 @@ impl World {
         self.run();
     }
 
+    /// Lets `seconds` really pass, with every node asleep.
+    pub fn pass(&mut self, seconds: u64) {
+        self.peers.iter_mut().for_each(|peer| peer.slept_s += seconds);
+    }
+
+    /// Starts these peers' machines again. Their apps start only after `idle_s` have passed.
+    pub fn reboot(&mut self, peers: &[usize], idle_s: u64) {
+        for peer in peers {
+            let peer = &mut self.peers[*peer];
+            peer.boot = (peer.boot.0 + 1, self.now_ms + peer.slept_s * 1000);
+        }
+        self.pass(idle_s);
+        peers.iter().for_each(|peer| self.restart(*peer));
+    }
+
     /// Wakes each phone alone, in turn.
     pub fn wake(&mut self, phones: &[usize]) {
         phones.iter().for_each(|&phone| self.only(&[phone]));
@@ -397,9 +419,10 @@ impl World {
     }
 
     fn time(&self, index: usize) -> Time {
-        let wall_s =
-            (1_800_000_000 + self.now_ms / 1000).saturating_add_signed(self.peers[index].clock_s);
-        Time { monotonic_ms: self.now_ms, wall_s }
+        let peer = &self.peers[index];
+        let (passed_ms, (id, started_ms)) = (self.now_ms + peer.slept_s * 1000, peer.boot);
+        let wall_s = (1_800_000_000 + passed_ms / 1000).saturating_add_signed(peer.clock_s);
+        Time { monotonic_ms: self.now_ms, wall_s, boot: Boot { id, up_ms: passed_ms - started_ms } }
     }
 
     fn cut(&mut self, index: usize) {

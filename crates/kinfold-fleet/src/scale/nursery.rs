@@ -64,7 +64,7 @@ impl Nursery {
         seed: &Hash,
         config: impl Fn(Place) -> Config,
     ) -> anyhow::Result<Self> {
-        let now = Time { monotonic_ms: 0, wall_s: clock::now_ms() / 1000 };
+        let now = Time::at(clock::now_ms() / 1000);
         let open = |place: Place| {
             let relays = vec![Contact { key: RELAY, address: None }];
             let (disk, config) = (MemoryDisk::default(), Config { relays, ..config(place) });

@@ -1,7 +1,7 @@
 //! One simulated phone or relay: its disk, and its node while it is awake.
 
 use kinfold_core::memory::{MemoryDisk, Snapshot};
-use kinfold_core::{Node, PeerKey, Time};
+use kinfold_core::{Boot, Node, PeerKey, Time};
 
 use super::agenda::{MILLISECOND_US, SECOND_US};
 use super::network::Arrival;
@@ -38,6 +38,11 @@ pub(super) struct Host {
 impl Host {
     pub(super) fn time(&self, now_us: u64) -> Time {
         let wall_s = (START_WALL_S + (now_us / SECOND_US) as i64).saturating_add(self.clock_s);
-        Time { monotonic_ms: now_us / MILLISECOND_US, wall_s: wall_s.max(0) as u64 }
+        let monotonic_ms = now_us / MILLISECOND_US;
+        Time {
+            monotonic_ms,
+            wall_s: wall_s.max(0) as u64,
+            boot: Boot { id: 0, up_ms: monotonic_ms },
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kinfold_core::{Busy, PeerKey};
 use parking_lot::Mutex;
@@ -54,7 +54,7 @@ impl Handle {
         let (opened, key) = oneshot::channel();
         let run = move || {
             let (sender, killed, switch) = shared;
-            let clock = Clock { start: Instant::now(), offset_s: clock_offset_s };
+            let clock = Clock::new(clock_offset_s);
             let live = open(&mut *owner, &settings, &clock, false)?;
             let opened = answer(opened, Ok(live.credentials.key));
             let driver = Driver {

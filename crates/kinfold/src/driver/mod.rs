@@ -4,17 +4,19 @@
 //! The thread takes every call and frame that waits, flushes once, and only then answers: that is
 //! the group commit.
 
+mod clock;
 mod handle;
 mod inbox;
 mod live;
 mod waiters;
 
 use std::sync::mpsc::Receiver;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use kinfold_core::{Contact, DiskError, Event, Node, PeerKey, Time};
 use tokio_util::sync::CancellationToken;
 
+use self::clock::Clock;
 pub use self::handle::Handle;
 use self::inbox::Inbox;
 use self::live::Live;
@@ -297,23 +299,4 @@ fn open(owner: &mut dyn Owner, settings: &Settings, clock: &Clock, repair: bool)
 /// Whether the node's next opening mends `error`.
 fn is_repairable(error: &DiskError) -> bool {
     matches!(error, DiskError::Damaged(_))
-}
-
-struct Clock {
-    start: Instant,
-    offset_s: i64,
-}
-
-impl Clock {
-    fn now(&self) -> Time {
-        let wall_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-        Time {
-            monotonic_ms: self.start.elapsed().as_millis() as u64,
-            wall_s: wall_s.saturating_add_signed(self.offset_s),
-        }
-    }
-
-    fn instant(&self, monotonic_ms: u64) -> Option<Instant> {
-        self.start.checked_add(Duration::from_millis(monotonic_ms))
-    }
 }

@@ -45,7 +45,7 @@ impl Family {
 
     fn pass(&mut self, seconds: u64) {
         self.now.monotonic_ms += seconds * 1000;
-        self.now.wall_s += seconds;
+        self.now = self.now.after_sleep(seconds);
         self.phones.iter_mut().for_each(|(_, phone)| phone.set_time(self.now));
         self.relay.set_time(self.now);
     }

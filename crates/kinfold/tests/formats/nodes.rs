@@ -11,7 +11,7 @@ use kinfold_core::{
 };
 
 const RELAY: PeerKey = PeerKey([7; 32]);
-pub const NOW: Time = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
+pub const NOW: Time = Time::at(1_800_000_000);
 
 static SERIAL: AtomicU64 = AtomicU64::new(0);
 

@@ -27,7 +27,7 @@ pub(super) fn read(version: u32, bytes: &[u8]) -> Option<(super::Unbound, super:
         Repair::Ended => super::Repair::Ended,
     };
     let search = super::Search { days_left, answered_day };
-    let unbound = super::Unbound { phone, local, seats, repair, search };
+    let unbound = super::Unbound { phone, local, seats, repair, search, clock: None };
     let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
     Some((unbound, super::Bound { stamp, records, own: own.into() }))
 }

@@ -79,7 +79,7 @@ impl Scene {
 
 impl Stage {
     fn new() -> Result<Self> {
-        let now = Time { monotonic_ms: 0, wall_s: 1_800_000_000 };
+        let now = Time::at(1_800_000_000);
         let nodes = (0..=RELAY).map(|index| {
             let disk = MemoryDisk::default();
             let node = open(index, &disk, now, false, None)?;
@@ -186,7 +186,7 @@ impl Stage {
     fn wake(&mut self, awake: &[usize]) -> Result<()> {
         // Each end of each link, with the node at the far end and the scene that records this one.
         let mut ends: BTreeMap<(usize, LinkId), (usize, usize)> = BTreeMap::new();
-        self.now.wall_s += 60;
+        self.now = self.now.after_sleep(60);
         awake.iter().for_each(|index| self.node(*index).set_online(true));
         let until_ms = self.now.monotonic_ms + 2_000;
         while self.now.monotonic_ms < until_ms {

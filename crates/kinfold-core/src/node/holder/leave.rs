@@ -5,7 +5,7 @@ use crate::limits::GRACE_S;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
 use crate::node::record::GuardianRecord;
-use crate::{Error, JournalId, Result, Role};
+use crate::{Error, JournalId, Result, Role, SeatKey};
 
 impl Node {
     /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it is
@@ -19,9 +19,9 @@ impl Node {
                 return Err(Error::Refused(why.into()));
             }
             _ if record.retired => return Ok(()),
-            Role::Friend => self.now.wall_s,
+            Role::Friend => 0,
             // It has vouched for nothing, and there may be no journal to fetch.
-            Role::Guardian if record.chain == 0 => self.now.wall_s + GRACE_S,
+            Role::Guardian if record.chain == 0 => self.end_of_wait(GRACE_S),
             Role::Guardian => UNTIMED,
         };
         self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(until_s);
@@ -34,14 +34,32 @@ impl Node {
         if self.keeper.record(id)?.guardian.resigned_until_s == Some(UNTIMED)
             && self.net.is_in_touch(id)
         {
-            self.keeper.record_mut(id)?.guardian.resigned_until_s = Some(self.now.wall_s + GRACE_S);
+            self.keeper.record_mut(id)?.guardian.resigned_until_s = Some(self.end_of_wait(GRACE_S));
         }
         Ok(())
     }
 
+    /// The end of this guardian's notice as a wall time. It says that once, or each change to its
+    /// clock would be news.
+    pub(super) fn notice_to_publish(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<Option<u64>> {
+        let until_s = self.keeper.record(journal.id)?.guardian.resigned_until_s;
+        let Some(until_s) = until_s.filter(|until_s| *until_s != UNTIMED) else {
+            return Ok(until_s);
+        };
+        let own = journal.stances(&mut self.rows)?.into_iter().find(|(by, _)| *by == seat);
+        let said_s =
+            own.and_then(|(_, stance)| stance.resigned_until_s).filter(|at_s| *at_s != UNTIMED);
+        Ok(said_s.or(Some(self.wall_of(until_s))))
+    }
+
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
-        let (record, wall_s) = (self.keeper.record(journal.id)?, self.now.wall_s);
-        let resigned = record.guardian.resigned_until_s.is_some_and(|until_s| until_s <= wall_s);
+        let notice = self.keeper.record(journal.id)?.guardian.resigned_until_s;
+        let resigned = notice.is_some_and(|until_s| self.has_waited(journal.id, until_s));
+        let record = self.keeper.record(journal.id)?;
         let stays = journal.root.chain == 0
             || record.unseated.is_some()
             || !record.lost.is_empty()
@@ -78,13 +96,13 @@ impl Node {
         if journal.root.leavers_free {
             return Ok(true);
         }
-        let free_at_s = self.keeper.record(journal.id)?.guardian.free_at_s;
-        if free_at_s.is_none()
+        if self.keeper.record(journal.id)?.guardian.free_at_s.is_none()
             && journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
         {
             self.keeper.record_mut(journal.id)?.guardian.free_at_s =
-                Some(self.now.wall_s + GRACE_S);
+                Some(self.end_of_wait(GRACE_S));
         }
-        Ok(free_at_s.is_some_and(|at_s| at_s <= self.now.wall_s))
+        let free_at_s = self.keeper.record(journal.id)?.guardian.free_at_s;
+        Ok(free_at_s.is_some_and(|at_s| self.has_waited(journal.id, at_s)))
     }
 }

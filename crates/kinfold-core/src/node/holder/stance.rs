@@ -3,7 +3,6 @@
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
-use crate::node::timers::Timer;
 use crate::statement::{Body, Stance};
 use crate::{Answer, Hash, Result};
 
@@ -33,6 +32,7 @@ impl Node {
             crate::node::record::advance(&mut guardian.held, &tips);
         }
 
+        let resigned_until_s = self.notice_to_publish(journal, me.1)?;
         let guardian = &self.keeper.record(id)?.guardian;
         let current =
             guardian.requests.iter().filter(|(request, _)| request.generation == generation);
@@ -45,7 +45,7 @@ impl Node {
             taken_over: guardian.taken_over,
             requests: current.map(|(request, answer)| (request.clone(), said(answer))).collect(),
             bad_share: journal.root.local.checked == Some((dealt, false)),
-            resigned_until_s: guardian.resigned_until_s,
+            resigned_until_s,
         };
         if guardian.stance.is_some() || stance != Stance::default() {
             let hash = Some(Hash::of("kinfold 1 stance", &(me.1, &stance)));
@@ -59,18 +59,21 @@ impl Node {
 
     /// Forgets the requests of past generations, and releases each yes whose wait is over.
     fn age_requests(&mut self, journal: &Journal) -> Result<()> {
-        let wall_s = self.now.wall_s;
+        let latest_s = self.end_of_wait(journal.epoch.circle.wait_s);
         let mut requests = self.keeper.record(journal.id)?.guardian.requests.clone();
         requests.retain(|(request, _)| request.generation >= journal.epoch.generation);
-        for (_, answer) in &mut requests {
+        for (request, answer) in &mut requests {
             match *answer {
                 Answer::Waiting(UNTIMED) => {
                     *answer = self.timed_yes(journal);
                     self.due.insert(journal.id);
                 }
-                Answer::Waiting(until_s) if until_s <= wall_s => *answer = Answer::Approved,
-                Answer::Waiting(until_s) => {
-                    self.arm(Timer::Due(journal.id), (until_s - wall_s).saturating_mul(1000))
+                Answer::Waiting(until_s) if self.has_waited(journal.id, until_s) => {
+                    *answer = Answer::Approved;
+                }
+                // 0.5.0 may have timed it by a wall clock that was far ahead.
+                Answer::Waiting(until_s) if request.generation == journal.epoch.generation => {
+                    *answer = Answer::Waiting(until_s.min(latest_s));
                 }
                 _ => {}
             }

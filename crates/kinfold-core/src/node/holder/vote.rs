@@ -32,8 +32,8 @@ impl Node {
             _ => (Vec::new(), Vote::NONE),
         };
         let (mut approved, mut vote) = before.clone();
-        let (unasked, wall_s) = (self.may_approve_unasked(journal), self.now.wall_s);
-        approve(journal, &poll, &record.guardian.answers, unasked, wall_s, &mut approved);
+        let (unasked, now_s) = (self.may_approve_unasked(journal), self.steady_s());
+        approve(journal, &poll, &record.guardian.answers, unasked, now_s, &mut approved);
         poll.approvers.extend(approved.iter().map(|id| (*id, seat)));
 
         let others: Vec<_> =
@@ -140,7 +140,7 @@ fn approve(
     poll: &Poll,
     answers: &[(crate::Hash, bool)],
     unasked: bool,
-    wall_s: u64,
+    now_s: u64,
     approved: &mut Vec<ProposalId>,
 ) {
     let eligible = poll.eligible(journal);
@@ -149,7 +149,7 @@ fn approve(
     }
     for (id, proposal) in poll.proposals.iter().rev().filter(|(id, _)| !id.recovery) {
         if let Some(Change::Release(epoch)) = proposal.change()
-            && journal.releasable(wall_s).all(|due| due != *epoch)
+            && journal.releasable(now_s).all(|due| due != *epoch)
         {
             continue;
         }

@@ -69,8 +69,8 @@ impl Node {
     /// is open, whose yeses it would void. Another device's may have been cancelled, so it gives way
     /// to that for only 30 days more.
     pub(super) fn propose_release(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        let Some(epoch) = journal.releasable(self.now.wall_s).next() else { return Ok(()) };
-        let overdue = journal.releasable(self.now.wall_s.saturating_sub(GRACE_S)).next().is_some();
+        let Some(epoch) = journal.releasable(self.steady_s()).next() else { return Ok(()) };
+        let overdue = journal.releasable(self.steady_s().saturating_sub(GRACE_S)).next().is_some();
         let (poll, proposer) = (journal.poll(&mut self.rows)?, device.seat.key);
         let gives_way = poll.proposals.values().any(|proposal| match proposal.motion {
             Motion::Change { change: Change::Release(_), .. } => true,

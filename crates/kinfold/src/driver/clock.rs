@@ -1,0 +1,41 @@
+//! Reading the machine's clocks for a node.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use kinfold_core::{Boot, Time};
+use rustix::time::{ClockId, clock_gettime};
+
+/// The clock that nobody can set, and that runs on while the machine sleeps.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const UPTIME: ClockId = ClockId::Boottime;
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const UPTIME: ClockId = ClockId::Monotonic;
+
+pub struct Clock {
+    start: Instant,
+    offset_s: i64,
+    boot_id: u64,
+}
+
+impl Clock {
+    /// A clock whose wall time is `offset_s` ahead of the machine's.
+    pub fn new(offset_s: i64) -> Self {
+        let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id");
+        let boot_id = boot_id.map_or(0, |id| xxhash_rust::xxh3::xxh3_64(&id));
+        Self { start: Instant::now(), offset_s, boot_id }
+    }
+
+    pub fn now(&self) -> Time {
+        let wall_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+        let up = Duration::try_from(clock_gettime(UPTIME)).unwrap_or_default();
+        Time {
+            monotonic_ms: self.start.elapsed().as_millis() as u64,
+            wall_s: wall_s.saturating_add_signed(self.offset_s),
+            boot: Boot { id: self.boot_id, up_ms: up.as_millis() as u64 },
+        }
+    }
+
+    pub fn instant(&self, monotonic_ms: u64) -> Option<Instant> {
+        self.start.checked_add(Duration::from_millis(monotonic_ms))
+    }
+}
