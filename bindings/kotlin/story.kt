@@ -6,8 +6,8 @@ import java.io.ByteArrayOutputStream
 import java.io.InputStream
 import java.nio.file.Files
 import java.nio.file.Path
+import java.security.SecureRandom
 import java.time.Duration
-import javax.crypto.KeyGenerator
 import kinfold.*
 import kotlin.random.Random
 import kotlinx.coroutines.flow.Flow
@@ -15,7 +15,6 @@ import kotlinx.coroutines.flow.filterIsInstance
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.flow
 import kotlinx.coroutines.runBlocking
-import vault.SealedFileVault
 
 val wake: Duration = Duration.ofSeconds(20)
 val noteKey = Key("note")
@@ -25,10 +24,9 @@ val photoKey = Key("beach.jpg", context = "photos")
 suspend fun open(folder: Path, name: String): Phone {
     val home = Files.createDirectories(folder.resolve(name))
     val relays = System.getenv("KINFOLD_RELAYS").split(",")
-    // An app takes this key from the Keystore.
-    val key = KeyGenerator.getInstance("AES").apply { init(256) }.generateKey()
-    val vault = SealedFileVault(home.resolve("vault.sealed")) { key }
-    return openPhone(PhoneOptions(home.toString(), name, relays, online = false), vault)
+    // An app makes this key once, and keeps it under a Keystore key.
+    val key = ByteArray(32).also { SecureRandom().nextBytes(it) }
+    return openPhone(PhoneOptions(home.toString(), name, relays, online = false, vaultKey = key))
 }
 
 /** Wakes one phone at a time until [done]. No two are ever online together. */

@@ -19,8 +19,10 @@ func open(_ folder: URL, _ name: String) async throws -> Phone {
     let texts = ProcessInfo.processInfo.environment["KINFOLD_RELAYS", default: ""]
     let relays = texts.components(separatedBy: ",")
     let home = folder.appendingPathComponent(name).path
+    // An app makes this key once, and keeps it in the Keychain.
+    let key = Data((0..<32).map { _ in UInt8.random(in: .min ... .max) })
     return try await openPhone(
-        options: PhoneOptions(home: home, name: name, relays: relays, online: false))
+        options: PhoneOptions(home: home, name: name, relays: relays, online: false, vaultKey: key))
 }
 
 /// Wakes one phone at a time until `done`. No two are ever online together.

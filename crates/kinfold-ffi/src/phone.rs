@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use kinfold::{Contact, Listener, PeerKey, SyncReport, Traffic};
 
+use crate::bytes::Bytes;
 use crate::error::{KinfoldError, Result};
-use crate::vault::{AppVault, Vault};
+use crate::vault::{Vault, choose};
 
 /// One phone: a device of at most one identity, and a guardian or friend of many.
 ///
@@ -34,11 +35,16 @@ pub struct PhoneOptions {
     /// An `ip:port` on which other phones may dial this one. With relays it needs none.
     #[uniffi(default = None)]
     pub listen: Option<String>,
+    /// 32 random bytes that the app made once, and keeps in the Keychain or Keystore. The phone's
+    /// keys are stored under them in `home`. On Android and iOS, a phone does not open without.
+    #[uniffi(default = None)]
+    pub vault_key: Option<Bytes>,
 }
 
 /// Opens the phone in `options.home`, or makes a new one if the vault is empty.
 ///
-/// Without `vault`, the keys are kept in a file under `home`, which suits Linux but not a phone.
+/// `vault` is for an app that keeps the vault itself. With `options.vault_key` as well, the library
+/// takes the vault over and leaves the app's one empty.
 #[uniffi::export(async_runtime = "tokio", default(vault = None))]
 pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) -> Result<Phone> {
     if options.home.is_empty() {
@@ -48,7 +54,7 @@ pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) ->
     library.config.name = options.name;
     library.config.relays = options.relays;
     library.operator = options.operator_key;
-    library.vault = vault.map(|vault| Box::new(AppVault(vault)) as _);
+    library.vault = choose(&library.home, options.vault_key, vault)?;
     library.listener = options.listen.as_deref().map(listen).transpose()?;
     // It connects only once it knows whether the link is metered.
     library.online = false;

@@ -1,10 +1,41 @@
-//! A vault that the app keeps, usually under a Keychain or Keystore key.
+//! Where a phone keeps its keys: in the library's file under the app's key, or with the app.
 
+use std::path::Path;
+
+use kinfold::vault::SealedVault;
 use kinfold::{DiskError, VaultContents};
 
 use crate::bytes::Bytes;
+use crate::error::KinfoldError;
+
+/// Their backups leave the phone, and may take the home folder along.
+const IS_PHONE: bool = cfg!(any(target_os = "android", target_os = "ios"));
+
+/// The vault for the library's options. With none, the library keeps a plain file.
+pub fn choose(
+    home: &Path,
+    key: Option<Bytes>,
+    app: Option<Box<dyn Vault>>,
+) -> Result<Option<Box<dyn kinfold::Vault>>, KinfoldError> {
+    let app = app.map(|app| Box::new(AppVault(app)) as Box<dyn kinfold::Vault>);
+    let Some(key) = key.map(|key| kinfold::crypto::Erased(key.0)) else {
+        if IS_PHONE && app.is_none() {
+            return Err(KinfoldError::invalid("on a phone, the options need a vault key"));
+        }
+        return Ok(app);
+    };
+    let key = key.0[..].try_into().map_err(|_| {
+        KinfoldError::invalid(format!("a vault key has 32 bytes, and this one has {}", key.0.len()))
+    })?;
+    let sealed = SealedVault::new(home.join("vault"), key);
+    Ok(Some(Box::new(match app {
+        Some(app) => sealed.replacing(app),
+        None => sealed,
+    })))
+}
 
 /// One secret blob: the phone's keys, and what it has signed. docs/embedding.md has the contract.
+/// Prefer `PhoneOptions.vault_key`: the library cannot tell if an app's vault came from a backup.
 ///
 /// Both methods are called on the phone's own thread, one at a time, and may block. They must not
 /// call the phone.
@@ -44,7 +75,7 @@ pub enum VaultError {
 }
 
 /// The app's vault as the library wants it.
-pub struct AppVault(pub Box<dyn Vault>);
+struct AppVault(Box<dyn Vault>);
 
 impl kinfold::Vault for AppVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {

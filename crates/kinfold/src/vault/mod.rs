@@ -5,18 +5,22 @@
 //! takes the next name. So an old copy gives itself away however it comes back:
 //!
 //! - Copied over the folder, it lies beside the newer file under its older name.
-//! - In place of the newer file, it has another inode or birth time than the ones written in it.
+//! - In place of the newer file, it has another origin than the one written in it.
 //!
-//! Renaming a parent folder, changing owners or modes, and rebooting change none of these.
+//! Renaming a parent folder, changing owners, modes or times, rebooting and updating the system
+//! change neither.
 
+mod origin;
+mod sealed;
 mod slot;
 
-use std::fs::{self, File, Metadata};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use self::slot::{Origin, Slot};
+use self::origin::Origin;
+pub use self::sealed::SealedVault;
+use self::slot::Slot;
 use crate::folder::{At, Folder, open_private};
 use kinfold_core::{DiskError, Vault, VaultContents};
 
@@ -25,7 +29,7 @@ const UNFINISHED: &str = "unfinished";
 /// Halves are whole blocks, so that a write to one never touches the other.
 const BLOCK_BYTES: usize = 4096;
 
-/// A [`Vault`] in one folder, for platforms without a key store of their own.
+/// A [`Vault`] in one folder, in the clear. On a phone, use a [`SealedVault`].
 pub struct FileVault {
     /// The serial numbers in the names of the folder's files, in order. More than one means a copy.
     serials: Vec<u64>,
@@ -59,28 +63,21 @@ impl FileVault {
         let path = self.folder.path().join(UNFINISHED);
         self.folder.remove(UNFINISHED)?;
         let file = open_private(&path).at(&path)?;
-        let origin = self.origin(&file.metadata().at(&path)?)?;
+        let origin = Origin::of(&file).at(&path)?;
         let half_bytes = (Slot::length(blob) * 5 / 4).next_multiple_of(BLOCK_BYTES);
         // Real blocks, not a hole, so that later writes fit on a full disk.
         file.write_all_at(&vec![0; 2 * half_bytes], 0).at(&path)?;
         let current = Current { file, origin, half_bytes };
         self.write(&current, serial, blob)?;
         current.file.sync_all().at(&path)?;
-        // Where the lock file's time stands in for a birth time, it must last too.
-        self.folder.lock_file().sync_all().at(&path)?;
         self.folder.rename(UNFINISHED, name)?;
         Ok(current)
     }
 
     fn write(&self, current: &Current, serial: u64, blob: &[u8]) -> Result<(), DiskError> {
-        let bytes = Slot::encode(serial, current.origin, blob)?;
+        let bytes = Slot::encode(serial, current.origin.mark(), blob)?;
         let offset = serial % 2 * current.half_bytes as u64;
         current.file.write_all_at(&bytes.0, offset).at(self.folder.path())
-    }
-
-    fn origin(&self, file: &Metadata) -> Result<Origin, DiskError> {
-        let lock = self.folder.lock_file().metadata().at(self.folder.path())?;
-        Ok(origin(file.ino(), file.created().ok(), &lock))
     }
 }
 
@@ -91,12 +88,16 @@ impl Vault for FileVault {
         let Some(&serial) = self.serials.last() else { return Ok(VaultContents::Empty) };
         let path = self.folder.path().join(name_of(serial));
         let file = open_private(&path).at(&path)?;
-        let metadata = file.metadata().at(&path)?;
-        let (origin, half_bytes) = (self.origin(&metadata)?, metadata.len() as usize / 2);
+        let origin = Origin::of(&file).at(&path)?;
+        let half_bytes = file.metadata().at(&path)?.len() as usize / 2;
         let Some(mut slot) = Slot::read_newest(&file, &path, half_bytes)? else {
             return Err(DiskError::Damaged(format!("{} fails its checksum", path.display())));
         };
-        if self.serials.len() > 1 || slot.serial < serial || slot.origin != origin {
+        let is_original = match slot.format {
+            1 => origin.made_in_format_1(slot.mark, &file, self.folder.lock_file()).at(&path)?,
+            _ => origin.made(slot.mark),
+        };
+        if self.serials.len() > 1 || slot.serial < serial || !is_original {
             return Ok(VaultContents::Copied(std::mem::take(&mut slot.blob)));
         }
         self.current = Some(Current { file, origin, half_bytes });
@@ -135,38 +136,4 @@ fn name_of(serial: u64) -> String {
 
 fn serial_of(name: &str) -> Option<u64> {
     name.strip_prefix(PREFIX)?.parse().ok().filter(|serial| name_of(*serial) == name)
-}
-
-/// A freed inode is soon used again, so the inode alone proves little. Where the file system keeps
-/// no birth time, the lock file's change time stands in: nothing here changes that file, and no
-/// copy can set that time.
-fn origin(inode: u64, birth: Option<SystemTime>, lock: &Metadata) -> Origin {
-    let birth = birth.and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
-    let (seconds, nanoseconds) = match birth.filter(|birth| !birth.is_zero()) {
-        Some(birth) => (birth.as_secs(), birth.subsec_nanos().into()),
-        None => (lock.ctime().cast_unsigned(), lock.ctime_nsec().cast_unsigned()),
-    };
-    let mut origin = Origin::default();
-    origin.copy_from_slice([inode, seconds, nanoseconds].map(u64::to_le_bytes).as_flattened());
-    origin
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn without_birth_times_a_copied_folder_still_differs() {
-        let dir = tempfile::tempdir().unwrap();
-        let lock = dir.path().join("lock");
-        fs::write(&lock, []).unwrap();
-        let now = || origin(7, None, &lock.metadata().unwrap());
-        let before = now();
-        assert_eq!(origin(7, Some(UNIX_EPOCH), &lock.metadata().unwrap()), before);
-        // Longer than a tick of the coarsest file clock in use.
-        std::thread::sleep(std::time::Duration::from_millis(1100));
-        assert_eq!(now(), before);
-        fs::write(&lock, []).unwrap();
-        assert_ne!(now(), before);
-    }
 }

@@ -1,11 +1,14 @@
 //! The vault keeps its newest blob, and knows a copy from the original (R15).
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use kinfold::vault::FileVault;
+use kinfold::vault::{FileVault, SealedVault};
 use kinfold::{DiskError, Vault, VaultContents};
+use kinfold_core::memory::MemoryDisk;
 use tempfile::tempdir;
 
 use crate::{flip_bit, length, pattern, truncate};
@@ -19,7 +22,11 @@ enum Found {
 }
 
 fn load(dir: &Path) -> Found {
-    match FileVault::open(dir).unwrap().load() {
+    found(&mut FileVault::open(dir).unwrap())
+}
+
+fn found(vault: &mut dyn Vault) -> Found {
+    match vault.load() {
         Ok(VaultContents::Empty) => Found::Empty,
         Ok(VaultContents::Current(blob)) => Found::Current(blob),
         Ok(VaultContents::Copied(blob)) => Found::Copied(blob),
@@ -117,4 +124,100 @@ fn a_store_whose_rename_was_lost_is_finished() {
     shell(dir.path(), "mv vault.2 vault.1");
     assert_eq!(load(dir.path()), Found::Current(b"newer".into()));
     assert!(dir.path().join("vault.2").exists());
+}
+
+const NEW_METADATA: &str = "chmod -R g+r vault; chown -R $(id -u) vault; ln vault/* links/";
+
+#[test]
+fn a_change_of_metadata_makes_no_copy() {
+    let home = tempdir().unwrap();
+    store(&home.path().join("vault"), b"blob");
+    shell(
+        home.path(),
+        &format!("mkdir links; sleep 0.05; {NEW_METADATA}; touch -d 2001-01-01 vault/*"),
+    );
+    assert_eq!(load(&home.path().join("vault")), Found::Current(b"blob".into()));
+}
+
+/// Writes `b"blob"` as 0.5.0 did, with the file's birth or else the change time of the lock.
+fn store_in_format_1(dir: &Path, has_birth_times: bool) {
+    drop(FileVault::open(dir).unwrap());
+    shell(dir, "sleep 0.05; touch vault.2");
+    let [file, lock] = ["vault.2", "lock"].map(|name| dir.join(name).metadata().unwrap());
+    let birth = file.created().unwrap_or(SystemTime::now()).duration_since(UNIX_EPOCH).unwrap();
+    let time = match has_birth_times {
+        true => [birth.as_secs(), birth.subsec_nanos().into()],
+        false => [lock.ctime(), lock.ctime_nsec()].map(i64::cast_unsigned),
+    };
+    let numbers = [1 | 4 << 32, 2, file.ino(), time[0], time[1]].map(u64::to_le_bytes);
+    let mut bytes = [b"KFVAULT\n", numbers.as_flattened(), b"blob"].concat();
+    bytes.extend(xxhash_rust::xxh3::xxh3_64(&bytes).to_le_bytes());
+    bytes.resize(8192, 0);
+    fs::write(dir.join("vault.2"), bytes).unwrap();
+}
+
+#[test]
+fn a_file_of_format_1_outlives_new_metadata_and_still_notices_a_copy() {
+    let changes = [
+        (NEW_METADATA, true),
+        ("cp -a vault backup; rm -r vault; cp -a backup vault", false),
+        ("cp -a vault backup; rm vault/vault.*; cp -a backup/vault.* vault/", false),
+    ];
+    for has_birth_times in [true, false] {
+        for (change, is_current) in changes {
+            let home = tempdir().unwrap();
+            let dir = home.path().join("vault");
+            store_in_format_1(&dir, has_birth_times);
+            shell(home.path(), &format!("mkdir links; sleep 0.05; {change}"));
+            let expected = if is_current { Found::Current } else { Found::Copied };
+            assert_eq!(load(&dir), expected(b"blob".into()), "{change}");
+            store(&dir, b"newer");
+            assert_eq!(load(&dir), Found::Current(b"newer".into()));
+        }
+    }
+}
+
+const SECRET: &[u8] = b"a secret blob";
+
+fn shows_the_secret(dir: &Path) -> bool {
+    let mut files = fs::read_dir(dir).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+    files.any(|bytes| bytes.windows(SECRET.len()).any(|part| part == SECRET))
+}
+
+#[test]
+fn a_sealed_vault_hides_its_blob_needs_its_key_and_notices_a_copy() {
+    let home = tempdir().unwrap();
+    let dir = home.path().join("vault");
+    (0..2).for_each(|_| store(&dir, SECRET));
+    assert!(shows_the_secret(&dir));
+    assert_eq!(found(&mut SealedVault::new(&dir, &[1; 32])), Found::Current(SECRET.into()));
+    assert!(!shows_the_secret(&dir));
+
+    let wrong = SealedVault::new(&dir, &[2; 32]).load().err().unwrap();
+    assert!(wrong.to_string().contains("another key"), "{wrong}");
+    assert_eq!(found(&mut SealedVault::new(&dir, &[1; 32])), Found::Current(SECRET.into()));
+    shell(home.path(), "cp -a vault backup; rm -r vault; mv backup vault");
+    for _ in 0..2 {
+        assert_eq!(found(&mut SealedVault::new(&dir, &[1; 32])), Found::Copied(SECRET.into()));
+    }
+}
+
+#[test]
+fn a_sealed_vault_takes_over_from_the_apps_own_and_empties_it() {
+    for is_copy in [false, true] {
+        let (dir, app) = (tempdir().unwrap(), MemoryDisk::default());
+        app.vault().store(SECRET).unwrap();
+        if is_copy {
+            app.restore_everything(&app.snapshot());
+        }
+        let open = || SealedVault::new(dir.path(), &[1; 32]).replacing(app.vault());
+        let expected = if is_copy { Found::Copied } else { Found::Current };
+        assert_eq!(found(&mut open()), expected(SECRET.into()));
+        let mut vault = open();
+        assert_eq!(found(&mut vault), expected(SECRET.into()));
+        vault.store(b"newer").unwrap();
+        drop(vault);
+        assert_eq!(found(&mut *app.vault()), Found::Current(Vec::new()));
+        assert_eq!(found(&mut open()), Found::Current(b"newer".into()));
+    }
 }

@@ -1,0 +1,105 @@
+//! The vault for a phone: the library's own file, encrypted under a key that the app keeps.
+
+use std::path::PathBuf;
+
+use kinfold_core::crypto::DataKey;
+use kinfold_core::{DiskError, Vault, VaultContents};
+
+use super::FileVault;
+
+/// Starts a sealed blob. A plain one starts with its version, which is never 0.
+const SEALED: &[u8] = &[0];
+
+/// A [`FileVault`] whose file is useless without the app's key.
+///
+/// So a backup that holds the file gives no key away, and the file still notices if it is put back.
+pub struct SealedVault {
+    dir: PathBuf,
+    key: DataKey,
+    file: Option<FileVault>,
+    /// The vault that the app used before, until that has been emptied.
+    earlier: Option<Box<dyn Vault>>,
+}
+
+impl SealedVault {
+    /// The vault in `dir`, under 32 random bytes from the platform's Keychain or Keystore.
+    ///
+    /// If `dir` holds a plain [`FileVault`], that is sealed in place.
+    pub fn new(dir: impl Into<PathBuf>, key: &[u8; 32]) -> Self {
+        let key = DataKey::derive("kinfold 1 vault key", key);
+        Self { dir: dir.into(), key, file: None, earlier: None }
+    }
+
+    /// Takes over from the vault that the app used before. Its blob moves here, and it is left
+    /// with an empty one, so that the old blob can never sign again.
+    #[must_use]
+    pub fn replacing(self, earlier: Box<dyn Vault>) -> Self {
+        Self { earlier: Some(earlier), ..self }
+    }
+
+    /// What the earlier vault holds, unless it has been emptied.
+    fn load_earlier(&mut self) -> Result<VaultContents, DiskError> {
+        match self.earlier.as_mut().map(|earlier| earlier.load()).transpose()? {
+            Some(contents) if blob_of(&contents).is_some_and(|it| !it.is_empty()) => Ok(contents),
+            _ => {
+                self.earlier = None;
+                Ok(VaultContents::Empty)
+            }
+        }
+    }
+
+    fn unseal(&self, blob: Vec<u8>) -> Result<Vec<u8>, DiskError> {
+        let Some(cipher) = blob.strip_prefix(SEALED) else { return Ok(blob) };
+        self.key.decrypt(&[], cipher).ok_or_else(|| {
+            DiskError::Failed(format!(
+                "the vault in {} was sealed under another key; if it came from another phone, \
+                 delete the home folder and recover",
+                self.dir.display()
+            ))
+        })
+    }
+}
+
+impl Vault for SealedVault {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        // After a failed write, only the folder knows what it holds.
+        self.file = None;
+        let stored = self.file.insert(FileVault::open(&self.dir)?).load()?;
+        let earlier = self.load_earlier()?;
+        let is_sealed = blob_of(&stored).is_some_and(|blob| blob.starts_with(SEALED));
+        let contents = match stored {
+            // A plain file beside the app's own vault was not in use.
+            _ if !is_sealed && self.earlier.is_some() => earlier,
+            VaultContents::Empty => VaultContents::Empty,
+            VaultContents::Current(blob) => VaultContents::Current(self.unseal(blob)?),
+            VaultContents::Copied(blob) => VaultContents::Copied(self.unseal(blob)?),
+        };
+        // Storing a copy would make it look current. The node stores it once it has taken note.
+        if let VaultContents::Current(blob) = &contents
+            && (!is_sealed || self.earlier.is_some())
+        {
+            // The file keeps the blob before the last one too.
+            self.store(blob)?;
+            self.store(blob)?;
+        }
+        Ok(contents)
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        let unloaded = || DiskError::Failed("the vault was not loaded first".into());
+        let sealed = [SEALED, &self.key.encrypt(&[], blob)].concat();
+        self.file.as_mut().ok_or_else(unloaded)?.store(&sealed)?;
+        if let Some(earlier) = &mut self.earlier {
+            earlier.store(&[])?;
+            self.earlier = None;
+        }
+        Ok(())
+    }
+}
+
+fn blob_of(contents: &VaultContents) -> Option<&[u8]> {
+    match contents {
+        VaultContents::Empty => None,
+        VaultContents::Current(blob) | VaultContents::Copied(blob) => Some(blob),
+    }
+}
