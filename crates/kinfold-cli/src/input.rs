@@ -7,12 +7,16 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
+pub use kinfold::same_code;
+
 use crate::failure::{About, Kind, Result};
 
 /// The largest token or commit chain that is read.
 const TEXT_BYTES_MAX: u64 = 64 << 20;
 /// The shortest start of a key or id that picks it out.
 const PREFIX_CHARS_MIN: usize = 6;
+/// Even when mail has wrapped it, a token has this many letters and digits in a row.
+const TOKEN_RUN_BYTES_MIN: usize = 24;
 
 /// Opens `path`, or standard input for `-`.
 pub fn open(path: &Path) -> Result<Box<dyn Read>> {
@@ -41,17 +45,17 @@ pub fn text(path: &Path) -> Result<String> {
 pub fn token<T: FromStr<Err: Display>>(words: &[String]) -> Result<T> {
     let parse = |text: &str| text.parse().map_err(|error| Kind::Invalid.because(error));
     match words {
-        [word] if word == "-" || word.contains(['/', '.']) || Path::new(word).is_file() => {
-            parse(&text(Path::new(word))?).about(word)
-        }
+        [word] if names_file(word) => parse(&text(Path::new(word))?).about(word),
         _ => parse(&words.join(" ")),
     }
 }
 
-/// Whether two short codes are the same, however they were spaced and capitalised.
-pub fn same_code(one: &str, other: &str) -> bool {
-    let plain = |code: &str| code.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
-    plain(one) == plain(other)
+/// Whether `word` names a file, even one that is missing, and is not a pasted message.
+fn names_file(word: &str) -> bool {
+    let mut runs = word.split(|character: char| !character.is_alphanumeric());
+    let holds_token =
+        word.to_lowercase().contains("kinfold") && runs.any(|run| run.len() >= TOKEN_RUN_BYTES_MIN);
+    word == "-" || Path::new(word).exists() || (word.contains(['/', '.']) && !holds_token)
 }
 
 /// Picks the one of `candidates` that `wanted` means, by its name or the start of its id.
@@ -72,7 +76,8 @@ pub fn choose<T>(
         names.collect::<Vec<_>>().join(", ")
     };
     let (mut found, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|((name, id), _)| {
-        name.to_lowercase() == plain || (plain.len() >= PREFIX_CHARS_MIN && id.starts_with(&plain))
+        kinfold::same_name(name, wanted)
+            || (plain.len() >= PREFIX_CHARS_MIN && id.starts_with(&plain))
     });
     match (found.len(), others.len()) {
         (1, _) => Ok(found.remove(0).1),
@@ -102,14 +107,16 @@ mod tests {
     #[test]
     fn a_choice_is_never_a_guess() {
         assert_eq!(pick("BOB"), Err(Kind::Invalid));
+        assert_eq!(pick("B\u{43e}b"), Err(Kind::Invalid));
         assert_eq!(pick(" BBBBBB "), Ok(1));
         assert_eq!(pick("bb"), Err(Kind::NotFound));
         assert_eq!(pick("aaaaaa11"), Ok(0), "a name cannot pass for someone else's id");
     }
 
     #[test]
-    fn codes_ignore_spacing_and_case() {
-        assert!(same_code("AB12-CD34", " ab12 cd34\r\n"));
-        assert!(!same_code("AB12-CD34", "AB12-CD35"));
+    fn a_message_with_a_token_is_not_taken_for_a_file() {
+        let token = "kinfold-link-0123456789abcdefghjkmnpqrstvwxyz";
+        assert!(!names_file(&format!("{token}.")) && !names_file(&format!("w/ love: {token}")));
+        assert!(names_file("kinfold-link.txt") && names_file("missing/link") && names_file("-"));
     }
 }

@@ -7,6 +7,7 @@
 
 pub mod agreement;
 mod api;
+mod cards;
 mod chain;
 pub mod crypto;
 mod disk;
@@ -15,6 +16,7 @@ mod fact;
 mod ids;
 mod journal;
 pub mod limits;
+mod looks;
 pub mod memory;
 mod node;
 mod packed;
@@ -35,6 +37,7 @@ pub use chain::{Chain, ChainSummary, CommitSignature};
 pub use disk::{DiskError, Row, Store, Vault, VaultContents};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
+pub use looks::{same_code, same_name};
 #[cfg(feature = "fuzzing")]
 pub use node::fuzzing;
 #[cfg(feature = "liar")]

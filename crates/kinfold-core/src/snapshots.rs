@@ -17,6 +17,7 @@ use crate::ids::{decode, encode};
 use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
 use crate::statement::{Body, Closing, Item, Section, Stance, Statement};
+use crate::token::Accepted;
 use crate::wire::{Awaits, Header, Message, Seating, Shelves, Summary, WIRE_VERSION};
 use crate::{
     Acceptance, Card, Contact, FactId, Hash, Head, IdentityId, Invitation, JournalId, Lane, LogId,
@@ -128,8 +129,11 @@ fn tokens() {
         owner,
         identity: Some(IDENTITY),
         contacts,
+        card_key: None,
+        mailboxes: Vec::new(),
     };
-    let acceptance = Acceptance::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &secret());
+    let accepted = Accepted::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &secret());
+    let acceptance = Acceptance { accepted, name: "Ann".into() };
     let tokens: [&dyn ToString; 7] = [
         &seat().card,
         &invitation,
@@ -140,6 +144,12 @@ fn tokens() {
         &request().code(),
     ];
     insta::assert_snapshot!(tokens.map(ToString::to_string).join("\n"));
+
+    // The same tokens as 0.5.0 wrote them.
+    let old = include_str!("snapshots/tokens-1.txt");
+    assert_eq!((old.parse(), old.parse()), (Ok(invitation), Ok(acceptance)));
+    assert_eq!((old.parse(), old.parse()), (Ok(link()), Ok(request())));
+    assert_eq!(old.parse::<Card>().unwrap().name, "Ann");
 }
 
 #[test]

@@ -1,16 +1,21 @@
 //! The text form of what people pass by hand: `kinfold-<kind>-<base32>`.
 //!
 //! The base32 holds a version, the bytes and a checksum. Reading forgives what mail, chat and
-//! editors do to text: line wraps, spaces, quoting, letter case and invisible characters.
+//! editors do to text: line wraps, spaces, quoting, letter case and invisible characters. It
+//! finds a token inside a message, because the checksum shows where the token ends.
 
 use data_encoding::Encoding;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{Error, Hash, Result};
 
 const PREFIX: &str = "kinfold-";
-const VERSION: u8 = 1;
+/// Version 1 is still read.
+const VERSION: u8 = 2;
 const CHECKSUM_BYTES: usize = 5;
 const TEXT_BYTES_MAX: usize = 64 << 10;
+/// More than the largest token holds. It bounds the search for a token's end.
+const PAYLOAD_BYTES_MAX: usize = 12 << 10;
 const KIND_BYTES_MAX: usize = 24;
 
 /// Crockford's alphabet, which reads look-alike letters as digits.
@@ -25,30 +30,35 @@ pub(crate) fn to_text(kind: &str, bytes: &[u8]) -> String {
     with_checksum(kind, [&[VERSION], bytes].concat())
 }
 
-/// Reads the bytes of a token of this `kind`.
-pub(crate) fn from_text(kind: &str, text: &str) -> Result<Vec<u8>> {
+/// Reads the version and the bytes of the one token of this `kind` in `text`.
+pub(crate) fn from_text(kind: &str, text: &str) -> Result<(u8, Vec<u8>)> {
     let invalid =
         |cause: &str| Error::Invalid(format!("this is not a valid {}: {cause}", words(kind)));
     if text.len() > TEXT_BYTES_MAX {
         return Err(invalid(&format!("it is longer than {} KiB", TEXT_BYTES_MAX >> 10)));
     }
     let text = clean(text);
-    if text.is_empty() {
-        return Err(invalid("it is empty"));
-    }
-    if text.matches(PREFIX).count() > 1 {
-        return Err(invalid("it holds several tokens, so give one at a time"));
-    }
-    let Some(body) = text.strip_prefix(&format!("{PREFIX}{kind}-")) else {
-        return Err(invalid(&match other_kind(&text) {
-            Some(other) => format!("it is a Kinfold {}", words(other)),
-            None => format!("it should begin with \"{PREFIX}{kind}-\""),
+    // Each of these starts with the kind of a token, if any does.
+    let starts = || text.split(PREFIX).skip(1);
+    let bodies = || starts().filter_map(|start| start.strip_prefix(kind)?.strip_prefix('-'));
+    let mut payloads = bodies().filter_map(|body| payload(kind, body));
+    let Some(first) = payloads.next() else {
+        return Err(invalid(&if bodies().next().is_some() {
+            "it has a typo or was cut short, so copy it again".into()
+        } else if let Some(other) = starts().find_map(intact_kind) {
+            format!("it is a Kinfold {}", words(other))
+        } else if text.is_empty() {
+            "it is empty".into()
+        } else {
+            format!("it should begin with \"{PREFIX}{kind}-\"")
         }));
     };
-    let payload = payload(kind, body)
-        .ok_or_else(|| invalid("it has a typo or was cut short, so copy it again"))?;
-    match payload.split_first() {
-        Some((&VERSION, bytes)) => Ok(bytes.to_vec()),
+    // A reply may quote the same token again.
+    if payloads.any(|other| other != first) {
+        return Err(invalid("it holds several tokens, so give one at a time"));
+    }
+    match first.split_first() {
+        Some((&version @ 1..=VERSION, bytes)) => Ok((version, bytes.to_vec())),
         _ => Err(invalid("it was made by another version of Kinfold, so update the app")),
     }
 }
@@ -65,31 +75,40 @@ fn with_checksum(kind: &str, mut payload: Vec<u8>) -> String {
     format!("{PREFIX}{kind}-{}", BASE32.encode(&payload))
 }
 
-/// The version and the bytes, if the checksum is right.
+/// The version and the bytes that `body` starts with, if a right checksum follows them.
 fn payload(kind: &str, body: &str) -> Option<Vec<u8>> {
-    let bytes = BASE32.decode(body.replace('-', "").as_bytes()).ok()?;
-    let (payload, sum) = bytes.split_last_chunk()?;
-    (checksum(kind, payload) == *sum).then(|| payload.to_vec())
+    let symbols = body.bytes().filter(|symbol| *symbol != b'-');
+    let symbols = symbols.take_while(|symbol| BASE32.interpret_byte(*symbol).is_symbol().is_some());
+    let mut symbols: Vec<u8> = symbols.take(BASE32.encode_len(PAYLOAD_BYTES_MAX)).collect();
+    let count = symbols.len();
+    symbols.resize(count.next_multiple_of(8), b'0');
+    let bytes = BASE32.decode(&symbols).ok()?;
+    (CHECKSUM_BYTES..=count * 5 / 8).find_map(|end| {
+        let (payload, sum) = bytes[..end].split_last_chunk()?;
+        let is_whole = || BASE32.decode(&symbols[..BASE32.encode_len(end)]).is_ok();
+        (checksum(kind, payload) == *sum && is_whole()).then(|| payload.to_vec())
+    })
 }
 
 fn checksum(kind: &str, payload: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    let hash = Hash::of("kinfold token", &(kind, payload));
+    let hash = Hash::of("kinfold token", &(kind, serde_bytes::Bytes::new(payload)));
     std::array::from_fn(|index| hash.0[index])
 }
 
 /// Keeps letters, digits and hyphens, in lower case. The checksum catches any loss that matters.
 fn clean(text: &str) -> String {
-    let plain = text.chars().filter_map(|character| match character {
-        '-' | '\u{2010}'..='\u{2015}' => Some('-'),
+    let plain = text.nfkc().filter_map(|character| match character {
+        '-' | '\u{2010}'..='\u{2015}' | '\u{2212}' => Some('-'),
         _ => character.is_alphanumeric().then_some(character.to_ascii_lowercase()),
     });
     plain.collect::<String>().trim_matches('-').to_owned()
 }
 
-/// The kind of `text`, if it is an intact token whose kind is fit to show.
-fn other_kind(text: &str) -> Option<&str> {
-    let (kind, body) = text.strip_prefix(PREFIX)?.rsplit_once('-')?;
-    (kind.len() <= KIND_BYTES_MAX && payload(kind, body).is_some()).then_some(kind)
+/// The kind of the intact token that goes on with `start` after its prefix, if it is fit to show.
+fn intact_kind(start: &str) -> Option<&str> {
+    let hyphens = start.match_indices('-').take_while(|(index, _)| *index <= KIND_BYTES_MAX);
+    let mut cuts = hyphens.take(2).map(|(index, _)| start.split_at(index));
+    cuts.find(|(kind, body)| payload(kind, body).is_some()).map(|(kind, _)| kind)
 }
 
 fn words(kind: &str) -> String {
@@ -121,10 +140,15 @@ mod tests {
             format!("\u{201c}`<{token}>`\u{201d}"),
             format!("> > {}", wrapped(5, "\r\n> > ")),
             wrapped(40, "-\n"),
+            format!("Hi Ann, here is the Kinfold-link: {token}. See https://example.org/a.b"),
+            format!("{token}\n\n-- \nBest wishes, Zoë 0123"),
+            format!("{token}thanks"),
+            format!("Again: {token}\n> {}\n> {}", wrapped(60, "\n> "), to_text("card", b"Bo")),
+            token.replace('k', "\u{ff4b}"),
             wrapped(7, "\u{200b}\u{ad}\u{a0}"),
             token.replace('-', "\u{2011}").replace('0', "O").replace('1', "l"),
         ] {
-            assert_eq!(from_text("recovery-link", &text), Ok(bytes.clone()), "{text}");
+            assert_eq!(from_text("recovery-link", &text), Ok((VERSION, bytes.clone())), "{text}");
         }
     }
 
@@ -145,9 +169,10 @@ mod tests {
         let other = to_text("recovery-link", b"bytes");
         assert_eq!(error(&other), "this is not a valid card: it is a Kinfold recovery link");
         assert!(error(&other.replace("recovery-link", "card")).contains("typo"));
+        assert!(error(&format!("Try {other} - bye")).contains("it is a Kinfold recovery link"));
         assert!(error(" \r\n").contains("empty"));
         assert!(error("hello").contains("should begin with \"kinfold-card-\""));
-        assert!(error(&to_text("card", b"").repeat(2)).contains("several"));
+        assert!(error(&(to_text("card", b"a") + &to_text("card", b"b"))).contains("several"));
         assert!(error(&with_checksum("card", vec![VERSION + 1])).contains("another version"));
         assert!(error(&"a".repeat(TEXT_BYTES_MAX + 1)).contains("longer than 64 KiB"));
     }
@@ -165,7 +190,7 @@ mod tests {
     proptest! {
         #[test]
         fn any_bytes_come_back(bytes: Vec<u8>) {
-            prop_assert_eq!(from_text("card", &to_text("card", &bytes)), Ok(bytes));
+            prop_assert_eq!(from_text("card", &to_text("card", &bytes)), Ok((VERSION, bytes)));
         }
 
         #[test]

@@ -3,8 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::cards::CardKey;
 use crate::crypto::{Signature, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::roster::Seat;
@@ -32,15 +34,25 @@ pub struct Invitation {
     /// The genesis and commits that the inviter held.
     pub(crate) chain: u64,
     pub(crate) contacts: Vec<Contact>,
+    pub(crate) card_key: Option<CardKey>,
+    pub(crate) mailboxes: Vec<Contact>,
 }
 
 /// An invited phone's answer, with a fresh seat key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptance {
-    pub(crate) journal: JournalId,
-    pub(crate) role: Role,
-    pub(crate) seat: Seat,
-    pub(crate) consent: Signature,
+    pub(crate) accepted: Accepted,
+    /// The name in the seat, for whoever has no key to read it there.
+    pub(crate) name: String,
+}
+
+/// The signed part of an acceptance, which is all that the owner's data folder keeps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Accepted {
+    pub journal: JournalId,
+    pub role: Role,
+    pub seat: Seat,
+    pub consent: Signature,
     signature: Signature,
 }
 
@@ -73,26 +85,28 @@ pub struct Request {
 impl Acceptance {
     /// The phone that accepted.
     pub fn phone(&self) -> PeerKey {
-        self.seat.phone()
+        self.accepted.seat.phone()
     }
 
     /// Its name.
     pub fn name(&self) -> &str {
-        &self.seat.card.name
+        &self.name
     }
 
     /// The role that it accepted.
     pub fn role(&self) -> Role {
-        self.role
+        self.accepted.role
     }
 
     /// The short code that both phones show, to compare by voice.
     pub fn code(&self) -> String {
-        text::short_code(&self.id())
+        text::short_code(&self.accepted.id())
     }
+}
 
+impl Accepted {
     /// `phone` signs, so that nobody can claim a seat for another's phone.
-    pub(crate) fn new(
+    pub fn new(
         journal: JournalId,
         role: Role,
         seat: Seat,
@@ -104,8 +118,8 @@ impl Acceptance {
         acceptance
     }
 
-    pub(crate) fn is_genuine(&self) -> bool {
-        self.seat.card.check().is_ok() && self.signature.verify(&self.phone().0, &self.id())
+    pub fn is_genuine(&self) -> bool {
+        self.seat.card.check().is_ok() && self.signature.verify(&self.seat.phone().0, &self.id())
     }
 
     fn id(&self) -> Hash {
@@ -141,8 +155,18 @@ impl Request {
     }
 }
 
+/// Reads an invitation or a link of version 1, which has no card key and no mailboxes.
+pub(crate) fn from_version_1<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    decode(&[bytes, &encode(&(None::<CardKey>, Vec::<Contact>::new()))].concat())
+}
+
+fn acceptance_from_version_1(bytes: &[u8]) -> Option<Acceptance> {
+    let accepted: Accepted = decode(bytes)?;
+    Some(Acceptance { name: accepted.seat.card.name.clone(), accepted })
+}
+
 macro_rules! text_form {
-    ($($token:ident: $kind:literal),*) => {$(
+    ($token:ident, $kind:literal, $from_version_1:expr) => {
         impl fmt::Display for $token {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 f.write_str(&text::to_text($kind, &encode(self)))
@@ -153,12 +177,18 @@ macro_rules! text_form {
             type Err = Error;
 
             fn from_str(pasted: &str) -> Result<Self, Error> {
-                decode(&text::from_text($kind, pasted)?)
-                    .ok_or_else(|| Error::Invalid(format!("this {} is malformed", $kind)))
+                let token = match text::from_text($kind, pasted)? {
+                    (1, bytes) => $from_version_1(&bytes),
+                    (_, bytes) => decode(&bytes),
+                };
+                token.ok_or_else(|| Error::Invalid(format!("this {} is malformed", $kind)))
             }
         }
-    )*};
+    };
 }
 
-text_form!(Card: "card", Invitation: "invitation", Acceptance: "acceptance");
-text_form!(RecoveryLink: "link", Request: "request");
+text_form!(Card, "card", decode);
+text_form!(Invitation, "invitation", from_version_1);
+text_form!(Acceptance, "acceptance", acceptance_from_version_1);
+text_form!(RecoveryLink, "link", decode);
+text_form!(Request, "request", decode);

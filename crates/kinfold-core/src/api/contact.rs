@@ -22,6 +22,8 @@ impl FromStr for Contact {
     type Err = Error;
 
     fn from_str(pasted: &str) -> Result<Self, Error> {
+        // Quotes and a full stop belong to the sentence around it.
+        let pasted = pasted.trim_matches(|it: char| !it.is_alphanumeric() && it != ':');
         let contact = split(&pasted.split_whitespace().collect::<String>())?;
         if contact.is_dialable() { Ok(contact) } else { Err(malformed("its address")) }
     }
@@ -78,7 +80,7 @@ mod tests {
         let contact = Contact { key: PeerKey([0xab; 32]), address: Some("[::1]:7440".into()) };
         let text = contact.to_string();
         assert_eq!(
-            format!(" {}\r\n {}", &text[..9].to_uppercase(), &text[9..]).parse(),
+            format!(" <{}\r\n {}>.", &text[..9].to_uppercase(), &text[9..]).parse(),
             Ok(contact)
         );
         for bad in [&text[1..], &text[..64], &text[..text.len() - 4]] {

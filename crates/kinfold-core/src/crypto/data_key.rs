@@ -71,6 +71,15 @@ impl DataKey {
     }
 }
 
+impl PartialEq for DataKey {
+    /// BLAKE3's hashes compare in constant time.
+    fn eq(&self, other: &Self) -> bool {
+        blake3::Hash::from(self.root.0) == other.root.0
+    }
+}
+
+impl Eq for DataKey {}
+
 impl From<Secret> for DataKey {
     fn from(root: Secret) -> Self {
         let hasher = || Zeroizing::new(blake3::Hasher::new_keyed(&root.0));

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::cards::CardKey;
 use crate::crypto::Signature;
 use crate::roster::{Circle, Epoch, Seat};
 use crate::statement::Statement;
@@ -21,6 +22,8 @@ pub(super) struct Record {
     pub owner: String,
     pub identity: Option<IdentityId>,
     pub contacts: Vec<Contact>,
+    /// A phone that took its seat under 0.5.0 has none until a device hands it over.
+    pub card_key: Option<CardKey>,
     /// The seats for which it may sign.
     pub seats: Vec<SeatKey>,
     /// The one of them that is not in the roster yet.
@@ -133,6 +136,7 @@ impl Record {
             owner: String::new(),
             identity: None,
             contacts: Vec::new(),
+            card_key: None,
             seats: Vec::new(),
             unseated: None,
             invited: None,
@@ -158,6 +162,8 @@ impl Record {
             identity: self.identity,
             chain: self.chain,
             contacts: self.contacts.clone(),
+            card_key: self.card_key.clone(),
+            mailboxes: Vec::new(),
         }
     }
 

@@ -37,7 +37,7 @@ pub const BODIES: Target = Target {
         let whole = (1u8, "value");
         let invitation =
             story().tokens.iter().find_map(|it| text::from_text("invitation", it).ok());
-        let ward = encode(&(("kinfold:wards", "ward"), 1u8, invitation.unwrap_or_default()));
+        let ward = encode(&(("kinfold:wards", "ward"), 1u8, invitation.unwrap_or_default().1));
         let bodies = [encode(&(key, 0u8)), encode(&(key, whole)), encode(&(key, chunks)), ward];
         let is_device = |scene: &Scene| write_body(scene, &[]).is_ok();
         for_each_scene(7, |scene| if is_device(scene) { bodies.to_vec() } else { Vec::new() })
@@ -54,7 +54,7 @@ pub const TOKENS: Target = Target {
     seeds: || {
         let bytes = story().tokens.iter().flat_map(|token| {
             let payloads = TOKEN_KINDS.iter().filter_map(|kind| text::from_text(kind, token).ok());
-            payloads.chain([token.clone().into_bytes()])
+            payloads.map(|(_, bytes)| bytes).chain([token.clone().into_bytes()])
         });
         let bytes: Vec<_> = bytes.collect();
         for_each_scene(60, |_| bytes.clone())

@@ -24,8 +24,9 @@ impl Node {
                 {
                     continue;
                 }
+                let note = node.value(journal, &entry.versions[0])?;
                 let invitation: Option<Invitation> =
-                    decode(&node.value(journal, &entry.versions[0])?);
+                    decode(&note).or_else(|| crate::token::from_version_1(&note));
                 let known = |id| {
                     node.keeper.record(id).is_ok()
                         || wards.iter().any(|w: &Invitation| w.journal == id)

@@ -6,6 +6,7 @@ use crate::node::Node;
 use crate::proposal::{Change, Motion};
 use crate::roster::{Circle, Seat};
 use crate::rows::{RowKey, Table};
+use crate::token::Accepted;
 use crate::{Acceptance, Busy, Error, Holders, Invitation, PeerKey, Result, Role};
 
 /// The most acceptances that wait for a seat on one device.
@@ -41,15 +42,17 @@ impl Node {
         self.await_seat(id, role, seat.key)?;
         self.keeper.record_mut(id)?.invited = invited;
         let consent = self.consent(id, &seat)?;
-        Ok(Acceptance::new(id, role, seat, consent, self.keeper.phone()))
+        let accepted = Accepted::new(id, role, seat, consent, self.keeper.phone());
+        Ok(Acceptance { accepted, name: self.config.name.clone() })
     }
 
     /// Keeps an acceptance until a genesis or an operation seats its phone.
     pub fn admit(&mut self, acceptance: &Acceptance) -> Result<()> {
-        if acceptance.journal != self.own()? {
+        let Acceptance { accepted, name } = acceptance;
+        if accepted.journal != self.own()? {
             return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
         }
-        if !acceptance.is_genuine() {
+        if !accepted.is_genuine() || *name != accepted.seat.card.name {
             return Err(Error::Invalid("this acceptance has a bad signature".into()));
         }
         if self.admitted()?.len() >= ADMITTED_MAX {
@@ -57,11 +60,11 @@ impl Node {
                 "{ADMITTED_MAX} acceptances already wait for a seat"
             )));
         }
-        self.with(acceptance.journal, |node, journal| {
+        self.with(accepted.journal, |node, journal| {
             if journal.root.number == 0 {
                 return Err(Error::Busy(Busy::CatchingUp));
             }
-            node.rows.put(&admitted_key(journal, acceptance.phone()), acceptance)
+            node.rows.put(&admitted_key(journal, acceptance.phone()), accepted)
         })
     }
 
@@ -69,13 +72,13 @@ impl Node {
     pub fn admitted(&mut self) -> Result<Vec<Acceptance>> {
         self.with(self.own()?, |node, journal| {
             let (table, mut waiting) = (journal.key(Table::Admitted), Vec::new());
-            for (row, acceptance) in
-                node.rows.scan::<Acceptance>(&table, &table.clone().end(), ADMITTED_MAX)?
+            for (row, accepted) in
+                node.rows.scan::<Accepted>(&table, &table.clone().end(), ADMITTED_MAX)?
             {
-                if journal.was_seated(&mut node.rows, acceptance.seat.key)? {
+                if journal.was_seated(&mut node.rows, accepted.seat.key)? {
                     node.rows.delete(&row)?;
                 } else {
-                    waiting.push(acceptance);
+                    waiting.push(Acceptance { name: accepted.seat.card.name.clone(), accepted });
                 }
             }
             Ok(waiting)
@@ -163,7 +166,7 @@ impl Node {
         seat: &Seat,
     ) -> Result<()> {
         let row = admitted_key(journal, seat.phone());
-        if self.rows.get::<Acceptance>(&row)?.is_some_and(|admitted| admitted.seat == *seat) {
+        if self.rows.get::<Accepted>(&row)?.is_some_and(|admitted| admitted.seat == *seat) {
             self.rows.delete(&row)?;
         }
         Ok(())
@@ -175,8 +178,8 @@ impl Node {
         journal: &Journal,
         phone: PeerKey,
         role: Role,
-    ) -> Result<Acceptance> {
-        match self.rows.get::<Acceptance>(&admitted_key(journal, phone))? {
+    ) -> Result<Accepted> {
+        match self.rows.get::<Accepted>(&admitted_key(journal, phone))? {
             Some(found)
                 if found.role == role && !journal.was_seated(&mut self.rows, found.seat.key)? =>
             {
