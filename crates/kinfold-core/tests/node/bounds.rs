@@ -435,5 +435,7 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
     assert_eq!(world.settled(SPARE[1], "diary"), [b"mine"]);
 }
 
+#[path = "removals.rs"]
+mod removals;
 #[path = "waits.rs"]
 mod waits;

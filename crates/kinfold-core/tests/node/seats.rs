@@ -37,7 +37,7 @@ fn troubles(world: &mut World) -> Vec<Option<Trouble>> {
 }
 
 fn set_day(world: &mut World, day: i64) {
-    world.peers.iter_mut().for_each(|peer| peer.clock_s = day * DAY_S);
+    world.peers.iter_mut().for_each(|peer| peer.slept_s = (day * DAY_S) as u64);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A device's operations, from the queue to done or refused (R9, R12).
 
 use crate::journal::{Journal, Poll, Starter};
-use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
+use crate::limits::{DEVICE_PROPOSALS_MAX, DEVICES_MAX, OPERATIONS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
@@ -13,7 +13,8 @@ use crate::{
 };
 
 impl Node {
-    /// Queues an operation behind this device's earlier ones. It outlives a crash.
+    /// Queues an operation behind this device's earlier ones, but the removal of another device
+    /// before them. It outlives a crash.
     pub fn propose(&mut self, operation: Operation) -> Result<OperationId> {
         self.with(self.own()?, |node, journal| {
             match node.phase(journal)? {
@@ -25,8 +26,9 @@ impl Node {
                 phase => return Err(node.inactive(journal, phase)?),
             }
             node.end_removed_seats(journal)?;
+            let removes = matches!(operation, Operation::RemoveDevice(_));
             let queued = node.keeper.own().open.len();
-            if queued >= OPERATIONS_MAX {
+            if queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
                 return Err(Error::Busy(Busy::Overloaded));
             }
             if !matches!(operation, Operation::Compact | Operation::SetHolders(_))
@@ -126,6 +128,7 @@ impl Node {
         journal: &mut Journal,
         may_sign: bool,
     ) -> Result<()> {
+        self.put_urgent_first();
         while let Some(operation) = self.keeper.own().open.first().cloned() {
             match &operation.intent {
                 Intent::Recover { request, .. } => {
@@ -138,6 +141,27 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Moves the removals of other devices to the front of the queue, since those may be stolen.
+    /// An operation that seats such a device comes along, or it would undo the removal.
+    fn put_urgent_first(&mut self) {
+        let (open, own) = (&self.keeper.own().open, self.keeper.phone().public());
+        let removes = |operation: &OpenOperation| match operation.intent {
+            Intent::RemoveDevice(phone) if phone.0 != own => Some(phone),
+            _ => None,
+        };
+        let urgent = open.iter().enumerate().filter(|(index, operation)| match &operation.intent {
+            Intent::SeatDevice(seat, _) => {
+                open[*index..].iter().any(|later| removes(later) == Some(seat.phone()))
+            }
+            _ => removes(operation).is_some(),
+        });
+        let urgent: Vec<_> = urgent.map(|(_, operation)| operation.id).collect();
+        let can_wait = |operation: &OpenOperation| !urgent.contains(&operation.id);
+        if !open.is_sorted_by_key(can_wait) {
+            self.keeper.own_mut().open.sort_by_key(can_wait);
+        }
     }
 
     fn advance_recovery(
@@ -219,7 +243,9 @@ impl Node {
                 self.set_state(id, OperationState::Refused(why.clone()));
                 return Ok(());
             }
-            if device.is_none() || journal.epoch.generation > number {
+            // A device is no less stolen for a change of guardians.
+            let lasts = matches!(operation.intent, Intent::RemoveDevice(_));
+            if device.is_none() || (journal.epoch.generation > number && !lasts) {
                 let why = format!("it lost to {}", winner.describe());
                 return self.refuse_change(journal, operation, why);
             }
@@ -235,8 +261,20 @@ impl Node {
         let nonce = operation.nonce ^ u64::from(matches!(intent, Intent::Withdraw(_)));
         // Guardians are not asked about an outdated one, so it is made again.
         let made = poll.made_by(proposer).any(|(its, made)| its == nonce && !made.is_outdated());
-        if !may_sign || made || poll.made_by(proposer).count() >= DEVICE_PROPOSALS_MAX {
+        let proposals_left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
+        if !may_sign || made || proposals_left == 0 {
             return Ok(());
+        }
+        // The epoch's last proposal must not wait for people, or no removal could follow it. A
+        // rotation ends the epoch, and the operation is proposed in the next.
+        let needs_yes = matches!(intent, Intent::Deal(_) | Intent::Compact);
+        if needs_yes && proposals_left == 1 && self.may_approve_unasked(journal) {
+            let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
+            return self.say_proposal(
+                journal,
+                proposer,
+                Proposal { prior: journal.epoch.state, motion },
+            );
         }
         let change = match self.change(journal, &intent) {
             Ok(Some(change)) => Ok(change),

@@ -77,7 +77,7 @@ impl Node {
         }
         match next {
             Some(next) => self.seek(link, next),
-            None => self.keeper.count_search(self.now.wall_s),
+            None => self.keeper.count_search(self.steady_s()),
         }
         Ok(())
     }
