@@ -49,6 +49,12 @@ impl<P: Copy + Ord> Vote<P> {
     /// The vote of a guardian that has said nothing.
     pub const NONE: Self = Self { promise: None, accept: None };
 
+    /// The proposals that others must know to be eligible before they count this vote.
+    pub fn rests_on(&self) -> impl Iterator<Item = P> + use<P> {
+        let ballots = [self.accept, self.promise.filter(|ballot| ballot.round != 1)];
+        ballots.into_iter().flatten().map(|ballot| ballot.proposal)
+    }
+
     /// Raises this vote as far as `known` allows, and returns the decision if there is one.
     pub fn step(&mut self, known: Known<'_, P>) -> Option<P> {
         let eligible = |proposal: &P| known.eligible.contains(proposal);
@@ -90,11 +96,8 @@ impl<P: Copy + Ord> Vote<P> {
     /// The rest count as not yet delivered, which is always safe. Following them would let one
     /// guardian lead the others to a recovery that only it approved, or use up the rounds.
     fn with_credible_others(&self, known: Known<'_, P>) -> Vec<Self> {
-        let approved = |ballot: Ballot<P>| known.eligible.contains(&ballot.proposal);
-        let credible = known.others.iter().filter(|vote| {
-            vote.accept.is_none_or(approved)
-                && vote.promise.is_none_or(|ballot| ballot.round == 1 || approved(ballot))
-        });
+        let is_eligible = |proposal: P| known.eligible.contains(&proposal);
+        let credible = known.others.iter().filter(|vote| vote.rests_on().all(is_eligible));
         let mut votes = Vec::with_capacity(known.others.len() + 1);
         votes.extend([self].into_iter().chain(credible));
         votes

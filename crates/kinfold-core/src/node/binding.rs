@@ -14,7 +14,7 @@ use zeroize::{Zeroize, Zeroizing};
 
 use super::DAY_S;
 use super::clock::Clock;
-use super::record::{Own, Record};
+use super::record::{Grounds, Own, Record};
 use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
 use crate::ids::{decode, encode, encode_into};
 use crate::rows::{Dirty, RowKey, Rows, Table};
@@ -74,6 +74,8 @@ struct Bound {
     stamp: Stamp,
     records: BTreeMap<JournalId, Record>,
     own: Own,
+    /// Left out of a [`Binding`], since they can be large and the store has them anyway.
+    grounds: BTreeMap<JournalId, Grounds>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -116,6 +118,7 @@ impl Keeper {
                 let stored = encode(&bound);
                 Self::with(Some(vault), unbound, bound, stored)
             }
+            0 => return Err(Error::Invalid("the vault is sealed: open it with its key".into())),
             VAULT_VERSION => {
                 let (unbound, rest) = take_from_bytes(rest).map_err(|_| unreadable())?;
                 let (bound, start) =
@@ -277,6 +280,7 @@ impl Keeper {
         &self.unbound.local
     }
 
+    /// The key of a seat. Only those in a record's `seats` may sign.
     pub fn secret(&self, seat: SeatKey) -> Result<&SigningSecret> {
         let secret = self.unbound.seats.get(&seat);
         secret.ok_or_else(|| Error::Refused("this phone no longer has that seat".into()))
@@ -310,6 +314,15 @@ impl Keeper {
         self.bound.records.entry(id).or_insert(new)
     }
 
+    pub fn grounds(&self, id: JournalId) -> Option<&Grounds> {
+        self.bound.grounds.get(&id)
+    }
+
+    pub fn set_grounds(&mut self, id: JournalId, grounds: Grounds) {
+        self.changed.insert(id);
+        self.bound.grounds.insert(id, grounds);
+    }
+
     pub fn own(&self) -> &Own {
         &self.bound.own
     }
@@ -339,8 +352,14 @@ impl Keeper {
     }
 
     fn store_bound(&mut self) -> Result<()> {
-        let records = self.bound.records.values();
-        let named: BTreeSet<_> = records.flat_map(|r| r.seats.iter().chain(&r.founding)).collect();
+        let Bound { records, grounds, .. } = &mut self.bound;
+        // A vote binds until the vault counts on the commit that ended its epoch.
+        grounds.retain(|id, grounds| {
+            records
+                .get(id)
+                .is_some_and(|it| !it.retired && it.chain.saturating_sub(1) <= grounds.epoch)
+        });
+        let named: BTreeSet<_> = records.values().flat_map(Record::keys).collect();
         self.unbound.seats.retain(|key, _| named.contains(key));
         self.stored.clear();
         encode_into(&mut self.stored, &self.bound);

@@ -1,7 +1,7 @@
 //! Everything that a phone does for one journal without being asked, and how it signs.
 
 use super::Node;
-use super::record::Record;
+use super::record::{Recall, Record};
 use super::timers::Timer;
 use crate::journal::Journal;
 use crate::rows::Dirty;
@@ -35,6 +35,7 @@ impl Node {
             self.report_behind(journal)?;
             self.guard(journal)?;
         }
+        self.keep_grounds(journal)?;
         if self.own_journal() == Some(journal.id) {
             self.serve_owner(journal, may_sign)?;
         }
@@ -87,11 +88,8 @@ impl Node {
         {
             return Ok(());
         }
-        let record = self.keeper.record_mut(journal.id)?;
-        record.behind = false;
-        for statement in record.guardian.vote.iter().chain(&record.guardian.closing) {
-            journal.keep_statement(&mut self.rows, statement)?;
-        }
+        self.keeper.record_mut(journal.id)?.behind = false;
+        self.restore_vote(journal)?;
         self.emit(Event::Settled(journal.id));
         journal.try_commit(&mut self.rows)
     }
@@ -136,15 +134,18 @@ impl Node {
     }
 
     pub(super) fn lose_seats(&mut self, id: JournalId) -> Result<()> {
-        if !self.keeper.record(id)?.seats.is_empty() {
-            self.keeper.record_mut(id)?.lose_seats();
+        let record = self.keeper.record_mut(id)?;
+        let had_seats = !record.seats.is_empty();
+        // With none, it may still have had one since, and shown more.
+        record.lose_seats();
+        if had_seats {
             self.keeper.begin_search();
             self.arm(Timer::Search, 0);
             self.emit(Event::SeatLost(id));
             self.due.insert(id);
         }
         if self.own_journal() == Some(id) {
-            self.refuse_all("this phone's vault was stale, so it lost its seat");
+            self.refuse_all("this phone's vault was stale, so it cannot follow this to its end; another device shows whether it took effect");
         }
         Ok(())
     }
@@ -159,7 +160,9 @@ impl Node {
             && !record.seats.contains(&seat.key)
             && !record.lost.contains(&seat.key)
         {
-            self.keeper.record_mut(journal.id)?.lost = vec![seat.key];
+            let record = self.keeper.record_mut(journal.id)?;
+            record.lost.push(seat.key);
+            (record.recall, record.chain) = (Recall::Stale, journal.root.chain);
             self.emit(Event::SeatLost(journal.id));
         }
         Ok(())
@@ -192,7 +195,14 @@ impl Node {
         // A phone that is not seated yet keeps the contacts that it was handed, which may be newer.
         let contacts =
             seat.map(|_| journal.contacts()).filter(|contacts| *contacts != record.contacts);
-        if seated || role != record.role || contacts.is_some() || record.identity.is_none() {
+        // It took this seat after it was found stale, so all that it showed came before.
+        let is_renewed = record.is_stale() && (seated || seat.is_some());
+        if seated
+            || is_renewed
+            || role != record.role
+            || contacts.is_some()
+            || record.identity.is_none()
+        {
             let record: &mut Record = self.keeper.record_mut(journal.id)?;
             (record.role, record.identity) = (role, Some(epoch.identity));
             if let Some(fresh) = record.unseated.take_if(|_| seated)
@@ -206,8 +216,8 @@ impl Node {
             if let Some(contacts) = contacts {
                 record.contacts = contacts;
             }
-            if seat.is_some() {
-                record.chain = journal.root.chain;
+            if seat.is_some() || is_renewed {
+                (record.chain, record.recall) = (journal.root.chain, Recall::Whole);
                 record.lost.clear();
             }
             if role != Role::Device {

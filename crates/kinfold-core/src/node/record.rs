@@ -1,9 +1,12 @@
 //! What a phone's vault remembers (R13).
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::cards::CardKey;
 use crate::crypto::Signature;
+use crate::proposal::ProposalId;
 use crate::roster::{Circle, Epoch, Seat};
 use crate::statement::Statement;
 use crate::{
@@ -30,8 +33,9 @@ pub(super) struct Record {
     pub unseated: Option<SeatKey>,
     /// The invitation that it answered with that seat.
     pub invited: Option<(Role, u64)>,
-    /// The seats that it had when its vault was found stale.
+    /// The seats that it had when its vault was found stale. Their keys open, but never sign.
     pub lost: Vec<SeatKey>,
+    pub recall: Recall,
     /// The key that will sign the genesis.
     pub founding: Option<SeatKey>,
     /// It has left the roster and only serves the commits.
@@ -72,6 +76,25 @@ pub(super) struct GuardianRecord {
     pub resigned_until_s: Option<u64>,
     /// As a leaver: when it may drop the data even if some of the new set lack it.
     pub free_at_s: Option<u64>,
+}
+
+/// The proposals that a guardian's vote and closing in one epoch need, and the statements that
+/// hold them and make them eligible.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Grounds {
+    pub epoch: u64,
+    pub proposals: BTreeSet<ProposalId>,
+    pub statements: Vec<Statement>,
+}
+
+/// Whether a record knows all that its phone has shown of the journal (R15).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Recall {
+    Whole,
+    /// The vault was found stale, and the phone has had no new seat since.
+    Stale,
+    /// The same, but it has since learned that it is out of the roster.
+    StaleAndLeft,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -141,6 +164,7 @@ impl Record {
             unseated: None,
             invited: None,
             lost: Vec::new(),
+            recall: Recall::Whole,
             founding: None,
             retired: false,
             noted: false,
@@ -198,12 +222,21 @@ impl Record {
 
     /// Gives up every seat: what they said may no longer all be remembered (R15).
     pub fn lose_seats(&mut self) {
-        if !self.seats.is_empty() {
-            self.lost = std::mem::take(&mut self.seats);
-        }
-        (self.unseated, self.founding) = (None, None);
+        self.lost.extend(self.seats.drain(..).chain(self.founding.take()));
+        (self.unseated, self.recall) = (None, Recall::Stale);
         self.guardian = GuardianRecord::default();
         self.device = DeviceRecord { needs_base: true, ..DeviceRecord::default() };
+    }
+
+    /// Whether its phone may have shown more than it knows.
+    pub fn is_stale(&self) -> bool {
+        self.recall != Recall::Whole
+    }
+
+    /// The keys that the vault keeps for it. A holder that has dropped the data needs no lost one.
+    pub fn keys(&self) -> impl Iterator<Item = &SeatKey> {
+        let lost = self.lost.iter().filter(|_| !self.retired || self.role == Role::Device);
+        self.seats.iter().chain(&self.founding).chain(lost)
     }
 
     fn has_used(&self, version: u64) -> bool {

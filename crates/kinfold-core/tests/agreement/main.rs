@@ -40,6 +40,7 @@ fn rivals(guardians: usize, threshold: usize, (round, proposal): (u64, Proposal)
         ineligible: vec![],
         ballot_max: Ballot { round, proposal },
         liars: 0,
+        keeps_grounds: true,
         search: Search::Widened,
         checked: vec![ONE_DECISION, ONLY_ELIGIBLE, VOTES_RISE, PROGRESS, DECIDES, CONTESTED],
         memo: Default::default(),

@@ -39,6 +39,8 @@ pub struct Agreement {
     pub ballot_max: Ballot<Proposal>,
     /// How many guardians sign every vote and closing there is, and never help.
     pub liars: usize,
+    /// Whether a live guardian still has what its vote rests on, as its vault ensures (R13).
+    pub keeps_grounds: bool,
     pub search: Search,
     /// The properties to check.
     pub checked: Vec<&'static str>,
@@ -264,9 +266,8 @@ impl Agreement {
     /// The sets of proposals that may still be eligible once the silent guardians' approvals are
     /// gone. A live guardian passes on the approvals that its own vote needed.
     fn surviving_approvals(&self, live: &[Vote]) -> Vec<Vec<Proposal>> {
-        let needed =
-            live.iter().flat_map(|vote| [vote.accept, vote.promise.filter(|b| b.round > 1)]);
-        let needed = needed.flatten().map(|ballot| ballot.proposal).collect_vec();
+        let needed = live.iter().filter(|_| self.keeps_grounds).flat_map(Vote::rests_on);
+        let needed = needed.collect_vec();
         let sets = self.eligible.iter().copied().powerset().skip(1);
         sets.filter(|set| needed.iter().all(|proposal| set.contains(proposal))).collect()
     }

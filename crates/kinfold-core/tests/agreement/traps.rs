@@ -5,7 +5,7 @@ use kinfold_core::agreement::{Ballot, Known};
 use stateright::{Checker, Model, UniformChooser};
 
 use crate::model::{Agreement, ONE_DECISION, ONLY_ELIGIBLE, PROGRESS, Search};
-use crate::{Proposal, Step, Vote, rivals, with_liars};
+use crate::{Proposal, Step, Vote, refute, rivals, with_liars};
 
 /// Walks the model until `property` fails. Views are exact, so the failure is a real history.
 fn assert_breaks(property: &'static str, model: Agreement, step: Step) {
@@ -69,4 +69,9 @@ fn following_a_closing_without_its_approvals_lets_one_guardian_lead_the_rest() {
     assert_breaks(ONLY_ELIGIBLE, with_liars(1), |vote, known| {
         known.closed.first().copied().or_else(|| vote.step(known))
     });
+}
+
+#[test]
+fn a_vote_that_outlives_its_grounds_stalls_the_epoch() {
+    refute(Agreement { keeps_grounds: false, ..rivals(5, 3, (2, 1)) }, PROGRESS);
 }

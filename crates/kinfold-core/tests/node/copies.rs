@@ -58,3 +58,42 @@ fn a_copy_from_the_middle_of_a_repair_is_repaired_when_it_is_put_back() {
         world.only(&[]);
     }
 }
+
+/// The story of hostile seed 5076769, for each kind of proposal and each step of its agreement.
+/// Guardians 2, 3 and 4 work on it while 5 and 6 sleep. Then 2 loses its data folder, 3, 4 and
+/// both devices are destroyed, and the relay is wiped. So only a vault may know of the proposal.
+#[test]
+fn a_vote_does_not_outlive_its_proposal() {
+    let [heir, other] = [SPARE[0], SPARE[1]];
+    for (kind, wakes) in (0..3).flat_map(|kind| (3..8).map(move |wakes| (kind, wakes))) {
+        let mut world = World::new(1);
+        world.put(OWNER, "note", b"mine");
+        world.run();
+        world.only(&[OWNER]);
+        match kind {
+            0 => _ = world.propose(OWNER, Operation::Rotate),
+            1 => _ = world.recover(other, &[2, 3, 4]),
+            _ => {
+                crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+                world.wake(&[OWNER, 2, 3, 4, OWNER]);
+                world.only(&[]);
+                world.approve_all(&[2, 3, 4]);
+            }
+        }
+        world.wake(&[OWNER]);
+        world.wake(&[3, 4, 2, 3, 4, 2, 3][..wakes]);
+        world.only(&[]);
+        for victim in [2, PHONES] {
+            world.peers[victim].disk.wipe();
+            world.restart(victim);
+        }
+        for _ in 0..4 {
+            world.wake(&[5, 6, 2]);
+        }
+        let recovery = world.recover(heir, &[5, 6, 2]);
+        world.only(&[2, 5, 6, heir]);
+        let state = world.operation(heir, recovery);
+        assert!(world.done(heir, recovery), "kind {kind} after {wakes} wakes: {state:?}");
+        assert_eq!(world.settled(heir, "note"), [b"mine"]);
+    }
+}

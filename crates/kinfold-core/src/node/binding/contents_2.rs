@@ -29,7 +29,7 @@ pub(super) fn read(version: u32, bytes: &[u8]) -> Option<(super::Unbound, super:
     let search = super::Search { days_left, answered_day };
     let unbound = super::Unbound { phone, local, seats, repair, search, clock: None };
     let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
-    Some((unbound, super::Bound { stamp, records, own: own.into() }))
+    Some((unbound, super::Bound { stamp, records, own: own.into(), grounds: BTreeMap::new() }))
 }
 
 /// The store's copy of the last change to the vault.
@@ -167,6 +167,11 @@ impl From<Record> for record::Record {
             seats: old.seats,
             unseated: old.unseated,
             invited: old.invited,
+            recall: match (old.lost.is_empty(), old.retired) {
+                (true, _) => record::Recall::Whole,
+                (false, false) => record::Recall::Stale,
+                (false, true) => record::Recall::StaleAndLeft,
+            },
             lost: old.lost,
             founding: old.founding,
             retired: old.retired,

@@ -4,7 +4,7 @@ use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
-use crate::node::record::GuardianRecord;
+use crate::node::record::{GuardianRecord, Recall};
 use crate::{Error, JournalId, Result, Role, SeatKey};
 
 impl Node {
@@ -73,6 +73,9 @@ impl Node {
         }
         let record = self.keeper.record_mut(journal.id)?;
         (record.retired, record.unseated) = (true, None);
+        if record.is_stale() {
+            record.recall = Recall::StaleAndLeft;
+        }
         (record.seats, record.contacts) = (Vec::new(), Vec::new());
         record.guardian = GuardianRecord::default();
         if record.role != Role::Device {

@@ -1,5 +1,6 @@
 //! What a phone does for the journals of other people.
 
+mod grounds;
 mod key_shares;
 mod leave;
 mod receipts;

@@ -23,7 +23,12 @@ impl Node {
         if journal.root.chain == 0 || journal.root.local.keys > journal.root.chain {
             return Ok(());
         }
-        let Some(device) = self.device(journal) else { return Ok(()) };
+        let record = self.keeper.record(journal.id)?;
+        // A lost seat still opens its key shares, so that its data can be read out (R15).
+        let mut seats = record.seats.iter().chain(&record.lost);
+        let Some(device) = seats.find_map(|seat| journal.epoch.device(*seat)).cloned() else {
+            return Ok(());
+        };
         for number in
             device.joined.max(journal.root.local.keys.saturating_sub(1))..journal.root.chain
         {
@@ -138,7 +143,8 @@ impl Node {
             if let Body::KeyShares { sealed, .. } = &statement.body
                 && let Some(index) = epoch.circle.guardian(statement.author)
                 && let Some((_, sealed)) = sealed.iter().find(|(device, _)| *device == seat)
-                && let Some(plain) = self.keeper.secret(seat)?.open(&context, sealed)
+                && let Ok(secret) = self.keeper.secret(seat)
+                && let Some(plain) = secret.open(&context, sealed)
             {
                 for (label, partial) in decode::<Vec<(Label, Partial)>>(&plain).unwrap_or_default()
                 {

@@ -1,0 +1,70 @@
+//! Keeping in the vault what a guardian's vote rests on, so that the vote never outlives it (R13).
+//!
+//! A guardian that has accepted a proposal can help no other to win. If that proposal were lost with
+//! a data folder, or no longer known to be eligible, the guardian would be of no use in its epoch.
+
+use std::collections::BTreeSet;
+
+use crate::Result;
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::node::record::Grounds;
+use crate::proposal::{Motion, ProposalId};
+use crate::statement::{Body, Kind, Section, Statement};
+
+impl Node {
+    /// Copies to the vault the proposals that this guardian's vote and closing need, with the
+    /// statements that make them eligible. It holds all that its vault remembers.
+    pub(in crate::node) fn keep_grounds(&mut self, journal: &Journal) -> Result<()> {
+        let (record, epoch) = (self.keeper.record(journal.id)?, journal.epoch.number);
+        let mut proposals = BTreeSet::new();
+        let said = record.guardian.vote.iter().chain(&record.guardian.closing);
+        for statement in said.filter(|statement| statement.epoch == epoch) {
+            match &statement.body {
+                Body::Vote { vote, .. } => proposals.extend(vote.rests_on()),
+                _ => proposals.extend(statement.closing().map(|closing| closing.proposal)),
+            }
+        }
+        let kept = self.keeper.grounds(journal.id).filter(|kept| kept.epoch == epoch);
+        if proposals.iter().all(|id| kept.is_some_and(|kept| kept.proposals.contains(id))) {
+            return Ok(());
+        }
+        let poll = journal.poll(&mut self.rows)?;
+        let eligible = poll.eligible(journal);
+        // 0.5.0 kept no grounds, so they may have yet to come back from a peer.
+        proposals.retain(|id| eligible.contains(id));
+        if proposals.iter().all(|id| kept.is_some_and(|kept| kept.proposals.contains(id))) {
+            return Ok(());
+        }
+        let requests = proposals.iter().filter_map(|id| match &poll.proposal(*id)?.motion {
+            Motion::Recover(request) => Some((request.clone(), Some(true))),
+            Motion::Change { .. } => None,
+        });
+        let yeses: Vec<_> = requests.collect();
+        let is_needed = |id: &ProposalId| proposals.contains(id);
+        let is_ground = |statement: &Statement| match &statement.body {
+            Body::Stance(stance) => stance.requests.iter().any(|answer| yeses.contains(answer)),
+            Body::Vote { approved, .. } => approved.iter().any(is_needed),
+            Body::Proposal(proposal) => is_needed(&proposal.id()),
+            Body::Ready(id) => is_needed(id),
+            _ => false,
+        };
+        let mut statements = journal.statements(&mut self.rows, Section::STANDING, Kind::Stance)?;
+        for kind in [Kind::Vote, Kind::Proposal, Kind::Ready] {
+            statements.extend(journal.statements(&mut self.rows, Section::of(epoch), kind)?);
+        }
+        statements.retain(is_ground);
+        self.keeper.set_grounds(journal.id, Grounds { epoch, proposals, statements });
+        Ok(())
+    }
+
+    /// Puts this guardian's vote and closing back in a store that lost them, with their grounds.
+    pub(in crate::node) fn restore_vote(&mut self, journal: &mut Journal) -> Result<()> {
+        let guardian = &self.keeper.record(journal.id)?.guardian;
+        let grounds = self.keeper.grounds(journal.id).into_iter().flat_map(|it| &it.statements);
+        for statement in grounds.chain(&guardian.vote).chain(&guardian.closing) {
+            journal.keep_statement(&mut self.rows, statement)?;
+        }
+        Ok(())
+    }
+}
