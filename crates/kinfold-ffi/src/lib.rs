@@ -16,5 +16,6 @@ mod records;
 mod recovery;
 mod roster;
 mod vault;
+mod wake;
 
 uniffi::setup_scaffolding!("kinfold");

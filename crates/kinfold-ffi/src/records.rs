@@ -2,7 +2,7 @@
 
 use kinfold::{
     Entry, Holders, IdentityId, JournalId, Key, Member, PeerKey, Phase, RecoveryProgress, Role,
-    SaveState, Scope, Status, SyncReport, Traffic, Trouble, Version,
+    SaveState, Scope, Status, Traffic, Trouble, Version,
 };
 
 use crate::names::{Count, SaveId};
@@ -54,18 +54,6 @@ pub struct Version {
 pub struct Entry {
     pub key: Key,
     pub versions: Vec<Version>,
-}
-
-/// What one time-boxed sync did.
-#[uniffi::remote(Record)]
-pub struct SyncReport {
-    /// It ran out of work before it ran out of time.
-    pub idle: bool,
-    /// Every journal was reconciled with a peer, and nothing is left to fetch.
-    pub caught_up: bool,
-    pub facts_stored: u64,
-    pub traffic: Traffic,
-    pub elapsed_ms: u64,
 }
 
 /// Use of the network, as TCP payload.

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
-use kinfold::Event;
+use kinfold::{Cause, Event};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -15,6 +15,9 @@ use crate::control::{Client, Host};
 use crate::failure::{Kind, Result};
 use crate::input;
 use crate::output::{Output, Report, counted};
+
+/// How many shortfalls `sync` spells out.
+const REASONS_MAX: usize = 4;
 
 /// How a process that runs until it is stopped logs and stops.
 #[derive(clap::Args)]
@@ -106,19 +109,20 @@ impl Sync {
             HumanBytes(wake.traffic.received_bytes),
             HumanBytes(wake.traffic.sent_bytes),
         );
-        if !wake.idle {
-            return Err(Kind::Busy.because(format!("time ran out with work left: {done}")));
-        }
-        if !wake.caught_up && wake.traffic.connections == 0 && phone.is_alone() {
-            return Err(Kind::Busy.because("no relay or phone could be reached"));
-        }
-        let full = phone.counters()?.full_sent > refusals;
+        let full = wake.shortfalls.iter().any(|shortfall| shortfall.cause == Cause::Full);
         let mut json = json!(wake);
-        json["full"] = full.into();
-        Ok(Report::new(json)
-            .line(format!("Synced: {done}."))
-            .lines(full.then(|| "Some facts did not fit: see [limits] in phone.toml.".into()))
-            .hint_if(!wake.caught_up && !full, "Some journals found no peer that has all of them."))
+        json["full"] = (full || phone.counters()?.full_sent > refusals).into();
+        if wake.caught_up {
+            return Ok(Report::new(json).line(format!("Synced: {done}.")));
+        }
+        spinner.finish_and_clear();
+        globals.output.show(Report::new(json).line(format!("Not caught up: {done}.")))?;
+        let mut reasons: Vec<_> = wake.shortfalls.iter().map(ToString::to_string).collect();
+        if reasons.len() > REASONS_MAX {
+            let more = reasons.split_off(REASONS_MAX).len();
+            reasons.push(format!("and {more} more, which --json lists"));
+        }
+        Err(if full { Kind::Full } else { Kind::Busy }.because(reasons.join("; ")))
     }
 }
 

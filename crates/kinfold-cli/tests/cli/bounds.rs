@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::process::{Child, Stdio};
 
 use kinfold::{Key, Phone, PhoneOptions};
+use kinfold_cli::Kind;
 use kinfold_cli::cluster::{GUARDIANS, OWNER};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -22,7 +23,7 @@ fn a_guardian_that_is_full_says_so_and_resumes_once_there_is_room() {
 
         assert!(world.plain(OWNER, &["put", "photo"], &vec![7; 500_000]).status.success());
         world.ok(OWNER, &["sync"]);
-        world.until("di", &["sync"], |wake| wake["full"] == true).unwrap();
+        assert!(world.fails(Kind::Full, "di", &["sync"]).contains("this phone has no room"));
         assert_eq!(world.ok(OWNER, &["list"])["keys"][0]["versions"][0]["state"], "pending");
 
         fs::write(&path, settings).unwrap();

@@ -41,7 +41,9 @@ fn put_back(part: &str) -> World {
     }
     // Twice the wakes that a contested commit needs.
     for name in ["di", "ed", "flo", "rival"].repeat(6) {
-        world.ok(name, &["sync"]);
+        if let Err(failure) = world.run(name, &["sync"]) {
+            assert!(name == "di" && failure.message.contains("once held facts"), "{failure}");
+        }
     }
     assert_eq!(world.ok("rival", &["recover"])["progress"]["committed"], false);
     world.fails(Kind::Busy, "rival", &["list"]);

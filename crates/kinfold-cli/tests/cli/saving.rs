@@ -107,7 +107,7 @@ fn single_wakes_that_never_overlap_acknowledge_a_save() {
     assert_eq!(state(), "acknowledged");
 
     world.kill_all().unwrap();
-    assert!(world.fails(Kind::Busy, OWNER, &["sync"]).contains("could be reached"));
+    assert!(world.fails(Kind::Busy, OWNER, &["sync"]).contains("is unreachable"));
 }
 
 #[test]

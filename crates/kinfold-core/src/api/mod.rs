@@ -4,7 +4,9 @@ mod contact;
 mod data;
 mod driver;
 mod people;
+mod wake;
 
 pub use data::*;
 pub use driver::*;
 pub use people::*;
+pub use wake::*;

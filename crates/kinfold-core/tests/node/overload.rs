@@ -233,9 +233,12 @@ fn what_a_lost_peer_offered_is_awaited_until_another_brings_it() {
 }
 
 #[test]
-fn what_only_a_lost_peer_had_is_not_awaited_for_ever() {
+fn what_only_a_lost_peer_had_is_awaited_for_the_whole_wake_and_not_by_the_next() {
     let mut world = cut_off_from_a_photo();
-    world.run_for(30_000);
+    world.run_for(300_000);
+    assert!(!is_caught_up(&mut world, 2));
+    world.peers[2].node.as_mut().unwrap().begin_wake();
+    world.run_for(100);
     assert!(is_caught_up(&mut world, 2));
 }
 

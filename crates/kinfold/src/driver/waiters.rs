@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use kinfold_core::{DiskError, Event, Head, LogId, Node, OperationId, OperationState, SaveState};
+use kinfold_core::{
+    Cause, DiskError, Event, Head, LogId, Node, OperationId, OperationState, SaveState, Shortfall,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -15,13 +17,19 @@ use crate::{Error, Result, Traffic};
 /// How often a wake looks whether its last frames have left, once the node is idle.
 const DRAIN_POLL: Duration = Duration::from_millis(1);
 
+/// How often a phone asks its peers afresh while a caller waits for it to catch up.
+const ASK_AGAIN: Duration = Duration::from_secs(30);
+
 /// What one wake did.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SyncReport {
     /// Whether it ended because nothing was left to do, and not for lack of time.
     pub idle: bool,
-    /// Whether every journal was reconciled with a peer, with nothing left to fetch.
+    /// Whether, for each journal, a peer showed in this wake that it holds what this phone does, and
+    /// no peer is known to hold more.
     pub caught_up: bool,
+    /// Why not, with the causes that last longest first. It is empty exactly if `caught_up`.
+    pub shortfalls: Vec<Shortfall>,
     /// Facts that this phone stored meanwhile.
     pub facts_stored: u64,
     /// Bytes and connections.
@@ -46,6 +54,8 @@ pub struct Waiters {
     stale: bool,
     catching_up: Vec<Reply<()>>,
     wakes: Vec<Wake>,
+    /// When to begin a wake for those two, so that nothing from before their calls counts.
+    begin: Option<Instant>,
     draining: bool,
 }
 
@@ -79,11 +89,11 @@ impl Waiters {
     }
 
     pub fn add_catching_up(&mut self, reply: Reply<()>) {
-        self.catching_up.retain(|reply| !reply.is_closed());
         self.catching_up.push(reply);
+        self.begin = Some(Instant::now());
     }
 
-    /// Keeps the node online until it is idle, or until `at_most` after `start`.
+    /// Keeps the node online until its wake is over, or until `at_most` after `start`.
     pub fn add_wake(
         &mut self,
         (start, at_most): (Instant, Duration),
@@ -93,6 +103,7 @@ impl Waiters {
     ) {
         let deadline = start.checked_add(at_most);
         self.wakes.push(Wake { start, deadline, facts_stored, traffic, reply });
+        self.begin = Some(start);
     }
 
     pub(super) fn is_syncing(&self) -> bool {
@@ -101,7 +112,7 @@ impl Waiters {
 
     pub(super) fn deadline(&self) -> Option<Instant> {
         let poll = (self.draining && self.is_syncing()).then(|| Instant::now() + DRAIN_POLL);
-        self.wakes.iter().filter_map(|wake| wake.deadline).chain(poll).min()
+        self.wakes.iter().filter_map(|wake| wake.deadline).chain(poll).chain(self.begin).min()
     }
 
     /// Whether someone waits for something that may have happened.
@@ -123,12 +134,16 @@ impl Waiters {
         };
     }
 
-    /// Adds to `answers` one for each save and operation that is decided.
+    /// Begins a wake if one is due, and adds to `answers` one for each save and operation that is
+    /// decided.
     pub(super) fn settle(
         &mut self,
         node: &mut Node,
         answers: &mut Vec<Answer>,
     ) -> Result<(), DiskError> {
+        if self.begin.take_if(|at| *at <= Instant::now()).is_some() {
+            node.begin_wake();
+        }
         if !std::mem::take(&mut self.stale) {
             return Ok(());
         }
@@ -161,14 +176,20 @@ impl Waiters {
 
     /// The answers of wakes that are done or out of time.
     pub(super) fn end_wakes(&mut self, live: Option<&Live>, meter: &Meter) -> Vec<Answer> {
+        self.catching_up.retain(|reply| !reply.is_closed());
         if !self.catching_up.is_empty() && live.is_some_and(|live| live.node.is_caught_up()) {
             self.catching_up.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
+        }
+        if live.is_none() || self.catching_up.is_empty() {
+            self.begin = None;
+        } else if self.begin.is_none() {
+            self.begin = Some(Instant::now() + ASK_AGAIN);
         }
         if self.wakes.is_empty() {
             return Vec::new();
         }
-        let network =
-            live.filter(|live| live.node.is_idle()).and_then(|live| live.network.as_ref());
+        let ended = live.filter(|live| live.node.is_idle() && live.node.outcome().is_over);
+        let network = ended.and_then(|live| live.network.as_ref());
         let idle = network.is_some_and(|network| network.is_idle());
         self.draining = network.is_some() && !idle;
         let now = Instant::now();
@@ -180,6 +201,7 @@ impl Waiters {
 
     /// The answers of all wakes, when the app has disconnected or the disk has failed.
     pub(super) fn cut_wakes(&mut self, live: Option<&Live>, meter: &Meter) -> Vec<Answer> {
+        let live = live.filter(|_| self.begin.is_none_or(|at| at > Instant::now()));
         self.wakes.drain(..).map(|wake| wake.end(false, live, meter)).collect()
     }
 }
@@ -187,9 +209,13 @@ impl Waiters {
 impl Wake {
     fn end(self, idle: bool, live: Option<&Live>, meter: &Meter) -> Answer {
         let facts_stored = live.map_or(0, |live| live.node.counters().facts_stored);
+        let unasked = || Shortfall { cause: Cause::OutOfTime, peer: None, journals: Vec::new() };
+        let shortfalls =
+            live.map_or_else(|| vec![unasked()], |live| live.node.outcome().shortfalls);
         let report = SyncReport {
             idle,
-            caught_up: live.is_some_and(|live| live.node.is_caught_up()),
+            caught_up: shortfalls.is_empty(),
+            shortfalls,
             facts_stored: facts_stored.saturating_sub(self.facts_stored),
             traffic: meter.read().since(self.traffic),
             elapsed_ms: self.start.elapsed().as_millis() as u64,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use std::time::Instant;
 
-use kinfold_core::{Contact, LinkId, PeerKey};
+use kinfold_core::{Cause, Contact, LinkId, PeerKey};
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -47,6 +47,8 @@ pub enum Arrival {
     /// A dial succeeded.
     Dialled(LinkId, PeerKey, End),
     DialFailed(PeerKey),
+    /// Why a dial of this relay failed, as a peer or as a gateway.
+    Fault(PeerKey, Cause),
     Frame(LinkId, Body),
     Down(LinkId),
     /// The link is down, and no gateway will carry another to that relay.
@@ -151,9 +153,13 @@ impl Host {
 
     pub async fn dial(&self, peer: &Contact) -> io::Result<Box<Socket>> {
         let dialled = tokio::time::timeout(DIAL, Box::pin(tls::connect(&self.credentials, peer)));
-        let mut socket = dialled.await.unwrap_or_else(|late| Err(late.into())).inspect_err(
-            |error| tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed"),
-        )?;
+        let mut socket =
+            dialled.await.unwrap_or_else(|late| Err(late.into())).inspect_err(|error| {
+                tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed");
+                if self.trunks.is_none() && self.directory.lists(peer.key) {
+                    self.tell(Arrival::Fault(peer.key, tls::fault(error)));
+                }
+            })?;
         socket.get_mut().0.end_handshake(&self.meter);
         self.has_connected.store(true, Relaxed);
         Ok(Box::new(socket))

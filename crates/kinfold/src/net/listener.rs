@@ -136,8 +136,14 @@ impl Hosts {
 
 impl ResolvesServerCert for Hosts {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        // A full host refuses here, before any signature, and the dialler sees a failed dial.
-        let host = self.get(hello.server_name())?;
+        let Some(host) = self.get(hello.server_name()) else {
+            // A relay's key is public, so it shows a dialler with the wrong one what is amiss.
+            let hosts = self.0.read();
+            let relay =
+                hosts.values().next().filter(|host| host.trunks.is_some() && !host.is_cut());
+            return relay.map(|relay| relay.credentials.signer.clone());
+        };
+        // A full host refuses here, before any signature, and the dialler sees that it is busy.
         (host.connections.available_permits() > 0).then(|| host.credentials.signer.clone())
     }
 

@@ -86,6 +86,7 @@ impl Network {
                 self.bypasses.dial_failed(peer);
                 node.dial_failed(peer);
             }
+            Arrival::Fault(relay, cause) => node.note_fault(relay, cause),
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
                 node.note_wait(delivery.since.elapsed().as_millis() as u64);
                 node.handle_frame(link, &frame)?;

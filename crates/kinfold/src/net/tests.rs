@@ -81,7 +81,12 @@ impl Peer {
     }
 
     async fn next(&mut self) -> Arrival {
-        timeout(PATIENCE, self.deliveries.recv()).await.unwrap().unwrap().arrival
+        loop {
+            match timeout(PATIENCE, self.deliveries.recv()).await.unwrap().unwrap().arrival {
+                Arrival::Fault(..) => {}
+                arrival => return arrival,
+            }
+        }
     }
 
     async fn dial(&mut self, peer: Contact) -> (LinkId, End) {

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use kinfold_core::WIRE_VERSION;
 use kinfold_core::crypto::SigningSecret;
-use kinfold_core::{Contact, PeerKey};
+use kinfold_core::{Cause, Contact, PeerKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
@@ -14,8 +14,8 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
+    PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -90,6 +90,18 @@ pub async fn connect(own: &Credentials, peer: &Contact) -> io::Result<Socket> {
     Ok(socket)
 }
 
+/// What a failed [`connect`] says about whoever is at the address.
+pub fn fault(error: &io::Error) -> Cause {
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    match error.get_ref().and_then(|error| error.downcast_ref()) {
+        None => Cause::Unreachable,
+        Some(InvalidCertificate(CertificateError::NotValidForName)) => Cause::AnotherKey,
+        Some(AlertReceived(AlertDescription::NoApplicationProtocol)) => Cause::AnotherVersion,
+        Some(AlertReceived(AlertDescription::AccessDenied)) => Cause::Busy,
+        Some(_) => Cause::NotARelay,
+    }
+}
+
 /// Accepts peers with any key, as whichever of its own keys `resolver` picks.
 pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor> {
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
@@ -107,7 +119,7 @@ pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor
 pub fn proved_key(socket: &Socket) -> io::Result<PeerKey> {
     let (_, session) = socket.get_ref();
     if session.alpn_protocol() != Some(PROTOCOL.as_bytes()) {
-        return Err(io::Error::other("the peer does not speak this version of the wire format"));
+        return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
     }
     let key = session.peer_certificates().and_then(|keys| parse_key(keys.first()?));
     key.ok_or_else(|| io::Error::other("the peer proved no key"))

@@ -110,6 +110,9 @@ impl Phone {
     /// One wake: goes online, does all that it can, and returns when nothing is left to do or
     /// after `at_most`. A phone that was offline is so again afterwards. It fails as soon as the
     /// disk or the vault does, unless that is damage, which it repairs.
+    ///
+    /// The report rests only on what peers said after this call. A relay whose link is cut with
+    /// work left is dialled again while time remains.
     pub async fn sync(&self, at_most: Duration) -> Result<SyncReport> {
         let (start, switch, traffic) = (Instant::now(), self.handle.switch(), self.traffic());
         let wait = self.handle.wait(move |driver, reply| {
@@ -121,8 +124,8 @@ impl Phone {
         wait.await
     }
 
-    /// Waits until the phone is online and has reconciled every journal with a peer. It also waits
-    /// for facts that another peer has offered, and for 30 s if that peer has gone.
+    /// Waits until the phone is online and has [caught up](SyncReport::caught_up) since this call.
+    /// It does not connect the phone, and has no time limit of its own.
     pub async fn wait_caught_up(&self) -> Result<()> {
         let wait = self.handle.wait(|driver, reply| {
             driver.waiters.add_catching_up(reply);

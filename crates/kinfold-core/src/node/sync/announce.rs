@@ -59,6 +59,7 @@ impl Node {
             }
         }
         self.due.insert(id);
+        self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.evidence.parted = None);
         let mut risen = Vec::new();
         if agreement || urgent {
             self.note_step(journal, source);

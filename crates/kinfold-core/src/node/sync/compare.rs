@@ -1,6 +1,7 @@
 //! Finding out what a peer lacks, and swapping commits and statements.
 
 use super::Access;
+use super::evidence::Comparison;
 use crate::chain::Beginning;
 use crate::ids::encode;
 use crate::journal::{Journal, Verdict};
@@ -27,6 +28,7 @@ impl Node {
                 channel.sent.clear();
             }
             (channel.declined, channel.paused, channel.incomplete) = (false, false, false);
+            channel.evidence.unsent = None;
             let claim = self.keeper.own().request_for(journal.id);
             let (claim, holds) =
                 (claim.cloned().map(Box::new), journal.holds().short().to_le_bytes());
@@ -51,6 +53,9 @@ impl Node {
             channel.sent.clear();
         }
         (channel.declined, channel.paused, channel.deferred) = (false, false, false);
+        if equal {
+            (channel.evidence.comparison, channel.evidence.unsent) = (Comparison::Answered, None);
+        }
         if let Some(claim) = claim
             && channel.access == Access::None
             && (claim.journal(), Some(claim.seat.phone())) == (id, peer)

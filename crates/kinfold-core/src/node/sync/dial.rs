@@ -1,11 +1,12 @@
 //! Whom a phone dials: each journal's mailboxes, and its phones when those cannot be reached.
 
 use super::Net;
+use super::evidence::PeerEvidence;
 use crate::journal::Journal;
 use crate::node::timers::{Timer, Timers};
 use crate::node::{DAY_S, Node};
 use crate::proposal::{Change, Motion};
-use crate::{Contact, Direct, JournalId, LinkId, Output, PeerKey, Result, mailboxes};
+use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result, mailboxes};
 
 /// The first wait after a failed dial. It doubles with each failure, and half of it is random.
 const REDIAL_MS: u64 = 200;
@@ -24,6 +25,7 @@ pub(super) struct Peer {
     failures: u32,
     /// Since the last dial, a bypass has been asked for, or would be of no use.
     bypassed: bool,
+    pub evidence: PeerEvidence,
 }
 
 impl Peer {
@@ -74,6 +76,7 @@ impl Node {
         let Some(state) = self.net.peers.get_mut(&peer) else { return };
         state.dialling = false;
         state.failures += 1;
+        state.evidence.failures += 1;
         let relay = self.config.relays.iter().any(|relay| relay.key == peer);
         let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
         let wait_ms = (REDIAL_MS << (state.failures - 1).min(16)).min(most_ms);
@@ -195,10 +198,28 @@ impl Node {
         self.close_link(link);
         if let Some(state) = self.net.peers.get_mut(&peer) {
             // It was reached, so no gateway is at fault.
-            state.bypassed = true;
+            (state.bypassed, state.evidence.fault) = (true, Some(Cause::Busy));
             self.timers.cancel(Timer::Dial(peer));
             self.arm(Timer::Dial(peer), retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX));
         }
+    }
+
+    /// Gives each peer without a link a new chance at once, unless it asked to be left alone.
+    pub(super) fn dial_afresh(&mut self) {
+        let mut unlinked = Vec::new();
+        for (key, peer) in &mut self.net.peers {
+            if peer.links.is_empty() && peer.evidence.fault == Some(Cause::Busy) {
+                peer.evidence.has_answered = true;
+            } else {
+                peer.evidence = PeerEvidence::default();
+                unlinked.extend(peer.links.is_empty().then_some(*key));
+            }
+        }
+        unlinked.into_iter().for_each(|peer| self.arm(Timer::Dial(peer), 0));
+    }
+
+    pub(super) fn address_of(&self, peer: PeerKey) -> Option<String> {
+        self.net.peers.get(&peer)?.address.clone()
     }
 
     /// Dials a relay that no journal may want, unless it must be left alone for now.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::evidence::Comparison;
 use super::pace::Size;
 use super::window::Window;
 use crate::ids::encode;
@@ -123,6 +124,10 @@ impl Link {
         self.queue.is_empty() && self.serving.is_empty() && self.answered >= self.awaited
     }
 
+    pub fn has_answered_since(&self, since_ms: u64) -> bool {
+        self.received > 0 && self.frame_ms >= since_ms
+    }
+
     fn in_flight_bytes(&self) -> usize {
         self.awaited.saturating_sub(self.confirmed) as usize
     }
@@ -161,6 +166,7 @@ impl Node {
 
     /// Forgets a link that has ended.
     pub fn link_down(&mut self, link: LinkId) {
+        self.note_parting(link);
         let Some(mut state) = self.net.links.remove(&link) else { return };
         self.net.pace.senders -= usize::from(state.pulls > 0);
         self.net.queued_bytes -= state.queued_bytes;
@@ -248,6 +254,9 @@ impl Node {
             if let Some(channel) = self.net.channel(id, link) {
                 channel.asking = channel.asking.saturating_sub(1);
                 if channel.asking == 0 && !channel.declined {
+                    if channel.evidence.comparison == Comparison::Asked {
+                        channel.evidence.comparison = Comparison::Answered;
+                    }
                     self.mark_fetched(id);
                 }
             }

@@ -9,8 +9,10 @@ mod admission;
 mod announce;
 mod compare;
 mod dial;
+mod evidence;
 mod link;
 mod offer;
+mod outcome;
 mod pace;
 mod places;
 mod refill;
@@ -24,6 +26,7 @@ use std::ops::Range;
 
 use self::access::Access;
 use self::dial::Peer;
+use self::evidence::Comparison;
 use self::link::Link;
 use super::Node;
 use super::timers::Timer;
@@ -32,7 +35,7 @@ use crate::journal::{Journal, Verdict};
 use crate::limits::LINK_CHANNELS_MAX;
 use crate::statement::{Kind, Statement};
 use crate::wire::Message;
-use crate::{Head, IdentityId, JournalId, LinkId, LogId, PeerKey, Result};
+use crate::{Cause, Head, IdentityId, JournalId, LinkId, LogId, PeerKey, Result};
 
 /// How long a phone lets peers hear news from its source before it compares with them again.
 const REOPEN_MS: u64 = 100;
@@ -47,6 +50,8 @@ pub(super) struct Net {
     online: bool,
     metered: bool,
     hurry: bool,
+    /// When a wake last began while the phone was online already.
+    wake_began_ms: u64,
     links: BTreeMap<LinkId, Link>,
     topics: BTreeMap<JournalId, Topic>,
     peers: BTreeMap<PeerKey, Peer>,
@@ -96,6 +101,7 @@ struct Topic {
     /// On a phone: the journal's mailboxes, and all the peers that it wants links to.
     mailboxes: Vec<PeerKey>,
     wanted: Vec<PeerKey>,
+    evidence: evidence::TopicEvidence,
 }
 
 struct Channel {
@@ -123,6 +129,7 @@ struct Channel {
     incomplete: bool,
     /// The peer cannot serve as a mailbox: it said `Full`, denied a request or sent a bad run.
     full: bool,
+    evidence: evidence::ChannelEvidence,
 }
 
 impl Topic {
@@ -184,10 +191,7 @@ impl Node {
     /// Whether no dial, offer, transfer, comparison or unconfirmed frame is outstanding.
     pub fn is_idle(&self) -> bool {
         let calm = |(id, topic): (&JournalId, &Topic)| {
-            let waits = |c: &Channel| {
-                self.timers.is_armed(Timer::Reopen(*id, c.link))
-                    || (!topic.is_settled && self.timers.is_armed(Timer::Offer(*id, c.link)))
-            };
+            let waits = |channel| self.awaits_channel(*id, topic, channel);
             topic.pull.is_none() && !topic.channels.iter().any(waits)
         };
         self.due.is_empty()
@@ -201,10 +205,9 @@ impl Node {
         !self.net.online || (self.net.hurry && self.is_idle())
     }
 
-    /// Whether each journal has been compared with a peer in this wake, with nothing left to fetch.
+    /// Whether the phone is online, and its [outcome](Self::outcome) has no shortfall.
     pub fn is_caught_up(&self) -> bool {
-        let mut followed = self.keeper.records().iter().filter(|(id, _)| self.follows(**id));
-        self.net.online && followed.all(|(id, record)| !record.behind && self.net.has_drained(*id))
+        self.net.online && self.outcome().is_caught_up()
     }
 
     /// Whether this phone syncs the journal when it wakes.
@@ -263,7 +266,7 @@ impl Node {
                 self.on_commits(journal, link, first, &beginnings)
             }
             Message::Denied => {
-                channel.declined = true;
+                (channel.declined, channel.evidence.declined) = (true, Some(Cause::Denied));
                 // A requester whose mailbox lacks the journal can learn its fate only from the guardians.
                 if self.keeper.own().request_for(journal.id).is_some() {
                     channel.full = true;
@@ -273,6 +276,7 @@ impl Node {
             }
             Message::Busy { retry_ms } => {
                 (channel.declined, channel.paused, channel.deferred) = (true, true, true);
+                channel.evidence.declined = Some(Cause::Busy);
                 self.timers.cancel(Timer::Offer(journal.id, link));
                 self.timers.cancel(Timer::Reopen(journal.id, link));
                 self.arm(
@@ -283,7 +287,7 @@ impl Node {
                 self.pull_next(journal)
             }
             Message::Full => {
-                channel.full = true;
+                (channel.full, channel.evidence.unsent) = (true, Some(Cause::Full));
                 self.due.insert(journal.id);
                 self.stop_serving(link, journal.id);
                 self.end_offer(journal.id, link);
@@ -345,6 +349,7 @@ impl Node {
             deferred: false,
             incomplete: false,
             full: false,
+            evidence: evidence::ChannelEvidence::default(),
         });
         Ok(true)
     }
@@ -354,6 +359,7 @@ impl Node {
             matches!(message, Message::Open { .. } | Message::Summary(_)) && !self.is_relay();
         if asks && let Some(channel) = self.net.channel(id, link) {
             channel.asking += 1;
+            channel.evidence.comparison = channel.evidence.comparison.max(Comparison::Asked);
         }
         let encoded = encode(&(id, message));
         if let (Message::Pull { .. }, Some(state)) = (message, self.net.links.get_mut(&link)) {

@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
+use super::link::Link;
 use super::{Channel, UNHURRIED_MS};
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::{Head, JournalId, Lane, LinkId, LogId, Result};
+use crate::{Cause, Head, JournalId, Lane, LinkId, LogId, Result};
 
 /// How often a phone offers again. The wait doubles, so it gives up after 31 s.
 const REOFFERS_MAX: u8 = 5;
@@ -26,7 +27,11 @@ impl Node {
             let sent = channel.sent.iter().find(|(log, it)| *log == tip.log && it.contains(&next));
             sent.map_or(next, |(_, span)| span.end) <= tip.seq
         };
-        if ours.filter(|tip| !metered || tip.log.lane == Lane::Main).any(is_lacking) {
+        let lanes: Vec<Lane> = ours.filter(|tip| is_lacking(tip)).map(|tip| tip.log.lane).collect();
+        if channel.evidence.unsent != Some(Cause::Full) {
+            channel.evidence.unsent = (metered && !lanes.is_empty()).then_some(Cause::Metered);
+        }
+        if lanes.iter().any(|lane| !metered || *lane == Lane::Main) {
             self.await_pull(journal.id, link);
         } else {
             self.end_offer(journal.id, link);
@@ -55,11 +60,17 @@ impl Node {
     }
 
     pub(super) fn await_pull(&mut self, id: JournalId, link: LinkId) {
+        let serves = |state: &Link| state.serving.iter().any(|serving| serving.id == id);
+        if self.net.links.get(&link).is_some_and(serves) {
+            return;
+        }
+        if let Some(channel) = self.offering(id, link) {
+            channel.evidence.unsent.get_or_insert(Cause::Busy);
+        }
         let Some((state, topic)) = self.net.links.get(&link).zip(self.net.topics.get(&id)) else {
             return;
         };
         if topic.mailboxes.contains(&state.peer)
-            && state.serving.iter().all(|serving| serving.id != id)
             && let Some(channel) = self.net.channel(id, link)
             && !channel.full
             && let count @ ..REOFFERS_MAX = channel.reoffers

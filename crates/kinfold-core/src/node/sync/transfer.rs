@@ -13,7 +13,7 @@ use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::rows::{Dirty, Rows};
 use crate::wire::Message;
-use crate::{Head, JournalId, Lane, LinkId, Result};
+use crate::{Cause, Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
 const PULL_STALL_MS: u64 = 10_000;
@@ -21,7 +21,7 @@ const PULL_STALL_MS: u64 = 10_000;
 const PULL_QUEUED_MS: u64 = 30_000;
 /// They count as bringing facts for this long after a part of a pull.
 const FLOWING_MS: u64 = 3_000;
-/// How long a phone has not caught up for lack of what a lost peer offered.
+/// How long a phone's duties wait for what a lost peer offered.
 const MISSED_MS: u64 = 30_000;
 /// While a pull has more of a lane to bring, that lane's receipts and syncs wait this long at most.
 const RECEIPT_WAIT_MS: u64 = 250;
@@ -58,6 +58,7 @@ impl Node {
         link: LinkId,
         heads: &[Head],
     ) -> Result<()> {
+        self.note_offered(journal.id, link, heads);
         if let Some(channel) = self.net.channel(journal.id, link) {
             channel
                 .offered
@@ -133,7 +134,8 @@ impl Node {
                 }
             }
             if let Some(topic) = self.net.topics.get_mut(&id) {
-                drop_held(journal, &mut self.rows, &mut topic.missed)?;
+                drop_held(journal, &mut self.rows, &mut topic.missed, |head| head)?;
+                drop_held(journal, &mut self.rows, &mut topic.evidence.lacking, |(head, ..)| head)?;
             }
             if dirty < Dirty::Yes {
                 self.delay_sync(journal);
@@ -145,6 +147,10 @@ impl Node {
         }
         let pull = self.net.topics.get_mut(&id).and_then(|topic| topic.pull.as_mut());
         let Some(pull) = pull.filter(|pull| pull.link == link) else {
+            // A pull that was given up has ended after all, so its peer need not be left alone.
+            if done && !self.is_relay() {
+                self.reopen_soon(id, link, super::REOPEN_MS);
+            }
             return self.on_have(journal, link, &offered);
         };
         pull.progress |= progress;
@@ -161,6 +167,8 @@ impl Node {
         } else if exact {
             if full {
                 self.answer_full(link, id);
+            } else {
+                self.give_up_offer(id, link, Cause::Missing);
             }
             self.abandon_pull(journal, link)
         } else {
@@ -184,8 +192,13 @@ impl Node {
         if self.net.channel(journal.id, link).is_some_and(|c| c.declined && c.deferred) {
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         }
-        let (theirs, bulk) =
-            (journal.cut_of(&mut self.rows, have, exact)?, bulk && !self.net.metered);
+        let theirs = journal.cut_of(&mut self.rows, have, exact)?;
+        let mut chunks = journal.branches().filter(|(_, branch)| branch.tip.log.lane == Lane::Bulk);
+        let withholds = self.net.metered && chunks.any(|(tip, _)| !theirs.has(tip));
+        if let Some(channel) = self.net.channel(journal.id, link) {
+            channel.evidence.unsent = withholds.then_some(Cause::Metered);
+        }
+        let bulk = bulk && !self.net.metered;
         let lacking = journal.branches().map(|(tip, branch)| {
             let from = theirs.get(tip.branch).max(branch.start);
             (branch.tip.log.lane, tip.seq.saturating_sub(from))
@@ -250,6 +263,11 @@ impl Node {
         self.pull_next(journal)
     }
 
+    fn give_up_offer(&mut self, id: JournalId, link: LinkId, why: Cause) {
+        let offered = self.net.channel(id, link).map(|channel| channel.offered.clone());
+        self.note_lacking(id, link, &offered.unwrap_or_default(), why);
+    }
+
     /// Remembers that what `link` offered exists, though it will not come from there.
     pub(super) fn miss_offer(&mut self, id: JournalId, link: LinkId) {
         let offered = self.net.channel(id, link).map(|c| std::mem::take(&mut c.offered));
@@ -307,6 +325,7 @@ impl Node {
             self.timers.arm(Timer::Pull(journal.id), due_ms);
             return Ok(());
         }
+        self.give_up_offer(journal.id, link, Cause::Busy);
         self.miss_offer(journal.id, link);
         self.arm(Timer::Reopen(journal.id, link), PULL_STALL_MS);
         self.abandon_pull(journal, link)
@@ -338,6 +357,7 @@ impl Node {
     }
 
     pub(super) fn answer_full(&mut self, link: LinkId, id: JournalId) {
+        self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.evidence.is_full = true);
         if let Some(channel) = self.net.channel(id, link)
             && !std::mem::replace(&mut channel.paused, true)
         {
@@ -415,9 +435,12 @@ impl Node {
     fn wants(&mut self, journal: &Journal, link: LinkId) -> Result<bool> {
         let metered = self.net.metered;
         let Some(channel) = self.net.channel(journal.id, link) else { return Ok(false) };
-        channel.offered.retain(|head| !(metered && head.log.lane == Lane::Bulk));
-        drop_held(journal, &mut self.rows, &mut channel.offered)?;
-        Ok(!channel.offered.is_empty())
+        drop_held(journal, &mut self.rows, &mut channel.offered, |head| head)?;
+        let waits = |head: &mut Head| metered && head.log.lane == Lane::Bulk;
+        let waiting: Vec<_> = channel.offered.extract_if(.., waits).collect();
+        let wants = !channel.offered.is_empty();
+        self.note_lacking(journal.id, link, &waiting, Cause::Metered);
+        Ok(wants)
     }
 
     fn offered_size(&mut self, journal: &Journal, link: LinkId) -> Size {
@@ -470,15 +493,20 @@ impl Node {
         }
     }
 
-    fn pulled_link(&self, id: JournalId) -> Option<LinkId> {
+    pub(super) fn pulled_link(&self, id: JournalId) -> Option<LinkId> {
         Some(self.net.topics.get(&id)?.pull.as_ref()?.link)
     }
 }
 
-fn drop_held(journal: &Journal, rows: &mut Rows, heads: &mut Vec<Head>) -> Result<()> {
-    for head in std::mem::take(heads) {
-        if journal.find(rows, &head)?.is_none() {
-            heads.push(head);
+fn drop_held<T>(
+    journal: &Journal,
+    rows: &mut Rows,
+    items: &mut Vec<T>,
+    head: fn(&T) -> &Head,
+) -> Result<()> {
+    for item in std::mem::take(items) {
+        if journal.find(rows, head(&item))?.is_none() {
+            items.push(item);
         }
     }
     Ok(())

@@ -1,0 +1,90 @@
+//! What a wake came to.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, JournalId};
+
+/// What the present wake has come to so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// Whether staying online is of no more use.
+    pub is_over: bool,
+    /// What is left if the wake ends now, with the causes that last longest first.
+    pub shortfalls: Vec<Shortfall>,
+}
+
+impl Outcome {
+    /// Whether, for each journal, a peer has shown in this wake that it holds what this phone does,
+    /// and no peer is known to hold more.
+    pub fn is_caught_up(&self) -> bool {
+        self.shortfalls.is_empty()
+    }
+}
+
+/// One reason why a phone has not caught up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// What went wrong.
+    pub cause: Cause,
+    /// The relay or phone that it went wrong with, unless it lies with this phone alone.
+    pub peer: Option<Contact>,
+    /// The journals that it holds up.
+    pub journals: Vec<JournalId>,
+}
+
+/// Why a wake left work undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Something answers at the relay's address, but not as a relay does.
+    NotARelay,
+    /// What answers at the relay's address has another key.
+    AnotherKey,
+    /// The relay speaks another version of the wire format.
+    AnotherVersion,
+    /// The peer has no room for the journal. With no peer, this phone has none.
+    Full,
+    /// The peer does not hold the journal, or does not know this phone's seat in it.
+    Denied,
+    /// Large values wait for an unmetered link.
+    Metered,
+    /// The peer could not be reached, or its link was cut and could not be made again.
+    Unreachable,
+    /// The peer named facts that it could not hand over. With no peer, this phone once held facts
+    /// that nobody has offered.
+    Missing,
+    /// The peer asked this phone to come back later.
+    Busy,
+    /// Work was still under way.
+    OutOfTime,
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(Contact { key, address }) = &self.peer else {
+            return f.write_str(match self.cause {
+                Cause::Full => "this phone has no room for some facts",
+                Cause::Missing => "this phone once held facts that no peer has offered",
+                Cause::OutOfTime => "time ran out with work left",
+                _ => "this phone knows no relay or phone that it could reach",
+            });
+        };
+        let peer = address.as_ref().map_or(format!("{key:.8}"), |at| format!("{key:.8}@{at}"));
+        match self.cause {
+            Cause::NotARelay => write!(f, "what answers for {peer} is not a relay"),
+            Cause::AnotherKey => write!(f, "what answers for {peer} has another key"),
+            Cause::AnotherVersion => write!(f, "{peer} speaks another version of the wire format"),
+            Cause::Full => write!(f, "{peer} is full"),
+            Cause::Denied => write!(f, "{peer} holds no such journal for this phone"),
+            Cause::Metered => {
+                write!(f, "large values to or from {peer} wait for an unmetered link")
+            }
+            Cause::Unreachable => write!(f, "{peer} is unreachable"),
+            Cause::Missing => write!(f, "{peer} named facts that it cannot hand over yet"),
+            Cause::Busy => write!(f, "{peer} is busy"),
+            Cause::OutOfTime => write!(f, "time ran out with work left with {peer}"),
+        }
+    }
+}

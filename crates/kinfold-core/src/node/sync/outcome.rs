@@ -1,0 +1,108 @@
+//! The one place that says what a wake came to.
+//!
+//! It knows nothing of frames or transfers. It is given plain [`Findings`] for each journal, which
+//! rest only on what peers have said since the wake began.
+
+use std::collections::BTreeMap;
+
+use crate::{Cause, Contact, JournalId, Outcome, PeerKey, Shortfall};
+
+/// What a wake has found out about one journal.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// Each peer that it has tried, or that came by itself.
+    pub peers: Vec<(PeerKey, Standing)>,
+    /// Why facts that are known to exist are not here, and who has them. No other peer excuses this.
+    pub lacks: Vec<(Option<PeerKey>, Cause)>,
+}
+
+/// Where a journal stands with one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// It answered a comparison in this wake, and since then each side has taken what it lacked.
+    Level,
+    /// A dial, comparison or transfer is under way.
+    Working,
+    /// It is of no use for now, which a level peer excuses.
+    Failed(Cause),
+    /// The same, but the wake should go on dialling it if no peer excuses it.
+    Redialling(Cause),
+}
+
+/// `is_idle` says whether the node has nothing left to send or to wait for on the links that it has.
+pub(super) fn judge(
+    journals: impl Iterator<Item = (JournalId, Findings)>,
+    is_idle: bool,
+    contact: impl Fn(PeerKey) -> Contact,
+) -> Outcome {
+    let mut reasons: BTreeMap<(Cause, Option<PeerKey>), Vec<JournalId>> = BTreeMap::new();
+    let mut is_over = is_idle;
+    for (id, Findings { peers, mut lacks }) in journals {
+        let is_level = peers.iter().any(|(_, standing)| *standing == Standing::Level);
+        if peers.is_empty() {
+            lacks.push((None, Cause::Unreachable));
+        }
+        for (peer, standing) in peers {
+            let is_needed = !is_level || lacks.iter().any(|(holder, _)| *holder == Some(peer));
+            match standing {
+                Standing::Working => lacks.push((Some(peer), Cause::OutOfTime)),
+                Standing::Failed(cause) | Standing::Redialling(cause) if !is_level => {
+                    lacks.push((Some(peer), cause));
+                }
+                _ => {}
+            }
+            is_over &= match standing {
+                Standing::Working => false,
+                Standing::Redialling(_) => !is_needed,
+                Standing::Level | Standing::Failed(_) => true,
+            };
+        }
+        for (peer, cause) in lacks {
+            let journals = reasons.entry((cause, peer)).or_default();
+            journals.extend((journals.last() != Some(&id)).then_some(id));
+        }
+    }
+    let shortfalls = reasons.into_iter().map(|((cause, peer), journals)| Shortfall {
+        cause,
+        peer: peer.map(&contact),
+        journals,
+    });
+    Outcome { is_over, shortfalls: shortfalls.collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Standing::{Failed, Level, Redialling, Working};
+    use super::*;
+    use crate::Cause::{Busy, Full, Metered, OutOfTime, Unreachable};
+
+    /// Whether an idle wake is over, and its causes, if the first peer has facts that `lacks`.
+    fn judged(standings: &[Standing], lacks: Option<Cause>) -> (bool, Vec<Cause>) {
+        let peers = (0..).zip(standings).map(|(index, it)| (PeerKey([index; 32]), *it)).collect();
+        let lacks = Vec::from_iter(lacks.map(|cause| (Some(PeerKey([0; 32])), cause)));
+        let journals = [(JournalId::default(), Findings { peers, lacks })];
+        let outcome = judge(journals.into_iter(), true, |key| Contact { key, address: None });
+        (outcome.is_over, outcome.shortfalls.iter().map(|it| it.cause).collect())
+    }
+
+    #[test]
+    fn a_level_peer_excuses_one_that_failed_but_not_one_that_is_still_at_work() {
+        assert_eq!(judged(&[Failed(Full), Level], None), (true, vec![]));
+        assert_eq!(judged(&[Redialling(Unreachable), Level], None), (true, vec![]));
+        assert_eq!(judged(&[Working, Level], None), (false, vec![OutOfTime]));
+    }
+
+    #[test]
+    fn with_no_level_peer_each_failure_is_named() {
+        assert_eq!(judged(&[], None), (true, vec![Unreachable]));
+        assert_eq!(judged(&[Failed(Busy), Failed(Full)], None), (true, vec![Full, Busy]));
+        assert_eq!(judged(&[Redialling(Busy), Failed(Full)], None), (false, vec![Full, Busy]));
+    }
+
+    #[test]
+    fn nothing_excuses_facts_that_are_known_to_be_lacking() {
+        assert_eq!(judged(&[Level, Level], Some(Metered)), (true, vec![Metered]));
+        let cut = [Redialling(Unreachable), Level];
+        assert_eq!(judged(&cut, Some(Unreachable)), (false, vec![Unreachable]));
+    }
+}

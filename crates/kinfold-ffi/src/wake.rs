@@ -1,0 +1,54 @@
+//! What a wake came to.
+
+use kinfold::{Cause, Contact, JournalId, Shortfall, SyncReport, Traffic};
+
+/// What one time-boxed sync did.
+#[uniffi::remote(Record)]
+pub struct SyncReport {
+    /// It ran out of work before it ran out of time.
+    pub idle: bool,
+    /// For each journal, a peer showed in this sync that it holds what this phone does, and no peer
+    /// is known to hold more.
+    pub caught_up: bool,
+    /// Why not, with the causes that last longest first. It is empty exactly if `caught_up`.
+    pub shortfalls: Vec<Shortfall>,
+    pub facts_stored: u64,
+    pub traffic: Traffic,
+    pub elapsed_ms: u64,
+}
+
+/// One reason why a phone has not caught up.
+#[uniffi::remote(Record)]
+pub struct Shortfall {
+    pub cause: Cause,
+    /// The relay or phone that it went wrong with, unless it lies with this phone alone.
+    pub peer: Option<Contact>,
+    /// The journals that it holds up.
+    pub journals: Vec<JournalId>,
+}
+
+/// Why a sync left work undone.
+#[uniffi::remote(Enum)]
+pub enum Cause {
+    /// Something answers at the relay's address, but not as a relay does.
+    NotARelay,
+    /// What answers at the relay's address has another key.
+    AnotherKey,
+    /// The relay speaks another version of the wire format.
+    AnotherVersion,
+    /// The peer has no room for the journal. With no peer, this phone has none.
+    Full,
+    /// The peer does not hold the journal, or does not know this phone's seat in it.
+    Denied,
+    /// Large values wait for an unmetered link.
+    Metered,
+    /// The peer could not be reached, or its link was cut and could not be made again.
+    Unreachable,
+    /// The peer named facts that it could not hand over. With no peer, this phone once held facts
+    /// that nobody has offered.
+    Missing,
+    /// The peer asked this phone to come back later.
+    Busy,
+    /// Work was still under way.
+    OutOfTime,
+}
