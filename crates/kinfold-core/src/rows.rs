@@ -68,6 +68,8 @@ pub(crate) enum Table {
     Spill = 24,
     /// On a device: the seat that it last awaited, and the tips of its own logs at that time.
     Awaited = 25,
+    /// The branches that bases have retired.
+    Retired = 26,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,7 +123,7 @@ impl Growth {
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
         let chain = [
             Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
-            Liar,
+            Liar, Retired,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),

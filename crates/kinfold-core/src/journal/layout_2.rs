@@ -77,16 +77,48 @@ struct Room2 {
 }
 
 impl Journal {
-    /// Loads a journal of layout 2, and stores it in today's. It reads no facts, so its time does
-    /// not grow with the data. A device's index goes, and is made again when it is next needed.
+    /// Loads a journal of layout 2, and stores it in today's. Of its facts it reads only the
+    /// bases, so its time does not grow with the data. A device's index goes, and is made again when it is next needed.
     pub fn migrate_from_2(rows: &mut Rows, id: JournalId) -> Result<Self> {
         let root: Root2 = rows.need(&Self::root_key(id))?;
         rows.put(&Self::root_key(id), &Root::from(root))?;
-        let journal = Self::load(rows, id)?;
+        let mut journal = Self::load(rows, id)?;
         for table in [Table::Newest, Table::Older, Table::Spill] {
             rows.delete_range(&journal.key(table), &journal.key(table).end())?;
         }
+        for branch in 0..journal.root.branches.len() {
+            journal.retire_below_bases(rows, branch)?;
+        }
+        journal.tally(rows);
+        journal.save(rows)?;
         Ok(journal)
+    }
+
+    /// 0.5.0 retired no logs. Each base that does so is the first fact of its branch to follow a
+    /// base for that epoch, so bisection finds it.
+    pub(super) fn retire_below_bases(&mut self, rows: &mut Rows, branch: usize) -> Result<()> {
+        let Branch { start, parent, tip, .. } = self.root.branches[branch];
+        let fork = parent.map(|branch| self.closure(rows, Place { branch, seq: start }));
+        let mut based = fork.transpose()?.unwrap_or_default().based;
+        let mut first = start + 1;
+        while based < self.root.branches[branch].lineage.based && first <= tip.seq {
+            let mut last = tip.seq;
+            while first < last {
+                let seq = first.midpoint(last);
+                match self.closure(rows, Place { branch, seq })?.based > based {
+                    true => last = seq,
+                    false => first = seq + 1,
+                }
+            }
+            let place = Place { branch, seq: first };
+            let (lineage, base) =
+                (self.closure(rows, place)?, self.run_from(rows, place)?.run.base);
+            if let Some(base) = base.filter(|base| base.epoch > based) {
+                self.retire(rows, base.epoch, &lineage.ancestors)?;
+            }
+            (based, first) = (lineage.based, first + 1);
+        }
+        Ok(())
     }
 }
 

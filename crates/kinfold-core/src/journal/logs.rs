@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Journal, Place};
+use super::{Cut, Folded, Journal, Place};
 use crate::fact::{FactBody, Run};
 use crate::rows::{RowKey, Rows, Table, missing};
 use crate::{FactId, Head, Result};
@@ -41,7 +41,16 @@ pub(crate) struct Segment {
 pub(crate) struct SegmentIndex {
     pub first: u64,
     pub ids: Vec<FactId>,
-    pub lineage: Lineage,
+    /// The [`Lineage`] of its facts.
+    pub(super) ancestors: Folded,
+    pub(super) based: u64,
+}
+
+impl Branch {
+    /// Leaves its ancestors to be read from its segments.
+    pub(super) fn forget_lineage(&mut self) {
+        (self.lineage.ancestors, self.lineage_from) = (Cut::default(), u64::MAX);
+    }
 }
 
 impl SegmentIndex {
@@ -59,13 +68,6 @@ impl Lineage {
 }
 
 impl Journal {
-    /// The heads of everything held, in an order that all replicas share.
-    pub fn tips(&self) -> Vec<Head> {
-        let mut tips: Vec<Head> = self.root.branches.iter().map(|branch| branch.tip).collect();
-        tips.sort_unstable();
-        tips
-    }
-
     /// Each branch with the place of its tip.
     pub fn branches(&self) -> impl Iterator<Item = (Place, &Branch)> {
         let branches = self.root.branches.iter().enumerate();
@@ -101,20 +103,15 @@ impl Journal {
         Ok(Some(all))
     }
 
-    /// What a peer that says it holds `heads` has of this replica's facts. Unless `exact`, a head
-    /// that is unknown here is taken to be ahead of its whole log.
-    pub fn cut_of(&self, rows: &mut Rows, heads: &[Head], exact: bool) -> Result<Cut> {
-        let mut cut = Cut::default();
+    /// Those of `heads` that are held, and all their ancestors.
+    pub fn find_held(&self, rows: &mut Rows, heads: &[Head]) -> Result<Lineage> {
+        let mut held = Lineage::default();
         for head in heads {
             if let Some(place) = self.find(rows, head)? {
-                cut.join(&self.closure(rows, place)?.ancestors);
-            } else if !exact {
-                for (tip, _) in self.branches().filter(|(_, branch)| branch.tip.log == head.log) {
-                    cut.raise(tip);
-                }
+                held.join(&self.closure(rows, place)?);
             }
         }
-        Ok(cut)
+        Ok(held)
     }
 
     pub fn head_at(&self, rows: &mut Rows, place: Place) -> Result<Head> {
@@ -132,25 +129,11 @@ impl Journal {
         let mut lineage = if place.seq >= branch.lineage_from {
             branch.lineage.clone()
         } else {
-            self.segment_index(rows, place)?.lineage
+            let SegmentIndex { ancestors, based, .. } = self.segment_index(rows, place)?;
+            Lineage { ancestors: self.unfold(&ancestors)?, based }
         };
         lineage.ancestors.raise(place);
         Ok(lineage)
-    }
-
-    /// The last facts of `cut` in each log, in an order that all replicas share.
-    pub fn heads(&self, rows: &mut Rows, cut: &Cut) -> Result<Vec<Head>> {
-        let continues = |place: Place| {
-            self.branches().any(|(child, branch)| {
-                (branch.parent, branch.start) == (Some(place.branch), place.seq)
-                    && cut.get(child.branch) > 0
-            })
-        };
-        let leaves = cut.places().filter(|place| !continues(*place));
-        let mut heads =
-            leaves.map(|place| self.head_at(rows, place)).collect::<Result<Vec<_>>>()?;
-        heads.sort_unstable();
-        Ok(heads)
     }
 
     /// How many facts are in `cut`.
@@ -225,6 +208,6 @@ impl Journal {
         index.offset(place)?;
         let last = index.first + index.ids.len() as u64 - 1;
         let fits = last <= self.root.branches[place.branch].tip.seq;
-        (fits && self.contains(&index.lineage.ancestors)).then_some(()).ok_or_else(missing)
+        fits.then_some(()).ok_or_else(missing)
     }
 }

@@ -11,7 +11,7 @@ use crate::limits::{GRACE_S, STATEMENT_BYTES_MAX};
 use crate::rows::{RowKey, Rows, Table};
 use crate::{Head, PeerKey, Result};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Mailbox {
     /// The segments up to here have no bodies.
     pub pruned: Cut,
@@ -22,7 +22,7 @@ pub(crate) struct Mailbox {
     pub(super) members: Vec<Member>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Member {
     pub(super) phone: PeerKey,
     pub(super) holds: Cut,

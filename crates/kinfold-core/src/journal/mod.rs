@@ -1,7 +1,7 @@
 //! One replica of one journal: what it holds, and what follows from that.
 //!
 //! Phones and relays share all of this. Nothing here signs or decrypts. A journal in memory is
-//! one roster and one summary, however long its history.
+//! one roster and one summary, which grows only by a tip for each log that a device has started.
 
 mod commits;
 mod compaction;
@@ -12,6 +12,7 @@ mod logs;
 mod mailbox;
 mod poll;
 mod rebuild;
+mod retired;
 mod room;
 mod runs;
 mod settle;
@@ -19,11 +20,12 @@ mod size;
 mod statements;
 #[cfg(test)]
 mod tests;
+mod tips;
 mod vouching;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::cut::{Cut, Place};
+pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::Kept;
@@ -40,14 +42,15 @@ pub(crate) struct Journal {
     pub epoch: Epoch,
     /// What was stored since the node last looked.
     pub news: Vec<News>,
+    retired: retired::Retired,
     /// Whether `root` differs from its row.
     pub dirty: bool,
     /// What that row takes.
     summary_bytes: u64,
 }
 
-/// The part of a journal that changes in place.
-#[derive(Default, Serialize, Deserialize)]
+/// The part of a journal that changes in place. Its row leaves out the retired branches.
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Root {
     /// The prefix of this journal's rows, or 0 while it has none.
     pub number: u64,
@@ -85,7 +88,7 @@ pub(crate) struct Root {
 }
 
 /// How far a phone has come with work that it can do again after losing its data folder.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Local {
     /// On a device: it holds all data keys below this number.
     pub keys: u64,
@@ -126,6 +129,16 @@ pub(crate) enum Verdict {
     Refused,
 }
 
+impl Root {
+    /// Every cut in it. Its row holds them [folded](Folded).
+    fn cuts_mut(&mut self) -> impl Iterator<Item = &mut Cut> {
+        let lineages = self.branches.iter_mut().map(|branch| &mut branch.lineage.ancestors);
+        let holds = self.mailbox.members.iter_mut().map(|member| &mut member.holds);
+        let single = [&mut self.settled, &mut self.local.indexed, &mut self.mailbox.pruned];
+        lineages.chain(holds).chain(&mut self.covers).chain(single)
+    }
+}
+
 impl Journal {
     /// Loads a journal. One that the store lacks is empty, and leaves no trace until it changes.
     pub fn load(rows: &mut Rows, id: JournalId) -> Result<Self> {
@@ -133,7 +146,9 @@ impl Journal {
         if let Some(root) = rows.get::<Root>(&Self::root_key(id))? {
             journal.root = root;
             journal.epoch = rows.need(&Self::roster_key(id))?;
+            // It is still as its row has it.
             journal.weigh_summary();
+            journal.unfold_root(rows)?;
             if !journal.is_sound() {
                 return Err(
                     DiskError::Damaged("a journal's summary contradicts itself".into()).into()
@@ -144,13 +159,13 @@ impl Journal {
     }
 
     pub fn empty(id: JournalId) -> Self {
-        let (root, epoch, news) = Default::default();
-        Self { id, root, epoch, news, dirty: false, summary_bytes: 0 }
+        let (root, epoch, news, retired) = Default::default();
+        Self { id, root, epoch, news, retired, dirty: false, summary_bytes: 0 }
     }
 
     pub fn save(&mut self, rows: &mut Rows) -> Result<()> {
         if std::mem::take(&mut self.dirty) && self.root.number != 0 {
-            rows.put(&Self::root_key(self.id), &self.root)?;
+            rows.put(&Self::root_key(self.id), self.folded_root().as_ref().unwrap_or(&self.root))?;
         }
         Ok(())
     }
@@ -180,7 +195,7 @@ impl Journal {
 
     /// A digest of the roster and the settled facts.
     pub fn state(&self, rows: &mut Rows) -> Result<Hash> {
-        let settled = self.heads(rows, &self.root.settled)?;
+        let settled = self.all_heads(rows, &self.root.settled)?;
         Ok(Hash::of("kinfold 1 view", &(self.epoch.state, settled)))
     }
 

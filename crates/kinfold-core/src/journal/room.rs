@@ -3,7 +3,7 @@
 //! A thief can give each replica different facts, and a take-over needs them all. So what a replica
 //! takes on a device's word alone is bounded such that it can hold what all the others took too.
 //! Each generation has logs of its own, and each recovery bytes of its own, that no earlier seat
-//! can use.
+//! can use. The logs of a generation stop counting against later ones once a base is above them.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +12,10 @@ use super::commits::Tenure;
 use crate::Result;
 use crate::fact::Run;
 use crate::limits::{BRANCHES_MAX, SEAT_BRANCHES_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX};
+use crate::roster::Epoch;
 use crate::rows::Rows;
 
+const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
 /// The reserve leaves this many branches for the generations to come.
 const BRANCHES_KEPT: usize = 16;
 /// The logs that a device needs: a main one and a bulk one.
@@ -67,6 +69,16 @@ pub(super) struct Offer {
     pub is_new_base: bool,
 }
 
+/// The last generation in which a seat was a device, and the branches that count against it.
+struct Generation {
+    /// Its first epoch.
+    first: Epoch,
+    /// The seat of each branch of its devices.
+    own: Vec<u32>,
+    /// How many branches of earlier generations a closing would still name.
+    earlier: usize,
+}
+
 impl Admission {
     pub const UNLIMITED: Self = Self {
         room_bytes: u64::MAX,
@@ -105,10 +117,12 @@ impl Journal {
         if !crowded && weight_bytes <= terms.room_bytes {
             return Ok(Some(room));
         }
+        // A closing that names a base does not name the logs below it.
+        let may_be_below_awaited = offer.tenure.left.is_some() && self.root.waiting > 0;
         if terms.from_source
             && weight_bytes <= terms.reserve_bytes
-            && (!crowded || self.root.branches.len() < BRANCHES_MAX - BRANCHES_KEPT)
-            && (terms.owed || self.is_awaited(rows, run.log, run.first)?)
+            && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?)
+            && (terms.owed || may_be_below_awaited || self.is_awaited(rows, run.log, run.first)?)
         {
             return Ok(Some(room));
         }
@@ -132,30 +146,18 @@ impl Journal {
     /// Whether `seat` may start a branch. One that is still to come counts as a current one.
     pub fn has_room_for_branch(&self, rows: &mut Rows, seat: u32, by: Starter) -> Result<bool> {
         let total = self.root.branches.len();
-        let seats = || self.root.branches.iter().map(|branch| branch.tip.log.seat);
         if total < SEAT_BRANCHES_MAX {
             return Ok(true);
         }
-        if total >= BRANCHES_MAX
-            || seats().filter(|held| *held == seat).count() >= SEAT_BRANCHES_MAX
+        let Generation { first, own, earlier } = self.generation_of(rows, seat)?;
+        if total >= JOURNAL_BRANCHES_MAX
+            || own.len() + earlier >= BRANCHES_MAX
+            || own.iter().filter(|held| **held == seat).count() >= SEAT_BRANCHES_MAX
         {
             return Ok(false);
         }
-        // The first and last epochs of the last generation in which the seat was a device.
-        let mut last = self.epoch.clone();
-        let first = loop {
-            let first = self.epoch_at(rows, last.generation)?;
-            match last.generation.checked_sub(1) {
-                Some(before) if seat < first.devices_seated && !first.has_device(seat) => {
-                    last = self.epoch_at(rows, before)?;
-                }
-                _ => break first,
-            }
-        };
-        let joined = first.devices_seated..last.devices_seated;
-        let own = || seats().filter(|seat| joined.contains(seat) || first.has_device(*seat));
         // Even if every source takes different ones, half of what is left stays.
-        let share = (BRANCHES_MAX - (total - own().count())) / (2 * SOURCES_MAX);
+        let share = (BRANCHES_MAX - earlier) / (2 * SOURCES_MAX);
         // Devices keep their logs through a guardian change, and those may fill the new share too.
         // So a log for each lane is kept for the seats that come after them.
         let stayed =
@@ -165,8 +167,36 @@ impl Journal {
             Starter::Here => share * 3 / 4,
             Starter::Peer => share,
         };
-        Ok(own().count() < most.max(LANES)
-            || (!stayed(seat) && own().filter(|seat| !stayed(*seat)).count() < LANES))
+        Ok(own.len() < most.max(LANES)
+            || (!stayed(seat) && own.iter().filter(|seat| !stayed(**seat)).count() < LANES))
+    }
+
+    /// Whether a source may bring a branch of `seat` that is past its generation's share.
+    fn has_reserve_for_branch(&self, rows: &mut Rows, seat: u32) -> Result<bool> {
+        let Generation { own, earlier, .. } = self.generation_of(rows, seat)?;
+        Ok(own.len() + earlier < BRANCHES_MAX - BRANCHES_KEPT
+            && self.root.branches.len() < JOURNAL_BRANCHES_MAX - BRANCHES_KEPT)
+    }
+
+    /// Later generations do not count. A new replica may get their logs first, and must still take
+    /// the earlier ones, without which it cannot take the base that retires them.
+    fn generation_of(&self, rows: &mut Rows, seat: u32) -> Result<Generation> {
+        let left = self.tenure(rows, seat)?.and_then(|tenure| tenure.left);
+        let mut last = self.epoch_at(rows, left.map_or(self.epoch.number, |left| left - 1))?;
+        let mut after = self.epoch.number + 1;
+        while last.number + 1 < after {
+            match self.epoch_at(rows, last.number.midpoint(after))? {
+                middle if middle.generation == last.generation => last = middle,
+                middle => after = middle.number,
+            }
+        }
+        let first = self.epoch_at(rows, last.generation)?;
+        let seats = self.root.branches.iter().map(|branch| branch.tip.log.seat);
+        let (own, earlier): (Vec<_>, Vec<_>) = seats
+            .filter(|seat| *seat < last.devices_seated)
+            .partition(|seat| *seat >= first.devices_seated || first.has_device(*seat));
+        let earlier = earlier.into_iter().filter(|seat| !self.has_base_for(*seat)).count();
+        Ok(Generation { first, own, earlier })
     }
 
     /// A run's row also has a position for each branch.

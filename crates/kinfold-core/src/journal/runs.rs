@@ -9,9 +9,9 @@ use crate::rows::Rows;
 use crate::statement::Statement;
 use crate::{FactId, Head, Lane, Result};
 
-/// Past this many branches, only the one that grew last keeps its lineage in the summary, which
-/// would otherwise grow with their square.
-const LINEAGES_KEPT_MAX: usize = 128;
+/// If the lineages in a summary could take more positions than this, only the branch that grew
+/// last keeps its own there. They would otherwise grow with the square of the branches.
+const LINEAGE_POSITIONS_MAX: usize = 128 * 128;
 
 impl Journal {
     /// Checks and stores a run from a peer. `ids` are its facts' hashes.
@@ -98,6 +98,7 @@ impl Journal {
         after: Option<Place>,
         mut lineage: Lineage,
     ) -> Result<Place> {
+        let retires = self.new_base(rows, &run, after)?;
         lineage.based = lineage.based.max(run.base.as_ref().map_or(0, |base| base.epoch));
         let tip = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
         let branch = match after.filter(|_| self.is_tip(after)) {
@@ -115,10 +116,9 @@ impl Journal {
                 self.root.branches.len() - 1
             }
         };
-        let forgets = self.root.branches.len() > LINEAGES_KEPT_MAX;
-        for held in self.root.branches.iter_mut().take_while(|_| forgets) {
-            (held.lineage.ancestors, held.lineage_from) = (Cut::default(), u64::MAX);
-        }
+        let positions = self.named_branches().count() * self.root.branches.len();
+        let forgets = positions > LINEAGE_POSITIONS_MAX;
+        self.root.branches.iter_mut().take_while(|_| forgets).for_each(Branch::forget_lineage);
         let held = &mut self.root.branches[branch];
         held.tip = tip;
         if run.names_others() || forgets {
@@ -128,7 +128,16 @@ impl Journal {
         self.dirty = true;
 
         let last = Place { branch, seq: tip.seq };
-        let segment = Segment { index: SegmentIndex { first: run.first, ids, lineage }, run };
+        if let Some(epoch) = retires {
+            self.retire(rows, epoch, &lineage.ancestors)?;
+        }
+        if after.is_some_and(|after| after.branch == branch && self.is_retired(after)) {
+            // An orphan has come late, so the summary holds its branch again.
+            self.save_retired(rows)?;
+        }
+        let (ancestors, based) = (self.fold(&lineage.ancestors), lineage.based);
+        let index = SegmentIndex { first: run.first, ids, ancestors, based };
+        let segment = Segment { index, run };
         rows.put(&self.segment_key(last), &segment)?;
         let first = segment.run.first;
         self.news.push(News::Facts(segment.run, segment.index.ids));
@@ -155,7 +164,8 @@ impl Journal {
         for (_, start, tip) in lacking {
             let seq = theirs.get(tip.branch).max(start) + 1;
             let Segment { index, mut run } = self.run_from(rows, Place { seq, ..tip })?;
-            let (place, fits) = (Place { seq, ..tip }, theirs.covers(&index.lineage.ancestors));
+            let place = Place { seq, ..tip };
+            let fits = theirs.covers(&self.unfold(&index.ancestors)?);
             if self.root.mailbox.pruned.has(place) {
                 let Some((run, last)) = self.refill(rows, place)?.filter(|_| fits) else {
                     continue;
@@ -203,6 +213,18 @@ impl Journal {
     /// The latest epoch that a fact of a current device is, or follows, a base for.
     pub fn based(&self) -> u64 {
         self.live_branches().map(|(_, branch)| branch.lineage.based).max().unwrap_or(0)
+    }
+
+    /// The epoch of the base in `run`, unless the fact before it already follows one as late.
+    pub(super) fn new_base(
+        &self,
+        rows: &mut Rows,
+        run: &Run,
+        after: Option<Place>,
+    ) -> Result<Option<u64>> {
+        let Some(base) = &run.base else { return Ok(None) };
+        let before = after.map(|after| self.closure(rows, after)).transpose()?;
+        Ok((base.epoch > before.unwrap_or_default().based).then_some(base.epoch))
     }
 
     fn is_whole_base(&self, rows: &mut Rows, base: &Base, lineage: &Lineage) -> Result<bool> {

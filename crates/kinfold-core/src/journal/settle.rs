@@ -1,6 +1,6 @@
 //! From receipts and closings to the settled facts (R4, R5) and to take-overs (R10).
 
-use super::{Cut, Journal, News, Place};
+use super::{Cut, Folded, Journal, News, Place};
 use crate::chain::Beginning;
 use crate::ids::encode;
 use crate::roster::Epoch;
@@ -23,17 +23,16 @@ impl Journal {
     ) -> Result<()> {
         for number in from..self.epoch.number {
             let epoch = self.epoch_at(rows, number)?;
-            let key = self.key(Table::Covers).number(number);
-            let mut covers: Vec<Cut> = rows.need(&key)?;
-            if covers.len() != epoch.circle.guardians.len()
-                || !covers.iter().all(|cut| self.contains(cut))
-            {
+            let folded: Vec<Folded> = rows.need(&self.key(Table::Covers).number(number))?;
+            let mut covers =
+                folded.iter().map(|cut| self.unfold(cut)).collect::<Result<Vec<_>>>()?;
+            if covers.len() != epoch.circle.guardians.len() {
                 return Err(unreadable());
             }
             if !epoch.circle.guardian(guardian).is_some_and(|index| covers[index].join(held)) {
                 return Ok(());
             }
-            rows.put(&key, &covers)?;
+            self.save_covers(rows, number, &covers)?;
             self.settle(rows, self.acknowledged(&epoch, &covers))?;
         }
         if from <= self.epoch.number
@@ -44,6 +43,12 @@ impl Journal {
             self.settle_current(rows)?;
         }
         Ok(())
+    }
+
+    /// Stores what each guardian of past epoch `number` covers.
+    pub(super) fn save_covers(&self, rows: &mut Rows, number: u64, covers: &[Cut]) -> Result<()> {
+        let folded = Vec::from_iter(covers.iter().map(|cut| self.fold(cut)));
+        rows.put(&self.key(Table::Covers).number(number), &folded)
     }
 
     pub(super) fn settle_current(&mut self, rows: &mut Rows) -> Result<()> {

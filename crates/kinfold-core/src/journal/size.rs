@@ -27,7 +27,8 @@ impl Journal {
     }
 
     pub(super) fn weigh_summary(&mut self) {
-        let bytes = Self::root_key(self.id).row_bytes(&self.root)
+        let folded = self.folded_root();
+        let bytes = Self::root_key(self.id).row_bytes(folded.as_ref().unwrap_or(&self.root))
             + Self::roster_key(self.id).row_bytes(&self.epoch);
         self.summary_bytes = if self.root.number == 0 { 0 } else { bytes };
     }

@@ -17,7 +17,7 @@ impl Journal {
         epoch: &Epoch,
         statement: &Statement,
     ) -> Result<Cut> {
-        self.cut_of(rows, &counted_heads(epoch, statement), true)
+        Ok(self.find_held(rows, &counted_heads(epoch, statement))?.ancestors)
     }
 
     /// Whether `statement` counts here for all that `other` does.

@@ -55,11 +55,15 @@ fn a_thief_who_rotates_without_end_is_stopped_and_the_owner_still_recovers() {
 #[test]
 fn a_recovery_gets_through_commits_whose_closings_name_many_logs() {
     let mut world = World::with_limits(0, |limits| limits.chain_bytes_max = 8 * CHAIN_BYTES_MAX);
-    world.only(&[OWNER, 2, 3, 4]);
+    world.only(&[OWNER, SECOND, 2, 3, 4]);
     world.put(OWNER, "diary", b"mine");
-    for _ in 0..46 {
-        world.propose(OWNER, Operation::ReplaceKey);
+    // A device starts a new log after each lost data folder, and no base retires those.
+    for device in [OWNER, SECOND].repeat(23) {
         world.run();
+        world.peers[device].disk.wipe();
+        world.restart(device);
+        world.run();
+        world.put(device, "note", b"again");
     }
     assert!(spin(&mut world, OWNER, 200) < 200);
     world.only(&[2, 3, 4]);

@@ -26,10 +26,9 @@ impl Node {
             && journal.take_over(&mut self.rows, journal.epoch.number)?.is_some()
         {
             // The leavers drop their copies on the strength of this, so it binds like a receipt.
-            let tips = journal.tips();
             let guardian = &mut self.keeper.record_mut(id)?.guardian;
             guardian.taken_over = dealt;
-            crate::node::record::advance(&mut guardian.held, &tips);
+            guardian.held = journal.closing_heads();
         }
 
         let resigned_until_s = self.notice_to_publish(journal, me.1)?;

@@ -5,7 +5,7 @@
 //! `cargo test --release -p kinfold-core --lib models -- --include-ignored --nocapture`.
 
 mod room;
-mod stage;
+pub(super) mod stage;
 mod survival;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -12,7 +12,7 @@ pub(super) const QUORUM: usize = 3;
 
 /// What ends an epoch.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Operation {
+pub(in crate::journal::tests) enum Operation {
     Rotate,
     /// Seats one more device.
     Add,
@@ -23,7 +23,7 @@ pub(super) enum Operation {
     Recover,
 }
 
-pub(super) struct Stage {
+pub(in crate::journal::tests) struct Stage {
     pub epochs: Vec<Epoch>,
     /// The guardians of each epoch, by number.
     pub guardians: Vec<Range<usize>>,
@@ -179,7 +179,7 @@ impl Stage {
 }
 
 impl Replica {
-    pub(super) fn snapshot(&mut self) -> Snapshot {
+    pub fn snapshot(&mut self) -> Snapshot {
         self.journal.tally(&mut self.rows);
         self.journal.save(&mut self.rows).unwrap();
         self.rows.commit().unwrap();
@@ -187,7 +187,7 @@ impl Replica {
     }
 
     /// Takes a statement without checking its signature.
-    pub(super) fn hear(&mut self, statement: &Statement) -> Verdict {
+    pub fn hear(&mut self, statement: &Statement) -> Verdict {
         self.journal.keep_statement(&mut self.rows, statement).unwrap()
     }
 }

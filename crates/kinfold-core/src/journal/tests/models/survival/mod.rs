@@ -1,7 +1,8 @@
 //! Receipts, closings, take-overs and bases across epochs (R3 to R5, R9 to R11).
 //!
 //! Five guardians fetch any facts at any time, and give every receipt and closing that the rules
-//! allow. What those settle, who has taken over and what a base names are all asked of the journal.
+//! allow. What those settle, who has taken over, and what a closing or base names are all asked of
+//! the journal.
 
 mod guardians;
 mod replicas;
@@ -51,6 +52,7 @@ enum Trap {
     SkipTakeOver,
     LockLeaversOut,
     BaseWithoutReceipts,
+    RetireWithoutABase,
 }
 
 fn story(script: &'static [Operation], writes: &'static [Write]) -> Story {
@@ -120,6 +122,11 @@ fn locking_leavers_out_at_the_commit_deadlocks() {
 #[test]
 fn a_base_that_settles_without_receipts_is_lost_to_a_second_recovery() {
     assert_eq!(with(Trap::BaseWithoutReceipts, story(&[Recover, Recover], &[])), Err(SURVIVES));
+}
+
+#[test]
+fn retiring_a_removed_devices_log_before_a_base_is_above_it_loses_a_fact() {
+    assert_eq!(with(Trap::RetireWithoutABase, story(&[Remove, Recover], &[FIRST])), Err(SURVIVES));
 }
 
 mod wide {

@@ -15,6 +15,8 @@ use crate::journal::tests::*;
 /// A set of facts, one bit for each: the story's writes, and then the bases.
 pub(super) type Facts = u8;
 type Bases = [Option<Facts>; 2];
+/// An epoch, what each guardian held as it closed the one before, and what a replica holds.
+type TakeOver = (Bases, usize, Vec<Facts>, Facts);
 
 pub(super) struct Replicas {
     pub stage: Stage,
@@ -22,8 +24,9 @@ pub(super) struct Replicas {
     pub removals: Vec<usize>,
     story: Story,
     written: BTreeMap<Bases, Rc<Written>>,
-    take_overs: BTreeMap<(Bases, usize, Vec<Facts>, Facts), Option<Facts>>,
-    restored: BTreeMap<(Bases, Facts), Result<Facts, Broken>>,
+    take_overs: BTreeMap<TakeOver, Option<Vec<Head>>>,
+    restored: BTreeMap<(Bases, Vec<Head>), Result<Facts, Broken>>,
+    closing_heads: BTreeMap<(Bases, Facts), Vec<Head>>,
 }
 
 #[derive(Default)]
@@ -41,8 +44,9 @@ impl Replicas {
     pub fn new(story: Story) -> Self {
         let stage = Stage::new(story.script);
         let removals = (1..stage.last()).filter(|at| stage.epochs[*at].removal == *at as u64);
-        let (written, take_overs, restored) = Default::default();
-        Self { removals: removals.collect(), stage, story, written, take_overs, restored }
+        let (written, take_overs, restored, closing_heads) = Default::default();
+        let removals = removals.collect();
+        Self { removals, stage, story, written, take_overs, restored, closing_heads }
     }
 
     /// Each set of facts that a replica can hold.
@@ -65,34 +69,56 @@ impl Replicas {
     }
 
     /// What the closings name with which a replica that holds `held` takes over `epoch`, if it can.
-    pub fn take_over(&mut self, history: &History, epoch: usize, held: Facts) -> Option<Facts> {
-        let Some(closed) = epoch.checked_sub(1) else { return Some(0) };
-        let closings = Vec::from_iter(history.closings(closed).sorted());
-        let (written, stage) = (self.written(history.bases), &self.stage);
-        let key = (history.bases, epoch, closings, held);
-        *self.take_overs.entry(key).or_insert_with_key(|(.., closings, _)| {
-            let mut replica = stage.replica(stage.last());
-            written.give(&mut replica, held);
-            for (guardian, named) in stage.guardians[closed].clone().zip(closings) {
-                replica.hear(&stage.closing(guardian, closed, written.tips(*named)));
-            }
-            let quorum = replica.journal.take_over(&mut replica.rows, epoch as u64).unwrap()?;
+    pub fn take_over(&mut self, history: &History, epoch: usize, held: Facts) -> Option<Vec<Head>> {
+        let Some(closed) = epoch.checked_sub(1) else { return Some(Vec::new()) };
+        let key = (history.bases, epoch, Vec::from_iter(history.closings(closed).sorted()), held);
+        if let Some(named) = self.take_overs.get(&key) {
+            return named.clone();
+        }
+        let mut replica = self.holder(history.bases, held);
+        for (guardian, held) in self.stage.guardians[closed].clone().zip(&key.2) {
+            let heads = self.closing_heads(history.bases, closed, *held);
+            replica.hear(&self.stage.closing(guardian, closed, heads));
+        }
+        let quorum = replica.journal.take_over(&mut replica.rows, epoch as u64).unwrap();
+        let named = quorum.map(|quorum| {
             let heads = quorum.iter().flat_map(|closing| closing.closing().unwrap().heads.clone());
-            Some(written.below(&mut replica, &Vec::from_iter(heads)))
-        })
+            heads.sorted().dedup().collect()
+        });
+        self.take_overs.entry(key).or_insert(named).clone()
     }
 
     /// The ancestors of the last recovery's base, if its closings name `named`.
-    pub fn restored(&mut self, history: &History, named: Facts) -> Result<Facts, Broken> {
+    pub fn restored(&mut self, history: &History, named: Vec<Head>) -> Result<Facts, Broken> {
         let (written, stage) = (self.written(history.bases), &self.stage);
-        *self.restored.entry((history.bases, named)).or_insert_with(|| {
+        *self.restored.entry((history.bases, named)).or_insert_with_key(|(_, named)| {
             let mut replica = stage.replica(stage.last());
-            written.give(&mut replica, named);
-            let (base, head) =
-                stage.base(&mut replica, stage.last(), &written.tips(named), Vec::new());
+            let named_facts = written.0.iter().filter(|fact| named.contains(&fact.head));
+            written.give(&mut replica, join(named_facts.map(|fact| fact.closure)));
+            let (base, head) = stage.base(&mut replica, stage.last(), named, Vec::new());
             require(replica.run(&base) == Verdict::Stored, ACCEPTED)?;
             Ok(written.below(&mut replica, &[head]))
         })
+    }
+
+    /// What a guardian that holds `held` names in its closing of `epoch`.
+    fn closing_heads(&mut self, bases: Bases, epoch: usize, held: Facts) -> Vec<Head> {
+        if !self.closing_heads.contains_key(&(bases, held)) {
+            let heads = self.holder(bases, held).journal.closing_heads();
+            self.closing_heads.insert((bases, held), heads);
+        }
+        let mut heads = self.closing_heads[&(bases, held)].clone();
+        if self.story.trap == Some(Trap::RetireWithoutABase) {
+            heads.retain(|head| self.stage.epochs[epoch].has_device(head.log.seat));
+        }
+        heads
+    }
+
+    /// A replica that holds all commits and `held`.
+    fn holder(&mut self, bases: Bases, held: Facts) -> Replica {
+        let mut replica = self.stage.replica(self.stage.last());
+        self.written(bases).give(&mut replica, held);
+        replica
     }
 
     /// What is settled for a replica that hears each word as it is signed, and each fact as late
@@ -102,7 +128,7 @@ impl Replicas {
         let (mut old, mut kept) = (self.stage.replica(0), Vec::new());
         let mut given = 0;
         for (version, &(by, word)) in (1..).zip(&history.words) {
-            let statement = self.statement(&written, by, word, version);
+            let statement = self.statement(history.bases, by, word, version);
             if word.kind != Said::Closing {
                 written.give(&mut old, word.held & !given);
                 given |= word.held;
@@ -138,9 +164,10 @@ impl Replicas {
         Ok(written.within(&mut new, &settled) | join(bases.map(|base| base.closure)))
     }
 
-    fn statement(&self, written: &Written, by: usize, word: Word, version: u64) -> Statement {
-        let (epoch, mut heads) = (usize::from(word.epoch), written.tips(word.held));
+    fn statement(&mut self, bases: Bases, by: usize, word: Word, version: u64) -> Statement {
+        let (epoch, mut heads) = (usize::from(word.epoch), self.written(bases).tips(word.held));
         if word.kind == Said::Closing {
+            let heads = self.closing_heads(bases, epoch, word.held);
             return self.stage.closing(by, epoch, heads);
         }
         heads.retain(|head| self.stage.epochs[word.heard()].has_device(head.log.seat));
@@ -153,7 +180,7 @@ impl Replicas {
             && let Body::Receipt { heads, .. } = &statement.body
         {
             let Replica { rows, journal, .. } = replica;
-            let held = journal.cut_of(rows, heads, true).unwrap();
+            let held = journal.find_held(rows, heads).unwrap().ancestors;
             journal.credit(rows, 0, statement.author, &held).unwrap();
         }
         replica.hear(statement)
@@ -204,7 +231,7 @@ impl Written {
     }
 
     fn below(&self, replica: &mut Replica, heads: &[Head]) -> Facts {
-        let cut = replica.journal.cut_of(&mut replica.rows, heads, true).unwrap();
+        let cut = replica.journal.find_held(&mut replica.rows, heads).unwrap().ancestors;
         self.within(replica, &cut)
     }
 
