@@ -11,6 +11,7 @@ mod cards;
 mod chain;
 pub mod crypto;
 mod disk;
+pub mod eligibility;
 mod error;
 mod fact;
 mod ids;

@@ -96,6 +96,7 @@ fn statements() {
         Body::Proof { device: AUTHOR, nonce: HASH, digest: Hash([7; 32]), share: dealt().1 },
         Body::Behind(Some(vec![HEAD])),
         Body::Unready(PROPOSAL),
+        Body::Revoked,
     ];
     insta::assert_snapshot!(listing(&bodies));
 }

@@ -50,6 +50,9 @@ pub(crate) enum Body {
     Behind(Option<Vec<Head>>),
     /// A newcomer of a proposed set has lost that seat's key. Its phone's key signs.
     Unready(ProposalId),
+    /// Standing: the holder's phone has been removed from its owner's devices, so its seat counts
+    /// no more. The seat signs this in advance, for its owner's other devices to deliver.
+    Revoked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +90,7 @@ pub(crate) enum Kind {
     Receipt,
     Behind,
     Unready,
+    Revoked,
 }
 
 /// The standing statements, or those of one epoch.
@@ -121,7 +125,7 @@ impl Section {
 
 impl Kind {
     pub fn is_standing(self) -> bool {
-        self < Self::Vote || self == Self::Behind
+        self < Self::Vote || matches!(self, Self::Behind | Self::Revoked)
     }
 
     /// Whether it matters only until the epoch's commit.
@@ -136,7 +140,7 @@ impl Kind {
 
     /// Whether it can move an agreement on.
     pub fn is_agreement(self) -> bool {
-        self.is_passing() || matches!(self, Self::Stance | Self::Closing)
+        self.is_passing() || matches!(self, Self::Stance | Self::Closing | Self::Revoked)
     }
 }
 
@@ -180,6 +184,7 @@ impl Statement {
             Body::Proof { device, .. } => (Kind::Proof, Hash(device.0).short()),
             Body::Behind(_) => (Kind::Behind, 0),
             Body::Unready(proposal) => (Kind::Unready, proposal.hash.short()),
+            Body::Revoked => (Kind::Revoked, 0),
         };
         Slot::new(self.epoch, kind, self.author, detail)
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Journal;
 use super::liars::tally;
 use crate::agreement::Vote;
+use crate::eligibility::Support;
 use crate::proposal::{Change, Motion, Proposal, ProposalId};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Section, Stance, Statement};
@@ -16,6 +17,8 @@ pub(crate) struct Poll {
     pub proposals: BTreeMap<ProposalId, Proposal>,
     /// Who approved each proposal.
     pub approvers: BTreeSet<(ProposalId, SeatKey)>,
+    /// The approvals of revoked seats, which are not among those.
+    pub revoked: BTreeSet<(ProposalId, SeatKey)>,
     /// Who declined each recovery.
     pub decliners: BTreeSet<(ProposalId, SeatKey)>,
     /// Who is ready for each guardian change.
@@ -41,6 +44,16 @@ impl Poll {
         self.approvers.iter().filter(|(approved, _)| *approved == id).count()
     }
 
+    pub fn support(&self, id: ProposalId) -> Support {
+        let accepts = self.votes.iter().filter_map(|(_, vote)| Some(vote.accept?.proposal));
+        let closed = self.closings.iter().filter_map(|said| Some(said.closing()?.proposal));
+        Support {
+            approvals: self.approvals(id),
+            revoked_approvals: self.revoked.iter().filter(|(approved, _)| *approved == id).count(),
+            is_accepted: accepts.chain(closed).any(|proposal| proposal == id),
+        }
+    }
+
     /// The proposals that closings name. If a liar has split them, the one with the most is first.
     pub fn closed(&self) -> Vec<ProposalId> {
         tally(&self.closings).to_follow()
@@ -55,8 +68,9 @@ impl Poll {
                 circle.guardians.iter().partition(|seat| self.ready.contains(&(id, seat.key)));
             ready.len() >= circle.quorum() && unready.iter().all(|s| old.guardian(s.key).is_some())
         };
-        let eligible = (self.proposals.iter())
-            .filter(|(id, proposal)| self.approvals(**id) >= old.quorum() && ready(**id, proposal));
+        let eligible = (self.proposals.iter()).filter(|(id, proposal)| {
+            self.support(**id).is_enough(old.quorum()) && ready(**id, proposal)
+        });
         eligible.map(|(id, _)| *id).collect()
     }
 }
@@ -84,10 +98,12 @@ impl Journal {
                 _ => {}
             }
         }
-        // What a proven liar says counts as not delivered, which is always safe.
+        // What a proven liar or a revoked seat says counts as not delivered, which is always safe.
         let closings = tally(&poll.closings);
-        poll.closings.retain(|closing| !closings.is_liar(closing.author));
-        poll.votes.retain(|(author, _)| !closings.is_liar(*author));
+        let counts = |author| !closings.is_liar(author) && !self.is_revoked(author);
+        poll.closings.retain(|closing| counts(closing.author));
+        poll.votes.retain(|(author, _)| counts(*author));
+        poll.revoked = poll.approvers.extract_if(.., |(_, by)| self.is_revoked(*by)).collect();
         Ok(poll)
     }
 

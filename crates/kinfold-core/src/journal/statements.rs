@@ -49,6 +49,12 @@ impl Journal {
         items.map(|item| rows.need(&self.slot_key(item.slot))).collect()
     }
 
+    /// Whether the phone in a holder's `seat` has been removed by its own owner.
+    pub fn is_revoked(&self, seat: SeatKey) -> bool {
+        let mut revoked = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Revoked);
+        revoked.any(|item| item.slot == Slot::new(0, Kind::Revoked, seat, 0))
+    }
+
     /// The sections below this one are no longer in `recent`.
     pub fn first_recent(&self) -> Section {
         Section::of(self.epoch.number.saturating_sub(1))
@@ -180,7 +186,7 @@ impl Journal {
             Body::Proposal(proposal) => {
                 let Motion::Change { proposer, .. } = proposal.motion else { return Ok(false) };
                 let within_quota = self.count_by(rows, statement, author)? < DEVICE_PROPOSALS_MAX
-                    || self.poll(rows)?.approvals(proposal.id()) > 0;
+                    || self.poll(rows)?.support(proposal.id()).is_enough(1);
                 let held = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Proposal);
                 proposer == author
                     && within_quota
@@ -210,7 +216,7 @@ impl Journal {
             Body::Objections(requests) => requests.len() <= REQUESTS_MAX,
             Body::Challenge { facts, .. } => facts.len() <= CHALLENGE_FACTS_MAX,
             Body::Behind(needs) => needs.iter().flatten().count() <= 2 * HEADS_MAX,
-            Body::SeatLost | Body::Unready(_) | Body::Proof { .. } => true,
+            Body::SeatLost | Body::Revoked | Body::Unready(_) | Body::Proof { .. } => true,
         })
     }
 
@@ -264,6 +270,11 @@ impl Journal {
 
 /// The key that must have signed `statement`, if its author may make it in `epoch`.
 fn signer(epoch: &Epoch, statement: &Statement) -> Option<[u8; 32]> {
+    if statement.body == Body::Revoked {
+        // A leaver may still read everything, so its revocation still matters.
+        let mut holders = epoch.circle.seats().chain(&epoch.leavers);
+        return holders.find(|seat| seat.key == statement.author).map(|seat| seat.key.0);
+    }
     let (role, seat) = epoch.seat(statement.author)?;
     let needed = match &statement.body {
         Body::SeatLost => return Some(seat.phone().0),

@@ -1,6 +1,7 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
 use super::Node;
+use super::record::Moment;
 use super::timers::Timer;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
@@ -44,10 +45,13 @@ impl Node {
                 });
             let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.now.wall_s);
             let threshold = journal.epoch.quorum();
-            let left = guardians.iter().filter(|guardian| !has_failed(guardian, wall_s));
-            let sound = left.clone().filter(|it| it.trouble != Some(Trouble::CatchingUp));
-            let mut ages_s: Vec<_> =
-                sound.filter_map(|it| Some(wall_s.abs_diff(it.proved_s?))).collect();
+            let seats = journal.epoch.circle.guardians.iter().zip(&guardians);
+            let left = seats.filter(|(_, guardian)| !has_failed(guardian, wall_s));
+            let mut ages_s = Vec::new();
+            for (seat, _) in left.clone().filter(|(_, it)| it.trouble != Some(Trouble::CatchingUp))
+            {
+                ages_s.extend(node.proved(journal, seat.key)?.map(|at| node.age_s(at)));
+            }
             ages_s.sort_unstable();
             let evidence_age_s =
                 threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
@@ -64,8 +68,8 @@ impl Node {
     }
 
     pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
-        let (record, wall_s) = (&self.keeper.record(journal.id)?.device, self.now.wall_s);
-        let left_s = CHALLENGE_EVERY_S.saturating_sub(record.challenged_s.abs_diff(wall_s));
+        let record = &self.keeper.record(journal.id)?.device;
+        let left_s = CHALLENGE_EVERY_S.saturating_sub(self.age_s(record.challenged));
         if left_s > 0 && !record.wants_challenge {
             // A device that stays online may have no other reason to look again.
             self.arm(Timer::Due(journal.id), left_s * 1000);
@@ -93,9 +97,23 @@ impl Node {
         }
         let nonce = Hash(self.rng.bytes());
         self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
+        let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
+        self.keeper.keep_clock();
         let record = &mut self.keeper.record_mut(journal.id)?.device;
-        (record.challenged_s, record.wants_challenge) = (wall_s, false);
+        (record.challenged, record.wants_challenge) = (now, false);
         Ok(())
+    }
+
+    /// When this device made the last challenge that a guardian met.
+    pub(super) fn proved(&self, journal: &Journal, seat: SeatKey) -> Result<Option<Moment>> {
+        let proved = &self.keeper.record(journal.id)?.device.proved;
+        Ok(proved.iter().find(|(by, _)| *by == seat).map(|(_, at)| *at))
+    }
+
+    /// How long ago `then` was, by the clock that makes it older. Steady time misses what a reboot
+    /// took, and the wall clock may have been set.
+    pub(super) fn age_s(&self, then: Moment) -> u64 {
+        self.now.wall_s.abs_diff(then.wall_s).max(self.steady_s().saturating_sub(then.steady_s))
     }
 
     /// A guardian's answers to the challenges that it has not met yet.
@@ -142,10 +160,10 @@ impl Node {
         else {
             return Ok(());
         };
-        let (at_s, mut proved) = (record.device.challenged_s, record.device.proved.clone());
+        let (at, mut proved) = (record.device.challenged, record.device.proved.clone());
         proved.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());
         for (index, seat) in journal.epoch.circle.guardians.iter().enumerate() {
-            if !proved.contains(&(seat.key, at_s))
+            if !proved.contains(&(seat.key, at))
                 && let Some(proof) =
                     journal.statement(&mut self.rows, proof_slot(seat.key, device.seat.key))?
                 && let Body::Proof { digest, share, .. } = proof.body
@@ -153,7 +171,7 @@ impl Node {
                 && group.verify_partial(index, NAMESPACE, &nonce.0, &share)
             {
                 proved.retain(|(by, _)| *by != seat.key);
-                proved.push((seat.key, at_s));
+                proved.push((seat.key, at));
             }
         }
         if proved != self.keeper.record(journal.id)?.device.proved {

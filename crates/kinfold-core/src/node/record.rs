@@ -40,8 +40,10 @@ pub(super) struct Record {
     pub founding: Option<SeatKey>,
     /// It has left the roster and only serves the commits.
     pub retired: bool,
-    /// Whether the owner's own journal notes that this phone holds this one.
-    pub noted: bool,
+    /// A digest of what the owner's own journal notes about this phone's seats in this one.
+    pub noted: Option<u64>,
+    /// The epoch in which `owner` was last renamed, and how many renames there have been.
+    pub renamed: (u64, u64),
 
     /// The version of its last statement.
     pub version: u64,
@@ -109,11 +111,29 @@ pub(super) struct DeviceRecord {
     /// Saves may be missing, and it has not yet asked a peer for them.
     pub unsure: bool,
     pub objections: Vec<Hash>,
-    /// When it last challenged its guardians, or became ready.
-    pub challenged_s: u64,
+    /// When it last challenged its guardians.
+    pub challenged: Moment,
     pub wants_challenge: bool,
     /// The time of the last challenge that each guardian met.
-    pub proved: Vec<(SeatKey, u64)>,
+    pub proved: Vec<(SeatKey, Moment)>,
+    pub revoking: Revoking,
+}
+
+/// A time by both clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Moment {
+    pub wall_s: u64,
+    pub steady_s: u64,
+}
+
+/// How far a device has come with delivering the revocations of removed phones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Revoking {
+    /// The last epoch in which it has looked for removals.
+    pub epoch: Option<u64>,
+    /// The days online on which it is still to deliver them, and the last on which it did.
+    pub days_left: u8,
+    pub day: u64,
 }
 
 /// The identity of which a phone is a device, and its operations.
@@ -167,7 +187,8 @@ impl Record {
             recall: Recall::Whole,
             founding: None,
             retired: false,
-            noted: false,
+            noted: None,
+            renamed: (0, 0),
             version: 0,
             skips: Vec::new(),
             chain: 0,

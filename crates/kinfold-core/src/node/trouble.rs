@@ -32,7 +32,7 @@ impl Node {
                     Some(Trouble::SeatLost | Trouble::BadShare | Trouble::DataLost)
                 ),
                 trouble,
-                proved_s: self.proved_s(journal, seat.key)?,
+                proved_s: self.proved(journal, seat.key)?.map(|at| at.wall_s),
             });
         }
         Ok(members)
@@ -101,24 +101,19 @@ impl Node {
     /// Only a device challenges, so only a device can tell.
     fn is_silent(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
         let wall_s = self.now.wall_s;
-        let older = |at_s: Option<u64>, age_s| at_s.is_some_and(|at| wall_s.abs_diff(at) > age_s);
+        let is_overdue = |since_s: u64| wall_s.abs_diff(since_s) > ANSWER_WITHIN_S;
         Ok(self.device(journal).is_some()
-            && (older(self.proved_s(journal, seat)?, GRACE_S)
-                || older(self.unanswered_s(journal, seat)?, ANSWER_WITHIN_S)))
+            && (self.proved(journal, seat)?.is_some_and(|at| self.age_s(at) > GRACE_S)
+                || self.unanswered_s(journal, seat)?.is_some_and(is_overdue)))
     }
 
     /// The time of the oldest challenge since the last one that a guardian met.
     fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<u64>> {
-        let challenged_s = self.keeper.record(journal.id)?.device.challenged_s;
-        let proved_s = self.proved_s(journal, seat)?;
+        let challenged = self.keeper.record(journal.id)?.device.challenged;
+        let proved = self.proved(journal, seat)?;
         let unanswered = self.rows.get::<Unanswered>(&unanswered_key())?.unwrap_or_default();
         let since_s = unanswered.iter().find(|(of, _)| *of == seat).map(|(_, since_s)| *since_s);
-        Ok(since_s.filter(|_| proved_s != Some(challenged_s)))
-    }
-
-    fn proved_s(&self, journal: &Journal, seat: SeatKey) -> Result<Option<u64>> {
-        let proved = &self.keeper.record(journal.id)?.device.proved;
-        Ok(proved.iter().find(|(by, _)| *by == seat).map(|(_, at_s)| *at_s))
+        Ok(since_s.filter(|_| proved != Some(challenged)))
     }
 }
 

@@ -8,6 +8,7 @@ mod closings;
 mod epochs;
 mod mailbox;
 mod model;
+mod revocations;
 mod traps;
 mod wakes;
 

@@ -107,3 +107,13 @@ fn a_guardian_that_lacks_only_the_newest_save_proves_nothing_until_it_has_it() {
         assert_eq!(fresh_proofs(&mut world), proofs);
     }
 }
+
+#[test]
+fn setting_the_clock_back_makes_no_proof_younger() {
+    let mut world = World::new(2);
+    sleep(&mut world, 10 * DAY_S);
+    world.peers[OWNER].clock_s = -10 * DAY_S as i64;
+    world.restart(OWNER);
+    let health = health(&mut world);
+    assert_eq!((health.recoverable, health.evidence_age_s.unwrap() / DAY_S), (None, 10));
+}

@@ -175,7 +175,9 @@ impl From<Record> for record::Record {
             lost: old.lost,
             founding: old.founding,
             retired: old.retired,
-            noted: old.noted,
+            // No note has this digest, so each is written again, with its revocations.
+            noted: old.noted.then_some(0),
+            renamed: (0, 0),
             version: old.version,
             skips: old.skips,
             chain: old.chain,
@@ -217,6 +219,8 @@ impl From<Answer> for crate::Answer {
 
 impl From<DeviceRecord> for record::DeviceRecord {
     fn from(old: DeviceRecord) -> Self {
+        // Steady time starts at the wall time.
+        let moment = |wall_s| record::Moment { wall_s, steady_s: wall_s };
         Self {
             ready: old.ready,
             needs_base: old.needs_base,
@@ -224,9 +228,10 @@ impl From<DeviceRecord> for record::DeviceRecord {
             written: old.written,
             unsure: old.unsure,
             objections: old.objections,
-            challenged_s: old.challenged_s,
+            challenged: moment(old.challenged_s),
             wants_challenge: old.wants_challenge,
-            proved: old.proved,
+            proved: old.proved.into_iter().map(|(seat, at_s)| (seat, moment(at_s))).collect(),
+            revoking: record::Revoking::default(),
         }
     }
 }

@@ -1,15 +1,28 @@
 //! Remembering, in the owner's own journal, whose journals this phone holds.
 //!
-//! A person who loses their phone loses their seats too. After their recovery these notes say
-//! whom to ask for new ones.
+//! A person who loses their phone loses their seats too. These notes say whom to ask for new ones.
+//! They also hold each seat's revocation, signed in advance, for the person's other devices to
+//! deliver once this phone has been removed.
+
+use serde::{Deserialize, Serialize};
 
 use super::body::Value;
+use crate::crypto::Signature;
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::node::Node;
-use crate::{Error, Invitation, JournalId, Key, Lane, Result, Role, Scope};
+use crate::node::record::Record;
+use crate::statement::{Body, Statement};
+use crate::{Error, Hash, Invitation, JournalId, Key, Lane, Result, Role, Scope, SeatKey, token};
 
 const CONTEXT: &str = "kinfold:wards";
+
+/// What one phone notes about one journal that it holds.
+#[derive(Serialize, Deserialize)]
+pub(in crate::node) struct Note {
+    pub invitation: Invitation,
+    pub revocations: Vec<(SeatKey, Signature)>,
+}
 
 impl Node {
     /// The journals that one of this person's devices held and this phone does not. Accept each
@@ -24,30 +37,32 @@ impl Node {
                 {
                     continue;
                 }
-                let note = node.value(journal, &entry.versions[0])?;
-                let invitation: Option<Invitation> =
-                    decode(&note).or_else(|| crate::token::from_version_1(&note));
+                let note = Note::read(&node.value(journal, &entry.versions[0])?);
                 let known = |id| {
                     node.keeper.record(id).is_ok()
                         || wards.iter().any(|w: &Invitation| w.journal == id)
                 };
-                let invitation = invitation.filter(|invitation| !known(invitation.journal));
+                let invitation = note.map(|note| note.invitation).filter(|it| !known(it.journal));
                 wards.extend(invitation);
             }
             Ok(wards)
         })
     }
 
-    /// Writes a note for each seat that this phone has newly taken, and deletes those that it left.
+    /// Writes a note for each journal in which this phone's seats have changed, and deletes the
+    /// notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
     pub(super) fn note_wards(&mut self, journal: &mut Journal) -> Result<()> {
-        let held = self.keeper.records().iter().filter(|(_, record)| record.role != Role::Device);
-        let changed =
-            held.filter(|(_, r)| r.noted != (!r.retired && (r.noted || r.unseated.is_none())));
+        let records = self.keeper.records().iter().filter(|_| journal.root.chain > 0);
+        let changed = records.filter(|(_, record)| record.noted != note_digest(record));
         for id in changed.map(|(id, _)| *id).collect::<Vec<JournalId>>() {
             let record = self.keeper.record(id)?;
-            let (noted, invitation) = (!record.noted, encode(&record.invitation(id, record.role)));
+            let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
+            let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
+            let note =
+                encode(&Note { invitation: record.invitation(id, record.role), revocations });
+            let noted = note_digest(record);
             let key = Key::new(CONTEXT, format!("{id}/{}", self.card()?.contact.key));
-            let value = if noted { Value::Whole(&invitation) } else { Value::Deleted };
+            let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
             match self.write_mutation(journal, &key, Lane::Main, value) {
                 Ok(_) => self.keeper.record_mut(id)?.noted = noted,
                 Err(error @ Error::Disk(_)) => return Err(error),
@@ -57,4 +72,24 @@ impl Node {
         }
         self.seal(journal)
     }
+
+    pub(in crate::node) fn revocation(&self, id: JournalId, seat: SeatKey) -> Result<Statement> {
+        Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.keeper.secret(seat)?))
+    }
+}
+
+impl Note {
+    /// 0.5.0 noted only an invitation.
+    fn read(bytes: &[u8]) -> Option<Self> {
+        let old =
+            || Some(Self { invitation: token::from_version_1(bytes)?, revocations: Vec::new() });
+        decode(bytes).or_else(old)
+    }
+}
+
+/// Changes with all that makes it worth writing a journal's note again. It has none once it is left.
+fn note_digest(record: &Record) -> Option<u64> {
+    let Record { role, owner, contacts, card_key, seats, .. } = record;
+    let digest = || Hash::of("kinfold 1 ward note", &(role, owner, contacts, card_key, seats));
+    (*role != Role::Device && !record.retired).then(|| digest().short())
 }

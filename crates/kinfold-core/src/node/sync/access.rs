@@ -9,7 +9,8 @@ use crate::{IdentityId, LinkId, PeerKey, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Access {
     None,
-    /// The commits and the guardians' stances: for requesters, and for seats that have left.
+    /// The commits and the public statements: for requesters, and for seats that have left or are
+    /// revoked.
     Commits,
     Full,
 }
@@ -28,15 +29,18 @@ impl Node {
         };
         let epoch = &journal.epoch;
         let leavers = epoch.leavers.iter().filter(|_| !journal.root.leavers_free);
-        let mut members = epoch.seats().map(|(_, seat)| seat).chain(leavers);
-        if members.any(|seat| seat.phone() == peer) || self.is_own_relay(peer) {
+        let members = epoch.seats().map(|(_, seat)| seat).chain(leavers);
+        let own = members.filter(|seat| seat.phone() == peer).map(|seat| seat.key);
+        let revoked: Vec<bool> = own.map(|seat| journal.is_revoked(seat)).collect();
+        if revoked.contains(&false) || self.is_own_relay(peer) {
             return Ok(most);
         }
         if journal.root.chain == 0 {
             return Ok(Access::None);
         }
-        let known =
-            claimed == Some(epoch.identity) || journal.has_departed(&mut self.rows, peer)?;
+        let known = !revoked.is_empty()
+            || claimed == Some(epoch.identity)
+            || journal.has_departed(&mut self.rows, peer)?;
         let mut access = if known { Access::Commits } else { Access::None };
         let poll = journal.poll(&mut self.rows)?;
         for (id, proposal) in &poll.proposals {
@@ -45,7 +49,10 @@ impl Node {
                     if poll.eligible(journal).contains(id) { most } else { Access::Commits }
                 }
                 Motion::Change { change: Change::Deal { circle, .. }, .. }
-                    if circle.guardians.iter().any(|seat| seat.phone() == peer) =>
+                    if circle
+                        .guardians
+                        .iter()
+                        .any(|seat| seat.phone() == peer && !journal.is_revoked(seat.key)) =>
                 {
                     most
                 }

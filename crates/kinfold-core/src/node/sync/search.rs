@@ -89,7 +89,7 @@ impl Node {
         id: JournalId,
         statement: Statement,
     ) -> Result<()> {
-        if !matches!(statement.body, Body::SeatLost | Body::Unready(_))
+        if !matches!(statement.body, Body::SeatLost | Body::Unready(_) | Body::Revoked)
             || !(self.is_relay() || self.follows(id))
         {
             self.counters.refused += 1;
