@@ -9,7 +9,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    care, chain, data, folders, operations, people, recovery, relay, requests, running, status,
+    care, chain, data, folders, operations, orphans, people, recovery, relay, requests, running,
+    status,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -82,6 +83,8 @@ pub enum Command {
 
     /// Make an identity, with this phone as its first device
     Create,
+    /// Give up a draft, or an identity in which this phone has no seat, and its data with it
+    Abandon,
     /// Print an invitation to be a guardian, a friend or a device
     Invite(people::Invite),
     /// Accept an invitation, and print the acceptance to send back
@@ -107,6 +110,8 @@ pub enum Command {
     Export(folders::Export),
     /// Stay online until every save is acknowledged
     Wait,
+    /// List, keep or discard the saves that a removed device left unacknowledged
+    Orphans(orphans::Orphans),
 
     /// Change the data key
     Rotate(operations::Waiting),
@@ -177,6 +182,7 @@ impl Command {
             Self::Sync(command) => command.run(globals),
             Self::Status(command) => command.run(globals),
             Self::Create => people::create(globals),
+            Self::Abandon => people::abandon(globals),
             Self::Invite(command) => command.run(globals),
             Self::Accept(command) => command.run(globals),
             Self::Admit(command) => command.run(globals),
@@ -187,6 +193,7 @@ impl Command {
             Self::Import(command) => command.run(globals),
             Self::Export(command) => command.run(globals),
             Self::Wait => data::wait(globals),
+            Self::Orphans(command) => command.run(globals),
             Self::Rotate(waiting) => waiting.run(globals, kinfold::Operation::Rotate),
             Self::ReplaceKey(waiting) => waiting.run(globals, kinfold::Operation::ReplaceKey),
             Self::Compact(waiting) => waiting.run(globals, kinfold::Operation::Compact),

@@ -35,6 +35,8 @@ pub enum Kind {
     Busy = 5,
     /// The journal has used its quota.
     Full = 6,
+    /// The key no longer has the versions that a save was to replace.
+    Conflict = 7,
     /// Whoever read the output has gone. A shell gives the same code for `SIGPIPE`.
     OutputClosed = 141,
 }
@@ -74,6 +76,7 @@ impl From<kinfold::Error> for Failure {
             kinfold::Error::Refused(_) => Kind::Refused,
             kinfold::Error::Busy(_) => Kind::Busy,
             kinfold::Error::Full { .. } => Kind::Full,
+            kinfold::Error::Conflict => Kind::Conflict,
             kinfold::Error::Disk(_) | kinfold::Error::Io(_) | kinfold::Error::Closed => {
                 Kind::Failed
             }

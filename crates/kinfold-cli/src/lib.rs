@@ -12,6 +12,7 @@ mod failure;
 mod input;
 mod output;
 mod settings;
+mod source;
 
 use std::process::ExitCode;
 

@@ -40,6 +40,9 @@ pub enum Error {
     /// The phone or relay around the node was closed or killed.
     #[error("the phone or relay is closed")]
     Closed,
+    /// The save named the versions that it replaces, and the key has others by now.
+    #[error("the key has changed since it was read, so nothing was saved: read it again")]
+    Conflict,
 }
 
 /// What a phone is waiting for.

@@ -57,8 +57,10 @@ pub const PUSH_BYTES_MAX: usize = 96 << 10;
 /// The most receipts of one journal that wait in memory for the facts that they name.
 /// Over all journals there are at most two for each transfer, each under 1 KiB.
 pub const PARKED_RECEIPTS_MAX: usize = 64;
-/// The most values of one key that its history lists.
-pub const HISTORY_VERSIONS_MAX: usize = 64;
+/// The most values of one key's history in a listing. The entry says if the key has more.
+pub const LISTED_VERSIONS_MAX: usize = 64;
+/// A status counts no more orphans than this.
+pub const ORPHANS_COUNTED_MAX: usize = 256;
 /// The most keys that one `Changed` event lists.
 pub const CHANGED_KEYS_MAX: usize = 256;
 /// The most key shares for one device in one statement. Further ones go on the next page.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold::{Entry, Key, Node, SaveState, Scope, Version};
+use kinfold::{Entry, Key, Node, Orphan, SaveState, Scope, Version};
 use tokio::sync::Mutex;
 
 use crate::bytes::Bytes;
@@ -29,6 +29,12 @@ impl Phone {
         Ok(self.0.put(&key, &value.0).await?)
     }
 
+    /// Saves a value in place of the versions that the app read: `replaces` has the `save` of each one
+    /// that `get` gave for `Latest`. If the key has others by now, it throws `Conflict`.
+    pub async fn put_if(&self, key: Key, value: Bytes, replaces: Vec<SaveId>) -> Result<SaveId> {
+        Ok(self.0.put_if(&key, &value.0, &replaces).await?)
+    }
+
     /// Saves many values, in order, for the price of one disk sync.
     ///
     /// It is not a transaction: if an item is refused its error is thrown, and the rest are saved.
@@ -42,6 +48,16 @@ impl Phone {
         Ok(Arc::new(Upload(Mutex::new(Some(self.0.begin_put(&key).await?)))))
     }
 
+    /// The same for a value that throws `Conflict`, now or at `finish`, where `put_if` would.
+    pub async fn begin_put_if(&self, key: Key, replaces: Vec<SaveId>) -> Result<Arc<Upload>> {
+        Ok(Arc::new(Upload(Mutex::new(Some(self.0.begin_put_if(&key, &replaces).await?)))))
+    }
+
+    /// Deletes a key, or throws `Conflict` as `put_if` does.
+    pub async fn delete_if(&self, key: Key, replaces: Vec<SaveId>) -> Result<SaveId> {
+        Ok(self.0.delete_if(&key, &replaces).await?)
+    }
+
     /// Deletes a key. A put that another device makes at the same time survives.
     pub async fn delete(&self, key: Key) -> Result<SaveId> {
         Ok(self.0.delete(&key).await?)
@@ -50,7 +66,11 @@ impl Phone {
     /// The preferred value of a key, if it has one. It is `get` and `read` in one step.
     pub async fn value(&self, key: Key, scope: Scope) -> Result<Option<Bytes>> {
         let read = move |node: &mut Node| {
-            node.get(&key, scope)?.first().map(|version| node.read(version)).transpose()
+            let versions = match scope {
+                Scope::History => node.history(&key, None, 1)?,
+                Scope::Latest | Scope::Settled => node.get(&key, scope)?,
+            };
+            versions.first().map(|version| node.read(version)).transpose()
         };
         Ok(self.0.call(read).await?.map(Bytes))
     }
@@ -81,6 +101,34 @@ impl Phone {
         count: u32,
     ) -> Result<Vec<Entry>> {
         Ok(self.0.list(&context, &prefix, after.as_deref(), count as Count, scope).await?)
+    }
+
+    /// Up to `count` values that a key has had, replaced and deleted ones too, latest first. Fewer
+    /// means the end. To go on, pass the last one's `save` as `after`.
+    #[uniffi::method(default(after = None, count = 1000))]
+    pub async fn history(
+        &self,
+        key: Key,
+        after: Option<SaveId>,
+        count: u32,
+    ) -> Result<Vec<Version>> {
+        Ok(self.0.history(&key, after, count as Count).await?)
+    }
+
+    /// Up to `count` orphans, in pages as `history` has them.
+    #[uniffi::method(default(after = None, count = 1000))]
+    pub async fn orphans(&self, after: Option<SaveId>, count: u32) -> Result<Vec<Orphan>> {
+        Ok(self.0.orphans(after, count as Count).await?)
+    }
+
+    /// Makes an orphan's put or delete again, as a save of this device.
+    pub async fn keep_orphan(&self, orphan: Orphan) -> Result<SaveId> {
+        Ok(self.0.keep_orphan(&orphan).await?)
+    }
+
+    /// Saves the orphan's key again as it is without its orphans, which stay in its history.
+    pub async fn discard_orphan(&self, orphan: Orphan) -> Result<SaveId> {
+        Ok(self.0.discard_orphan(&orphan).await?)
     }
 
     /// The contexts that hold keys.

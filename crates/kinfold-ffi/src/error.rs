@@ -40,6 +40,9 @@ pub enum KinfoldError {
     /// The phone was shut down.
     #[error("the phone is closed")]
     Closed,
+    /// The save named the versions that it replaces, and the key has others by now.
+    #[error("{reason}")]
+    Conflict { reason: String },
 }
 
 /// What a busy phone is waiting for.
@@ -84,6 +87,7 @@ impl From<Error> for KinfoldError {
             Error::Disk(_) => Self::Disk { reason },
             Error::Io(_) => Self::Io { reason },
             Error::Closed => Self::Closed,
+            Error::Conflict => Self::Conflict { reason },
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The library's types that cross unchanged. The compiler checks each against its original.
 
 use kinfold::{
-    Entry, Holders, IdentityId, JournalId, Key, Member, PeerKey, Phase, RecoveryProgress, Role,
-    SaveState, Scope, Status, Traffic, Trouble, Version,
+    Entry, Holders, IdentityId, JournalId, Key, Member, Orphan, PeerKey, Phase, RecoveryProgress,
+    Role, SaveState, Scope, Status, Traffic, Trouble, Version,
 };
 
 use crate::names::{Count, SaveId};
@@ -47,6 +47,23 @@ pub struct Version {
     pub save: SaveId,
     pub bytes: u64,
     pub state: SaveState,
+    /// The phone that saved it, and that phone's name in the roster.
+    pub device: PeerKey,
+    pub device_name: String,
+    /// That phone's clock at the time, in seconds since 1970. It may be wrong, and orders nothing.
+    pub saved_s: Option<u64>,
+}
+
+/// A save whose device was removed before it was acknowledged. A recovery would not restore it.
+#[uniffi::remote(Record)]
+pub struct Orphan {
+    pub key: Key,
+    pub save: SaveId,
+    /// The value's length, or none for a delete.
+    pub bytes: Option<u64>,
+    pub device: PeerKey,
+    pub device_name: String,
+    pub saved_s: Option<u64>,
 }
 
 /// A key and its values, the preferred one first. The order is the same on every device.
@@ -54,6 +71,8 @@ pub struct Version {
 pub struct Entry {
     pub key: Key,
     pub versions: Vec<Version>,
+    /// Whether the key's history goes on past these 64 values. `history` pages through the rest.
+    pub more: bool,
 }
 
 /// Use of the network, as TCP payload.
@@ -125,6 +144,9 @@ pub struct Status {
     pub pending_facts: u64,
     /// This device's facts that went with a lost data folder.
     pub lost_facts: u64,
+    /// The orphans that this device can read, up to 256. All its data is acknowledged only if this
+    /// and `pending_facts` are both 0.
+    pub orphaned_saves: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
 }

@@ -49,6 +49,12 @@ impl Phone {
         Ok(Recovery { id, request: request.to_string(), code: request.code() })
     }
 
+    /// Lets this phone's pending saves become orphans if its open request to recover wins, where it
+    /// would have saved them again. Call it if the phone has been in other hands.
+    pub async fn disown_pending(&self) -> Result<()> {
+        Ok(self.0.disown_pending().await?)
+    }
+
     /// This phone's newest recovery, open or finished, for an app that was restarted.
     pub async fn recovery(&self) -> Result<Option<OperationId>> {
         Ok(self.0.recovery().await?)

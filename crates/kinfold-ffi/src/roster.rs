@@ -50,6 +50,12 @@ impl Phone {
         Ok(self.0.create_identity().await?)
     }
 
+    /// Gives up a draft, or an identity in which this phone has no seat, so that it can take up
+    /// another. It shows that identity's data no more, and saves that only it holds are lost.
+    pub async fn abandon_identity(&self) -> Result<()> {
+        Ok(self.0.abandon_identity().await?)
+    }
+
     /// On the owner's device: offers a seat.
     pub async fn invite(&self, role: Role) -> Result<Invitation> {
         Ok(self.0.invite(role).await?.into())

@@ -27,7 +27,7 @@ pub fn write_sample(dir: &Path) -> Result<()> {
 /// Fails unless `copy` has exactly the files that `import` takes from `original`, byte for byte.
 /// `home` is the folder that `import` leaves out.
 pub fn compare_folders(original: &Path, copy: &Path, home: &Path) -> Result<()> {
-    let ((originals, _), (copies, _)) = (walk(original, home)?, walk(copy, home)?);
+    let (originals, copies) = (walk(original, home)?.files, walk(copy, home)?.files);
     if originals.len() != copies.len() {
         let message = format!("{} files came back, of {}", copies.len(), originals.len());
         return Err(Kind::Failed.because(message));

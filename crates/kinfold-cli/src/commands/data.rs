@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal, Read, Write};
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use base64::engine::general_purpose::STANDARD;
 use base64::write::EncoderWriter;
@@ -15,9 +15,12 @@ use super::values::{self, Saves};
 use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::Client;
-use crate::failure::{Kind, Result};
-use crate::input;
-use crate::output::{Report, Terminal, counted, table, word};
+use crate::failure::{About, Kind, Result};
+use crate::output::{Report, Terminal, counted, table, when, word};
+use crate::source::Steady;
+
+/// How much of a fact's hash names a version in a table.
+const VERSION_DIGITS: usize = 12;
 
 #[derive(clap::Args)]
 pub struct Context {
@@ -64,6 +67,33 @@ impl Reading {
 }
 
 #[derive(clap::Args)]
+pub struct Replacing {
+    /// Fail unless the key's versions are exactly these, as `get --json` and `list --long` name them
+    #[arg(long, value_name = "VERSION", value_delimiter = ',')]
+    replaces: Vec<String>,
+}
+
+impl Replacing {
+    /// The saves that the user named, if any. The phone checks again as it saves.
+    fn saves(&self, phone: &mut Client, key: &Key) -> Result<Option<Vec<Head>>> {
+        if self.replaces.is_empty() {
+            return Ok(None);
+        }
+        let latest = phone.get(key.clone(), Scope::Latest)?;
+        let find = |named: &String| {
+            let start = named.trim().to_ascii_lowercase();
+            if start.len() < VERSION_DIGITS || !start.bytes().all(|b| b.is_ascii_hexdigit()) {
+                let why = format!("a version is at least {VERSION_DIGITS} hexadecimal digits");
+                return Err(Kind::Invalid.because(why)).about(named);
+            }
+            let found = latest.iter().find(|it| it.save.fact.to_string().starts_with(&start));
+            Ok(found.ok_or(kinfold::Error::Conflict)?.save)
+        };
+        self.replaces.iter().map(find).collect::<Result<_>>().map(Some)
+    }
+}
+
+#[derive(clap::Args)]
 pub struct Put {
     key: String,
     /// The value [default: standard input]
@@ -72,31 +102,34 @@ pub struct Put {
     #[arg(long, short, conflicts_with = "value")]
     file: Option<PathBuf>,
     #[command(flatten)]
+    replacing: Replacing,
+    /// Fail if the key has a value
+    #[arg(long, conflicts_with = "replaces")]
+    new: bool,
+    #[command(flatten)]
     writing: Writing,
 }
 
 impl Put {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let mut bytes = 0;
-        let source = match (self.value, &self.file) {
-            (Some(value), _) => Box::new(io::Cursor::new(value)),
-            (None, Some(path)) => {
-                bytes = path.metadata().map_or(0, |file| file.len());
-                input::open(path)?
+        let file = |file: File| {
+            Steady::new(file).map(|it| (it.expected_bytes(), Box::new(it) as Box<dyn Read>))
+        };
+        let (bytes, source) = match (self.value, self.file.as_deref()) {
+            (Some(value), _) => (0, Box::new(io::Cursor::new(value)) as _),
+            (None, Some(path)) if path != Path::new("-") => {
+                File::open(path).and_then(file).at(path)?
             }
             (None, None) if io::stdin().is_terminal() => {
                 return Err(Kind::Invalid.because("give a value, pass --file, or pipe one in"));
             }
-            (None, None) => {
-                let stdin = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-                bytes = stdin.metadata()?.len();
-                Box::new(stdin)
-            }
+            (None, _) => file(io::stdin().as_fd().try_clone_to_owned()?.into())?,
         };
         let mut phone = globals.phone()?;
         let key = self.writing.context.key(self.key);
+        let replaces = self.replacing.saves(&mut phone, &key)?.or(self.new.then(Vec::new));
         let source = globals.output.bytes_bar("Saving", bytes).wrap_read(source);
-        let save = values::save(&mut phone, key.clone(), source, bytes)?;
+        let save = values::save(&mut phone, key.clone(), source, bytes, replaces)?;
         saved(&mut phone, globals, key, save, self.writing.wait)
     }
 }
@@ -105,6 +138,8 @@ impl Put {
 pub struct Delete {
     key: String,
     #[command(flatten)]
+    replacing: Replacing,
+    #[command(flatten)]
     writing: Writing,
 }
 
@@ -112,8 +147,9 @@ impl Delete {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
         let key = self.writing.context.key(self.key);
+        let replaces = self.replacing.saves(&mut phone, &key)?;
         versions(&mut phone, &key, Scope::Latest)?;
-        let save = phone.delete(key.clone())?;
+        let save = phone.delete(key.clone(), replaces)?;
         saved(&mut phone, globals, key, save, self.writing.wait)
     }
 }
@@ -140,7 +176,12 @@ impl Get {
         let mut out = io::stdout().lock();
         if globals.output.json {
             // Written by hand, so that the value never has to be in memory whole.
-            let about = json!({ "values": count, "version": version_json(version) }).to_string();
+            let mut about = json!({ "values": count, "version": version_json(version) });
+            if self.reading.scope() == Scope::Latest {
+                about["replaces"] =
+                    versions.iter().map(|version| json!(version.save.fact)).collect();
+            }
+            let about = about.to_string();
             write!(out, "{},\"base64\":\"", &about[..about.len() - 1])?;
             let mut encoder = EncoderWriter::new(out, &STANDARD);
             values::read(&mut phone, version, &mut encoder)?;
@@ -167,6 +208,9 @@ pub struct List {
     /// Only keys with a value that is not acknowledged
     #[arg(long, conflicts_with = "settled")]
     pending: bool,
+    /// Also show each version's name, device and time
+    #[arg(long, short)]
+    long: bool,
     #[command(flatten)]
     reading: Reading,
 }
@@ -189,10 +233,17 @@ impl List {
             let keys = keys.collect::<Result<Vec<_>, _>>()?;
             return Ok(Report::new(BTreeMap::from([("keys", keys)])));
         }
-        let rows = entries.iter().flat_map(|entry| {
-            let row = |v: &Version| [word(v.state), v.bytes.to_string(), entry.key.name.clone()];
-            entry.versions.iter().map(row)
-        });
+        let all = entries.iter().flat_map(|e| e.versions.iter().map(|v| (e.key.name.clone(), v)));
+        if self.long {
+            let rows = all.map(|(key, v)| {
+                let (name, device) =
+                    (format!("{:.VERSION_DIGITS$}", v.save.fact), v.device_name.clone());
+                [word(v.state), v.bytes.to_string(), name, device, saved_when(v.saved_s), key]
+            });
+            let header = ["STATE", "BYTES", "VERSION", "DEVICE", "SAVED", "KEY"];
+            return Ok(Report::new(()).lines(table(header, rows)));
+        }
+        let rows = all.map(|(key, v)| [word(v.state), v.bytes.to_string(), key]);
         Ok(Report::new(()).lines(table(["STATE", "BYTES", "KEY"], rows)))
     }
 }
@@ -206,9 +257,9 @@ pub fn contexts(globals: &Globals) -> Result<Report> {
 pub fn wait(globals: &Globals) -> Result<Report> {
     let mut phone = globals.phone()?;
     let lost_before = journal_of(&mut phone, None)?.lost_facts;
-    let mut lost = 0;
+    let (mut lost, mut orphans) = (0, 0);
     values::wait_for(&mut phone, globals.output, |_, status| {
-        lost = status.lost_facts;
+        (lost, orphans) = (status.lost_facts, status.orphaned_saves);
         match status.phase {
             Phase::Draft | Phase::Active | Phase::Halted => Ok(status.pending_facts == 0),
             Phase::Invited | Phase::Recovering | Phase::CatchingUp => Ok(false),
@@ -218,6 +269,13 @@ pub fn wait(globals: &Globals) -> Result<Report> {
             )),
         }
     })?;
+    if orphans > 0 {
+        return Err(Kind::Failed.because(format!(
+            "{} orphaned: a removed device left them, and a recovery would not restore them; \
+             see `kinfold orphans`",
+            super::orphans::count(orphans),
+        )));
+    }
     let report = Report::new(json!({ "state": SaveState::Acknowledged, "lost_facts": lost }));
     let loss = format!("{} went with a lost data folder", counted(lost, "pending fact"));
     match lost {
@@ -228,7 +286,7 @@ pub fn wait(globals: &Globals) -> Result<Report> {
 }
 
 fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
-    let versions = phone.get(key.clone(), scope)?;
+    let versions = values::versions(phone, key, scope)?;
     if versions.is_empty() {
         return Err(Kind::NotFound.because(format!("no key is \"{}\"", key.name)));
     }
@@ -236,7 +294,16 @@ fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>>
 }
 
 fn version_json(version: &Version) -> Value {
-    json!({ "fact": version.save.fact, "bytes": version.bytes, "state": version.state })
+    let Version { save, bytes, state, device, device_name, saved_s } = version;
+    json!({
+        "fact": save.fact, "bytes": bytes, "state": state, "device": device,
+        "device_name": device_name, "saved_s": saved_s,
+    })
+}
+
+/// When a device says that it made a save.
+pub fn saved_when(saved_s: Option<u64>) -> String {
+    saved_s.map_or("unknown".into(), |_| when(saved_s))
 }
 
 fn saved(

@@ -2,12 +2,16 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, Read};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use indicatif::HumanBytes;
+use indicatif::{HumanBytes, ProgressBar};
 use kinfold::limits::KEY_BYTES_MAX;
 use kinfold::{Key, SaveState, Scope, Version};
+use rustix::fs::OFlags;
+use serde::Serialize;
+use serde_bytes::ByteBuf;
 use serde_json::json;
 use walkdir::WalkDir;
 
@@ -19,6 +23,7 @@ use crate::control::{Client, PIECE_BYTES};
 use crate::destination::{ASIDE, Destination};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, word};
+use crate::source::{self, Steady};
 
 /// Small files share one flush until there are this many, or this many bytes.
 const BATCH_FILES_MAX: usize = 2048;
@@ -43,10 +48,26 @@ pub struct Source {
     pub bytes: u64,
 }
 
+/// What is under a folder.
+#[derive(Default)]
+pub struct Found {
+    pub files: Vec<Source>,
+    /// Links, devices, and the phone's own home, whose keys must never leave it.
+    pub skipped: Vec<String>,
+    pub failed: Vec<Unread>,
+}
+
+/// A file or folder that could not be read.
+#[derive(Serialize)]
+pub struct Unread {
+    pub name: String,
+    pub why: String,
+}
+
 impl Import {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
-        let (files, skipped) = walk(&self.dir, &globals.home()?)?;
+        let Found { files, skipped, failed } = walk(&self.dir, &globals.home()?)?;
         let key = |file: &Source| self.writing.context.key(self.prefix.clone() + &file.name);
         if let Some(file) = files.iter().find(|file| key(file).name.len() > KEY_BYTES_MAX) {
             let message = format!("a key has {KEY_BYTES_MAX} bytes at most");
@@ -54,44 +75,49 @@ impl Import {
         }
         let prefix = self.writing.context.key(&self.prefix);
         let held = values::entries(&mut phone, &prefix, Scope::Latest)?;
-        let held: HashMap<_, _> = held.into_iter().map(|e| (e.key, e.versions)).collect();
+        let mut held: HashMap<_, _> = held.into_iter().map(|e| (e.key, e.versions)).collect();
 
-        let bytes = files.iter().map(|file| file.bytes).sum();
-        let bar = globals.output.bytes_bar("Importing", bytes);
-        let (mut saves, mut batch, mut unchanged) = (Saves::default(), Batch::default(), 0);
+        let bar = globals.output.bytes_bar("Importing", files.iter().map(|file| file.bytes).sum());
+        let mut run = Importing { bar, failed, tally: Tally::default(), batch: Batch::default() };
+        // A file that the phone has already is left alone, so that an import can be run again or
+        // resumed without using more of the quota.
+        let mut alike = Vec::new();
         for file in &files {
-            let key = key(file);
-            if let Some([version]) = held.get(&key).map(Vec::as_slice)
-                && is_unchanged(&mut phone, file, version).at(&file.path)?
-            {
-                saves.add(version.save);
-                unchanged += 1;
-                bar.inc(file.bytes);
-            } else if file.bytes < PIECE_BYTES as u64 {
-                batch.files.push((key, &file.path));
-                batch.bytes += file.bytes;
-                if batch.files.len() >= BATCH_FILES_MAX || batch.bytes >= BATCH_BYTES_FULL {
-                    bar.inc(batch.bytes);
-                    std::mem::take(&mut batch).save(&mut phone, &mut saves)?;
+            match held.remove(&key(file)).as_deref() {
+                Some([held]) if held.bytes == file.bytes && held.state != SaveState::Orphaned => {
+                    alike.push((file, held.clone()));
                 }
-            } else {
-                let source = bar.wrap_read(File::open(&file.path).at(&file.path)?);
-                saves.add(values::save(&mut phone, key, source, file.bytes).at(&file.path)?);
+                _ => run.save(&mut phone, key(file), file)?,
             }
         }
-        batch.save(&mut phone, &mut saves)?;
-        bar.finish_and_clear();
+        values::read_each(&mut phone, alike, |phone, file, version, value| {
+            if !is_unchanged(phone, file, version, value).at(&file.path)? {
+                return run.save(phone, key(file), file);
+            }
+            run.bar.inc(file.bytes);
+            run.tally.add(version.save, file.bytes);
+            run.tally.unchanged += 1;
+            Ok(())
+        })?;
+        run.flush(&mut phone)?;
+        run.bar.finish_and_clear();
 
+        let (Tally { saves, files, bytes, unchanged }, failed) = (run.tally, run.failed);
         let state = saves.state(&mut phone, self.writing.wait, globals.output)?;
-        let (count, size) = (counted(files.len(), "file"), HumanBytes(bytes));
+        let (count, size) = (counted(files, "file"), HumanBytes(bytes));
         let report = Report::new(json!({
-            "files": files.len(), "bytes": bytes, "unchanged": unchanged, "skipped": skipped,
-            "state": state,
-        }));
-        Ok(report
-            .lines(skipped.iter().map(|name| format!("Skipped {name}")))
-            .line(format!("Imported {count} ({size}, {unchanged} unchanged): {}.", word(state)))
-            .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT))
+            "files": files, "bytes": bytes, "unchanged": unchanged, "skipped": skipped,
+            "failed": failed, "state": state,
+        }))
+        .lines(skipped.iter().map(|name| format!("Skipped {name}")))
+        .lines(failed.iter().map(|Unread { name, why }| format!("Not saved: {name}: {why}")))
+        .line(format!("Imported {count} ({size}, {unchanged} unchanged): {}.", word(state)))
+        .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT);
+        let [Unread { name, why }, others @ ..] = &failed[..] else { return Ok(report) };
+        globals.output.show(report)?;
+        let others =
+            if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        Err(Kind::Failed.because(format!("the rest was saved, but not {name} ({why}){others}")))
     }
 }
 
@@ -121,16 +147,18 @@ impl Export {
         let (files, bytes) = (versions().count(), versions().map(|version| version.bytes).sum());
         let bar = globals.output.bytes_bar("Exporting", bytes);
         let mut destination = Destination::open(&self.dir, self.overwrite)?;
-        for entry in &entries {
-            let name = entry.key.name.strip_prefix(&self.prefix).unwrap_or(&entry.key.name);
-            for (index, version) in entry.versions.iter().enumerate() {
-                destination
-                    .write(name, version.save.fact, index == 0, |file| {
-                        values::read(&mut phone, version, bar.wrap_write(file))
-                    })
-                    .about(&entry.key.name)?;
-            }
-        }
+        let all = entries.iter().flat_map(|entry| {
+            let versions = entry.versions.iter().cloned().enumerate();
+            versions.map(|(index, version)| ((&entry.key.name, index == 0), version))
+        });
+        values::read_each(&mut phone, all, |phone, (key, preferred), version, value| {
+            let name = key.strip_prefix(&self.prefix).unwrap_or(key);
+            let fill = |file: &mut dyn io::Write| match value {
+                Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),
+                None => values::read(phone, version, bar.wrap_write(file)),
+            };
+            destination.write(name, version.save.fact, preferred, fill).about(key)
+        })?;
         let aside = destination.finish().at(&self.dir)?;
         let moved =
             aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
@@ -147,61 +175,172 @@ impl Export {
     }
 }
 
-/// The files under `dir`, and the names of what is left out: links, devices, and the phone's own
-/// `home`, whose keys must never leave it. Refuses, before anything is saved, a file that cannot be.
-pub fn walk(dir: &Path, home: &Path) -> Result<(Vec<Source>, Vec<String>)> {
+/// What is under `dir`, apart from the phone's `home`. Refuses, before anything is saved, a file
+/// that no import could save.
+pub fn walk(dir: &Path, home: &Path) -> Result<Found> {
     let place = |found: &fs::Metadata| (found.dev(), found.ino());
     let home_place = place(&home.metadata().at(home)?);
     dir.read_dir().at(dir)?;
     if dir.canonicalize()?.starts_with(home.canonicalize()?) {
         return Err(Kind::Refused.because("this is the phone's own folder")).at(dir);
     }
-    let (mut files, mut skipped) = (Vec::new(), Vec::new());
+    let mut all = Found::default();
+    let inside = |path: &Path| path.strip_prefix(dir).unwrap_or(path).to_owned();
     let mut entries = WalkDir::new(dir).min_depth(1).sort_by_file_name().into_iter();
     while let Some(entry) = entries.next() {
-        let entry = entry.map_err(|error| Kind::Failed.because(error))?;
-        let path = entry.path();
-        let found = path.symlink_metadata().at(path)?;
-        let name = path.strip_prefix(dir).ok().and_then(Path::to_str);
-        let name = name.ok_or(Kind::Invalid.because("the name is not UTF-8")).at(path)?.to_owned();
+        let (path, found) = match entry {
+            Ok(entry) => (entry.path().to_owned(), entry.path().symlink_metadata()),
+            Err(error) => {
+                let path = error.path().unwrap_or(dir).to_owned();
+                (path, Err(error.into_io_error().unwrap_or(io::ErrorKind::Other.into())))
+            }
+        };
+        let found = match found {
+            Ok(found) => found,
+            Err(why) => {
+                let name = inside(&path).display().to_string();
+                all.failed.push(Unread { name, why: why.to_string() });
+                continue;
+            }
+        };
+        let name = inside(&path).into_os_string().into_string();
+        let name = name.map_err(|_| Kind::Invalid.because("the name is not UTF-8")).at(&path)?;
         if found.is_file() {
-            values::check_length(found.len()).at(path)?;
-            files.push(Source { path: path.into(), name, bytes: found.len() });
+            values::check_length(found.len()).at(&path)?;
+            all.files.push(Source { path, name, bytes: found.len() });
         } else if !found.is_dir() {
-            skipped.push(name);
+            all.skipped.push(name);
         } else if place(&found) == home_place {
             entries.skip_current_dir();
-            skipped.push(name);
+            all.skipped.push(name);
         }
     }
-    Ok((files, skipped))
+    Ok(all)
+}
+
+impl Source {
+    /// It may have become a link or a pipe since the walk.
+    fn open(&self) -> io::Result<Steady> {
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+        Steady::new(File::options().read(true).custom_flags(flags).open(&self.path)?)
+    }
+
+    /// Its bytes, unless they fill a piece. A file that changed under it gets a second reading.
+    fn read_small(&self) -> io::Result<Option<Vec<u8>>> {
+        let read = || {
+            let mut value = Vec::with_capacity(self.bytes as usize + 1);
+            self.open()?.take(PIECE_BYTES as u64).read_to_end(&mut value)?;
+            Ok((value.len() < PIECE_BYTES).then_some(value))
+        };
+        if self.bytes < PIECE_BYTES as u64 {
+            read().or_else(|_: io::Error| read())
+        } else {
+            Ok(None)
+        }
+    }
+}
+
+/// An import under way.
+struct Importing<'a> {
+    bar: ProgressBar,
+    failed: Vec<Unread>,
+    tally: Tally,
+    batch: Batch<'a>,
+}
+
+/// The files that the phone now has.
+#[derive(Default)]
+struct Tally {
+    saves: Saves,
+    files: u64,
+    bytes: u64,
+    unchanged: u64,
 }
 
 /// Small files that will share one flush.
 #[derive(Default)]
 struct Batch<'a> {
-    files: Vec<(Key, &'a Path)>,
+    items: Vec<(Key, ByteBuf)>,
+    files: Vec<(&'a Source, u64)>,
     bytes: u64,
 }
 
-impl Batch<'_> {
-    fn save(self, phone: &mut Client, saves: &mut Saves) -> Result<()> {
-        let read = |(key, path): &(Key, &Path)| Ok((key.clone(), fs::read(path).at(path)?.into()));
-        let items = self.files.iter().map(read).collect::<Result<_>>()?;
-        for (save, (_, path)) in phone.put_many(items)?.into_iter().zip(&self.files) {
-            saves.add(save.at(path)?);
+/// Tells a file's failure, after which an import goes on, from the phone's.
+struct Watched<R> {
+    reader: R,
+    bytes: u64,
+    has_failed: bool,
+}
+
+impl<'a> Importing<'a> {
+    fn save(&mut self, phone: &mut Client, key: Key, file: &'a Source) -> Result<()> {
+        let why = match file.read_small() {
+            Ok(Some(value)) => {
+                self.batch.bytes += value.len() as u64;
+                self.batch.files.push((file, value.len() as u64));
+                self.batch.items.push((key, value.into()));
+                let is_full = self.batch.files.len() >= BATCH_FILES_MAX
+                    || self.batch.bytes >= BATCH_BYTES_FULL;
+                return if is_full { self.flush(phone) } else { Ok(()) };
+            }
+            Ok(None) => match file.open() {
+                Ok(opened) => {
+                    let (bytes, reader) = (opened.expected_bytes(), self.bar.wrap_read(opened));
+                    let mut source = Watched { reader, bytes: 0, has_failed: false };
+                    match values::save(phone, key, &mut source, bytes, None) {
+                        Err(failure) if source.has_failed => failure.message,
+                        save => {
+                            return save.map(|it| self.tally.add(it, source.bytes)).at(&file.path);
+                        }
+                    }
+                }
+                Err(error) => error.to_string(),
+            },
+            Err(error) => error.to_string(),
+        };
+        self.failed.push(Unread { name: file.name.clone(), why });
+        Ok(())
+    }
+
+    fn flush(&mut self, phone: &mut Client) -> Result<()> {
+        let Batch { items, files, bytes } = std::mem::take(&mut self.batch);
+        for (save, (file, bytes)) in phone.put_many(items)?.into_iter().zip(files) {
+            self.tally.add(save.at(&file.path)?, bytes);
         }
+        self.bar.inc(bytes);
         Ok(())
     }
 }
 
-/// Whether `version` already has the file's bytes, so that an import can be run again or resumed
-/// without using more of the quota.
-fn is_unchanged(phone: &mut Client, file: &Source, version: &Version) -> Result<bool> {
-    if version.bytes != file.bytes || version.state == SaveState::Orphaned {
-        return Ok(false);
+impl Tally {
+    fn add(&mut self, save: kinfold::Head, bytes: u64) {
+        self.saves.add(save);
+        self.files += 1;
+        self.bytes += bytes;
     }
+}
+
+impl<R: Read> Read for Watched<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.reader.read(buffer).inspect_err(|_| self.has_failed = true)?;
+        self.bytes += bytes as u64;
+        Ok(bytes)
+    }
+}
+
+/// Whether `version`, whose `value` is given if it is small, has the file's bytes. A file that
+/// cannot be read has not, and saving it then names the cause.
+fn is_unchanged(
+    phone: &mut Client,
+    file: &Source,
+    version: &Version,
+    value: Option<&[u8]>,
+) -> Result<bool> {
     let mut held = blake3::Hasher::new();
-    values::read(phone, version, &mut held)?;
-    Ok(held.finalize() == blake3::Hasher::new().update_reader(File::open(&file.path)?)?.finalize())
+    match value {
+        Some(value) => drop(held.update(value)),
+        None => values::read(phone, version, &mut held)?,
+    }
+    let found = file.open().and_then(|opened| source::hash(opened.into_file()));
+    Ok(found.is_ok_and(|found| found == held.finalize()))
 }

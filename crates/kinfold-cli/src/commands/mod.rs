@@ -5,6 +5,7 @@ pub mod chain;
 pub mod data;
 pub mod folders;
 pub mod operations;
+pub mod orphans;
 pub mod people;
 pub mod recovery;
 pub mod relay;

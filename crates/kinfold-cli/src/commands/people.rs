@@ -58,6 +58,13 @@ pub fn create(globals: &Globals) -> Result<Report> {
         .hint("Next: `kinfold invite guardian`."))
 }
 
+pub fn abandon(globals: &Globals) -> Result<Report> {
+    let mut phone = globals.phone()?;
+    let journal = super::own_journal(&mut phone)?;
+    phone.abandon_identity()?;
+    Ok(Report::new(json!({ "journal": journal })).line("This phone has no identity now."))
+}
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum InvitedAs {
     /// Holds the data, and votes on changes and recoveries

@@ -38,11 +38,17 @@ pub struct Recover {
     /// Stay online until everything is restored. Stopping loses nothing
     #[arg(long, short)]
     wait: bool,
+    /// If the phone has been in other hands since it asked: let its pending saves become orphans
+    #[arg(long)]
+    disown_pending: bool,
 }
 
 impl Recover {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
+        if self.disown_pending {
+            phone.disown_pending()?;
+        }
         let id = if self.link.is_empty() {
             let none = Kind::NotFound.because("no recovery has begun; pass a guardian's link");
             phone.recovery()?.ok_or(none)?

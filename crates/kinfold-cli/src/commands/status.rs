@@ -105,6 +105,12 @@ fn journal(status: &Status) -> Vec<String> {
     if status.lost_facts > 0 {
         lines.push(format!("lost      {}", counted(status.lost_facts, "pending fact")));
     }
+    if status.orphaned_saves > 0 {
+        let count = super::orphans::count(status.orphaned_saves);
+        lines.push(format!(
+            "orphans   {count}, which a recovery would not restore (see `kinfold orphans`)"
+        ));
+    }
     if guardians > 0 {
         lines.push(format!("quorum    {} of {guardians} guardians", status.threshold));
     }

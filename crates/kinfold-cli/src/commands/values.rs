@@ -12,7 +12,7 @@ use crate::control::{Client, PIECE_BYTES, Part};
 use crate::failure::{Kind, Result};
 use crate::output::{Output, counted};
 
-/// Keys in one call of a listing.
+/// Keys or versions in one call.
 const PAGE_ENTRIES: usize = 2048;
 
 /// Refuses a value that is known to be too long, before any of it is stored.
@@ -25,11 +25,13 @@ pub fn check_length(bytes: u64) -> Result<()> {
 }
 
 /// Saves all of `source` under `key`. `expected_bytes` is its length if that is known, or else 0.
+/// With `replaces`, it saves nothing unless those are the key's versions.
 pub fn save(
     phone: &mut Client,
     key: Key,
     mut source: impl Read,
     expected_bytes: u64,
+    replaces: Option<Vec<Head>>,
 ) -> Result<Head> {
     let mut next_piece = || -> Result<ByteBuf> {
         let mut piece = Vec::with_capacity(PIECE_BYTES);
@@ -38,10 +40,10 @@ pub fn save(
     };
     let mut piece = next_piece()?;
     if piece.len() < PIECE_BYTES {
-        return phone.put(key, piece);
+        return phone.put(key, piece, replaces);
     }
     phone.check_fits(expected_bytes)?;
-    phone.begin_put(key)?;
+    phone.begin_put(key, replaces)?;
     while !piece.is_empty() {
         phone.write(piece)?;
         piece = next_piece()?;
@@ -60,18 +62,71 @@ pub fn read(phone: &mut Client, version: &Version, mut sink: impl Write) -> Resu
     Ok(sink.flush()?)
 }
 
-/// Every key of `prefix`'s context that starts with its name, in order.
-pub fn entries(phone: &mut Client, prefix: &Key, scope: Scope) -> Result<Vec<Entry>> {
-    let mut entries: Vec<Entry> = Vec::new();
-    loop {
-        let after = entries.last().map(|entry| entry.key.name.clone());
-        let page = phone.list(prefix.clone(), after, PAGE_ENTRIES, scope)?;
-        let ended = page.len() < PAGE_ENTRIES;
-        entries.extend(page);
-        if ended {
-            return Ok(entries);
+/// Hands each of `items` to `visit`, in order, with the value of its version if that is small.
+/// Small values come many in one call.
+pub fn read_each<T>(
+    phone: &mut Client,
+    items: impl IntoIterator<Item = (T, Version)>,
+    mut visit: impl FnMut(&mut Client, T, &Version, Option<&[u8]>) -> Result<()>,
+) -> Result<()> {
+    let mut items = items.into_iter().peekable();
+    while let Some((item, version)) = items.next() {
+        let mut bytes = version.bytes;
+        if bytes > PIECE_BYTES as u64 {
+            visit(phone, item, &version, None)?;
+            continue;
+        }
+        let mut batch = vec![(item, version)];
+        while batch.len() < PAGE_ENTRIES
+            && let Some(next) = items.next_if(|(_, next)| bytes + next.bytes <= PIECE_BYTES as u64)
+        {
+            bytes += next.1.bytes;
+            batch.push(next);
+        }
+        let values = phone.read_many(batch.iter().map(|(_, version)| version.clone()).collect())?;
+        for ((item, version), value) in batch.into_iter().zip(values) {
+            visit(phone, item, &version, Some(&value))?;
         }
     }
+    Ok(())
+}
+
+/// The values of `key`, the preferred or the latest one first.
+pub fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
+    match scope {
+        Scope::History => extend_history(phone, key, Vec::new()),
+        Scope::Latest | Scope::Settled => phone.get(key.clone(), scope),
+    }
+}
+
+/// Asks for pages until one is short. `page` is given the last item so far, and how many to get.
+pub fn all_pages<T>(
+    mut items: Vec<T>,
+    mut page: impl FnMut(Option<&T>, usize) -> Result<Vec<T>>,
+) -> Result<Vec<T>> {
+    loop {
+        let page = page(items.last(), PAGE_ENTRIES)?;
+        let ended = page.len() < PAGE_ENTRIES;
+        items.extend(page);
+        if ended {
+            return Ok(items);
+        }
+    }
+}
+
+fn extend_history(phone: &mut Client, key: &Key, latest: Vec<Version>) -> Result<Vec<Version>> {
+    all_pages(latest, |last, count| phone.history(key.clone(), last.map(|last| last.save), count))
+}
+
+/// Every key of `prefix`'s context that starts with its name, in order.
+pub fn entries(phone: &mut Client, prefix: &Key, scope: Scope) -> Result<Vec<Entry>> {
+    let mut entries = all_pages(Vec::new(), |last: Option<&Entry>, count| {
+        phone.list(prefix.clone(), last.map(|entry| entry.key.name.clone()), count, scope)
+    })?;
+    for entry in entries.iter_mut().filter(|entry| entry.more) {
+        entry.versions = extend_history(phone, &entry.key, std::mem::take(&mut entry.versions))?;
+    }
+    Ok(entries)
 }
 
 /// Some saves. A log is acknowledged in order, so the last of each log stands for the rest.

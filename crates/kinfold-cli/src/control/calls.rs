@@ -73,6 +73,7 @@ calls! { session, phone;
 
     card() -> Card = phone.card();
     create_identity() -> JournalId = phone.create_identity();
+    abandon_identity() -> () = phone.abandon_identity();
     invite(role: Role) -> Invitation = phone.invite(role);
     accept(invitation: Invitation) -> Acceptance = phone.accept(&invitation);
     admit(acceptance: Acceptance) -> () = phone.admit(&acceptance);
@@ -85,6 +86,7 @@ calls! { session, phone;
 
     recovery_link(journal: JournalId) -> RecoveryLink = phone.recovery_link(journal);
     recover(link: RecoveryLink) -> (OperationId, Request) = phone.recover(&link);
+    disown_pending() -> () = phone.disown_pending();
     recovery() -> Option<OperationId> = phone.recovery();
     recovery_progress() -> RecoveryProgress = phone.recovery_progress();
     hand_request(request: Request) -> Hash = phone.hand_request(&request);
@@ -102,14 +104,21 @@ calls! { session, phone;
     resign(journal: JournalId) -> () = phone.resign(journal);
     wards() -> Vec<Invitation> = phone.wards();
 
-    put(key: Key, value: ByteBuf) -> Head = phone.put(&key, &value);
+    put(key: Key, value: ByteBuf, replaces: Option<Vec<Head>>) -> Head =
+        session.put(key, value, replaces);
     put_many(items: Vec<(Key, ByteBuf)>) -> Vec<Result<Head>> = session.put_many(items);
     check_fits(bytes: u64) -> () = phone.call(move |node| node.check_fits(bytes));
-    begin_put(key: Key) -> () = session.begin_put(key);
+    begin_put(key: Key, replaces: Option<Vec<Head>>) -> () = session.begin_put(key, replaces);
     write(bytes: ByteBuf) -> () = session.write(bytes);
     finish_put() -> Head = session.finish_put();
-    delete(key: Key) -> Head = phone.delete(&key);
+    delete(key: Key, replaces: Option<Vec<Head>>) -> Head = session.delete(key, replaces);
     get(key: Key, scope: Scope) -> Vec<Version> = phone.get(&key, scope);
+    history(key: Key, after: Option<Head>, count: usize) -> Vec<Version> =
+        phone.history(&key, after, count);
+    orphans(after: Option<Head>, count: usize) -> Vec<Orphan> = phone.orphans(after, count);
+    keep_orphan(orphan: Orphan) -> Head = phone.keep_orphan(&orphan);
+    discard_orphan(orphan: Orphan) -> Head = phone.discard_orphan(&orphan);
+    read_many(versions: Vec<Version>) -> Vec<ByteBuf> = session.read_many(versions);
     read_part(version: Version, first: u64) -> Part = session.read_part(version, first);
     list(from: Key, after: Option<String>, count: usize, scope: Scope) -> Vec<Entry> =
         phone.list(&from.context, &from.name, after.as_deref(), count, scope);
@@ -120,7 +129,15 @@ calls! { session, phone;
 
 impl Call {
     pub(super) fn has_large_reply(&self) -> bool {
-        matches!(self, Self::read_part { .. } | Self::list { .. } | Self::export_chain { .. })
+        matches!(
+            self,
+            Self::read_part { .. }
+                | Self::read_many { .. }
+                | Self::history { .. }
+                | Self::orphans { .. }
+                | Self::list { .. }
+                | Self::export_chain { .. }
+        )
     }
 }
 
@@ -164,9 +181,46 @@ impl Session {
         Ok(saves.into_iter().map(|save| Ok(save?)).collect())
     }
 
-    async fn begin_put(&mut self, key: Key) -> Result<()> {
-        self.put = Some(self.phone.begin_put(&key).await?);
+    async fn put(
+        &self,
+        key: Key,
+        value: ByteBuf,
+        replaces: Option<Vec<Head>>,
+    ) -> kinfold::Result<Head> {
+        match replaces {
+            Some(replaces) => self.phone.put_if(&key, &value, &replaces).await,
+            None => self.phone.put(&key, &value).await,
+        }
+    }
+
+    async fn delete(&self, key: Key, replaces: Option<Vec<Head>>) -> kinfold::Result<Head> {
+        match replaces {
+            Some(replaces) => self.phone.delete_if(&key, &replaces).await,
+            None => self.phone.delete(&key).await,
+        }
+    }
+
+    async fn begin_put(&mut self, key: Key, replaces: Option<Vec<Head>>) -> Result<()> {
+        self.put = Some(match replaces {
+            Some(replaces) => self.phone.begin_put_if(&key, &replaces).await?,
+            None => self.phone.begin_put(&key).await?,
+        });
         Ok(())
+    }
+
+    /// Values that make one piece together.
+    async fn read_many(&self, versions: Vec<Version>) -> kinfold::Result<Vec<ByteBuf>> {
+        let read = move |node: &mut Node| {
+            let mut room_bytes = PIECE_BYTES;
+            let values = versions.iter().map(|version| {
+                let value = node.read(version)?;
+                let too_many = || Error::Invalid("those values are more than a piece".into());
+                room_bytes = room_bytes.checked_sub(value.len()).ok_or_else(too_many)?;
+                Ok(value.into())
+            });
+            values.collect()
+        };
+        self.phone.call(read).await
     }
 
     async fn write(&mut self, bytes: ByteBuf) -> Result<()> {

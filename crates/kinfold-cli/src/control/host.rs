@@ -162,14 +162,14 @@ mod tests {
             };
             stream.read_exact(&mut encode(&GREETING).unwrap()).unwrap();
             let value = vec![7; [100, 100_000][index % 2]].into();
-            let call = encode(&Call::put { key: "note".into(), value }).unwrap();
+            let call = encode(&Call::put { key: "note".into(), value, replaces: None }).unwrap();
             let mut frame = Tray::receive(&stream).unwrap().load(call).unwrap();
             let last = frame.pop().unwrap();
             stream.write_all(&frame).unwrap();
             (stream, last)
         };
         let suspended: Vec<_> = (0..8 * LARGE_CALLS_MAX).map(suspend).collect();
-        command.put("photo".into(), vec![7; 100_000].into()).unwrap();
+        command.put("photo".into(), vec![7; 100_000].into(), None).unwrap();
         for (mut stream, last) in suspended {
             stream.write_all(&[last]).unwrap();
             stream.shutdown(std::net::Shutdown::Write).unwrap();

@@ -6,6 +6,7 @@ mod bounds;
 mod care;
 mod changes;
 mod damage;
+mod data;
 mod fleet;
 mod fleet_runner;
 mod local;

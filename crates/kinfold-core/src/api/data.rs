@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, Head};
+use crate::{Hash, Head, PeerKey};
 
 /// A name in a context. Contexts are independent namespaces, and the default one is empty.
 #[derive(
@@ -38,8 +38,8 @@ pub enum Scope {
     Latest,
     /// Settled facts only. This view never goes backward.
     Settled,
-    /// Every put whose body is still held, replaced and deleted ones too, latest first: up to 64
-    /// for each key. A compaction ends it. This is how to undo what a thief wrote.
+    /// Every put whose body is still held, replaced and deleted ones too, latest first. A
+    /// compaction ends it. This is how to undo what a thief wrote.
     History,
 }
 
@@ -68,6 +68,31 @@ pub struct Version {
     pub bytes: u64,
     /// How safe it is.
     pub state: SaveState,
+    /// The phone that saved it.
+    pub device: PeerKey,
+    /// That phone's name in the roster.
+    pub device_name: String,
+    /// That phone's clock at the time, in seconds since 1970. It may be wrong, and orders nothing.
+    /// Saves of 0.5.0 have none.
+    pub saved_s: Option<u64>,
+}
+
+/// A put or delete whose device was removed before it was acknowledged, and whose key no device has
+/// written since. A recovery would not restore it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orphan {
+    /// The key.
+    pub key: Key,
+    /// The put or delete.
+    pub save: Head,
+    /// The value's length, or `None` for a delete.
+    pub bytes: Option<u64>,
+    /// The phone that saved it.
+    pub device: PeerKey,
+    /// That phone's name in the roster.
+    pub device_name: String,
+    /// That phone's clock at the time, as in a [`Version`].
+    pub saved_s: Option<u64>,
 }
 
 /// A key and its values, the preferred one first. The order is the same on every device.
@@ -77,6 +102,8 @@ pub struct Entry {
     pub key: Key,
     /// At least one value.
     pub versions: Vec<Version>,
+    /// Whether the key's history goes on past these 64 values. `history` pages through the rest.
+    pub more: bool,
 }
 
 /// What one replica shows of a journal.

@@ -188,6 +188,9 @@ pub struct Status {
     pub pending_facts: u64,
     /// This device's facts that went with a lost data folder.
     pub lost_facts: u64,
+    /// On a device: the orphans that it can read, up to 256. All its data is acknowledged only if
+    /// this and `pending_facts` are both 0.
+    pub orphaned_saves: u64,
     /// Bytes of facts held.
     pub bytes: u64,
     /// The roster.

@@ -31,9 +31,9 @@ use self::binding::Keeper;
 pub use self::owner::Upload;
 use self::timers::{Timer, Timers};
 use crate::crypto::{DataKey, Rng};
-use crate::journal::{Journal, Place};
+use crate::journal::Journal;
 use crate::rows::{Dirty, RowKey, Rows, Table};
-use crate::{Config, Counters, Error, Event, Head, JournalId, LinkId, Output, Result, Time};
+use crate::{Config, Counters, Error, Event, JournalId, LinkId, Output, Result, Time};
 
 /// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
 /// It does nothing else during a sync, so this must be long against a slow disk's.
@@ -81,8 +81,7 @@ pub struct Node {
     /// Each open upload holds a reference.
     uploads: Arc<()>,
     data_keys: Vec<(u64, DataKey)>,
-    opened: Vec<owner::Opened>,
-    read_last: Option<(Head, Place)>,
+    reader: owner::Reader,
     events: Vec<Event>,
     /// Each [`Event::Held`] that waits for a commit.
     held: Vec<Event>,

@@ -21,6 +21,8 @@ impl Node {
     pub fn status(&mut self, journal: JournalId) -> Result<Status> {
         self.with_held(journal, |node, journal| {
             let (phase, members) = (node.phase(journal)?, node.members(journal)?);
+            let (carried, orphaned_saves) =
+                (node.carried_facts(journal)?, node.count_orphans(journal)?);
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
             let mut missing = 0;
             for head in &record.device.written {
@@ -46,8 +48,9 @@ impl Node {
                 threshold: epoch.quorum(),
                 wait_s: epoch.circle.wait_s,
                 facts: journal.fact_count(),
-                pending_facts: unsettled.sum::<u64>() + missing - lost_facts,
+                pending_facts: unsettled.sum::<u64>() + carried + missing - lost_facts,
                 lost_facts,
+                orphaned_saves,
                 bytes: journal.root.bytes,
                 members,
             })

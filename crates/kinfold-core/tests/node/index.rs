@@ -103,7 +103,7 @@ fn names_that_start_alike_are_kept_apart_and_listed_in_order() {
             let expected =
                 names.iter().filter(|name| name.starts_with(prefix) && Some(**name) > after);
             assert!(listed.iter().map(|entry| &entry.key.name).eq(expected));
-            for Entry { key, versions } in listed {
+            for Entry { key, versions, .. } in listed {
                 let values: Vec<_> = versions.iter().map(|v| device.read(v).unwrap()).collect();
                 let saved = [2, 1, 0].map(|round| format!("{context} {} {round}", key.name));
                 assert_eq!(values, saved.map(String::into_bytes));

@@ -6,6 +6,7 @@ mod agreement;
 mod bounds;
 mod copies;
 mod disks;
+mod edits;
 mod health;
 mod history;
 mod index;

@@ -103,6 +103,7 @@ fn a_phone_saves_nothing_again_from_before_it_last_asked_to_recover() {
         world.propose(OWNER, Operation::RemoveDevice(world.peers[phone].key));
         let backup = world.peers[phone].disk.snapshot();
 
+        world.call(phone, Node::disown_pending).unwrap();
         if has_won {
             [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
             world.run();
@@ -124,6 +125,66 @@ fn a_phone_saves_nothing_again_from_before_it_last_asked_to_recover() {
         assert_eq!(world.settled(phone, "changed"), [b"old"]);
         assert_eq!(world.settled(phone, "deleted"), [b"old"]);
         assert_eq!(world.settled(phone, "later").is_empty(), is_put_back);
+    }
+}
+
+#[test]
+fn asking_to_recover_again_is_refused_while_it_would_orphan_a_save() {
+    let phone = SPARE[0];
+    let (mut world, recovery, request) = seated_while_it_asks(phone);
+    let link = world.call(2, |node| node.recovery_link(request.journal())).unwrap();
+    assert_eq!(world.call(phone, |node| node.recover(&link)).unwrap().0, recovery);
+    world.put(phone, "note", b"honest");
+    assert!(matches!(world.call(phone, |node| node.recover(&link)), Err(Error::Refused(_))));
+    [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
+    world.run();
+    world.only(&[phone, 2, 3, 4]);
+    assert_eq!(world.settled(phone, "note"), [b"honest"]);
+}
+
+#[test]
+fn orphans_are_counted_until_each_is_kept_or_discarded() {
+    for keeps in [true, false] {
+        let mut world = removed_while_away(&["changed", "deleted"]);
+        let photo = bytes(1, 200_000);
+        world.put(SECOND, "changed", b"a draft");
+        world.put(SECOND, "changed", b"new");
+        world.put(SECOND, "added", &photo);
+        delete(&mut world, SECOND, "deleted");
+        add_again(&mut world, OWNER);
+        world.only(&ROSTER);
+        let status = world.status(SECOND);
+        assert_eq!((status.pending_facts, status.orphaned_saves), (0, 3));
+
+        let orphans = world.call(SECOND, |node| node.orphans(None, 10)).unwrap();
+        let rest = world.call(SECOND, |node| node.orphans(Some(&orphans[0].save), 10));
+        assert_eq!(rest.unwrap(), orphans[1..]);
+        let choose = if keeps { Node::keep_orphan } else { Node::discard_orphan };
+        for orphan in &orphans {
+            world.call(SECOND, |node| choose(node, orphan)).unwrap();
+            assert_eq!(world.call(SECOND, |node| choose(node, orphan)), Err(Error::Conflict));
+        }
+        world.run();
+        let status = world.status(SECOND);
+        assert_eq!((status.pending_facts, status.orphaned_saves), (0, 0));
+        let values = ["changed", "added", "deleted"].map(|key| world.settled(OWNER, key).concat());
+        let expected: [&[u8]; 3] =
+            if keeps { [b"new", &photo, b""] } else { [b"old", b"", b"old"] };
+        assert!(values == expected);
+    }
+}
+
+#[test]
+fn a_status_never_looks_clear_while_a_save_of_an_earlier_seat_is_on_its_way() {
+    let mut world = removed_while_away(&[]);
+    add_again(&mut world, OWNER);
+    world.put(SECOND, "note", b"mine");
+    world.set_online(SECOND, true);
+    while world.get(SECOND, "note", Scope::Settled).unwrap_or_default().is_empty() {
+        let status = world.status(SECOND);
+        assert!(status.phase != Phase::Active || status.pending_facts > 0, "{status:?}");
+        assert!(world.now_ms < 600_000);
+        world.run_frames(1);
     }
 }
 

@@ -1,7 +1,7 @@
 //! The owner's data.
 
 use kinfold_core::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
-use kinfold_core::{Entry, Head, Key, Node, SaveState, Scope, Version};
+use kinfold_core::{Entry, Head, Key, Node, Orphan, SaveState, Scope, Version};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::{Phone, forward};
@@ -16,6 +16,12 @@ impl Phone {
     forward! {
         /// Deletes a key. The save is durable on this phone when it returns.
         fn delete(key: &Key) -> Head;
+        /// Deletes a key, or fails with [`Error::Conflict`] as [`Self::put_if`] does.
+        fn delete_if(key: &Key, replaces: &[Head]) -> Head;
+        /// Makes an orphan's put or delete again, as a save of this device.
+        fn keep_orphan(orphan: &Orphan) -> Head;
+        /// Saves the orphan's key again as it is without its orphans, which stay in its history.
+        fn discard_orphan(orphan: &Orphan) -> Head;
         /// A key's values: none if it is absent, and several after concurrent puts.
         fn get(key: &Key, scope: Scope) -> Vec<Version>;
         /// A whole value. [`Self::read_to`] needs less memory.
@@ -31,12 +37,28 @@ impl Phone {
     /// Saves a value. It is durable on this phone when this returns, and pending until
     /// [`Self::wait_acknowledged`] does.
     pub async fn put(&self, key: &Key, value: &[u8]) -> Result<Head> {
+        self.save(key, value, |node, key, value| node.put(key, value)).await
+    }
+
+    /// Saves a value in place of the versions that the caller read: `replaces` has the `save` of each
+    /// one that [`Scope::Latest`] gave. If the key has others by now, it fails with [`Error::Conflict`].
+    pub async fn put_if(&self, key: &Key, value: &[u8], replaces: &[Head]) -> Result<Head> {
+        let replaces = replaces.to_vec();
+        self.save(key, value, move |node, key, value| node.put_if(key, value, &replaces)).await
+    }
+
+    async fn save(
+        &self,
+        key: &Key,
+        value: &[u8],
+        put: impl FnOnce(&mut Node, &Key, &[u8]) -> Result<Head> + Send + 'static,
+    ) -> Result<Head> {
         if value.len() as u64 > VALUE_BYTES_MAX {
             return Err(Error::Invalid(format!("a value is at most {VALUE_BYTES_MAX} bytes")));
         }
         let place = self.handle.place(value.len())?;
         let (key, value) = (key.clone(), value.to_vec());
-        self.handle.call(Some(place), move |driver| driver.node()?.put(&key, &value)).await
+        self.handle.call(Some(place), move |driver| put(driver.node()?, &key, &value)).await
     }
 
     /// Saves values in order with one flush, and gives a result for each.
@@ -91,6 +113,23 @@ impl Phone {
         let (context, prefix) = (context.to_owned(), prefix.to_owned());
         let after = after.map(str::to_owned);
         self.call(move |node| node.list(&context, &prefix, after.as_deref(), count, scope)).await
+    }
+
+    /// Up to `count` values that `key` has had, replaced and deleted ones too, latest first. Fewer
+    /// means the end. To go on, pass the last one's `save` as `after`.
+    pub async fn history(
+        &self,
+        key: &Key,
+        after: Option<Head>,
+        count: usize,
+    ) -> Result<Vec<Version>> {
+        let key = key.clone();
+        self.call(move |node| node.history(&key, after.as_ref(), count)).await
+    }
+
+    /// Up to `count` orphans, in pages as [`Self::history`] has them.
+    pub async fn orphans(&self, after: Option<Head>, count: usize) -> Result<Vec<Orphan>> {
+        self.call(move |node| node.orphans(after.as_ref(), count)).await
     }
 
     /// Waits until a save is no longer pending: acknowledged, or else orphaned or lost. It does

@@ -15,6 +15,8 @@ impl Phone {
         fn card() -> Card;
         /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
         fn create_identity() -> JournalId;
+        /// Gives up a draft, or an identity in which this phone has no seat, and its data with it.
+        fn abandon_identity() -> ();
         /// An invitation to take a seat in this phone's identity. Several people can use one.
         fn invite(role: Role) -> Invitation;
         /// Accepts an invitation. The acceptance goes back to the owner by hand.
@@ -35,6 +37,8 @@ impl Phone {
         fn recovery_link(journal: JournalId) -> RecoveryLink;
         /// On the new phone: the request to hand to the guardians. One link gives one request.
         fn recover(link: &RecoveryLink) -> (OperationId, Request);
+        /// Lets this phone's pending saves become orphans if its open request to recover wins.
+        fn disown_pending() -> ();
         /// How far this phone's recovery has come.
         fn recovery_progress() -> RecoveryProgress;
         /// On a guardian: takes a request that came by hand, and returns its question's id.

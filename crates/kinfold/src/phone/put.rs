@@ -38,13 +38,26 @@ type Flush = Pin<Box<dyn Future<Output = Result<()>> + Send>>;
 impl Phone {
     /// Starts a value that the caller writes piece by piece. Past 256 at once, it is answered `busy`.
     pub async fn begin_put(&self, key: &Key) -> Result<Put> {
+        self.begin(key, None).await
+    }
+
+    /// The same for a value that fails, now or as it finishes, where [`Self::put_if`] would.
+    pub async fn begin_put_if(&self, key: &Key, replaces: &[Head]) -> Result<Put> {
+        self.begin(key, Some(replaces.to_vec())).await
+    }
+
+    async fn begin(&self, key: &Key, replaces: Option<Vec<Head>>) -> Result<Put> {
         let open = self.put_room.puts.clone().try_acquire_owned();
         let open = open.map_err(|_| Error::Busy(Busy::Overloaded))?;
         let (key, room) = (key.clone(), self.put_room.clone());
         let begin = move |driver: &mut Driver| {
+            let upload = match replaces {
+                Some(replaces) => driver.node()?.begin_put_if(&key, &replaces)?,
+                None => driver.node()?.begin_put(&key)?,
+            };
             let stream = Arc::new(Stream {
                 opening: driver.openings,
-                upload: Mutex::new(Some(driver.node()?.begin_put(&key)?)),
+                upload: Mutex::new(Some(upload)),
                 block: Mutex::new(Ok(Block::default())),
             });
             let mut streams = room.streams.lock();

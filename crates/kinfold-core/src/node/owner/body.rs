@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::DataKey;
-use crate::fact::FactBody;
-use crate::ids::encode;
+use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
@@ -20,12 +19,16 @@ pub(super) struct Envelope {
     pub chunk: bool,
 }
 
+/// A put or a delete.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Mutation<'a> {
     pub context: &'a str,
     pub name: &'a str,
     #[serde(borrow)]
     pub value: Value<'a>,
+    /// The author's wall clock. It follows the other fields, and facts of 0.5.0 end before it.
+    #[serde(skip)]
+    pub saved_s: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,12 +40,6 @@ pub(super) enum Value<'a> {
         bytes: u64,
         spans: Vec<Span>,
     },
-}
-
-/// The bodies of a stored run that was read lately.
-pub(in crate::node) struct Opened {
-    first: Place,
-    bodies: Vec<FactBody>,
 }
 
 impl Envelope {
@@ -86,27 +83,36 @@ impl Value<'_> {
 }
 
 impl<'a> Mutation<'a> {
-    pub fn new(key: &'a Key, value: Value<'a>) -> Self {
-        Self { context: &key.context, name: &key.name, value }
+    pub fn encode(key: &'a Key, value: Value<'a>, saved_s: u64) -> Vec<u8> {
+        let mut plain =
+            encode(&Self { context: &key.context, name: &key.name, value, saved_s: None });
+        encode_into(&mut plain, &saved_s);
+        plain
+    }
+
+    pub fn decode(plain: &'a [u8]) -> Option<Self> {
+        let (mutation, rest) = postcard::take_from_bytes(plain).ok()?;
+        let saved_s = if rest.is_empty() { None } else { Some(decode(rest)?) };
+        Some(Self { saved_s, ..mutation })
     }
 }
 
 impl Node {
     /// The plaintext of the fact at `place`, unless it was dropped or does not open.
     pub(super) fn plaintext(&mut self, journal: &Journal, place: Place) -> Result<Option<Vec<u8>>> {
-        let holds = |run: &Opened| {
-            let seqs = run.first.seq..run.first.seq + run.bodies.len() as u64;
-            run.first.branch == place.branch && seqs.contains(&place.seq)
-        };
-        // Two are enough for a value's last fact and the chunks that are being read.
-        let run = match self.opened.iter().position(holds) {
-            Some(index) => self.opened.remove(index),
+        let runs = &mut self.reader(journal).runs;
+        let held = runs.iter().position(|(first, bodies)| {
+            let seqs = first.seq..first.seq + bodies.len() as u64;
+            first.branch == place.branch && seqs.contains(&place.seq)
+        });
+        let (first, bodies) = match held {
+            Some(index) => runs.remove(index),
             None => {
                 let run = journal.segment(&mut self.rows, place)?.run;
-                Opened { first: Place { seq: run.first, ..place }, bodies: run.bodies }
+                (Place { seq: run.first, ..place }, run.bodies)
             }
         };
-        let body = run.bodies.get(place.seq.wrapping_sub(run.first.seq) as usize);
+        let body = bodies.get(place.seq.wrapping_sub(first.seq) as usize);
         let mut plain = None;
         if let Some((envelope, cipher)) = body.and_then(|body| Envelope::split(body.bytes()))
             && let Some(key) = self.data_key(journal, envelope.key_number)?
@@ -114,8 +120,10 @@ impl Node {
             let log = journal.root.branches[place.branch].tip.log;
             plain = envelope.open(&key, journal.id, log, place.seq, cipher);
         }
-        self.opened.truncate(1);
-        self.opened.insert(0, run);
+        // Two are enough for a value's last fact and the chunks that are being read.
+        let runs = &mut self.reader(journal).runs;
+        runs.truncate(1);
+        runs.insert(0, (first, bodies));
         Ok(plain)
     }
 }

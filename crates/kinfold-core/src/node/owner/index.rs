@@ -3,11 +3,11 @@
 //! A write replaces exactly the writes of its key that are its ancestors. The index does not
 //! change when facts settle: a read picks, in each branch, the last write that its scope includes.
 
-use super::writes::{Keys, Write, visit_older};
+use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
-use crate::limits::{HISTORY_VERSIONS_MAX, KEY_BYTES_MAX, NAME_BYTES_MAX};
+use crate::limits::{KEY_BYTES_MAX, NAME_BYTES_MAX};
 use crate::node::Node;
-use crate::{Error, Head, Key, Result, SaveState, Scope, Version};
+use crate::{Error, Key, Result, SaveState, Scope, Version};
 
 impl Node {
     /// The last write of `key` in each branch.
@@ -36,47 +36,62 @@ impl Node {
         if cut.has(newest.place) {
             return Ok(Some(newest.clone()));
         }
-        let (mut found, branch) = (None, newest.place.branch);
-        visit_older(
-            journal,
-            &mut self.rows,
-            key,
-            Place { branch, seq: cut.get(branch) },
-            |write| {
-                found = Some(write);
-                false
-            },
-        )?;
-        Ok(found)
+        let branch = newest.place.branch;
+        self.older(journal, key, Place { branch, seq: cut.get(branch) })
     }
 
-    /// The values of `key` in `scope`, given its [`newest`](Self::newest) writes.
+    /// The values of `key` in `scope`, given its [`newest`](Self::newest) writes. Of its history,
+    /// the latest `history_max`.
     pub(super) fn reduce(
         &mut self,
         journal: &Journal,
         key: &Key,
         newest: Vec<Write>,
         scope: Scope,
+        history_max: usize,
     ) -> Result<Vec<Version>> {
         let shown = match scope {
-            Scope::History => self.history(journal, key, newest)?,
-            Scope::Latest | Scope::Settled => self.current(journal, key, newest, scope)?,
+            Scope::History => self.earlier_puts(journal, key, newest, None, history_max)?,
+            Scope::Latest | Scope::Settled => {
+                let (mut current, orphans) = self.current(journal, key, newest, scope)?;
+                current.extend(orphans);
+                current
+            }
         };
-        let versions = shown.into_iter().filter_map(|write| {
-            let log = journal.root.branches[write.place.branch].tip.log;
-            let save = Head { log, seq: write.place.seq, fact: write.fact };
-            Some(Version { save, bytes: write.bytes?, state: save_state(journal, write.place) })
-        });
-        Ok(versions.collect())
+        self.versions(journal, shown)
     }
 
-    fn current(
+    /// The puts among `writes`, as an app sees them.
+    pub(super) fn versions(
+        &mut self,
+        journal: &Journal,
+        writes: Vec<Write>,
+    ) -> Result<Vec<Version>> {
+        let mut versions = Vec::with_capacity(writes.len());
+        for write in writes {
+            let Some(bytes) = write.bytes else { continue };
+            let (save, state) = (write.head(journal), save_state(journal, write.place));
+            let (device, device_name) = self.author(journal, save.log.seat)?;
+            versions.push(Version {
+                save,
+                bytes,
+                state,
+                device,
+                device_name,
+                saved_s: write.saved_s,
+            });
+        }
+        Ok(versions)
+    }
+
+    /// The writes of `key` in `scope` that no other replaces, in order, and then its orphans.
+    pub(super) fn current(
         &mut self,
         journal: &Journal,
         key: &Key,
         newest: Vec<Write>,
         scope: Scope,
-    ) -> Result<Vec<Write>> {
+    ) -> Result<(Vec<Write>, Vec<Write>)> {
         let (mut writes, mut orphans) = (Vec::new(), Vec::new());
         for write in newest {
             let seat = journal.root.branches[write.place.branch].tip.log.seat;
@@ -91,27 +106,7 @@ impl Node {
         // An orphan comes last, until a device that knew of the removal writes the key.
         orphans.retain(|(left, _)| writes.iter().all(|write| write.key_number <= *left));
         let (current, _) = self.rank(journal, writes)?;
-        Ok(current.into_iter().chain(orphans.into_iter().map(|(_, write)| write)).collect())
-    }
-
-    fn history(&mut self, journal: &Journal, key: &Key, newest: Vec<Write>) -> Result<Vec<Write>> {
-        let mut writes = newest.clone();
-        for Write { place, .. } in newest {
-            let most = writes.len() + HISTORY_VERSIONS_MAX;
-            visit_older(journal, &mut self.rows, key, place, |write| {
-                writes.push(write);
-                writes.len() < most
-            })?;
-        }
-        writes.retain(|write| write.bytes.is_some());
-        let mut held = Vec::new();
-        for (_, write) in self.ordered(journal, writes)?.into_iter().take(HISTORY_VERSIONS_MAX) {
-            if journal.root.compacted.is_empty() || self.plaintext(journal, write.place)?.is_some()
-            {
-                held.push(write);
-            }
-        }
-        Ok(held)
+        Ok((current, orphans.into_iter().map(|(_, write)| write).collect()))
     }
 
     /// Each write with its ancestors, by how many those are and then by hash, most first.

@@ -8,7 +8,6 @@ use super::index::{RESERVED, check_key};
 use super::writes::{NewWrites, Write};
 use crate::crypto::DataKey;
 use crate::fact::Run;
-use crate::ids::decode;
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHANGED_KEYS_MAX;
 use crate::node::Node;
@@ -114,11 +113,12 @@ impl Node {
                 let Some((_, key)) = &last_key else { return Ok(false) };
                 if !envelope.chunk
                     && let Some(plain) = envelope.open(key, journal.id, log, seq, cipher)
-                    && let Some(Mutation { context, name, value }) = decode(&plain)
+                    && let Some(Mutation { context, name, value, saved_s }) =
+                        Mutation::decode(&plain)
                     && check_key(context, name).is_ok()
                     && value.is_well_formed()
                 {
-                    let write = Write::new(place, fact, number, value);
+                    let write = Write::new(place, fact, number, value, saved_s);
                     indexing.writes.add(&mut self.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -156,12 +156,18 @@ impl Indexing {
 }
 
 impl Write {
-    fn new(place: Place, fact: FactId, key_number: u64, value: Value<'_>) -> Self {
+    fn new(
+        place: Place,
+        fact: FactId,
+        key_number: u64,
+        value: Value<'_>,
+        saved_s: Option<u64>,
+    ) -> Self {
         let (bytes, chunks) = match value {
             Value::Deleted => (None, Vec::new()),
             Value::Whole(bytes) => (Some(bytes.len() as u64), Vec::new()),
             Value::Chunks { bytes, spans } => (Some(bytes), spans),
         };
-        Self { place, fact, key_number, bytes, chunks }
+        Self { place, fact, key_number, bytes, chunks, saved_s }
     }
 }

@@ -2,19 +2,23 @@
 
 mod body;
 mod compact;
+mod conditional;
+mod history;
 mod index;
 mod indexing;
 mod keys;
 mod operations;
 mod orphans;
 mod read;
+mod reader;
 mod removal;
+mod unsettled;
 mod wards;
 mod write;
 mod writes;
 
-pub(super) use self::body::Opened;
 pub(super) use self::indexing::Indexing;
+pub(super) use self::reader::Reader;
 pub(super) use self::write::Unsigned;
 pub use self::write::Upload;
 use super::Node;

@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use super::body::{Mutation, Value};
-use crate::ids::decode;
+use super::read::gone;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::proposal::Span;
@@ -26,6 +26,39 @@ impl Node {
         // The vault is written too, so that a store with an earlier note is seen to be behind.
         let written = &self.keeper.record_mut(journal.id)?.device.written;
         self.rows.put(&journal.key(Table::Awaited), &(seat, written))
+    }
+
+    /// Lets this phone's pending saves become orphans if its open request to recover wins, where
+    /// it would have saved them again. This is for a phone that has been in other hands.
+    pub fn disown_pending(&mut self) -> Result<()> {
+        let id = self.own()?;
+        let Some(seat) = self.requested_seat(id) else { return Ok(()) };
+        self.with(id, |node, journal| node.note_awaited(journal, seat))
+    }
+
+    /// Notes that this phone asks for `seat` again. The note moves past all that it has written, so
+    /// this is refused while that would orphan a save.
+    pub(in crate::node) fn note_awaited_again(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<()> {
+        if let Some(noted) = self.written_before(journal, seat)?
+            && self.device(journal).is_some()
+        {
+            for tip in self.keeper.record(journal.id)?.device.written.clone() {
+                let place = journal.find(&mut self.rows, &tip)?;
+                if !noted.contains(&tip) && place.is_some_and(|it| !journal.root.settled.has(it)) {
+                    return Err(Error::Refused(
+                        "this phone has asked to recover already, and has pending saves that asking \
+                         again would orphan: sync to keep them, or disown them if the phone has \
+                         been in other hands"
+                            .into(),
+                    ));
+                }
+            }
+        }
+        self.note_awaited(journal, seat)
     }
 
     /// An earlier invitation can seat a phone while its request is open, and so let it write.
@@ -100,7 +133,7 @@ impl Node {
     }
 
     /// What is settled, and what settles with this device's next write.
-    fn followed(&mut self, journal: &Journal) -> Result<Cut> {
+    pub(super) fn followed(&mut self, journal: &Journal) -> Result<Cut> {
         let heads = self.seen(journal, None)?;
         let mut cut = journal.find_all(&mut self.rows, &heads)?.ok_or_else(missing)?.ancestors;
         cut.join(&journal.root.settled);
@@ -110,13 +143,25 @@ impl Node {
     /// Repeats the put or delete at `place`, if that is one and is its key's last word.
     fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
-        let Some(Mutation { context, name, value }) = decode(&plain) else { return Ok(()) };
+        let Some(Mutation { context, name, .. }) = Mutation::decode(&plain) else { return Ok(()) };
         let key = Key::new(context, name);
-        if !self.is_last_word(journal, &key, place, followed)? {
-            return Ok(());
+        if self.is_last_word(journal, &key, place, followed)? {
+            self.write_again(journal, &key, place)?;
         }
+        Ok(())
+    }
+
+    /// Makes the put or delete of `key` at `place` again, as a new save.
+    pub(super) fn write_again(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        place: Place,
+    ) -> Result<Head> {
+        let plain = self.plaintext(journal, place)?.unwrap_or_default();
+        let value = Mutation::decode(&plain).ok_or_else(gone)?.value;
         let Value::Chunks { bytes, .. } = value else {
-            return self.write_mutation(journal, &key, Lane::Main, value).map(drop);
+            return self.write_mutation(journal, key, Lane::Main, value);
         };
         self.check_room(journal, bytes, 0)?;
         let (save, mut spans) = (journal.head_at(&mut self.rows, place)?, Vec::new());
@@ -126,7 +171,7 @@ impl Node {
             Span::extend(&mut spans, copy.seq);
             self.announce(journal, None)?;
         }
-        self.write_mutation(journal, &key, Lane::Bulk, Value::Chunks { bytes, spans }).map(drop)
+        self.write_mutation(journal, key, Lane::Bulk, Value::Chunks { bytes, spans })
     }
 
     /// Whether `place` holds a write of `key` that replaces all others. Other seats' orphans

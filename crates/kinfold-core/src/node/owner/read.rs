@@ -3,8 +3,8 @@
 use super::body::{Mutation, Value};
 use super::index::{RESERVED, check_key, save_state};
 use super::writes::Keys;
-use crate::ids::decode;
 use crate::journal::Journal;
+use crate::limits::LISTED_VERSIONS_MAX;
 use crate::node::Node;
 use crate::{Busy, Entry, Error, Head, Key, Phase, Result, SaveState, Scope, Version};
 
@@ -14,7 +14,7 @@ impl Node {
         check_key(&key.context, &key.name)?;
         self.reading(|node, journal| {
             let newest = node.newest(journal, key)?;
-            node.reduce(journal, key, newest, scope)
+            node.reduce(journal, key, newest, scope, usize::MAX)
         })
     }
 
@@ -137,8 +137,11 @@ impl Node {
             && key.name.starts_with(prefix)
         {
             let newest = keys.newest(&mut self.rows)?;
-            let versions = self.reduce(journal, &key, newest, scope)?;
-            entries.extend((!versions.is_empty()).then_some(Entry { key, versions }));
+            let mut versions =
+                self.reduce(journal, &key, newest, scope, LISTED_VERSIONS_MAX + 1)?;
+            let more = scope == Scope::History && versions.len() > LISTED_VERSIONS_MAX;
+            versions.truncate(versions.len() - usize::from(more));
+            entries.extend((!versions.is_empty()).then_some(Entry { key, versions, more }));
             keys.skip();
         }
         Ok(entries)
@@ -163,14 +166,13 @@ impl Node {
         save: &Head,
         index: u64,
     ) -> Result<Option<Vec<u8>>> {
-        let gone = || Error::NotFound("this phone no longer holds that value".into());
-        let place = match self.read_last.filter(|(head, _)| head == save) {
+        let place = match self.reader(journal).last.filter(|(head, _)| head == save) {
             Some((_, place)) => place,
             None => journal.find(&mut self.rows, save)?.ok_or_else(gone)?,
         };
-        self.read_last = Some((*save, place));
+        self.reader(journal).last = Some((*save, place));
         let plain = self.plaintext(journal, place)?.ok_or_else(gone)?;
-        match decode::<Mutation<'_>>(&plain).ok_or_else(gone)?.value {
+        match Mutation::decode(&plain).ok_or_else(gone)?.value {
             Value::Deleted => Err(gone()),
             Value::Whole(bytes) => Ok((index == 0 && !bytes.is_empty()).then(|| bytes.to_vec())),
             Value::Chunks { spans, .. } => {
@@ -181,4 +183,8 @@ impl Node {
             }
         }
     }
+}
+
+pub(super) fn gone() -> Error {
+    Error::NotFound("this phone no longer holds that value".into())
 }

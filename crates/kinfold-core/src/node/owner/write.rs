@@ -7,7 +7,6 @@ use super::body::{Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
 use crate::crypto::Signature;
 use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
-use crate::ids::encode;
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
@@ -25,6 +24,8 @@ pub struct Upload {
     log: Option<LogId>,
     spans: Vec<Span>,
     failed: Option<Error>,
+    /// The saves that it must replace, if it names any.
+    replaces: Option<Vec<Head>>,
     /// Tells the node that some chunks may still get a value.
     _open: Arc<()>,
 }
@@ -77,8 +78,15 @@ impl Node {
             log: None,
             spans: Vec::new(),
             failed: None,
+            replaces: None,
             _open: self.uploads.clone(),
         })
+    }
+
+    /// The same for a save that fails, now or as it finishes, where [`Self::put_if`] would.
+    pub fn begin_put_if(&mut self, key: &Key, replaces: &[Head]) -> Result<Upload> {
+        self.check_unchanged(key, replaces)?;
+        Ok(Upload { replaces: Some(replaces.to_vec()), ..self.begin_put(key)? })
     }
 
     /// Adds `bytes` to the value. After an error, the upload only repeats it.
@@ -92,6 +100,9 @@ impl Node {
     /// Saves the value under its key.
     pub fn finish_put(&mut self, mut upload: Upload) -> Result<Head> {
         upload.failed.clone().map_or(Ok(()), Err)?;
+        if let Some(replaces) = &upload.replaces {
+            self.check_unchanged(&upload.key, replaces)?;
+        }
         if upload.spans.is_empty() {
             return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer));
         }
@@ -137,7 +148,8 @@ impl Node {
         // Deletes may go a little over the quota, or a full journal could never be compacted.
         let slack_bytes =
             if let Value::Deleted = value { self.config.limits.journal_bytes_max / 16 } else { 0 };
-        let (plain, parents) = (encode(&Mutation::new(key, value)), self.seen(journal, Some(key))?);
+        let (plain, parents) =
+            (Mutation::encode(key, value, self.now.wall_s), self.seen(journal, Some(key))?);
         self.write_fact(journal, lane, false, &plain, parents, slack_bytes)
     }
 

@@ -12,7 +12,7 @@ use crate::limits::HEADS_MAX;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
 use crate::rows::{Rows, Table, unreadable};
-use crate::{FactId, Key, Result};
+use crate::{FactId, Head, Key, Result};
 
 const BRANCH_BYTES: usize = size_of::<u16>();
 const _: () = assert!(HEADS_MAX <= u16::MAX as usize);
@@ -26,6 +26,8 @@ pub(super) struct Write {
     /// The value's length, or `None` for a delete.
     pub bytes: Option<u64>,
     pub chunks: Vec<Span>,
+    /// Its author's wall clock.
+    pub saved_s: Option<u64>,
 }
 
 /// A way through the keys, which only moves forward.
@@ -41,6 +43,13 @@ pub(super) struct NewWrites {
     newest: Loader,
     older: Loader,
     entry: Vec<u8>,
+}
+
+impl Write {
+    pub fn head(&self, journal: &Journal) -> Head {
+        let log = journal.root.branches[self.place.branch].tip.log;
+        Head { log, seq: self.place.seq, fact: self.fact }
+    }
 }
 
 impl<'a> Keys<'a> {

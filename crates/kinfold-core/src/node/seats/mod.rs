@@ -5,6 +5,7 @@ mod invitations;
 mod recovery;
 
 use crate::crypto::{Signature, SigningSecret};
+use crate::journal::Journal;
 use crate::limits::NAME_BYTES_MAX;
 use crate::node::Node;
 use crate::node::record::{DeviceRecord, Record};
@@ -30,6 +31,21 @@ impl Node {
             address: self.config.address.clone(),
         };
         Ok(Card { name: self.config.name.clone(), contact })
+    }
+
+    /// Gives up a draft, or an identity in which this phone has no seat, so that it can take up
+    /// another. It shows that identity's data no more, and saves that only it holds are lost.
+    pub fn abandon_identity(&mut self) -> Result<()> {
+        match self.with(self.own()?, |node, journal| node.phase(journal))? {
+            Phase::Draft | Phase::Removed | Phase::SeatLost | Phase::Invited => {
+                self.leave_own("this phone abandoned the identity")
+            }
+            Phase::Recovering => Err(Error::Refused("cancel this phone's recovery first".into())),
+            _ => Err(Error::Refused(
+                "this phone is a device of its identity: remove it from another device first"
+                    .into(),
+            )),
+        }
     }
 
     pub(super) fn new_seat(&mut self, id: JournalId) -> Result<Seat> {
@@ -127,22 +143,41 @@ impl Node {
         let Some(own) = self.own_journal().filter(|own| Some(*own) != except) else {
             return Ok(());
         };
-        match self.with(own, |node, journal| Ok((node.phase(journal)?, journal.fact_count())))? {
-            (Phase::Removed | Phase::SeatLost | Phase::Invited, _) => Ok(()),
-            (Phase::Draft, 0) if except.is_some() => Ok(()),
+        match self.with(own, |node, journal| Ok((node.phase(journal)?, holds_data(journal))))? {
+            (Phase::Removed | Phase::SeatLost | Phase::Invited, false) => Ok(()),
+            (Phase::Draft, false) if except.is_some() => Ok(()),
+            (Phase::Removed | Phase::SeatLost | Phase::Invited | Phase::Draft, true) => {
+                Err(Error::Refused(
+                    "this phone holds the data of an identity, which another would hide: export \
+                     what you need and abandon that identity, or give the phone a seat in it"
+                        .into(),
+                ))
+            }
             _ => Err(Error::Refused("this phone is already a device of an identity".into())),
         }
     }
 
     fn become_own(&mut self, id: JournalId) -> Result<()> {
-        if let Some(old) = self.own_journal().filter(|old| *old != id) {
-            self.seal_own()?;
-            self.refuse_all("this phone joined another identity");
-            let record = self.keeper.record_mut(old)?;
-            (record.retired, record.founding, record.seats) = (true, None, Vec::new());
-            (self.data_keys, self.opened, self.read_last) = (Vec::new(), Vec::new(), None);
+        if self.own_journal().is_some_and(|old| old != id) {
+            self.leave_own("this phone joined another identity")?;
         }
         self.keeper.own_mut().journal = Some(id);
         Ok(())
     }
+
+    fn leave_own(&mut self, why: &str) -> Result<()> {
+        let old = self.own()?;
+        self.seal_own()?;
+        self.refuse_all(why);
+        let record = self.keeper.record_mut(old)?;
+        (record.retired, record.founding, record.seats) = (true, None, Vec::new());
+        (self.data_keys, self.reader) = Default::default();
+        self.keeper.own_mut().journal = None;
+        Ok(())
+    }
+}
+
+/// Whether this phone has facts of `journal`, and has been given a key to them.
+fn holds_data(journal: &Journal) -> bool {
+    journal.fact_count() > 0 && journal.root.local.newest_key.is_some()
 }

@@ -30,7 +30,7 @@ impl Node {
     pub fn recover(&mut self, link: &RecoveryLink) -> Result<(OperationId, Request)> {
         if let Some(seat) = self.requested_seat(link.journal) {
             // The phone may have been in other hands since it last asked.
-            self.with(link.journal, |node, journal| node.note_awaited(journal, seat))?;
+            self.with(link.journal, |node, journal| node.note_awaited_again(journal, seat))?;
         }
         let open = self.keeper.own().open.first().map(|operation| operation.id);
         if let Some((id, request)) = open.zip(self.keeper.own().request_for(link.journal))

@@ -1,0 +1,39 @@
+//! Saves that name the versions which they replace, and fail if the key has others by now.
+//!
+//! A write replaces every write of its key that its device holds (R5). So an editor that read a
+//! key before a sync would replace an edit that it never saw.
+
+use std::collections::BTreeSet;
+
+use crate::node::Node;
+use crate::{Busy, Error, Head, Key, Result, Scope};
+
+impl Node {
+    /// Saves a value, unless the latest versions of `key` differ from the saves in `replaces`.
+    /// None stands for a key that must have no value.
+    pub fn put_if(&mut self, key: &Key, value: &[u8], replaces: &[Head]) -> Result<Head> {
+        self.check_unchanged(key, replaces)?;
+        self.put(key, value)
+    }
+
+    /// Deletes `key`, unless its latest versions differ from the saves in `replaces`.
+    pub fn delete_if(&mut self, key: &Key, replaces: &[Head]) -> Result<Head> {
+        self.check_unchanged(key, replaces)?;
+        self.delete(key)
+    }
+
+    /// Fails unless a write of `key` that came next would replace exactly the saves in `replaces`.
+    pub(super) fn check_unchanged(&mut self, key: &Key, replaces: &[Head]) -> Result<()> {
+        let latest: BTreeSet<_> = self.get(key, Scope::Latest)?.iter().map(|v| v.save).collect();
+        if latest != replaces.iter().copied().collect() {
+            return Err(Error::Conflict);
+        }
+        // It would also replace writes that wait for their data key, which no read shows yet.
+        self.reading(|node, journal| {
+            match journal.root.local.indexed.covers(&node.followed(journal)?) {
+                true => Ok(()),
+                false => Err(Error::Busy(Busy::Keys)),
+            }
+        })
+    }
+}

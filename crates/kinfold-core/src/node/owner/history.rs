@@ -1,0 +1,111 @@
+//! Every put of a key whose body is still held, latest first.
+//!
+//! Within a branch a later write has more ancestors, so each branch is in order already, and a
+//! page merges them. It reads only the writes that it passes, however long the history is.
+
+use super::index::check_key;
+use super::writes::{Write, visit_older};
+use crate::journal::{Journal, Place};
+use crate::node::Node;
+use crate::{Error, FactId, Head, Key, Result, Version};
+
+/// A write's number of ancestors, and its hash. The highest is the latest.
+type Rank = (u64, FactId);
+
+impl Node {
+    /// Up to `count` values that `key` has had, replaced and deleted ones too, latest first. Fewer
+    /// means the end. To go on, pass the last one's `save` as `after`.
+    pub fn history(
+        &mut self,
+        key: &Key,
+        after: Option<&Head>,
+        count: usize,
+    ) -> Result<Vec<Version>> {
+        check_key(&key.context, &key.name)?;
+        self.reading(|node, journal| {
+            let newest = node.newest(journal, key)?;
+            let writes = node.earlier_puts(journal, key, newest, after, count)?;
+            node.versions(journal, writes)
+        })
+    }
+
+    /// One page of the history of `key`, given its [`newest`](Self::newest) writes.
+    pub(super) fn earlier_puts(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        after: Option<&Head>,
+        count: usize,
+    ) -> Result<Vec<Write>> {
+        let bound = after.map(|after| self.rank_of_save(journal, after)).transpose()?;
+        let mut fronts = Vec::new();
+        for write in newest {
+            let place = match bound {
+                Some(bound) => self.last_below(journal, write.place, bound)?,
+                None => write.place,
+            };
+            let is_newest = place == write.place;
+            let first = if is_newest { Some(write) } else { self.older(journal, key, place)? };
+            fronts.extend(first.map(|write| (None, write)));
+        }
+        let mut puts = Vec::new();
+        while puts.len() < count {
+            if fronts.len() > 1 {
+                for (rank, write) in fronts.iter_mut().filter(|(rank, _)| rank.is_none()) {
+                    *rank = Some((self.ancestors(journal, write.place)?, write.fact));
+                }
+                fronts.sort_by_key(|(rank, _)| *rank);
+            }
+            let Some((_, write)) = fronts.pop() else { break };
+            let before = Place { seq: write.place.seq - 1, ..write.place };
+            fronts.extend(self.older(journal, key, before)?.map(|write| (None, write)));
+            if write.bytes.is_some()
+                && (journal.root.compacted.is_empty()
+                    || self.plaintext(journal, write.place)?.is_some())
+            {
+                puts.push(write);
+            }
+        }
+        Ok(puts)
+    }
+
+    /// The last write of `key`, up to `place` in its branch, that a later one there replaced.
+    pub(super) fn older(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        place: Place,
+    ) -> Result<Option<Write>> {
+        let mut found = None;
+        visit_older(journal, &mut self.rows, key, place, |write| {
+            found = Some(write);
+            false
+        })?;
+        Ok(found)
+    }
+
+    /// The last place up to `top` in its branch that ranks below `bound`, or the branch's start.
+    fn last_below(&mut self, journal: &Journal, top: Place, bound: Rank) -> Result<Place> {
+        let (mut low, mut high) = (journal.root.branches[top.branch].start, top.seq);
+        while low < high {
+            let middle = Place { seq: high - (high - low) / 2, ..top };
+            let fact = journal.head_at(&mut self.rows, middle)?.fact;
+            match (self.ancestors(journal, middle)?, fact) < bound {
+                true => low = middle.seq,
+                false => high = middle.seq - 1,
+            }
+        }
+        Ok(Place { seq: low, ..top })
+    }
+
+    fn rank_of_save(&mut self, journal: &Journal, save: &Head) -> Result<Rank> {
+        let unknown = || Error::NotFound("this phone does not hold the save to go on from".into());
+        let place = journal.find(&mut self.rows, save)?.ok_or_else(unknown)?;
+        Ok((self.ancestors(journal, place)?, save.fact))
+    }
+
+    fn ancestors(&mut self, journal: &Journal, place: Place) -> Result<u64> {
+        Ok(journal.count(&journal.closure(&mut self.rows, place)?.ancestors))
+    }
+}

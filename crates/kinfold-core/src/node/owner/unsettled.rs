@@ -1,0 +1,138 @@
+//! The saves of seats that have left: which are still on their way, and which are orphans (R5).
+//!
+//! No guardian will acknowledge an orphan, so a recovery would not restore it. It stays until its
+//! key is written again, and the owner chooses whether that keeps it or discards it.
+
+use super::body::{Mutation, Value};
+use super::index::{RESERVED, check_key};
+use super::writes::Write;
+use crate::journal::{Journal, Place};
+use crate::limits::ORPHANS_COUNTED_MAX;
+use crate::node::Node;
+use crate::{Error, Head, Key, Lane, Orphan, Result, Scope};
+
+impl Node {
+    /// Up to `count` orphans. Fewer means the end. To go on, pass the last one's `save` as `after`.
+    pub fn orphans(&mut self, after: Option<&Head>, count: usize) -> Result<Vec<Orphan>> {
+        self.reading(|node, journal| {
+            let unknown = || Error::NotFound("this phone does not hold that orphan".into());
+            let after = after.map(|save| journal.find(&mut node.rows, save)?.ok_or_else(unknown));
+            let found = node.find_orphans(journal, after.transpose()?, count)?;
+            let orphans = found.into_iter().map(|(key, write)| {
+                let (save, saved_s) = (write.head(journal), write.saved_s);
+                let (device, device_name) = node.author(journal, save.log.seat)?;
+                Ok(Orphan { key, save, bytes: write.bytes, device, device_name, saved_s })
+            });
+            orphans.collect()
+        })
+    }
+
+    /// Makes the put or delete of `orphan` again, as a save of this device.
+    pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
+        self.reading(|node, journal| {
+            let (_, write) = node.split_orphan(journal, orphan)?;
+            node.write_again(journal, &orphan.key, write.place)
+        })
+    }
+
+    /// Saves again the preferred value that the key has without its orphans, or deletes the key if
+    /// it has none. The orphans stay in its history.
+    pub fn discard_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
+        self.reading(|node, journal| {
+            let (current, _) = node.split_orphan(journal, orphan)?;
+            match current.iter().find(|write| write.bytes.is_some()) {
+                Some(write) => node.write_again(journal, &orphan.key, write.place),
+                None => node.write_mutation(journal, &orphan.key, Lane::Main, Value::Deleted),
+            }
+        })
+    }
+
+    /// The facts of this phone's earlier seats that its present seat has yet to settle or repeat.
+    pub(in crate::node) fn carried_facts(&self, journal: &Journal) -> Result<u64> {
+        let written = &self.keeper.record(journal.id)?.device.written;
+        let carried = journal.branches().filter(|(_, branch)| {
+            !journal.epoch.has_device(branch.tip.log.seat)
+                && written.iter().any(|head| head.log == branch.tip.log)
+        });
+        let facts =
+            carried.map(|(tip, b)| tip.seq - journal.root.settled.get(tip.branch).max(b.start));
+        Ok(if self.device(journal).is_some() { facts.sum() } else { 0 })
+    }
+
+    /// How many orphans this phone can read, up to [`ORPHANS_COUNTED_MAX`].
+    pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
+        let record = self.keeper.record(journal.id)?;
+        if self.own_journal() != Some(journal.id)
+            || !record.device.ready
+            || record.behind
+            || unsettled_of_the_departed(journal).is_empty()
+        {
+            return Ok(0);
+        }
+        self.index_waiting(journal)?;
+        Ok(self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64)
+    }
+
+    /// The current writes of the orphan's key, and the orphan's own. It must still be one.
+    fn split_orphan(&mut self, journal: &Journal, orphan: &Orphan) -> Result<(Vec<Write>, Write)> {
+        check_key(&orphan.key.context, &orphan.key.name)?;
+        let newest = self.newest(journal, &orphan.key)?;
+        let (current, orphans) = self.current(journal, &orphan.key, newest, Scope::Latest)?;
+        let write = orphans.into_iter().find(|write| write.fact == orphan.save.fact);
+        Ok((current, write.ok_or(Error::Conflict)?))
+    }
+
+    fn find_orphans(
+        &mut self,
+        journal: &Journal,
+        after: Option<Place>,
+        count: usize,
+    ) -> Result<Vec<(Key, Write)>> {
+        let mut found = Vec::new();
+        for (branch, seqs) in unsettled_of_the_departed(journal) {
+            let passed = self.reader(journal).without_orphans.get(branch);
+            let first = match after {
+                Some(after) if after.branch > branch => continue,
+                Some(after) if after.branch == branch => after.seq + 1,
+                _ => 0,
+            };
+            let mut is_clear = first == 0;
+            for seq in first.max(passed + 1).max(*seqs.start())..=*seqs.end() {
+                let place = Place { branch, seq };
+                if found.len() >= count || !journal.root.local.indexed.has(place) {
+                    break;
+                }
+                let orphan = self.orphan_at(journal, place)?;
+                is_clear &= orphan.is_none();
+                if is_clear {
+                    self.reader(journal).without_orphans.raise(place);
+                }
+                found.extend(orphan);
+            }
+        }
+        Ok(found)
+    }
+
+    fn orphan_at(&mut self, journal: &Journal, place: Place) -> Result<Option<(Key, Write)>> {
+        let plain = self.plaintext(journal, place)?.unwrap_or_default();
+        let Some(Mutation { context, name, .. }) = Mutation::decode(&plain) else {
+            return Ok(None);
+        };
+        if context.starts_with(RESERVED) || check_key(context, name).is_err() {
+            return Ok(None);
+        }
+        let key = Key::new(context, name);
+        let newest = self.newest(journal, &key)?;
+        let (_, orphans) = self.current(journal, &key, newest, Scope::Latest)?;
+        Ok(orphans.into_iter().find(|write| write.place == place).map(|write| (key, write)))
+    }
+}
+
+/// Each branch of a seat that has left, with the positions in it that are not settled.
+fn unsettled_of_the_departed(journal: &Journal) -> Vec<(usize, std::ops::RangeInclusive<u64>)> {
+    let departed = journal.branches().filter(|(_, b)| !journal.epoch.has_device(b.tip.log.seat));
+    let unsettled = departed.map(|(tip, branch)| {
+        (tip.branch, journal.root.settled.get(tip.branch).max(branch.start) + 1..=tip.seq)
+    });
+    unsettled.filter(|(_, seqs)| !seqs.is_empty()).collect()
+}
