@@ -37,11 +37,14 @@ pub const SEAT_BRANCHES_MAX: usize = 32;
 /// The replicas that may each take different facts and pass them on: up to nine guardians and two
 /// mailboxes.
 pub const SOURCES_MAX: usize = HOLDERS_MAX + 2;
-/// The most branches of one generation's seats, of which devices start three quarters. It shrinks
-/// as [`BRANCHES_MAX`] is used up. Further ones are taken only if a closing names them.
+/// The most branches of one generation's seats, of which devices start three quarters. It is less
+/// while earlier generations wait for a base. Further ones are taken only if a closing names them.
 pub const GENERATION_BRANCHES_MAX: usize = 64;
-/// The most branches in a journal's life. A base that names them all for 7 guardians still fits.
+/// The most branches that wait for a base. One that names them all for 7 guardians still fits.
 pub const BRANCHES_MAX: usize = 2 * SOURCES_MAX * GENERATION_BRANCHES_MAX;
+/// The most branches with the retired ones, which take about 150 bytes of memory each. A device's
+/// index numbers them in 16 bits. A new device every month would use them up in 2,700 years.
+pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
 /// The most heads in one message or statement.
 pub const HEADS_MAX: usize = BRANCHES_MAX;
 /// The most heads that a node remembers a peer to have offered. It compares again for the rest.

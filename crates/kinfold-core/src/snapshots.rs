@@ -39,14 +39,15 @@ const HEAD: Head = Head {
 fn messages() {
     let header =
         Header { version: WIRE_VERSION, received_bytes: 300, answered: true, awaits: Awaits::No };
-    let (tips, items) = (vec![HEAD], vec![Item { slot: closing().slot(), version: 5, id: 6 }]);
+    let items = vec![Item { slot: closing().slot(), version: 5, id: 6 }];
+    let holding = || crate::journal::Holding { heads: vec![HEAD], latest_base: 2 };
     let messages = [
         Message::Open { chain: 3, holds: [4; 8], claim: Some(Box::new(request())) },
         Message::Denied,
         Message::Commits { first: 3, beginnings: Vec::new() },
         Message::Summary(Summary {
             chain: 3,
-            tips,
+            tips: holding(),
             recent: items.clone(),
             shelved: 7,
             reply: true,
@@ -54,7 +55,7 @@ fn messages() {
         Message::Shelves(Shelves { chain: 3, before: Section(2), items, shelved: 7, reply: true }),
         Message::Statement(statement(Body::SeatLost)),
         Message::Have(vec![HEAD]),
-        Message::Pull { have: vec![HEAD], exact: true, bulk: false },
+        Message::Pull { have: holding(), exact: true, bulk: false },
         Message::Facts { runs: vec![run()], done: true },
         Message::Busy { retry_ms: 300 },
         Message::Full,

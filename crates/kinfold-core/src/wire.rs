@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::chain::Beginning;
 use crate::fact::Run;
+use crate::journal::Holding;
 use crate::limits::HEADS_MAX;
 use crate::proposal::ProposalId;
 use crate::statement::{Item, Section, Statement};
@@ -57,7 +58,7 @@ pub(crate) enum Message {
     Have(Vec<Head>),
     /// Asks for the facts beyond `have`. Unless `exact`, a log with an unknown head is skipped.
     Pull {
-        have: Vec<Head>,
+        have: Holding,
         exact: bool,
         bulk: bool,
     },
@@ -102,7 +103,7 @@ pub(crate) struct Seating {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub chain: u64,
-    pub tips: Vec<Head>,
+    pub tips: Holding,
     pub recent: Vec<Item>,
     pub shelved: u64,
     /// Whether the receiver should send its own.
@@ -122,9 +123,13 @@ pub(crate) struct Shelves {
 impl Message {
     pub fn is_well_formed(&self) -> bool {
         match self {
-            Self::Summary(summary) => summary.tips.len() <= HEADS_MAX && summary.recent.is_sorted(),
+            Self::Summary(summary) => {
+                summary.tips.heads.len() <= HEADS_MAX && summary.recent.is_sorted()
+            }
             Self::Shelves(shelves) => shelves.items.is_sorted(),
-            Self::Have(heads) | Self::Pull { have: heads, .. } => heads.len() <= 2 * HEADS_MAX,
+            Self::Have(heads) | Self::Pull { have: Holding { heads, .. }, .. } => {
+                heads.len() <= 2 * HEADS_MAX
+            }
             Self::Facts { runs, .. } | Self::Refilled(runs) => runs.iter().all(Run::is_well_formed),
             _ => true,
         }

@@ -30,6 +30,7 @@ pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::Kept;
 pub(crate) use self::room::{Admission, Room, Starter};
+pub(crate) use self::tips::Holding;
 use crate::fact::Run;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};

@@ -45,6 +45,11 @@ impl Gone {
 }
 
 impl Journal {
+    /// The latest removal for which this replica holds a base, by its epoch, or 0.
+    pub fn latest_base(&self) -> u64 {
+        self.retired.gone.removal
+    }
+
     /// Whether a base held here follows the end of `seat`.
     pub fn has_base_for(&self, seat: u32) -> bool {
         self.retired.gone.has(seat)

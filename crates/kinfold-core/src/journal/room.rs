@@ -11,11 +11,12 @@ use super::Journal;
 use super::commits::Tenure;
 use crate::Result;
 use crate::fact::Run;
-use crate::limits::{BRANCHES_MAX, SEAT_BRANCHES_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::{
+    BRANCHES_MAX, JOURNAL_BRANCHES_MAX, SEAT_BRANCHES_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX,
+};
 use crate::roster::Epoch;
 use crate::rows::Rows;
 
-const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
 /// The reserve leaves this many branches for the generations to come.
 const BRANCHES_KEPT: usize = 16;
 /// The logs that a device needs: a main one and a bulk one.

@@ -1,6 +1,6 @@
 //! What a journal's rows take in the store, to the byte (R16).
 
-use super::Journal;
+use super::{Branch, Journal, Place};
 use crate::rows::{Rows, Size};
 
 impl Journal {
@@ -24,6 +24,14 @@ impl Journal {
     pub fn charge(&mut self, bytes: i64) {
         self.root.chain_bytes = self.root.chain_bytes.saturating_add_signed(bytes);
         self.dirty = true;
+    }
+
+    /// About the memory that grows with its logs: each branch, and its position in each cut.
+    pub fn branch_memory_bytes(&self) -> usize {
+        let lineages = self.branches().filter(|(_, branch)| branch.lineage_from < u64::MAX);
+        let cuts = lineages.count() + self.root.covers.len() + self.root.mailbox.members.len() + 3;
+        let branch_bytes = size_of::<Branch>() + size_of::<Place>() + cuts * size_of::<u64>();
+        self.root.branches.len() * branch_bytes
     }
 
     pub(super) fn weigh_summary(&mut self) {

@@ -124,8 +124,10 @@ impl Node {
         if self.index_unsynced {
             self.rows.dirty = Dirty::Yes;
         }
-        let shown = journal.heads(&mut self.rows, &journal.root.settled)?;
         let record = self.keeper.record(journal.id)?;
+        // A device looks up its own saves by their logs, until it has shown all of a log.
+        let own = |log| record.device.written.iter().any(|head| head.log == log);
+        let shown = journal.heads_keeping(&mut self.rows, &journal.root.settled, own)?;
         if (&record.shown, record.chain) != (&shown, journal.root.chain) {
             let record = self.keeper.record_mut(journal.id)?;
             (record.shown, record.chain) = (shown, journal.root.chain);

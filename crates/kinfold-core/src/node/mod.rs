@@ -45,8 +45,8 @@ const HEARSAY_COMMIT_MS: u64 = 10_000;
 const SCRUB_PASS_S: u64 = 30 * DAY_S;
 /// The largest such part. Reading it keeps the node from other work for about 50 ms.
 const SCRUB_BYTES_MAX: u64 = 32 << 20;
-/// A summary grows with the square of its branches, so a relay does not cache an odd, large one.
-const CACHED_BRANCHES_MAX: usize = 32;
+/// A journal with many logs takes one more place in the cache for each this much of its summary.
+const CACHE_PLACE_BYTES: usize = 6 << 10;
 const DAY_S: u64 = 24 * 3600;
 
 /// One phone or relay.
@@ -63,7 +63,9 @@ pub struct Node {
     totals_stored: Totals,
     /// Decoded journals, each with the tick of its last use.
     cache: BTreeMap<JournalId, (u64, Box<Journal>)>,
-    cache_order: BTreeMap<u64, JournalId>,
+    /// By that tick, each with the places that it takes.
+    cache_order: BTreeMap<u64, (JournalId, usize)>,
+    cache_places: usize,
     /// Cached journals whose summary is not yet in the store.
     unsaved: BTreeSet<JournalId>,
     keeper: Keeper,
@@ -196,7 +198,7 @@ impl Node {
         let tick = self.cache_order.last_key_value().map_or(0, |(tick, _)| tick + 1);
         let mut journal = match self.cache.remove(&id) {
             Some((used, journal)) => {
-                self.cache_order.remove(&used);
+                self.cache_places -= self.cache_order.remove(&used).map_or(0, |(_, places)| places);
                 journal
             }
             None => Box::new(Journal::load(&mut self.rows, id)?),
@@ -210,19 +212,18 @@ impl Node {
         journal.tally(&mut self.rows);
         self.totals.bytes =
             self.totals.bytes.saturating_add(journal.total_bytes()).saturating_sub(bytes_before);
-        if self.is_relay() && journal.root.branches.len() > CACHED_BRANCHES_MAX {
-            journal.save(&mut self.rows)?;
-            return result;
-        }
         if journal.dirty {
             self.unsaved.insert(id);
         }
+        let places = 1 + journal.branch_memory_bytes() / CACHE_PLACE_BYTES;
         self.cache.insert(id, (tick, journal));
-        self.cache_order.insert(tick, id);
-        if self.cache.len() > self.config.limits.cached_journals_max
-            && let Some((_, oldest)) = self.cache_order.pop_first()
+        self.cache_order.insert(tick, (id, places));
+        self.cache_places += places;
+        while self.cache_places > self.config.limits.cached_journals_max
+            && let Some((_, (oldest, places))) = self.cache_order.pop_first()
             && let Some((_, mut journal)) = self.cache.remove(&oldest)
         {
+            self.cache_places -= places;
             journal.save(&mut self.rows)?;
         }
         result

@@ -84,6 +84,7 @@ impl Node {
             totals_stored: Totals::default(),
             cache: BTreeMap::new(),
             cache_order: BTreeMap::new(),
+            cache_places: 0,
             unsaved: BTreeSet::new(),
             keeper,
             net: super::sync::Net::default(),

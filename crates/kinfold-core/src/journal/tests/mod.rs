@@ -4,6 +4,7 @@ mod liars;
 mod merge;
 mod models;
 mod refusals;
+mod retiring;
 mod thefts;
 
 use super::{Admission, Journal, Verdict};

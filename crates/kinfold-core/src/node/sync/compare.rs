@@ -141,13 +141,13 @@ impl Node {
         }
         self.send_lacking(journal, link, &journal.root.recent, &theirs.recent)?;
         if theirs.reply
-            && (theirs.tips != journal.tips()
+            && (theirs.tips != journal.holding()
                 || lacking(&theirs.recent, &journal.root.recent).next().is_some())
         {
             self.send_summary(journal, link, false);
         }
         self.offer_beyond(journal, link, &theirs.tips);
-        self.on_have(journal, link, &theirs.tips)?;
+        self.on_have(journal, link, &theirs.tips.heads)?;
         self.note_holdings(journal, link, Some(&theirs.tips))?;
         if theirs.shelved != journal.root.shelved {
             // Old receipts can be stored only after the facts that they name.
@@ -278,7 +278,7 @@ impl Node {
     }
 
     pub(super) fn send_summary(&mut self, journal: &Journal, link: LinkId, reply: bool) {
-        let (root, tips) = (&journal.root, journal.tips());
+        let (root, tips) = (&journal.root, journal.holding());
         let summary = Summary {
             chain: root.chain,
             tips,

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::link::Link;
 use super::{Channel, UNHURRIED_MS};
-use crate::journal::Journal;
+use crate::journal::{Holding, Journal};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::{Cause, Head, JournalId, Lane, LinkId, LogId, Result};
@@ -17,8 +17,12 @@ const REOFFERS_MAX: u8 = 5;
 
 impl Node {
     /// Awaits a pull if a mailbox's `tips` lack something.
-    pub(super) fn offer_beyond(&mut self, journal: &Journal, link: LinkId, tips: &[Head]) {
-        let (ours, metered) = (journal.branches().map(|(_, branch)| &branch.tip), self.net.metered);
+    pub(super) fn offer_beyond(&mut self, journal: &Journal, link: LinkId, theirs: &Holding) {
+        let (tips, metered) = (&theirs.heads, self.net.metered);
+        // A base that is still to come here may be above the logs of devices that have left.
+        let is_behind = journal.latest_base() < theirs.latest_base;
+        let ours = journal.named_branches().map(|(_, branch)| &branch.tip);
+        let ours = ours.filter(|tip| !is_behind || journal.epoch.has_device(tip.log.seat));
         let Some(channel) = self.offering(journal.id, link) else { return };
         let is_lacking = |tip: &Head| {
             let held = tips.iter().filter(|it| it.log == tip.log).map(|it| it.seq).max();

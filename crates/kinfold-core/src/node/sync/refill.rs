@@ -2,7 +2,7 @@
 
 use super::Access;
 use crate::fact::Run;
-use crate::journal::{Cut, Journal, Place, Verdict};
+use crate::journal::{Cut, Holding, Journal, Place, Verdict};
 use crate::limits::STATEMENT_BYTES_MAX;
 use crate::node::Node;
 use crate::node::timers::Timer;
@@ -20,7 +20,7 @@ impl Node {
         &mut self,
         journal: &mut Journal,
         link: LinkId,
-        tips: Option<&[Head]>,
+        tips: Option<&Holding>,
     ) -> Result<()> {
         let short = self.totals.bytes > self.config.limits.total_bytes_max / 2;
         let pruned = journal.root.mailbox.pruned.places().next().is_some();
@@ -28,7 +28,7 @@ impl Node {
         if !self.is_relay() || !(short || pruned) {
             return Ok(());
         }
-        let holds = journal.cut_of(&mut self.rows, tips.unwrap_or(&journal.tips()), false)?;
+        let holds = journal.held_by(&mut self.rows, tips.unwrap_or(&journal.holding()), false)?;
         journal.note_member(peer, holds, self.now.wall_s);
         // An open agreement may be about to seat a phone that holds nothing.
         if short && journal.poll(&mut self.rows)?.proposals.is_empty() {

@@ -7,8 +7,8 @@ use super::pace::Size;
 use super::{Access, BUSY_MS, Net, Topic};
 use crate::fact::Run;
 use crate::ids::encode;
-use crate::journal::{Journal, Place, Verdict};
-use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, OFFERED_HEADS_MAX};
+use crate::journal::{Holding, Journal, Verdict};
+use crate::limits::{FRAME_BYTES_FULL, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::rows::{Dirty, Rows};
@@ -182,7 +182,7 @@ impl Node {
         &mut self,
         journal: &Journal,
         link: LinkId,
-        have: &[Head],
+        have: &Holding,
         exact: bool,
         bulk: bool,
     ) -> Result<()> {
@@ -192,7 +192,7 @@ impl Node {
         if self.net.channel(journal.id, link).is_some_and(|c| c.declined && c.deferred) {
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         }
-        let theirs = journal.cut_of(&mut self.rows, have, exact)?;
+        let theirs = journal.held_by(&mut self.rows, have, exact)?;
         let mut chunks = journal.branches().filter(|(_, branch)| branch.tip.log.lane == Lane::Bulk);
         let withholds = self.net.metered && chunks.any(|(tip, _)| !theirs.has(tip));
         if let Some(channel) = self.net.channel(journal.id, link) {
@@ -451,15 +451,7 @@ impl Node {
     }
 
     fn start_pull(&mut self, journal: &Journal, link: LinkId, exact: bool) -> Result<()> {
-        let mut have = journal.tips();
-        for (tip, branch) in journal.branches().filter(|_| exact) {
-            // Ever earlier facts, so that the peer finds one from before the fork.
-            let back = (0..u64::BITS).map_while(|shift| tip.seq.checked_sub(1 << shift));
-            for seq in back.take_while(|seq| *seq > branch.start) {
-                have.push(journal.head_at(&mut self.rows, Place { seq, ..tip })?);
-            }
-        }
-        have.truncate(2 * HEADS_MAX);
+        let have = if exact { journal.exact_holding(&mut self.rows)? } else { journal.holding() };
         if let Some(topic) = self.net.topics.get_mut(&journal.id) {
             let since_ms = self.now.monotonic_ms;
             topic.pull = Some(Pull {
