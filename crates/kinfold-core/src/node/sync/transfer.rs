@@ -148,7 +148,8 @@ impl Node {
         let pull = self.net.topics.get_mut(&id).and_then(|topic| topic.pull.as_mut());
         let Some(pull) = pull.filter(|pull| pull.link == link) else {
             // A pull that was given up has ended after all, so its peer need not be left alone.
-            if done && !self.is_relay() {
+            let is_open = self.net.channel(id, link).is_some_and(|channel| !channel.paused);
+            if done && is_open && !self.is_relay() {
                 self.reopen_soon(id, link, super::REOPEN_MS);
             }
             return self.on_have(journal, link, &offered);
