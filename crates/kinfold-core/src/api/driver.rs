@@ -15,6 +15,10 @@ pub struct Config {
     pub address: Option<String>,
     /// The relays. All phones of an app use one list.
     pub relays: Vec<Contact>,
+    /// The relays that the app came with, if a signed list has taken their place. A journal turns to
+    /// them while none of its mailboxes can be reached.
+    #[serde(skip)]
+    pub spare_relays: Vec<Contact>,
     /// How many relays keep a mailbox for each journal: 2.
     pub mailboxes: usize,
     /// When to dial other phones.
@@ -31,6 +35,7 @@ impl Default for Config {
             name: String::new(),
             address: None,
             relays: Vec::new(),
+            spare_relays: Vec::new(),
             mailboxes: 2,
             direct: Direct::Fallback,
             report_held: false,

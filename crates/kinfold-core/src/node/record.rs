@@ -25,6 +25,8 @@ pub(super) struct Record {
     pub owner: String,
     pub identity: Option<IdentityId>,
     pub contacts: Vec<Contact>,
+    /// The mailboxes that a token named, and that this phone would not dial otherwise.
+    pub mailboxes: Vec<Contact>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
     /// The seats for which it may sign.
@@ -179,6 +181,7 @@ impl Record {
             owner: String::new(),
             identity: None,
             contacts: Vec::new(),
+            mailboxes: Vec::new(),
             card_key: None,
             seats: Vec::new(),
             unseated: None,

@@ -197,3 +197,44 @@ fn a_guardian_that_fetches_from_one_mailbox_sends_the_other_three_frames() {
     world.wake(&[4, OWNER]);
     assert!(world.acked(OWNER, save));
 }
+
+/// Two relays, of which the roster knows the first and the spare phones only the second.
+fn on_other_relays() -> World {
+    let mut world = World::unfounded(2, |_| {});
+    for phone in 0..PHONES {
+        let config = &mut world.peers[phone].config;
+        config.relays.remove(usize::from(ROSTER.contains(&phone)));
+        config.direct = kinfold_core::Direct::Never;
+        world.restart(phone);
+    }
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&ROSTER);
+    world
+}
+
+#[test]
+fn a_new_device_on_other_relays_finds_those_of_its_identity() {
+    let mut world = on_other_relays();
+    let phone = world.enlist(OWNER, kinfold_core::Role::Device, &[NEW])[0];
+    world.propose(OWNER, kinfold_core::Operation::AddDevice(phone));
+    world.only(&[&ROSTER[..], &[NEW]].concat());
+    world.restart(NEW);
+    let save = world.put(NEW, "note", b"hello");
+    world.run();
+    assert!(world.acked(NEW, save));
+}
+
+#[test]
+fn a_phone_whose_listed_relays_are_gone_turns_to_those_of_its_app() {
+    let mut world = World::new(2);
+    world.set_online(RELAY, false);
+    for phone in ROSTER {
+        let config = &mut world.peers[phone].config;
+        config.spare_relays = config.relays.split_off(1);
+        config.direct = kinfold_core::Direct::Never;
+        world.restart(phone);
+    }
+    let save = world.put(OWNER, "note", b"hello");
+    world.wake(&[&[OWNER], &GUARDIANS[..], &[OWNER]].concat());
+    assert!(world.acked(OWNER, save));
+}

@@ -9,6 +9,7 @@
 //! gateway joins each of them to a link on its trunk to that relay. A few links may
 //! [bypass] the gateways when those fail them.
 
+mod addresses;
 mod body;
 mod bounds;
 mod bypass;

@@ -17,7 +17,6 @@ use rustls::{
     AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
-use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use zeroize::Zeroizing;
 
@@ -72,7 +71,7 @@ pub fn server_name(key: PeerKey) -> String {
 /// Dials `peer`. Our own key is shown only once the peer has proved its key.
 pub async fn connect(own: &Credentials, peer: &Contact) -> io::Result<Socket> {
     let address = peer.address.as_deref().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let stream = Metered::new(TcpStream::connect(address).await?)?;
+    let stream = Metered::new(super::addresses::connect(address).await?)?;
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(io::Error::other)?

@@ -41,6 +41,9 @@ impl Phone {
     pub async fn open(options: PhoneOptions) -> Result<Self> {
         let PhoneOptions { home, mut config, listener, operator, .. } = options;
         check_relays(&config.relays)?;
+        if operator.is_some() {
+            config.spare_relays.clone_from(&config.relays);
+        }
         let directory = Directory::new(std::mem::take(&mut config.relays), operator);
         // A missing or damaged list is no error: relays hand it over again.
         if let Some(Ok(list)) = operator.map(|key| RelayList::load(&home.join(LIST_FILE), key)) {

@@ -163,6 +163,7 @@ impl From<Record> for record::Record {
             owner: old.owner,
             identity: old.identity,
             contacts: old.contacts,
+            mailboxes: Vec::new(),
             card_key: None,
             seats: old.seats,
             unseated: old.unseated,

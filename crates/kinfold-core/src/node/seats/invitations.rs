@@ -18,6 +18,7 @@ impl Node {
         let id = self.own()?;
         let mut invitation = self.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
+        invitation.mailboxes = self.mailboxes_to_name(id);
         let own = self.card()?.contact;
         if own.address.is_some() && !invitation.contacts.contains(&own) {
             invitation.contacts.push(own);
@@ -31,7 +32,9 @@ impl Node {
         if self.requested_seat(id).is_some() {
             return Err(Error::Refused("this phone has asked to recover that identity, and takes no other seat until the guardians have answered".into()));
         }
+        Self::check_mailboxes(&invitation.mailboxes)?;
         self.expect_seat(id, role, &invitation.owner, invitation.identity, &invitation.contacts)?;
+        self.learn_mailboxes(id, &invitation.mailboxes)?;
         // Accepting twice gives one seat. After a commit, that seat may have come and gone.
         let (record, invited) = (self.keeper.record(id)?, Some((role, invitation.chain)));
         let unseated = record.unseated.filter(|_| record.invited == invited);

@@ -32,7 +32,7 @@ impl Node {
         let members = epoch.seats().map(|(_, seat)| seat).chain(leavers);
         let own = members.filter(|seat| seat.phone() == peer).map(|seat| seat.key);
         let revoked: Vec<bool> = own.map(|seat| journal.is_revoked(seat)).collect();
-        if revoked.contains(&false) || self.is_own_relay(peer) {
+        if revoked.contains(&false) || self.is_relay_of(journal.id, peer) {
             return Ok(most);
         }
         if journal.root.chain == 0 {
@@ -85,9 +85,5 @@ impl Node {
             }
         }
         Ok(risen)
-    }
-
-    pub(super) fn is_own_relay(&self, peer: PeerKey) -> bool {
-        !self.is_relay() && self.config.relays.iter().any(|relay| relay.key == peer)
     }
 }

@@ -16,6 +16,8 @@ impl Node {
         let from_source = self.net.links.get(&link).is_some_and(|link| {
             let mut guardians = journal.epoch.circle.guardians.iter().chain(&journal.epoch.leavers);
             guardians.any(|seat| seat.phone() == link.peer) || self.is_own_relay(link.peer)
+                // A thief can write an invitation to a holder, and name a relay of its own there.
+                || (self.own_journal() == Some(journal.id) && self.is_relay_of(journal.id, link.peer))
         });
         Admission { from_source, owed: behind, ..self.fact_terms(journal) }
     }

@@ -58,6 +58,9 @@ impl Node {
                 self.prepare(journal, news, &mut push)?;
             }
         }
+        if let Some(link) = source.and_then(|link| self.net.links.get(&link)) {
+            self.forget_dead_mailboxes(id, link.peer)?;
+        }
         self.due.insert(id);
         self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.evidence.parted = None);
         let mut risen = Vec::new();

@@ -6,7 +6,7 @@ use crate::journal::Journal;
 use crate::node::timers::{Timer, Timers};
 use crate::node::{DAY_S, Node};
 use crate::proposal::{Change, Motion};
-use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result, mailboxes};
+use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result};
 
 /// The first wait after a failed dial. It doubles with each failure, and half of it is random.
 const REDIAL_MS: u64 = 200;
@@ -77,10 +77,11 @@ impl Node {
         state.dialling = false;
         state.failures += 1;
         state.evidence.failures += 1;
-        let relay = self.config.relays.iter().any(|relay| relay.key == peer);
+        let failures = state.failures;
+        let relay = self.is_mailbox(peer);
         let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
-        let wait_ms = (REDIAL_MS << (state.failures - 1).min(16)).min(most_ms);
-        if relay && state.failures == 1 {
+        let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
+        if relay && failures == 1 {
             self.due.extend(self.wanting(peer));
         }
         let wait_ms = wait_ms / 2 + self.rng.below(wait_ms / 2);
@@ -100,11 +101,15 @@ impl Node {
             || topic.mailboxes.iter().any(|key| !self.net.peers.contains_key(key))
         {
             topic.mailboxes.clear();
-            for relay in mailboxes(&id.0, &self.config.relays, self.config.mailboxes) {
-                topic.mailboxes.push(relay.key);
-                self.net.peers.entry(relay.key).or_default().address.clone_from(&relay.address);
-            }
+            self.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
         }
+        while let tried = &self.net.topics[&id].mailboxes
+            && tried.iter().all(|mailbox| self.has_failed(*mailbox))
+            && let Some(spare) = self.next_spare(id, tried)
+        {
+            self.add_mailbox(id, spare);
+        }
+        let topic = &self.net.topics[&id];
         let mut wanted = topic.mailboxes.clone();
         let full: Vec<LinkId> = topic.channels.iter().filter(|c| c.full).map(|c| c.link).collect();
         let failed = |key| {
@@ -228,6 +233,16 @@ impl Node {
         if !self.timers.is_armed(Timer::Dial(key)) {
             self.dial(key);
         }
+    }
+
+    /// Whether `peer` has no link, and its last dial failed.
+    pub(super) fn has_failed(&self, peer: PeerKey) -> bool {
+        self.net.peers.get(&peer).is_some_and(|it| it.links.is_empty() && it.failures > 0)
+    }
+
+    fn add_mailbox(&mut self, id: JournalId, Contact { key, address }: Contact) {
+        self.net.topics.entry(id).or_default().mailboxes.push(key);
+        self.net.peers.entry(key).or_default().address = address;
     }
 
     fn dial(&mut self, key: PeerKey) {

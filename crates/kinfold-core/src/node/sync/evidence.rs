@@ -193,7 +193,7 @@ impl Node {
             Cause::Unreachable if failures <= u32::from(was_cut) => Standing::Working,
             // A relay is always up, so one that has answered will be back. Any gets a second dial.
             cause @ (Cause::Unreachable | Cause::Busy)
-                if self.is_own_relay(key) && (has_answered || failures < 2) =>
+                if self.is_mailbox(key) && (has_answered || failures < 2) =>
             {
                 Standing::Redialling(cause)
             }

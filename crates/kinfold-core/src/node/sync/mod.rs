@@ -16,6 +16,7 @@ mod outcome;
 mod pace;
 mod places;
 mod refill;
+mod relays;
 mod search;
 mod transfer;
 mod urgency;

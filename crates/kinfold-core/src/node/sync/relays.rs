@@ -1,0 +1,104 @@
+//! Which relays keep a journal's mailboxes, as far as this phone knows.
+//!
+//! Usually all phones of an app have one list, and rank it alike. But a new phone may have been
+//! given another list, so invitations and recovery links name the mailboxes too. And all relays of a
+//! signed list may be gone before a phone has heard of the next, so it keeps the app's as spares.
+
+use crate::limits::NAME_BYTES_MAX;
+use crate::node::Node;
+use crate::{Contact, Error, JournalId, PeerKey, Result, mailboxes};
+
+/// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
+const MAILBOXES_MAX: usize = 4;
+
+impl Node {
+    /// The mailboxes of journal `id`: those of this phone's list, and those that a token named.
+    pub(in crate::node) fn mailboxes_of(&self, id: JournalId) -> Vec<Contact> {
+        let mut all = self.listed_mailboxes(id);
+        let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
+        let others = Vec::from_iter(named.filter(|it| all.iter().all(|own| own.key != it.key)));
+        all.splice(..0, others.into_iter().cloned());
+        all
+    }
+
+    /// The mailboxes for a token to name.
+    pub(in crate::node) fn mailboxes_to_name(&self, id: JournalId) -> Vec<Contact> {
+        let dialable = self.mailboxes_of(id).into_iter().filter(Contact::is_dialable);
+        dialable.take(MAILBOXES_MAX).collect()
+    }
+
+    /// Refuses the mailboxes of a token if they are past a limit.
+    pub(in crate::node) fn check_mailboxes(named: &[Contact]) -> Result<()> {
+        if named.len() > MAILBOXES_MAX || !named.iter().all(Contact::is_dialable) {
+            return Err(Error::Invalid(format!(
+                "a token names at most {MAILBOXES_MAX} relays, each by a host:port of up to {NAME_BYTES_MAX} bytes"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Keeps those of a token's mailboxes that this phone would not dial anyway.
+    pub(in crate::node) fn learn_mailboxes(
+        &mut self,
+        id: JournalId,
+        named: &[Contact],
+    ) -> Result<()> {
+        let (listed, record) = (self.listed_mailboxes(id), self.keeper.record(id)?);
+        let mut kept: Vec<Contact> = Vec::new();
+        for relay in named.iter().chain(&record.mailboxes) {
+            if kept.len() < MAILBOXES_MAX
+                && listed.iter().chain(&kept).all(|it| it.key != relay.key)
+            {
+                kept.push(relay.clone());
+            }
+        }
+        if kept != record.mailboxes {
+            self.keeper.record_mut(id)?.mailboxes = kept;
+            self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.mailboxes.clear());
+            self.due.insert(id);
+        }
+        Ok(())
+    }
+
+    /// Other members write to `source`. If that is a mailbox of this phone's own list, then the
+    /// relays that a token named and that no longer answer are not needed.
+    pub(super) fn forget_dead_mailboxes(&mut self, id: JournalId, source: PeerKey) -> Result<()> {
+        let named = self.keeper.records().get(&id).map_or(&[][..], |record| &record.mailboxes);
+        let dead =
+            Vec::from_iter(named.iter().map(|it| it.key).filter(|key| self.has_failed(*key)));
+        if !dead.is_empty() && self.listed_mailboxes(id).iter().any(|own| own.key == source) {
+            self.keeper.record_mut(id)?.mailboxes.retain(|relay| !dead.contains(&relay.key));
+        }
+        Ok(())
+    }
+
+    /// The spare to try next for journal `id`, whose mailboxes so far are `tried`.
+    pub(super) fn next_spare(&self, id: JournalId, tried: &[PeerKey]) -> Option<Contact> {
+        let spares = &self.config.spare_relays;
+        let is_new = |spare: &&Contact| {
+            !tried.contains(&spare.key) && self.config.relays.iter().all(|it| it.key != spare.key)
+        };
+        mailboxes(&id.0, spares, spares.len()).into_iter().find(is_new).cloned()
+    }
+
+    /// Whether the app or its operator has named `peer` as a relay.
+    pub(super) fn is_own_relay(&self, peer: PeerKey) -> bool {
+        let mut relays = self.config.relays.iter().chain(&self.config.spare_relays);
+        !self.is_relay() && relays.any(|relay| relay.key == peer)
+    }
+
+    /// Whether `peer` is a relay for journal `id`, if only on the word of a token.
+    pub(super) fn is_relay_of(&self, id: JournalId, peer: PeerKey) -> bool {
+        let mut named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
+        self.is_own_relay(peer) || named.any(|relay| relay.key == peer)
+    }
+
+    /// Whether `peer` is a relay for any journal.
+    pub(super) fn is_mailbox(&self, peer: PeerKey) -> bool {
+        self.is_own_relay(peer) || self.net.topics.values().any(|it| it.mailboxes.contains(&peer))
+    }
+
+    fn listed_mailboxes(&self, id: JournalId) -> Vec<Contact> {
+        mailboxes(&id.0, &self.config.relays, self.config.mailboxes).into_iter().cloned().collect()
+    }
+}
