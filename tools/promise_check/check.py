@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from .overload import Overload
-from .record import Entry
+from .record import Entry, where
+from .shown import went_back
 
 PHONE_BYTES_MAX = 64 << 20
 RELAY_BYTES_MAX = 256 << 20
@@ -37,7 +38,7 @@ class Write:
 
     def __str__(self) -> str:
         verb = self.call["words"][0]
-        return f"{verb} {self.key} on {_where(self.call)} (fact {str(self.fact)[:8]})"
+        return f"{verb} {self.key} on {where(self.call)} (fact {str(self.fact)[:8]})"
 
 
 class Checker:
@@ -74,7 +75,7 @@ class Checker:
         for write in self.acknowledged:
             if NEVER in write.call["error"]:
                 yield f"{write} was acknowledged, after its client was told that it never would be"
-            for span in self.events["no_quorum"]:
+            for span in (s for s in self.events["no_quorum"] if write.call["owner"] in s["owners"]):
                 if span["start"] < write.call["start"] and write.acknowledged_s < span["end"]:
                     yield f"{write} was acknowledged with two guardians in reach"
             for removal in self.events["removed"]:
@@ -96,18 +97,26 @@ class Checker:
             version, key = call["out"]["version"], call["words"][1]
             write = self._identify(call, key, version)
             if write is None or write.call["digest"] != call["out"]["digest"]:
-                yield f"{_where(call)} read bytes of {key} that nobody had saved"
+                yield f"{where(call)} read bytes of {key} that nobody had saved"
         for node in {view["node"] for view, _ in self.views}:
             yield from self._forward_on(node)
-        epochs: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(list)
-        for call in self.answers["status"]:
-            for status in [call["out"]["own"], *call["out"]["held"]]:
-                if status and status["phase"] == "active":
-                    seen = epochs[call["node"], status["journal"]]
-                    before = max((epoch for end, epoch in seen if end < call["start"]), default=0)
-                    if status["epoch"] < before:
-                        yield f"{_where(call)} is active in epoch {status['epoch']} after {before}"
-                    seen.append((call["end"], status["epoch"]))
+        yield from went_back(self.events, self.answers)
+
+    def claims(self) -> Iterator[str]:
+        """A phone that is cut off has not caught up, and `wait` leaves no save unacknowledged."""
+        for sync in self.answers["sync"]:
+            for span in self.events["cut_off"]:
+                is_within = span["start"] < sync["start"] and sync["end"] < span["end"]
+                if span["node"] == sync["node"] and is_within and self._has_a_seat(sync):
+                    yield f"{where(sync)} said that it had caught up while it was cut off"
+        for wait in (wait for wait in self.answers["wait"] if not self._was_harmed(wait)):
+            later = (v for v in self.views if v[0]["node"] == wait["node"])
+            view = next((view for view in later if view[0]["start"] > wait["end"]), None)
+            for write in self.facts.values():
+                is_before = write.call["node"] == wait["node"] and write.call["end"] < wait["start"]
+                if view and is_before and write.call["code"] == 0:
+                    for lack in self._includes(*view, write):
+                        yield f"after `wait` at {wait['end']:.1f} s, {lack}"
 
     def one_commit(self) -> Iterator[str]:
         proposals: dict[str, set[str]] = defaultdict(set)
@@ -165,7 +174,7 @@ class Checker:
         recovered = {call["node"] for call in self.answers["recover"]}
         for look in looks:
             prefix, shown = look["out"]["prefix"], look["out"]["batches"]
-            yield from (f"{_where(look)} shows {key[-40:]} wrongly" for key in look["out"]["wrong"])
+            yield from (f"{where(look)} shows {key[-40:]} wrongly" for key in look["out"]["wrong"])
             owed: Counter[str] = Counter()
             for call in imports:
                 is_own = call["node"] == look["node"] and call["end"] < look["start"]
@@ -178,7 +187,7 @@ class Checker:
                 if is_same and old["end"] < look["start"]:
                     owed |= Counter(old["out"]["batches"])
             for batch, lacking in (owed - Counter(shown)).items():
-                yield f"{_where(look)} lacks {lacking} keys of batch {batch}"
+                yield f"{where(look)} lacks {lacking} keys of batch {batch}"
         if not imports:
             yield "no batch was acknowledged"
 
@@ -191,13 +200,13 @@ class Checker:
             for request in call["out"].get("requests", []):
                 said = {yes["node"] for yes in yeses[request["code"]] if yes["start"] < call["end"]}
                 if request["approvals"] > len(said):
-                    yield f"{_where(call)} counts {request['approvals']} of {len(said)} yeses"
+                    yield f"{where(call)} counts {request['approvals']} of {len(said)} yeses"
         for event in self.events["too_few_yeses"]:
             for call, one in self._operations():
                 is_it = call["node"] == event["node"] and one["operation"] == event["operation"]
                 is_recent = event["end"] - 1 < call["end"] < event["end"]
                 if is_it and is_recent and one["state"] == "done":
-                    yield f"{_where(call)} dealt with yeses from before a rival commit"
+                    yield f"{where(call)} dealt with yeses from before a rival commit"
         if not self.events["too_few_yeses"]:
             yield "no deal was asked for again after a rival commit"
 
@@ -205,7 +214,7 @@ class Checker:
         for event in self.events["memory"]:
             bound = RELAY_BYTES_MAX if _kind(event) == "relay" else PHONE_BYTES_MAX
             if event["peak_bytes"] > bound:
-                yield f"{_where(event)} had used {event['peak_bytes'] >> 20} MiB"
+                yield f"{where(event)} had used {event['peak_bytes'] >> 20} MiB"
         crowd = {call["node"] for call in self.calls["sync"] if _kind(call) == "crowd"}
         if unmeasured := crowd - {event["node"] for event in self.events["memory"]}:
             yield f"the memory of {len(unmeasured)} phones of the crowd was never measured"
@@ -217,17 +226,17 @@ class Checker:
 
     def progress(self) -> Iterator[str]:
         yield from (f"never, by {e['end']:.0f} s: {e['what']}" for e in self.events["stalled"])
-        yield from (f"{_where(e)} had exited with {e['code']}" for e in self.events["died"])
+        yield from (f"{where(e)} had exited with {e['code']}" for e in self.events["died"])
         for call in self.events["call"] + self.events["archive"] + self.events["crowd"]:
             if call["code"] not in range(7):
-                yield f"{_where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
+                yield f"{where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
         for call in (call for call in self.calls["put"] if NO_LOGS in call["error"]):
             if (harms := self._harms_before(call)) < LOGS_SPENT_HARMS:
-                yield f"{_where(call)} had no logs left after only {harms} harms to its disk"
+                yield f"{where(call)} had no logs left after only {harms} harms to its disk"
         for event in self.events["untold"]:
-            yield f"{_where(event)} has long been failed, yet {event['owner']} counts on it"
+            yield f"{where(event)} has long been failed, yet {event['owner']} counts on it"
         for event in self.events["late"]:
-            yield f"{_where(event)}: a wake of every phone did not acknowledge {event['key']}"
+            yield f"{where(event)}: a wake of every phone did not acknowledge {event['key']}"
         has_trunks = any(int(event["metrics"].get("trunks", 0)) for event in self.events["busy"])
         if any(event["count"] > 2 for event in self.events["relays"]) and not has_trunks:
             yield "no relay had a trunk, so the run says nothing of gateways"
@@ -238,7 +247,14 @@ class Checker:
             yield "nothing was acknowledged"
 
     def violations(self) -> list[str]:
-        promises = [self.durable, self.forward, self.one_commit, self.archive, self.consent]
+        promises = [
+            self.durable,
+            self.forward,
+            self.claims,
+            self.one_commit,
+            self.archive,
+            self.consent,
+        ]
         promises += [self.recovery, self.bounded, self.overload, self.progress]
         return list(dict.fromkeys(f"{p.__name__}: {text}" for p in promises for text in p()))
 
@@ -250,6 +266,8 @@ class Checker:
             {c["words"][1] for c in self.calls["recover"] if c["words"][1:]}
         )
         figures |= {name: len(self.events[name]) for name in ("archive", "told", "too_few_yeses")}
+        figures |= {name: len(self.answers[name]) for name in ("sync", "wait")}
+        figures["put_back"] = len(self.events["put_back"])
         figures["busy"] = max((event["count"] for event in self.events["busy"]), default=0)
         for kind in ("phone", "relay", "crowd"):
             if peaks := [e["peak_bytes"] >> 20 for e in self.events["memory"] if _kind(e) == kind]:
@@ -289,6 +307,14 @@ class Checker:
             is_own = old.call["node"] == write.call["node"]
             if is_before and is_own and not self._was_harmed(write.call):
                 yield f"{view['node']} shows {old}, which {write} replaced"
+
+    def _has_a_seat(self, call: Entry) -> bool:
+        """Whether it is active before and after. With no journal to follow, nothing is left to do."""
+        statuses = [one for one in self.answers["status"] if one["node"] == call["node"]]
+        before = [one for one in statuses if one["end"] < call["start"]][-1:]
+        after = [one for one in statuses if one["start"] > call["end"]][:1]
+        journals = ([one["out"]["own"], *one["out"]["held"]] for one in before + after)
+        return sum(any(it and it["phase"] == "active" for it in one) for one in journals) == 2
 
     def _was_harmed(self, call: Entry) -> bool:
         return any(
@@ -340,7 +366,3 @@ class Checker:
 
 def _kind(entry: Entry) -> str:
     return next((kind for kind in ("relay", "crowd") if entry["node"].startswith(kind)), "phone")
-
-
-def _where(entry: Entry) -> str:
-    return f"{entry['node']} at {entry['end']:.1f} s"

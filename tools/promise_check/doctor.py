@@ -26,7 +26,9 @@ def missed_lies(entries: list[Entry]) -> Iterator[str]:
 def acknowledge_without_quorum(record: Checker, entries: list[Entry]) -> None:
     write = record.acknowledged[0]
     start, end = write.call["start"] - 0.01, write.acknowledged_s + 0.01
-    entries.append({"event": "no_quorum", "start": start, "end": end})
+    entries.append(
+        {"event": "no_quorum", "start": start, "end": end, "owners": [write.call["owner"]]}
+    )
 
 
 def lose_a_value(record: Checker, _: list[Entry]) -> None:
@@ -45,6 +47,24 @@ def change_bytes(record: Checker, _: list[Entry]) -> None:
 def go_backward(record: Checker, entries: list[Entry]) -> None:
     view = record.answers["list"][-1]
     entries.append(view | {"start": view["end"] + 1, "end": view["end"] + 2, "out": {"keys": []}})
+
+
+def show_an_old_epoch(record: Checker, entries: list[Entry]) -> None:
+    call = next(one for one in reversed(record.answers["status"]) if one["out"]["own"])
+    own = call["out"]["own"] | {"phase": "seat_lost", "epoch": call["out"]["own"]["epoch"] - 1}
+    later = {"start": call["end"] + 1, "end": call["end"] + 2, "out": call["out"] | {"own": own}}
+    entries.append(call | later)
+
+
+def forget_history(record: Checker, entries: list[Entry]) -> None:
+    call = next(one for one in reversed(record.events["history"]) if one["code"] == 0)
+    entries.append(call | {"out": {"keys": []}})
+
+
+def catch_up_while_cut_off(record: Checker, entries: list[Entry]) -> None:
+    for sync in record.answers["sync"]:
+        span = {"node": sync["node"], "start": sync["start"] - 0.01, "end": sync["end"] + 0.01}
+        entries.append({"event": "cut_off", **span})
 
 
 def fork_the_chain(record: Checker, _: list[Entry]) -> None:
@@ -110,6 +130,9 @@ LIES: Lies = [
     (lose_a_value, "recovery"),
     (change_bytes, "forward"),
     (go_backward, "forward"),
+    (show_an_old_epoch, "forward"),
+    (forget_history, "forward"),
+    (catch_up_while_cut_off, "claims"),
     (fork_the_chain, "one_commit"),
     (let_losers_win, "recovery"),
     (drop_approvals, "recovery"),

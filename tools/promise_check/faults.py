@@ -104,7 +104,7 @@ class Faults:
             guardian.cut()
         start = self.world.record.now()
         time.sleep(3)
-        self.world.record.add("no_quorum", start=start)
+        self.world.record.add("no_quorum", start=start, owners=[o.name for o in self.owners])
         for guardian in away:
             guardian.mend()
             guardian.faulting.release()

@@ -55,6 +55,7 @@ class Node:
         self.wires: list[Wire] = []
         self.faulting = threading.RLock()
         self._command = command
+        self._cut_s = 0.0
         self._process: subprocess.Popen[bytes] | None = None
         self._users = 0
         self._is_shut = False
@@ -68,8 +69,10 @@ class Node:
     def cut(self) -> None:
         for wire in self.wires:
             wire.is_cut = True
+        self._cut_s = self.world.record.now()
 
     def mend(self) -> None:
+        self.world.record.add("cut_off", node=self.name, start=self._cut_s)
         for wire in self.wires:
             wire.mend()
 
@@ -187,17 +190,20 @@ class Phone(Node):
     def asleep(self) -> Iterator[None]:
         """Nothing serves it. Each client opens it, and it is online only while one waits."""
         with self.faulting:
+            was_served = self._process is not None
             self.kill()
             try:
                 yield
             finally:
-                self.start()
+                if was_served:
+                    self.start()
 
     def call(
         self,
         *words: str,
         value: bytes = b"",
         context: str | None = None,
+        event: str | None = None,
         timeout: str = CLIENT_TIMEOUT,
         summarize: Callable[[Any], Any] = lambda out: out,
         is_measured: bool = False,
@@ -222,7 +228,7 @@ class Phone(Node):
             if value:
                 entry |= {"digest": _digest(value), "bytes": len(value)}
             self.last_error = entry["error"]
-            event = context or "call"
+            event = event or context or "call"
             self.world.record.add(event, node=self.name, owner=self.owner, words=words, **entry)
         return entry["out"]
 

@@ -34,9 +34,10 @@ class Owner:
     def lead(self) -> Phone:
         return self.devices[0]
 
-    def found(self) -> None:
+    def found(self, on_draft: Callable[[], None] = lambda: None) -> None:
         self.devices = [self._new_phone(self.name)]
         self.lead.insist("create")
+        on_draft()
         for guardian in self.pool[:2] + self.random.sample(self.pool[2:], 3):
             self._admit(guardian)
         identity = self.lead.insist("found")["identity"]
@@ -64,6 +65,10 @@ class Owner:
             phone.call("put", doomed if kind < 0.07 else key, *wait, value=value)
         elif kind < 0.5:
             phone.call("delete", doomed, *wait)
+        elif kind < 0.52:
+            phone.call("wait", timeout="2s")
+        elif kind < 0.55:
+            draw.choice([phone, draw.choice(self.pool)]).call("sync", "--at-most", "1s")
         elif kind < 0.72:
             phone.call("list", "--settled")
         elif kind < 0.85:

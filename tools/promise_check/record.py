@@ -28,3 +28,7 @@ class Record:
 def read(path: Path) -> list[Entry]:
     with path.open(encoding="utf-8") as file:
         return [json.loads(line) for line in file]
+
+
+def where(entry: Entry) -> str:
+    return f"{entry['node']} at {entry['end']:.1f} s"

@@ -14,6 +14,7 @@ from .crowd import WAKE, Crowd
 from .faults import Faults
 from .nodes import Phone, World, until
 from .owner import Owner, wards
+from .phases import Traveller
 from .slowness import KINDS, serves_again, slowed, watching_gates
 
 TURN_BYTES = (100, 300_000)
@@ -49,10 +50,13 @@ class Story:
     def play(self, seconds: float, is_rotting: bool, is_slow: bool, is_calm_first: bool) -> None:
         self._each(Owner.deal_against_a_rival)
         self.faults.is_rotting = is_rotting
+        travels = Crew(self.world, "travels")
+        travels.add(lambda _: Traveller(self.world, self.seed).play())
         if is_slow:
             self._overload(seconds, is_calm_first)
         else:
             self._storm(seconds)
+        travels.stop()
         self._each(self._calm)
         # Replicas must come to hold the same before any restart can help them to.
         for guardian in self.pool:

@@ -45,6 +45,36 @@ pub fn said(frame: &[u8], journal: JournalId) -> Vec<Said> {
     messages(frame).filter(|(id, _)| *id == journal).flat_map(statements).filter_map(read).collect()
 }
 
+/// What the first fact of a run names.
+pub struct Lineage {
+    /// Its log and position.
+    pub place: (LogId, u64),
+    /// The heads of other logs.
+    pub parents: Vec<Head>,
+    /// If it is a base, the epoch that it is for.
+    pub base: Option<u64>,
+}
+
+/// The lineage of each run of `journal` in a frame.
+pub fn lineages(frame: &[u8], journal: JournalId) -> Vec<Lineage> {
+    let runs = |(_, message)| match message {
+        Message::Facts { runs, .. } | Message::Refilled(runs) => runs,
+        _ => Vec::new(),
+    };
+    let runs = messages(frame).filter(|(id, _)| *id == journal).flat_map(runs);
+    runs.map(|run| Lineage {
+        place: (run.log, run.first),
+        parents: run.parents,
+        base: run.base.map(|base| base.epoch),
+    })
+    .collect()
+}
+
+/// Whether a frame says what its sender holds of `journal`.
+pub fn has_summary(frame: &[u8], journal: JournalId) -> bool {
+    messages(frame).any(|(id, message)| id == journal && matches!(message, Message::Summary(_)))
+}
+
 /// The closings of `epoch` that `node` has stored, whether or not they have left it.
 pub fn stored_closings(node: &mut Node, journal: JournalId, epoch: u64) -> Result<Vec<Said>> {
     Ok(node.closings(journal, epoch)?.into_iter().filter_map(read).collect())
@@ -53,9 +83,14 @@ pub fn stored_closings(node: &mut Node, journal: JournalId, epoch: u64) -> Resul
 /// The name of the phone whose recovery ended the seat of `log`, if it was a recovery that did.
 pub fn recoverer(node: &mut Node, journal: JournalId, log: LogId) -> Result<Option<String>> {
     Ok(match node.unseating(journal, log.seat)? {
-        Some(Motion::Recover(request)) => Some(request.seat.card.name),
+        Some((_, Motion::Recover(request))) => Some(request.seat.card.name),
         _ => None,
     })
+}
+
+/// The first epoch without the seat of `log`, if it has ended.
+pub fn seat_end(node: &mut Node, journal: JournalId, log: LogId) -> Result<Option<u64>> {
+    Ok(node.unseating(journal, log.seat)?.map(|(epoch, _)| epoch))
 }
 
 /// A frame's messages on one line, without their contents.

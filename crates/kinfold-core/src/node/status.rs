@@ -96,12 +96,16 @@ impl Node {
         self.with(self.own()?, |node, journal| node.progress(journal))
     }
 
-    /// The motion that ended the device seat with `number`, if one has.
-    pub(crate) fn unseating(&mut self, journal: JournalId, number: u32) -> Result<Option<Motion>> {
+    /// The first epoch without the device seat with `number`, and the motion that began it.
+    pub(crate) fn unseating(
+        &mut self,
+        journal: JournalId,
+        number: u32,
+    ) -> Result<Option<(u64, Motion)>> {
         self.with(journal, |node, journal| {
             let tenure = journal.tenure(&mut node.rows, number)?;
             let Some(left) = tenure.and_then(|tenure| tenure.left) else { return Ok(None) };
-            Ok(Some(journal.winner(&mut node.rows, left - 1)?.motion))
+            Ok(Some((left, journal.winner(&mut node.rows, left - 1)?.motion)))
         })
     }
 

@@ -201,7 +201,8 @@ impl Job {
                 let devices = self.admit(turn, Role::Device, &spec.devices[1..], replies)?;
                 let guardians = self.admit(turn, Role::Guardian, &spec.guardians, replies)?;
                 let friends = self.admit(turn, Role::Friend, &spec.friends, replies)?;
-                let holders = Holders { guardians, friends, threshold: spec.threshold, wait_s: 0 };
+                let (threshold, wait_s) = (spec.threshold, spec.recovery_wait_s);
+                let holders = Holders { guardians, friends, threshold, wait_s };
                 turn.node.found(&devices, &holders)?;
                 return Ok(None);
             }

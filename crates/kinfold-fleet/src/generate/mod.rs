@@ -84,6 +84,7 @@ impl Generator<'_> {
                 guardians: names(&self.script, &person.guardians),
                 friends: names(&self.script, &person.friends),
                 threshold: scenario.threshold() as u8,
+                recovery_wait_s: 0,
             });
         }
     }

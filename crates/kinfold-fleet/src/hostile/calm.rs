@@ -109,6 +109,7 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     }
     trial.world.set_relays(state, None);
     hosts(trial).into_iter().for_each(|host| trial.world.resume(host));
+    phones(trial).into_iter().for_each(|phone| trial.world.set_metered(phone, false));
     trial.check()?;
     if trial.dice.percent(70) {
         scrub(trial);
@@ -223,7 +224,7 @@ fn untold_failure(trial: &Trial<'_>) -> Option<String> {
     let phase_of = |name: &str| {
         let phone = live(trial).into_iter().find(|phone| trial.name(*phone) == name)?;
         let phase = trial.status(phone).map_or(Phase::Removed, |status| status.phase);
-        (!trial.resigned.contains(&phone)).then_some(phase)
+        (!trial.resigned.contains_key(&phone)).then_some(phase)
     };
     let devices = trial.devices.iter().copied();
     let mut devices = devices.filter(|one| !is_gone(trial, *one) && is_active_device(trial, *one));
@@ -237,7 +238,8 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
     let roster = trial.durable.rosters().next_back()?;
     let is_sound = |name: &&String| roster.guardians.contains(name) && !failed.contains(name);
     // A phone that was only put back says so, which ends a change that waits for it.
-    let is_mute = |phone: &HostId| trial.world.is_lost(*phone) || trial.resigned.contains(phone);
+    let is_mute =
+        |phone: &HostId| trial.world.is_lost(*phone) || trial.resigned.contains_key(phone);
     let mute: Vec<_> = phones(trial).into_iter().filter(is_mute).map(|p| trial.name(p)).collect();
     let mut blocked = Vec::new();
     for (line, entry) in trial.ledger.0.iter().filter(|(_, entry)| entry.outcome.is_none()) {

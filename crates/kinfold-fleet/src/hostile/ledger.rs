@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::{Context, Result, ensure};
 use kinfold_core::FactId;
 
 use crate::history;
@@ -22,6 +23,8 @@ pub(super) struct Ledger(pub(super) BTreeMap<Line, Entry>);
 pub(super) struct Entry {
     pub(super) phone: HostId,
     pub(super) call: Call,
+    pub(super) called_us: u64,
+    pub(super) ended_us: Option<u64>,
     /// For a put, its value's digest.
     digest: Option<String>,
     pub(super) fact: Option<FactId>,
@@ -44,14 +47,34 @@ pub(super) enum Outcome {
 }
 
 impl Ledger {
-    pub(super) fn add(&mut self, line: Line, phone: HostId, call: Call, harmed: bool) {
+    pub(super) fn add(
+        &mut self,
+        line: Line,
+        phone: HostId,
+        call: Call,
+        called_us: u64,
+        harmed: bool,
+    ) {
         let digest = match call {
             Call::Put { bytes, .. } => Some(history::digest(&history::value(line, bytes as usize))),
             _ => None,
         };
-        let (fact, past, outcome, saved_again) = Default::default();
-        self.0
-            .insert(line, Entry { phone, call, digest, fact, past, outcome, harmed, saved_again });
+        let (fact, past, outcome, ended_us, saved_again) = Default::default();
+        self.0.insert(
+            line,
+            Entry {
+                phone,
+                call,
+                called_us,
+                ended_us,
+                digest,
+                fact,
+                past,
+                outcome,
+                harmed,
+                saved_again,
+            },
+        );
     }
 
     /// The saves that were acknowledged.
@@ -62,10 +85,26 @@ impl Ledger {
     }
 
     /// The put behind a value that a view shows, if anyone made it.
-    pub(super) fn put_of(&self, key: &str, digest: &str) -> Option<(Line, &Entry)> {
+    fn put_of(&self, key: &str, digest: &str) -> Option<(Line, &Entry)> {
         let made =
             |entry: &Entry| entry.key() == Some(key) && entry.digest.as_deref() == Some(digest);
         self.0.iter().map(|(line, entry)| (*line, entry)).find(|found| made(found.1))
+    }
+
+    /// Requires that somebody saved each value in `earlier`, and that `values` include it.
+    pub(super) fn require_all_of<'a>(
+        &self,
+        earlier: impl Iterator<Item = &'a Values>,
+        values: &Values,
+    ) -> Result<()> {
+        for (key, digests) in earlier.flatten() {
+            for digest in digests {
+                let (line, _) = (self.put_of(key, digest))
+                    .with_context(|| format!("{key:?} shows a value that nobody saved"))?;
+                ensure!(self.is_included(line, values), "the value of line {line} is gone");
+            }
+        }
+        Ok(())
     }
 
     /// Whether `values` show the put on `line`, or a save that may have replaced it.

@@ -9,6 +9,7 @@ mod command;
 mod dice;
 mod ledger;
 mod lies;
+mod life;
 mod plan;
 mod storm;
 mod trial;

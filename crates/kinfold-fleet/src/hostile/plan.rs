@@ -186,7 +186,7 @@ impl Plan {
         self.names.iter().map(phone).collect()
     }
 
-    pub(super) fn identities(&self) -> Vec<Identity> {
+    pub(super) fn identities(&self, recovery_wait_s: u64) -> Vec<Identity> {
         let (guardians, others) = self.holders.split_at(self.guardian_count);
         let owner = Identity {
             name: OWNER.into(),
@@ -194,6 +194,7 @@ impl Plan {
             guardians: self.names_of(guardians),
             friends: self.names_of(&others[..self.friend_count]),
             threshold: self.threshold as u8,
+            recovery_wait_s,
         };
         let neighbour = Identity {
             name: NEIGHBOUR.into(),
@@ -201,6 +202,7 @@ impl Plan {
             guardians: self.names_of(&[&self.devices[..1], &guardians[1..5]].concat()),
             friends: Vec::new(),
             threshold: 3,
+            recovery_wait_s: 0,
         };
         [Some(owner), self.neighbour.then_some(neighbour)].into_iter().flatten().collect()
     }

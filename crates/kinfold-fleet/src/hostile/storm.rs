@@ -104,6 +104,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             trial.dice.pick(&[0, 10, pace_ms, pace_ms, pace_ms, pace_ms, 20 * pace_ms]);
         let gap_us = trial.dice.within(0..=longest_ms * MILLISECOND_US);
         trial.run_for(gap_us, trial.plan.pounce_percent)?;
+        super::life::step(trial)?;
     }
     Ok(())
 }
@@ -366,8 +367,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
         }
         Move::Clock => {
             let clock_s = trial.dice.pick(&[-60 * YEAR_S, -YEAR_S, -5, 0, 5, 3600, YEAR_S]);
-            trial.record("clock", host, format_args!("{clock_s:+} s"));
-            trial.world.set_clock(host, clock_s);
+            super::life::set_clock(trial, host, clock_s);
         }
         Move::Relay => {
             let state = trial.dice.pick(&[RelayState::Down, RelayState::Up, RelayState::Wipe]);
@@ -376,6 +376,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
             trial.world.set_relays(state, index);
         }
         Move::Rot if trial.permit(host, Harm::Rotten) => {
+            trial.put_back.insert(host);
             let key = trial.world.disk(host).rot(trial.dice.any());
             trial.record("rot", host, format_args!("{}", hex::encode(key.unwrap_or_default())));
         }
@@ -403,7 +404,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
         Move::Resign
             if trial.plan.holders.contains(&phone) && trial.permit(phone, Harm::Unseated) =>
         {
-            trial.resigned.insert(phone);
+            trial.resigned.entry(phone).or_insert(trial.world.now_us());
             trial.record("resign", phone, format_args!(""));
             trial.world.call(phone, |node| node.resign(trial.journal));
         }
@@ -426,8 +427,11 @@ pub(super) fn lose(trial: &mut Trial<'_>, phone: HostId) {
     }
 }
 
-fn befall(trial: &mut Trial<'_>, kind: &'static str, host: HostId, fault: Fault) {
+pub(super) fn befall(trial: &mut Trial<'_>, kind: &'static str, host: HostId, fault: Fault) {
     trial.record(kind, host, format_args!(""));
+    if matches!(fault, Fault::Wipe | Fault::Restore { .. }) {
+        trial.put_back.insert(host);
+    }
     trial.world.befall(host, fault);
 }
 

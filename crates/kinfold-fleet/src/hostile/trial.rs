@@ -7,10 +7,14 @@ use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{JournalId, Node, Phase, SaveState, Scope, Status, tap};
 
-use super::check::{Bounded, Durable, Forward, OneCommit, Recovery, Sight, Words};
+use super::check::{
+    Bounded, Durable, Forward, OneCommit, Presence, Recovery, Shown, Shows, Sight, Waits, Wake,
+    Words,
+};
 use super::dice::Dice;
 use super::ledger::{Ledger, Outcome, Values};
 use super::lies::Turned;
+use super::life::Life;
 use super::plan::{OWNER, Plan};
 use super::weather::{Deed, Foul};
 use super::{Kind, truth};
@@ -29,6 +33,7 @@ pub(super) struct Trial<'a> {
     pub(super) world: Stage,
     pub(super) plan: Plan,
     pub(super) dice: Dice,
+    pub(super) life: Life,
     pub(super) journal: JournalId,
     pub(super) ledger: Ledger,
     /// Every phone that is, was or asked to be one of the owner's devices.
@@ -36,14 +41,20 @@ pub(super) struct Trial<'a> {
     /// Phones whose disks were harmed, and that may not have got over it.
     pub(super) failed: BTreeMap<HostId, Harm>,
     pub(super) turned: Vec<Turned>,
-    /// Holders that gave notice. They may leave without a word, as their clocks jump.
-    pub(super) resigned: BTreeSet<HostId>,
+    /// When each holder that gave notice did. It may leave without a word, 30 days later.
+    pub(super) resigned: BTreeMap<HostId, u64>,
+    /// Hosts whose disk has ever been wiped, damaged or put back.
+    pub(super) put_back: BTreeSet<HostId>,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
     one_commit: OneCommit,
     recovery: Recovery,
     bounded: Bounded,
-    words: Words,
+    pub(super) words: Words,
+    shows: Shows,
+    presence: Presence,
+    /// The wakes of the phones that are in a `sync`.
+    wakes: BTreeMap<HostId, Wake>,
     /// The values that came with each recovery's `done`.
     recovered: BTreeMap<Line, Values>,
     lines: Line,
@@ -79,7 +90,8 @@ impl<'a> Trial<'a> {
         trace(format_args!("{plan:?}"));
         let weather = Foul::new(seed, plan.relay_hosts().start);
         let mut world = World::new(&plan.phones(&mut dice), plan.settings(seed), weather);
-        world.set_up(&plan.identities())?;
+        let life = Life::draw(seed);
+        world.set_up(&plan.identities(life.recovery_wait_s))?;
         let founder = plan.devices[0];
         let mut trial = Self {
             journal: world.actor(founder).journal(OWNER).context("set-up made no journal")?,
@@ -92,10 +104,15 @@ impl<'a> Trial<'a> {
             world,
             plan,
             dice,
+            life,
             ledger: Ledger::default(),
             failed: BTreeMap::new(),
             turned: Vec::new(),
-            resigned: BTreeSet::new(),
+            resigned: BTreeMap::new(),
+            put_back: BTreeSet::new(),
+            shows: Shows::default(),
+            presence: Presence::default(),
+            wakes: BTreeMap::new(),
             durable: Durable::default(),
             forward: Forward::default(),
             one_commit: OneCommit::default(),
@@ -108,6 +125,9 @@ impl<'a> Trial<'a> {
             counts,
             trace,
         };
+        for name in &trial.plan.names {
+            trial.presence.spoke(name, trial.world.now_us());
+        }
         trial.note_roster(founder);
         Ok(trial)
     }
@@ -146,7 +166,7 @@ impl<'a> Trial<'a> {
         self.record(kind(&call), phone, format_args!("line {line}, for {identity}: {call:?}"));
         if identity == OWNER {
             let rotten = self.failed.get(&phone) == Some(&Harm::Rotten);
-            self.ledger.add(line, phone, call.clone(), rotten);
+            self.ledger.add(line, phone, call.clone(), self.world.now_us(), rotten);
         }
         let action = Action::Call { identity: identity.into(), phone: self.name(phone), call };
         self.world.perform(&Step { line, at: 0.0, action });
@@ -157,8 +177,34 @@ impl<'a> Trial<'a> {
         Ok(line)
     }
 
-    /// Asks `phone` for its view, and checks it if there is one.
+    /// Starts a `sync` on `phone`. If it ends by itself and says that it has caught up, that is checked.
+    pub(super) fn begin_wake(&mut self, phone: HostId) -> Result<()> {
+        self.record("sync", phone, format_args!(""));
+        self.world.resume(phone);
+        self.check()?;
+        self.wakes.insert(phone, Wake::begin(&self.world, &super::storm::hosts(self)));
+        self.world.set_online(phone, true);
+        self.world.weather.syncing.insert(phone);
+        self.world.call(phone, |node| {
+            node.set_hurry(true);
+            node.begin_wake();
+            Ok(())
+        });
+        Ok(())
+    }
+
+    pub(super) fn end_wake(&mut self, phone: HostId) {
+        self.wakes.remove(&phone);
+        self.world.weather.syncing.remove(&phone);
+        self.world.call(phone, |node| {
+            node.set_hurry(false);
+            Ok(())
+        });
+    }
+
+    /// Asks `phone` for all that it can show, and checks it. Returns its view if it has one.
     pub(super) fn look(&mut self, phone: HostId) -> Result<Option<Sight>> {
+        self.ask_around(phone).with_context(|| self.name(phone))?;
         let journal = self.journal;
         let sight = self.world.call(phone, |node| {
             let view = node.view(journal)?;
@@ -233,6 +279,14 @@ impl<'a> Trial<'a> {
                 Deed::Sent(to, frame) => {
                     self.sent(host, to, &frame).with_context(|| self.name(host))?
                 }
+                Deed::Took(from, frame) => {
+                    if let Some(wake) = self.wakes.get_mut(&host) {
+                        wake.arrived(from, &frame, self.journal, self.world.life(from));
+                    }
+                }
+                Deed::Woke { is_caught_up } => {
+                    self.woke(host, is_caught_up).with_context(|| self.name(host))?
+                }
             }
         }
         let reports = self.world.take_reports();
@@ -249,17 +303,92 @@ impl<'a> Trial<'a> {
         Ok(reported)
     }
 
+    /// Makes each call that may answer on a phone that refuses its view.
+    fn ask_around(&mut self, phone: HostId) -> Result<()> {
+        let journal = self.journal;
+        let answers = self.world.call(phone, |node| {
+            let questions = actor::tolerate(node.questions())?.unwrap_or_default();
+            let health = actor::tolerate(node.health())?;
+            let health = health.filter(|_| node.own_journal() == Some(journal));
+            Ok((Shown::read(node, journal)?, questions, health))
+        });
+        self.check()?;
+        let Some(Ok((shown, questions, health))) = answers else { return Ok(()) };
+        self.record("shown", phone, format_args!("{shown:?}"));
+        if let Some(status) = &shown.status {
+            self.durable.note_roster(status, self.world.now_us());
+        }
+        for fact in shown.history.iter().flatten() {
+            self.durable.shown(&self.world, *fact)?;
+        }
+        for fact in &shown.everything {
+            self.durable
+                .shown(&self.world, *fact)
+                .context("it says that everything is acknowledged")?;
+        }
+        let mut shows = std::mem::take(&mut self.shows);
+        let waits = self.waits();
+        questions.iter().filter(|it| it.journal == journal).try_for_each(|it| waits.asked(it))?;
+        if !self.forward.deceived.contains(&phone) {
+            let (who, is_old) =
+                ((phone, self.world.name(phone)), |fact| waits.may_be_compacted(fact));
+            shows.shown(who, shown, &self.ledger, is_old).context("promise 2")?;
+        }
+        self.shows = shows;
+        let Some(health) = health.filter(|_| self.turned.is_empty()) else { return Ok(()) };
+        let kind = health
+            .recoverable
+            .map_or("unknown", |is| if is { "recoverable" } else { "unrecoverable" });
+        self.record(kind, phone, format_args!("{health:?}"));
+        let suspects = self.put_back.iter().chain(self.failed.keys());
+        let suspects = suspects.map(|host| self.world.name(*host)).collect();
+        let knows_ages =
+            !(self.life.rebooted.contains(&phone) && self.life.clock_set.contains(&phone));
+        self.presence.claimed(&health, &suspects, knows_ages.then_some(self.world.now_us()))
+    }
+
+    fn waits(&self) -> Waits<'_> {
+        let Self { plan, ledger, durable, resigned, .. } = self;
+        let (now_us, recovery_wait_s) = (self.world.now_us(), self.life.recovery_wait_s);
+        Waits { now_us, recovery_wait_s, plan, ledger, durable, resigned }
+    }
+
+    fn woke(&mut self, phone: HostId, is_caught_up: bool) -> Result<()> {
+        self.record(if is_caught_up { "caught_up" } else { "fell_short" }, phone, format_args!(""));
+        // A relay that drops or forges frames, or a liar, can tell a phone anything.
+        let is_honest = !self.world.weather.has_tampered && self.turned.is_empty();
+        let Some(wake) = self.wakes.remove(&phone).filter(|_| is_caught_up && is_honest) else {
+            return Ok(());
+        };
+        let open = self.ledger.0.values().filter(|entry| entry.outcome.is_none() && !entry.harmed);
+        let pending = open.filter(|entry| entry.phone == phone).filter_map(|entry| entry.fact);
+        if wake.caught_up(&mut self.world, phone, self.journal, &pending.collect::<Vec<_>>())? {
+            self.record("caught_up_checked", phone, format_args!(""));
+        }
+        Ok(())
+    }
+
     /// A phone's own recovery may take the seat that made its probe, which it then saves again. No
     /// answer tells of that copy, so it counts as acknowledged once the disk shows it as settled.
     fn synced(&mut self, phone: HostId, disk: MemoryDisk) -> Result<()> {
-        self.durable.synced(phone, disk.clone(), self.journal);
+        if self.durable.synced(phone, disk.clone(), self.journal)
+            && self.turned.is_empty()
+            && !self.put_back.contains(&phone)
+            && let Some(status) = truth::status(&disk, self.journal)
+        {
+            self.record("dropped", phone, format_args!(""));
+            self.durable.note_roster(&status, self.world.now_us());
+            self.waits().dropped(phone, &status)?;
+        }
         let mut open = self.ledger.0.values_mut().filter(|entry| entry.outcome.is_none());
         let probe = open.find(|entry| entry.phone == phone && entry.is_probe());
         let Some(probe) = probe else { return Ok(()) };
         let (Some(key), Some(fact)) = (probe.key(), probe.fact) else { return Ok(()) };
         let settled = truth::versions(&disk, key, Scope::Settled);
         let Some(copy) = settled.iter().find(|it| it.save.fact != fact) else { return Ok(()) };
-        truth::status(&disk, self.journal).inspect(|status| self.durable.note_roster(status));
+        if let Some(status) = truth::status(&disk, self.journal) {
+            self.durable.note_roster(&status, self.world.now_us());
+        }
         self.durable
             .acknowledged(&self.world, phone, copy.save.fact, &self.plan.holders)
             .context("the copy of its probe")?;
@@ -276,15 +405,23 @@ impl<'a> Trial<'a> {
 
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
+        self.presence.spoke(self.world.name(from), self.world.now_us());
+        if let Some(wake) = self.wakes.get_mut(&to) {
+            wake.sent(from, frame, self.world.disk(from));
+        }
         let (to, messages) = (self.name(to), fmt::from_fn(|f| f.write_str(&tap::describe(frame))));
         self.record("frame", from, format_args!("to {to}: {messages}"));
+        self.words.note_parents(frame, self.journal);
         for said in tap::said(frame, self.journal) {
             if self.turned.iter().any(|turned| turned.liar.seat() == said.author) {
                 self.words.lied(said);
             } else if self.words.is_new(&said) {
-                let held = self.durable.held(from);
-                let stored = |epoch| truth::closings(&held.disk, self.journal, epoch);
-                self.words.said(said, &held.facts, self.plan.threshold, stored)?;
+                self.words.said(
+                    said,
+                    self.durable.held(from),
+                    self.journal,
+                    self.plan.threshold,
+                )?;
             }
         }
         Bounded::sent(frame)
@@ -322,7 +459,7 @@ impl<'a> Trial<'a> {
             // A real app would have gone back with its phone, and forgotten the save.
             Event::Acked { .. } if entry.harmed && self.forward.deceived.contains(&phone) => {}
             Event::Acked { .. } => {
-                entry.outcome = Some(Outcome::Done);
+                (entry.outcome, entry.ended_us) = (Some(Outcome::Done), Some(self.world.now_us()));
                 let fact = entry.fact.context("it was never saved")?;
                 self.note_roster(phone);
                 let holders = &self.plan.holders;
@@ -340,6 +477,7 @@ impl<'a> Trial<'a> {
                 self.one_commit.done(*line, values.is_some())?;
                 self.note_roster(phone);
                 if let Some(values) = values {
+                    self.waits().recovered(self.world.name(phone))?;
                     let facts = self.durable.held(phone).facts.clone();
                     self.recovery.done(*line, facts, values, &self.ledger, &self.durable)?;
                 }
@@ -351,7 +489,7 @@ impl<'a> Trial<'a> {
 
     fn note_roster(&mut self, phone: HostId) {
         if let Some(status) = self.status(phone) {
-            self.durable.note_roster(&status);
+            self.durable.note_roster(&status, self.world.now_us());
         }
     }
 }

@@ -24,6 +24,23 @@ pub(super) fn closings(disk: &MemoryDisk, journal: JournalId, epoch: u64) -> Vec
     read(disk, |node| tap::stored_closings(node, journal, epoch)).unwrap_or_default()
 }
 
+/// What is durable on a phone or a relay.
+pub(super) struct Holdings {
+    pub(super) facts: BTreeSet<FactId>,
+    /// How many guardians' closings it has of the epoch that was asked about.
+    pub(super) closings: usize,
+}
+
+/// Reads the data folder alone, as a relay would, so it serves for any host.
+pub(super) fn holdings(disk: &MemoryDisk, journal: JournalId, epoch: u64) -> Holdings {
+    let read = |node: &mut Node| {
+        let facts = node.fact_ids(journal)?.into_iter().collect();
+        Ok(Holdings { facts, closings: tap::stored_closings(node, journal, epoch)?.len() })
+    };
+    let held = open_as_relay(disk).and_then(|mut node| read(&mut node));
+    held.unwrap_or(Holdings { facts: BTreeSet::new(), closings: 0 })
+}
+
 /// The values of `key` in `scope` that are durable on `disk`.
 pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Version> {
     read(disk, |node| node.get(&key.into(), scope)).unwrap_or_default()
@@ -31,9 +48,7 @@ pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Versio
 
 /// The bytes that a relay on `disk` would say that it holds, and those that it does.
 pub(super) fn relay_bytes(disk: &MemoryDisk) -> Result<(u64, u64)> {
-    let snapshot = disk.snapshot().without_rot();
-    let store = snapshot.to_disk().store();
-    let relay = Node::open_relay(store, Config::default(), [0; 32], Time::default(), false)?;
+    let (snapshot, relay) = (disk.snapshot().without_rot(), open_as_relay(disk)?);
     let stored = snapshot.rows().map(|(key, value)| (key.len() + value.len()) as u64).sum();
     Ok((relay.counters().held_bytes, stored))
 }
@@ -44,4 +59,9 @@ pub(super) fn read<T>(disk: &MemoryDisk, read: impl FnOnce(&mut Node) -> Result<
         (disk.snapshot().without_rot().to_disk(), Config::default(), Time::default());
     let node = Node::open_phone(copy.store(), copy.vault(), config, [0; 32], now, false);
     node.and_then(|mut node| read(&mut node)).ok()
+}
+
+fn open_as_relay(disk: &MemoryDisk) -> Result<Node> {
+    let store = disk.snapshot().without_rot().to_disk().store();
+    Node::open_relay(store, Config::default(), [0; 32], Time::default(), false)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kinfold_core::Node;
 use kinfold_core::memory::{MemoryDisk, Snapshot};
 
 use super::dice::Dice;
@@ -27,6 +28,10 @@ pub(super) struct Foul {
     recorded: Vec<Vec<u8>>,
     /// The version of each phone's disk that was seen last.
     versions: BTreeMap<HostId, u64>,
+    /// Whether a relay has tampered with any frame yet.
+    pub(super) has_tampered: bool,
+    /// The phones that are in a `sync`.
+    pub(super) syncing: BTreeSet<HostId>,
     /// What hosts did since the checkers last looked, in order.
     pub(super) deeds: Vec<(HostId, Deed)>,
 }
@@ -37,6 +42,10 @@ pub(super) enum Deed {
     Synced(Snapshot),
     /// It sent a frame to that host.
     Sent(HostId, Vec<u8>),
+    /// It is in a `sync`, and took a frame from that host.
+    Took(HostId, Vec<u8>),
+    /// Its `sync` is over, and says whether it has caught up.
+    Woke { is_caught_up: bool },
 }
 
 impl Foul {
@@ -51,6 +60,8 @@ impl Foul {
             withheld: BTreeMap::new(),
             recorded: Vec::new(),
             versions: BTreeMap::new(),
+            has_tampered: false,
+            syncing: BTreeSet::new(),
             deeds: Vec::new(),
         }
     }
@@ -79,6 +90,7 @@ impl Weather for Foul {
         if !self.dice.percent(self.tamper_percent) {
             return vec![frame];
         }
+        self.has_tampered = true;
         let withheld = self.withheld.entry((from, to)).or_default();
         match self.dice.within(0..=6) {
             0 => Vec::new(),
@@ -102,6 +114,19 @@ impl Weather for Foul {
         let version = disk.version();
         if host < self.first_relay && self.versions.insert(host, version) != Some(version) {
             self.deeds.push((host, Deed::Synced(disk.snapshot())));
+        }
+    }
+
+    fn deliver(&mut self, from: HostId, to: HostId, frame: &[u8]) {
+        if self.syncing.contains(&to) {
+            self.deeds.push((to, Deed::Took(from, frame.to_vec())));
+        }
+    }
+
+    fn flushed(&mut self, host: HostId, node: &Node) {
+        if self.syncing.contains(&host) && node.outcome().is_over {
+            self.syncing.remove(&host);
+            self.deeds.push((host, Deed::Woke { is_caught_up: node.is_caught_up() }));
         }
     }
 

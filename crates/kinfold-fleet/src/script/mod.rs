@@ -64,6 +64,9 @@ pub struct Identity {
     pub friends: Vec<String>,
     /// The size of a quorum.
     pub threshold: u8,
+    /// How long guardians hold back a yes to a recovery. Scripts have no such wait.
+    #[serde(skip)]
+    pub recovery_wait_s: u64,
 }
 
 /// One timed line.

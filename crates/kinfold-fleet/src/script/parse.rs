@@ -102,6 +102,7 @@ impl Parser {
             guardians: fields.required("guardians")?,
             friends: fields.optional("friends")?.unwrap_or_default(),
             threshold: fields.optional("threshold")?.unwrap_or(3),
+            recovery_wait_s: 0,
         };
         self.identities.declare(&identity.name)?;
         check_sizes(&identity)?;

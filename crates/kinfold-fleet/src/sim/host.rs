@@ -29,6 +29,9 @@ pub(super) struct Host {
     /// The store said that it is damaged.
     pub(super) repair: bool,
     pub(super) clock_s: i64,
+    /// When it was last switched on.
+    pub(super) booted_us: u64,
+    pub(super) metered: bool,
     /// When it next flushes.
     pub(super) turn_us: Option<u64>,
     /// While it is frozen, what it has still to learn.
@@ -42,7 +45,10 @@ impl Host {
         Time {
             monotonic_ms,
             wall_s: wall_s.max(0) as u64,
-            boot: Boot { id: 0, up_ms: monotonic_ms },
+            boot: Boot {
+                id: self.booted_us + 1,
+                up_ms: (now_us - self.booted_us) / MILLISECOND_US,
+            },
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{Contact, LinkId, PeerKey};
+use kinfold_core::{Contact, LinkId, Node, PeerKey};
 
 use super::agenda::{Agenda, MILLISECOND_US, SECOND_US};
 use super::host::HostId;
@@ -30,6 +30,12 @@ pub(crate) trait Weather {
 
     /// Sees a host's disk whenever its node may have synced, before the frames that follow leave.
     fn watch(&mut self, _host: HostId, _disk: &MemoryDisk) {}
+
+    /// Sees a frame as its receiver's node takes it.
+    fn deliver(&mut self, _from: HostId, _to: HostId, _frame: &[u8]) {}
+
+    /// Sees a host's node after each flush.
+    fn flushed(&mut self, _host: HostId, _node: &Node) {}
 
     /// How long a stream stalls before its next frame.
     fn stall_us(&mut self) -> u64 {

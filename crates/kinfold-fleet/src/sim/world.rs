@@ -268,6 +268,25 @@ impl<W: Weather> World<W> {
         self.hosts[id].clock_s = clock_s;
     }
 
+    pub(crate) fn set_metered(&mut self, id: HostId, metered: bool) {
+        let host = &mut self.hosts[id];
+        host.metered = metered;
+        host.node.iter_mut().for_each(|node| node.set_metered(metered));
+        self.turn(id);
+        self.deliver_letters();
+    }
+
+    /// Switches a phone off and on again.
+    pub(crate) fn reboot(&mut self, id: HostId) {
+        self.hosts[id].booted_us = self.now_us();
+        self.befall(id, Fault::Crash);
+    }
+
+    /// Changes whenever a host loses all its links.
+    pub(crate) fn life(&self, id: HostId) -> u64 {
+        self.network.life(id)
+    }
+
     pub(crate) fn take_reports(&mut self) -> Vec<(HostId, Report)> {
         std::mem::take(&mut self.reports)
     }
@@ -361,6 +380,11 @@ impl<W: Weather> World<W> {
             }
             return;
         }
+        if let Arrival::Frame(link, frame) = &arrival
+            && let Some(from) = self.network.peer(id, *link)
+        {
+            self.weather.deliver(from, id, frame);
+        }
         let handled = self.with_node(id, |node, _| {
             match arrival {
                 Arrival::LinkUp(link, peer) => node.link_up(link, peer),
@@ -413,6 +437,7 @@ impl<W: Weather> World<W> {
         let Some((effects, outputs)) = flushed else { return false };
         self.reports.extend(effects.events.into_iter().map(|event| (id, Report::History(event))));
         self.letters.extend(effects.letters);
+        self.hosts[id].node.iter().for_each(|node| self.weather.flushed(id, node));
         for output in outputs {
             match output {
                 Output::Event(kinfold_core::Event::Halted(_)) => {
@@ -462,6 +487,7 @@ impl<W: Weather> World<W> {
             (node, key)
         };
         host.repair = false;
+        node.set_metered(host.metered);
         if host.online {
             node.set_online(true);
             self.network.attach(id, key);

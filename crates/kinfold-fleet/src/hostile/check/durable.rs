@@ -22,6 +22,8 @@ pub(in crate::hostile) struct Durable {
 pub(in crate::hostile) struct Held {
     /// The facts of every sync, since a statement may leave after its facts have been dropped.
     pub(in crate::hostile) facts: BTreeSet<FactId>,
+    /// Whether the last sync left any.
+    has_facts: bool,
     /// A copy of its disk after the last sync.
     pub(in crate::hostile) disk: MemoryDisk,
 }
@@ -31,27 +33,41 @@ pub(in crate::hostile) struct Roster {
     pub(in crate::hostile) devices: Vec<String>,
     pub(in crate::hostile) guardians: Vec<String>,
     pub(in crate::hostile) threshold: usize,
+    /// When any phone first showed it.
+    pub(in crate::hostile) since_us: u64,
 }
 
 impl Durable {
-    pub(in crate::hostile) fn synced(&mut self, phone: HostId, disk: MemoryDisk, id: JournalId) {
-        let held = self.phones.entry(phone).or_default();
-        held.facts.extend(truth::facts(&disk, id));
+    /// Returns whether this sync dropped all the facts.
+    pub(in crate::hostile) fn synced(
+        &mut self,
+        phone: HostId,
+        disk: MemoryDisk,
+        id: JournalId,
+    ) -> bool {
+        let (held, facts) = (self.phones.entry(phone).or_default(), truth::facts(&disk, id));
+        let had_facts = std::mem::replace(&mut held.has_facts, !facts.is_empty());
+        held.facts.extend(facts);
         held.disk = disk;
+        had_facts && !held.has_facts
+    }
+
+    pub(in crate::hostile) fn has_held(&self, phone: HostId, fact: FactId) -> bool {
+        self.phones.get(&phone).is_some_and(|held| held.facts.contains(&fact))
     }
 
     pub(in crate::hostile) fn held(&mut self, host: HostId) -> &Held {
         self.phones.entry(host).or_default()
     }
 
-    pub(in crate::hostile) fn note_roster(&mut self, status: &Status) {
+    pub(in crate::hostile) fn note_roster(&mut self, status: &Status, since_us: u64) {
         let named = |role| {
             let members = status.members.iter().filter(|member| member.role == role);
             members.map(|member| member.name.clone()).collect()
         };
         let (devices, guardians) = (named(Role::Device), named(Role::Guardian));
         if !status.members.is_empty() {
-            let roster = Roster { devices, guardians, threshold: status.threshold };
+            let roster = Roster { devices, guardians, threshold: status.threshold, since_us };
             self.rosters.entry(status.epoch).or_insert(roster);
         }
     }
@@ -61,6 +77,19 @@ impl Durable {
         self.rosters.values()
     }
 
+    pub(in crate::hostile) fn rosters_until(&self, epoch: u64) -> impl Iterator<Item = &Roster> {
+        self.rosters.range(..=epoch).map(|(_, roster)| roster)
+    }
+
+    /// Requires that a quorum of some roster has held a fact that is shown as acknowledged.
+    pub(in crate::hostile) fn shown(&self, world: &Stage, fact: FactId) -> Result<()> {
+        let holders = self.phones.iter().filter(|(_, held)| held.facts.contains(&fact));
+        let holders: Vec<_> = holders.map(|(phone, _)| world.name(*phone)).collect();
+        let is_safe = self.rosters().any(|roster| roster.has_quorum_in(&holders));
+        ensure!(is_safe, "promise 1: {fact:?} is shown as acknowledged, but only on {holders:?}");
+        Ok(())
+    }
+
     pub(in crate::hostile) fn acknowledged(
         &self,
         world: &Stage,
@@ -68,15 +97,21 @@ impl Durable {
         fact: FactId,
         holders: &[HostId],
     ) -> Result<()> {
-        let has = |phone| self.phones.get(&phone).is_some_and(|held| held.facts.contains(&fact));
+        let has = |phone| self.has_held(phone, fact);
         ensure!(has(origin), "promise 1: acknowledged, but never durable on its origin");
         let holders: Vec<_> = holders.iter().filter(|p| has(**p)).map(|p| world.name(*p)).collect();
         let is_quorum = |roster: &Roster| {
-            let holding = roster.guardians.iter().filter(|name| holders.contains(&name.as_str()));
             roster.devices.iter().any(|name| name == world.name(origin))
-                && holding.count() >= roster.threshold
+                && roster.has_quorum_in(&holders)
         };
         ensure!(self.rosters().any(is_quorum), "promise 1: acknowledged, but only on {holders:?}");
         Ok(())
+    }
+}
+
+impl Roster {
+    fn has_quorum_in(&self, phones: &[&str]) -> bool {
+        self.guardians.iter().filter(|name| phones.contains(&name.as_str())).count()
+            >= self.threshold
     }
 }

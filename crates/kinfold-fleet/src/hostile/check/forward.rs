@@ -56,13 +56,7 @@ impl Forward {
             bail!("log {log} went back from {:?} to {:?}", before.view.settled, sight.view.settled);
         }
         let Some(values) = &sight.values else { return Ok(()) };
-        for (key, digests) in before.values.iter().flatten().chain(values) {
-            for digest in digests {
-                let (line, _) = (ledger.put_of(key, digest))
-                    .with_context(|| format!("{key:?} shows a value that nobody saved"))?;
-                ensure!(ledger.is_included(line, values), "the value of line {line} is gone");
-            }
-        }
+        ledger.require_all_of(before.values.iter().chain([values]), values)?;
         for (line, _) in ledger.acknowledged().filter(|(_, save)| save.phone == phone) {
             ensure!(ledger.is_included(line, values), "its own acknowledged line {line} is gone");
         }

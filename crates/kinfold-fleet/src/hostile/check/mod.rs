@@ -1,12 +1,16 @@
-//! One checker for each promise, one for the statements that they rest on, and one for what
-//! owners are told.
+//! One checker for each promise, one for the statements that they rest on, and one for each thing
+//! that a phone tells its user.
 
 mod bounded;
 mod durable;
 mod forward;
+mod health;
 mod one_commit;
 mod recovery;
+mod shows;
 mod told;
+mod waits;
+mod wakes;
 mod words;
 
 use kinfold_core::View;
@@ -14,9 +18,13 @@ use kinfold_core::View;
 pub(super) use self::bounded::Bounded;
 pub(super) use self::durable::Durable;
 pub(super) use self::forward::Forward;
+pub(super) use self::health::Presence;
 pub(super) use self::one_commit::OneCommit;
 pub(super) use self::recovery::Recovery;
+pub(super) use self::shows::{Shown, Shows};
 pub(super) use self::told::untold;
+pub(super) use self::waits::Waits;
+pub(super) use self::wakes::Wake;
 pub(super) use self::words::Words;
 use super::ledger::Values;
 

@@ -6,8 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use kinfold_core::tap::{Said, Word};
-use kinfold_core::{FactId, Head, SeatKey};
+use kinfold_core::tap::{self, Lineage, Said, Word};
+use kinfold_core::{Head, JournalId, LogId, SeatKey};
+
+use super::durable::Held;
+use crate::hostile::truth;
 
 /// Every vote, receipt and closing that was ever sent, by author and version.
 #[derive(Default)]
@@ -15,9 +18,20 @@ pub(in crate::hostile) struct Words {
     honest: BTreeMap<SeatKey, BTreeMap<u64, Said>>,
     /// A liar's closings, by version. Nothing is required of them, but a take-over may use one.
     lies: BTreeMap<u64, Said>,
+    /// The heads that each position of a log names, as seen on the wire.
+    parents: BTreeMap<(LogId, u64), BTreeSet<Head>>,
+    /// The epoch of each base.
+    bases: BTreeMap<(LogId, u64), u64>,
 }
 
 impl Words {
+    pub(in crate::hostile) fn note_parents(&mut self, frame: &[u8], journal: JournalId) {
+        for Lineage { place, parents, base } in tap::lineages(frame, journal) {
+            self.parents.entry(place).or_default().extend(parents);
+            self.bases.extend(base.map(|epoch| (place, epoch)));
+        }
+    }
+
     /// Whether nobody has sent `said` before. If so, its sender is its author.
     pub(in crate::hostile) fn is_new(&self, said: &Said) -> bool {
         self.honest.get(&said.author).and_then(|all| all.get(&said.version)) != Some(said)
@@ -29,16 +43,15 @@ impl Words {
         }
     }
 
-    /// Checks a new statement. `held` is what has been durable on its author, and `stored` reads
-    /// the closings of an epoch from its author's disk.
+    /// Checks a new statement. `held` is what has been durable on its author.
     pub(in crate::hostile) fn said(
         &mut self,
         said: Said,
-        held: &BTreeSet<FactId>,
+        held: &Held,
+        journal: JournalId,
         threshold: usize,
-        stored: impl FnOnce(u64) -> Vec<Said>,
     ) -> Result<()> {
-        let is_held = |said: &Said| heads(said).iter().all(|head| held.contains(&head.fact));
+        let is_held = |said: &Said| heads(said).iter().all(|head| held.facts.contains(&head.fact));
         ensure!(is_held(&said), "promise 1: it vouches for a fact that is not durable: {said:?}");
         if let Word::Closing(proposal, _) = &said.word {
             let differs =
@@ -48,7 +61,7 @@ impl Words {
             if let Some(before) = said.epoch.checked_sub(1) {
                 let lies = self.lies.values().filter(|lie| lie.epoch == before);
                 // Its own closing of that epoch may not have left yet.
-                let mut own = stored(before);
+                let mut own = truth::closings(&held.disk, journal, before);
                 own.retain(|own| own.author == said.author && own.version < said.version);
                 let known = self.closings(before).chain(lies).chain(&own);
                 let whole: BTreeSet<_> =
@@ -59,15 +72,39 @@ impl Words {
                 );
             }
         }
-        let all = self.honest.entry(said.author).or_default();
-        for other in all.values() {
+        for other in self.honest.get(&said.author).into_iter().flat_map(BTreeMap::values) {
             let (earlier, later) =
                 if other.version < said.version { (other, &said) } else { (&said, other) };
-            follows(earlier, later)
+            let seat_end = |log| truth::read(&held.disk, |node| tap::seat_end(node, journal, log));
+            let covers = |head: &Head| self.covers(heads(later), head, || seat_end(head.log)?);
+            follows(earlier, later, covers)
                 .map_err(|why| anyhow::anyhow!("{why}: {earlier:?}, then {later:?}"))?;
         }
-        all.insert(said.version, said);
+        self.honest.entry(said.author).or_default().insert(said.version, said);
         Ok(())
+    }
+
+    /// Whether a closing with `heads` answers for `head`: that is one of their ancestors, or a base
+    /// among them follows the end of its seat, so that nothing can acknowledge it any more (R11).
+    fn covers(&self, heads: &[Head], head: &Head, seat_end: impl FnOnce() -> Option<u64>) -> bool {
+        let reached = self.ancestors(heads);
+        let has = |log, seq| reached.get(&log) >= Some(&seq);
+        let bases = self.bases.iter().filter(|((log, seq), _)| has(*log, *seq));
+        has(head.log, head.seq)
+            || seat_end().is_some_and(|end| bases.map(|(_, epoch)| *epoch).max() >= Some(end))
+    }
+
+    /// The last position of each log that is one of `heads` or an ancestor of one.
+    fn ancestors(&self, heads: &[Head]) -> BTreeMap<LogId, u64> {
+        let (mut reached, mut open) = (BTreeMap::new(), heads.to_vec());
+        while let Some(Head { log, seq, .. }) = open.pop() {
+            let last = reached.entry(log).or_insert(0);
+            if seq > *last {
+                open.extend(self.parents.range((log, *last + 1)..=(log, seq)).flat_map(|it| it.1));
+                *last = seq;
+            }
+        }
+        reached
     }
 
     fn closings(&self, epoch: u64) -> impl Iterator<Item = &Said> {
@@ -76,10 +113,13 @@ impl Words {
     }
 }
 
-/// Whether one guardian may say `later` after `earlier`.
-fn follows(earlier: &Said, later: &Said) -> Result<(), &'static str> {
+/// Whether one guardian may say `later` after `earlier`. `covers` is about `later`.
+fn follows(
+    earlier: &Said,
+    later: &Said,
+    covers: impl Fn(&Head) -> bool + Copy,
+) -> Result<(), &'static str> {
     let same_epoch = earlier.epoch == later.epoch;
-    let covers = |head: &Head| heads(later).iter().any(|h| h.log == head.log && h.seq >= head.seq);
     match (&earlier.word, &later.word) {
         _ if earlier.version == later.version => Err("promise 3: it forgot a statement"),
         (Word::Vote(before), Word::Vote(after))

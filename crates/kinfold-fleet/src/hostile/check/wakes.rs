@@ -1,0 +1,108 @@
+//! A wake that says that it has caught up has.
+//!
+//! Some peer has spoken since it began, and the phone holds what that peer held. So it does for
+//! each peer whose summary reached it, even one that has gone since. Its own pending saves have
+//! reached a peer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use kinfold_core::memory::{MemoryDisk, Snapshot};
+use kinfold_core::{FactId, Hash, JournalId, Phase, tap};
+
+use crate::hostile::trial::Stage;
+use crate::hostile::truth;
+use crate::sim::HostId;
+
+/// The evidence that one wake could have had.
+pub(in crate::hostile) struct Wake {
+    /// Each host's disk as the wake began.
+    began: BTreeMap<HostId, Snapshot>,
+    /// Frames that were sent to the phone since, each with its sender's disk at that moment.
+    in_flight: BTreeMap<(HostId, Hash), Snapshot>,
+    heard: BTreeMap<HostId, Heard>,
+}
+
+/// A peer of which such a frame has arrived.
+struct Heard {
+    /// Its disk as it sent the first summary, or else the first frame.
+    disk: Snapshot,
+    has_summarized: bool,
+    /// Changes when it loses its links, and perhaps what it had not synced.
+    life: u64,
+}
+
+impl Wake {
+    pub(in crate::hostile) fn begin(world: &Stage, hosts: &[HostId]) -> Self {
+        let began = hosts.iter().map(|host| (*host, world.disk(*host).snapshot())).collect();
+        Self { began, in_flight: BTreeMap::new(), heard: BTreeMap::new() }
+    }
+
+    pub(in crate::hostile) fn sent(&mut self, from: HostId, frame: &[u8], disk: &MemoryDisk) {
+        self.in_flight.entry((from, Hash::of("frame", &frame))).or_insert(disk.snapshot());
+    }
+
+    pub(in crate::hostile) fn arrived(
+        &mut self,
+        from: HostId,
+        frame: &[u8],
+        journal: JournalId,
+        life: u64,
+    ) {
+        let Some(disk) = self.in_flight.remove(&(from, Hash::of("frame", &frame))) else { return };
+        let has_summarized = tap::has_summary(frame, journal);
+        if self.heard.get(&from).is_none_or(|heard| has_summarized && !heard.has_summarized) {
+            self.heard.insert(from, Heard { disk, has_summarized, life });
+        }
+    }
+
+    /// Checks the claim of `phone`, whose pending saves are `pending`. Returns whether it is one
+    /// that can be checked: only a seated phone is owed the journal.
+    pub(in crate::hostile) fn caught_up(
+        &self,
+        world: &mut Stage,
+        phone: HostId,
+        journal: JournalId,
+        pending: &[FactId],
+    ) -> Result<bool> {
+        let Some(began) = self.began.get(&phone).map(Snapshot::to_disk) else { return Ok(false) };
+        let active = |disk| truth::status(disk, journal).filter(|it| it.phase == Phase::Active);
+        let (Some(_), Some(status)) = (active(&began), active(world.disk(phone))) else {
+            return Ok(false);
+        };
+        let held = truth::facts(world.disk(phone), journal);
+        let mut is_level = false;
+        for (peer, heard) in &self.heard {
+            // What was there at both moments, since the disk may have been wiped in between.
+            let [before, then] = [self.began.get(peer), Some(&heard.disk)].map(|disk| {
+                truth::holdings(&disk.cloned().unwrap_or_default().to_disk(), journal, status.epoch)
+            });
+            let lacking = before.facts.intersection(&then.facts).filter(|it| !held.contains(it));
+            let (lacking, name) = (lacking.count(), world.name(*peer));
+            let has_commit = before.closings.min(then.closings) >= status.threshold;
+            if heard.has_summarized {
+                ensure!(lacking == 0, "caught up without {lacking} facts that {name} showed it");
+                ensure!(!has_commit, "caught up without a commit that {name} showed it");
+            }
+            is_level |= lacking == 0 && !has_commit;
+        }
+        if !is_level {
+            let heard: Vec<_> = self.heard.keys().map(|peer| world.name(*peer)).collect();
+            bail!("caught up, but level with nobody: in this wake it heard from {heard:?}");
+        }
+
+        let had = truth::facts(&began, journal);
+        let mut unsent: BTreeSet<_> = pending.iter().filter(|fact| had.contains(fact)).collect();
+        for (peer, heard) in &self.heard {
+            if unsent.is_empty() || world.life(*peer) != heard.life {
+                return Ok(true);
+            }
+            let Some(facts) = world.call(*peer, |node| node.fact_ids(journal)) else {
+                return Ok(true);
+            };
+            unsent.retain(|fact| !facts.iter().flatten().any(|held| held == *fact));
+        }
+        ensure!(unsent.is_empty(), "caught up, but no peer has its pending saves {unsent:?}");
+        Ok(true)
+    }
+}
