@@ -110,7 +110,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit("node/open.rs", "record.skip_versions();", ""),
     ],
     # R15: a phone that was put back does not look for the seats that it took after the copy.
-    "forget-later-seats": [Edit("node/binding.rs", "self.search.days_left > 0", "false")],
+    "forget-later-seats": [Edit("node/binding.rs", "self.unbound.search.days_left > 0", "false")],
     # R15: a vault that was put back from a file copy keeps its seats.
     "trust-a-copied-vault": [
         Edit(
@@ -121,6 +121,48 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R16: statements count toward no bound.
     "uncounted-statements": [Edit("rows.rs", "Shelf, Statement, Tenure", "Shelf, Tenure")],
+    # A wake on a phone that is online already counts what its peers showed before it.
+    "trust-an-earlier-wake": [
+        Edit(
+            "node/sync/evidence.rs",
+            "pub fn begin_wake(&mut self) {",
+            "pub fn begin_wake(&mut self) { if true { return; }",
+        )
+    ],
+    # What a peer still owed is forgotten when its link is cut.
+    "caught-up-after-a-cut": [
+        Edit(
+            "node/sync/outcome.rs",
+            "for (peer, cause) in lacks {",
+            "lacks.retain(|(peer, cause)| !is_level || *cause != Cause::Unreachable || peer.is_none());"
+            "for (peer, cause) in lacks {",
+        )
+    ],
+    "caught-up-while-metered": [
+        Edit(
+            "node/sync/outcome.rs",
+            "for (peer, cause) in lacks {",
+            "for (peer, cause) in lacks.into_iter().filter(|it| it.1 != Cause::Metered) {",
+        )
+    ],
+    "wait-ignores-orphans": [Edit("node/status.rs", "orphaned_saves,", "orphaned_saves: 0,")],
+    "recoverable-for-ever": [Edit("node/health.rs", "age <= PROOF_AGE_S_MAX", "age < u64::MAX")],
+    # Steady time follows the wall clock when that is set forward.
+    "waits-by-the-wall-clock": [
+        Edit(
+            "node/clock.rs",
+            "now.boot.up_ms - self.boot.up_ms",
+            "(now.boot.up_ms - self.boot.up_ms).max(now.wall_s.saturating_sub(self.wall_s + 1) * 1000)",
+        )
+    ],
+    # R10: a guardian that gives notice leaves at once.
+    "leave-without-notice": [
+        Edit(
+            "node/holder/leave.rs",
+            "resigned_until_s = Some(self.end_of_wait(GRACE_S));",
+            "resigned_until_s = Some(self.end_of_wait(1));",
+        )
+    ],
     # R3: the newest receipt replaces one that counts for more.
     "take-back-a-receipt": [
         Edit(
