@@ -88,7 +88,13 @@ pub const REQUESTS_MAX: usize = 16;
 pub const OPERATIONS_MAX: usize = 16;
 /// The operations that need no yes which each generation may have once its chain is half full.
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
-/// How long leavers keep data, and compacted bodies stay: 30 days.
+/// The most compactions that wait for their release. Half of them may be ones that need no yes.
+pub const COMPACTIONS_MAX: usize = 128;
+/// The most spans that one compaction names, so that it fits a proposal. The next takes the rest.
+pub const COMPACTION_SPANS_MAX: usize = 32_768;
+/// How long the bodies stay that a compaction names without yeses: 90 days.
+pub const UNASKED_WAIT_S: u64 = 90 * 24 * 3600;
+/// How long leavers keep data, and compacted bodies stay after yeses, a removal or a recovery: 30 days.
 pub const GRACE_S: u64 = 30 * 24 * 3600;
 
 /// The bounds that a node sets for itself.

@@ -38,15 +38,19 @@ pub(crate) enum Change {
         heads: Vec<Head>,
     },
     Compact(Compaction),
-    /// Lets go of the bodies that the compaction which began this epoch names.
+    /// How 0.5.0 released one compaction.
     Release(u64),
+    /// Lets go of the bodies that the compactions which began these epochs name.
+    ReleaseAll(Vec<u64>),
+    /// Ends every compaction that waits for its release.
+    CancelCompactions,
 }
 
 /// The bodies that may go (R17).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Compaction {
-    /// [`Self::ON_RELEASE`]. In 0.1.0, the wall time from which they went with no further commit.
-    pub after_s: u64,
+    /// [`Self::ASKED`] or [`Self::UNASKED`]. In 0.1.0, the wall time at which the bodies went.
+    pub terms: u64,
     /// Each settled head, with the positions below it in its own log whose bodies may go.
     pub logs: Vec<(Head, Vec<Span>)>,
 }
@@ -84,6 +88,11 @@ impl Proposal {
     pub fn question(&self) -> Option<Hash> {
         match &self.motion {
             Motion::Recover(request) => Some(request.id()),
+            Motion::Change { change: Change::Compact(compaction), .. }
+                if compaction.is_unasked() =>
+            {
+                None
+            }
             Motion::Change { change: Change::Deal { .. } | Change::Compact(_), .. } => {
                 Some(self.id().hash)
             }
@@ -93,7 +102,7 @@ impl Proposal {
 
     /// Whether it is a compaction as 0.1.0 made them, which no recovery is sure to cancel.
     pub fn is_outdated(&self) -> bool {
-        matches!(self.change(), Some(Change::Compact(compaction)) if !compaction.needs_release())
+        matches!(self.change(), Some(Change::Compact(compaction)) if compaction.terms < Compaction::UNASKED)
     }
 
     /// Names this proposal to the proposer of one that lost to it.
@@ -108,22 +117,42 @@ impl Proposal {
                 Change::RemoveDevice(_) => "the removal of a device",
                 Change::Deal { .. } => "a guardian change",
                 Change::Compact(_) => "a compaction",
-                Change::Release(_) => "the release of a compaction",
+                Change::Release(_) | Change::ReleaseAll(_) => "the release of a compaction",
+                Change::CancelCompactions => "the cancelling of compactions",
             }),
         };
         format!("{what}, proposal {:.16}", self.id().hash)
     }
 }
 
-impl Compaction {
-    pub const ON_RELEASE: u64 = u64::MAX;
+impl Change {
+    /// The epochs of the compactions that it releases.
+    pub fn released(&self) -> &[u64] {
+        match self {
+            Self::Release(epoch) => std::slice::from_ref(epoch),
+            Self::ReleaseAll(epochs) => epochs,
+            _ => &[],
+        }
+    }
+}
 
-    pub fn needs_release(&self) -> bool {
-        self.after_s == Self::ON_RELEASE
+impl Compaction {
+    /// It needs the yeses of a quorum, and waits 30 days.
+    pub const ASKED: u64 = u64::MAX;
+    /// It needs no yes, and waits 90 days.
+    pub const UNASKED: u64 = u64::MAX - 1;
+
+    pub fn is_unasked(&self) -> bool {
+        self.terms == Self::UNASKED
     }
 }
 
 impl Span {
+    /// The positions from `first` on and below `end`.
+    pub fn between(first: u64, end: u64) -> Self {
+        Self { first, count: end.saturating_sub(first) }
+    }
+
     /// Adds `seq`, which must be above all earlier ones, to `spans`.
     pub fn extend(spans: &mut Vec<Self>, seq: u64) {
         match spans.last_mut() {

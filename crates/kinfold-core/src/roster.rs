@@ -235,7 +235,11 @@ impl Epoch {
 
     fn apply(&mut self, change: &Change) -> Result<(), String> {
         match change {
-            Change::Rotate | Change::Compact(_) | Change::Release(_) => {}
+            Change::Rotate
+            | Change::Compact(_)
+            | Change::Release(_)
+            | Change::ReleaseAll(_)
+            | Change::CancelCompactions => {}
             Change::SeatDevice(seat, _) => {
                 self.devices.retain(|device| device.seat.phone() != seat.phone());
                 self.seat_device(seat);

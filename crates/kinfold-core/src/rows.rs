@@ -70,6 +70,10 @@ pub(crate) enum Table {
     Awaited = 25,
     /// The branches that bases have retired.
     Retired = 26,
+    /// By log and last position: a span whose bodies a compaction has let go.
+    Released = 27,
+    /// Number 0, on a device, by upload and position: a chunk of a value that is not whole yet.
+    Spool = 28,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -123,7 +127,7 @@ impl Growth {
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
         let chain = [
             Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
-            Liar, Retired,
+            Liar, Released, Retired,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),

@@ -96,6 +96,7 @@ fn statements() {
         Body::Challenge { nonce: HASH, facts: vec![HEAD] },
         Body::Proof { device: AUTHOR, nonce: HASH, digest: Hash([7; 32]), share: dealt().1 },
         Body::Behind(Some(vec![HEAD])),
+        Body::Waits { epoch: 9, left_s: vec![(7, 300)] },
         Body::Unready(PROPOSAL),
         Body::Revoked,
     ];
@@ -110,10 +111,12 @@ fn commits() {
         Change::RemoveDevice(AUTHOR),
         Change::Deal { circle: circle(), deal: dealt().0, heads: vec![HEAD] },
         Change::Compact(Compaction {
-            after_s: 300,
+            terms: 300,
             logs: vec![(HEAD, vec![Span { first: 1, count: 2 }])],
         }),
         Change::Release(7),
+        Change::ReleaseAll(vec![7, 9]),
+        Change::CancelCompactions,
     ];
     let commit = Commit { proposal: proposal(), signature: dealt().2, closings: vec![closing()] };
     let beginnings = [Beginning::Genesis(genesis()), Beginning::Commit(commit)];

@@ -53,6 +53,8 @@ pub(crate) enum Body {
     /// Standing: the holder's phone has been removed from its owner's devices, so its seat counts
     /// no more. The seat signs this in advance, for its owner's other devices to deliver.
     Revoked,
+    /// Standing: how long a guardian that was in `epoch` had still to wait for each compaction (R17).
+    Waits { epoch: u64, left_s: Vec<(u64, u64)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,7 @@ pub(crate) enum Kind {
     Behind,
     Unready,
     Revoked,
+    Waits,
 }
 
 /// The standing statements, or those of one epoch.
@@ -125,7 +128,7 @@ impl Section {
 
 impl Kind {
     pub fn is_standing(self) -> bool {
-        self < Self::Vote || matches!(self, Self::Behind | Self::Revoked)
+        self < Self::Vote || matches!(self, Self::Behind | Self::Waits | Self::Revoked)
     }
 
     /// Whether it matters only until the epoch's commit.
@@ -183,6 +186,7 @@ impl Statement {
             Body::Challenge { .. } => (Kind::Challenge, 0),
             Body::Proof { device, .. } => (Kind::Proof, Hash(device.0).short()),
             Body::Behind(_) => (Kind::Behind, 0),
+            Body::Waits { .. } => (Kind::Waits, 0),
             Body::Unready(proposal) => (Kind::Unready, proposal.hash.short()),
             Body::Revoked => (Kind::Revoked, 0),
         };

@@ -29,6 +29,10 @@ pub enum Event {
     SeatLost { journal: JournalId },
     /// A lying guardian has caused two commits on one prior state. The journal has stopped.
     Halted { journal: JournalId },
+    /// Overwritten and deleted values have begun their wait to be dropped. Call `space`.
+    CompactionWaits,
+    /// The journal has used four fifths of its quota. It comes once a day at most.
+    SpaceLow { used_bytes: u64, quota_bytes: u64 },
     /// More happened than can be listed, or the watcher fell behind. Read again all that you show.
     Missed,
 }
@@ -65,6 +69,10 @@ fn for_app(notice: Notice) -> Option<Event> {
         kinfold::Event::Asked(journal) => Event::Asked { journal },
         kinfold::Event::SeatLost(journal) => Event::SeatLost { journal },
         kinfold::Event::Halted(journal) => Event::Halted { journal },
+        kinfold::Event::CompactionWaits => Event::CompactionWaits,
+        kinfold::Event::SpaceLow { used_bytes, quota_bytes } => {
+            Event::SpaceLow { used_bytes, quota_bytes }
+        }
         kinfold::Event::Held(..) => return None,
     })
 }

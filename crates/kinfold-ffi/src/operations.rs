@@ -20,8 +20,10 @@ pub enum Operation {
     RemoveDevice { phone: PeerKey },
     /// Change the holders and deal fresh shares. Guardians are asked.
     SetHolders { holders: Holders },
-    /// Let replicas drop overwritten and deleted values. Guardians are asked.
+    /// Have overwritten and deleted values dropped in 30 days instead of 90. Guardians are asked.
     Compact,
+    /// Keep the values that wait to be dropped. Their wait starts again with the next compaction.
+    CancelCompactions,
 }
 
 /// How far an operation or recovery has come.
@@ -88,6 +90,7 @@ impl From<Operation> for kinfold::Operation {
             Operation::RemoveDevice { phone } => Self::RemoveDevice(phone),
             Operation::SetHolders { holders } => Self::SetHolders(holders),
             Operation::Compact => Self::Compact,
+            Operation::CancelCompactions => Self::CancelCompactions,
         }
     }
 }

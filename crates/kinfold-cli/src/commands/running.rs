@@ -158,6 +158,17 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
             let line = format!("operation {} is {}", id.0, operations::describe(&state));
             return Ok(Report::new(json).line(line));
         }
+        Some(Event::CompactionWaits) => {
+            let line = "overwritten and deleted values wait to be dropped: see `kinfold space`";
+            return Ok(Report::new(json!({ "event": "compaction_waits" })).line(line));
+        }
+        Some(Event::SpaceLow { used_bytes, quota_bytes }) => {
+            let json = json!({ "event": "space_low", "used_bytes": used_bytes, "quota_bytes": quota_bytes });
+            let line = format!(
+                "the journal holds {used_bytes} of {quota_bytes} bytes: see `kinfold space`"
+            );
+            return Ok(Report::new(json).line(line));
+        }
         Some(Event::Settled(journal)) => ("settled", journal, "more facts are settled"),
         Some(Event::Held(journal, _)) => ("held", journal, "more facts are held"),
         Some(Event::Committed { journal, .. }) => ("committed", journal, "a new epoch began"),

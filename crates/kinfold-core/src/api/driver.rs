@@ -154,6 +154,16 @@ pub enum Event {
     SeatLost(JournalId),
     /// A lying guardian has caused two commits on one prior state. The journal has stopped.
     Halted(JournalId),
+    /// A compaction of this device's identity has begun to wait. Once its wait is over, the
+    /// overwritten and deleted values that it names are gone for good.
+    CompactionWaits,
+    /// This device's journal has used four fifths of its quota. It comes once a day at most.
+    SpaceLow {
+        /// Bytes held.
+        used_bytes: u64,
+        /// Bytes allowed.
+        quota_bytes: u64,
+    },
 }
 
 /// Counts since a node was opened, and its present size.

@@ -4,9 +4,11 @@ mod contact;
 mod data;
 mod driver;
 mod people;
+mod space;
 mod wake;
 
 pub use data::*;
 pub use driver::*;
 pub use people::*;
+pub use space::*;
 pub use wake::*;

@@ -46,8 +46,11 @@ pub enum Operation {
     RemoveDevice(PeerKey),
     /// Change the holders and deal fresh shares. With the same holders, only deal.
     SetHolders(Holders),
-    /// Let replicas drop the bodies of overwritten and deleted values.
+    /// Have overwritten and deleted values dropped in 30 days, which needs the guardians' yeses.
+    /// Without this, devices have them dropped in 90.
     Compact,
+    /// Keep the values that wait to be dropped. Their wait starts again with the next compaction.
+    CancelCompactions,
 }
 
 /// Names an operation or recovery among those of one phone.

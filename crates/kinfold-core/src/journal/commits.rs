@@ -131,15 +131,8 @@ impl Journal {
         {
             return Ok(Err(format!("{:?} did not agree to that seat", seat.card.name)));
         }
-        if let Some(Change::Compact(compaction)) = proposal.change()
-            && compaction.logs.iter().any(|(head, _)| head.log.seat >= self.epoch.devices_seated)
-        {
-            return Ok(Err("the compaction names a device that has never had a seat".into()));
-        }
-        if let Some(Change::Release(epoch)) = proposal.change()
-            && self.unreleased().all(|due| due.epoch != *epoch)
-        {
-            return Ok(Err("that compaction was cancelled, or has been released".into()));
+        if let Some(why) = proposal.change().and_then(|change| self.refuse_compaction(change)) {
+            return Ok(Err(why.into()));
         }
         let next = self.epoch.follow(proposal);
         let Ok(epoch) = &next else { return Ok(next) };
@@ -251,7 +244,7 @@ impl Journal {
         if proposal.change().is_none() {
             self.root.room.begin_recovery(number);
         }
-        self.note_compaction(proposal);
+        self.note_compaction(rows, proposal)?;
         self.turn_over(rows)?;
         self.settle_current(rows)
     }

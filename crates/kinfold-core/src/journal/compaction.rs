@@ -1,129 +1,220 @@
-//! Dropping the bodies that a committed compaction names (R17).
+//! Committed compactions, from their wait to the dropping of their bodies (R17).
 //!
-//! Bodies go only after a second commit, the release. So the chain alone shows whether a recovery
-//! came in time to cancel a compaction, and no replica has to take a peer's word for it.
+//! Bodies go only after a second commit, the release. So the chain alone shows whether a compaction
+//! was cancelled in time, and no replica has to take a peer's word for it.
+
+mod released;
+mod spans;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::spans::Spans;
 use super::{Journal, Place};
-use crate::fact::{FactBody, Run};
-use crate::limits::GRACE_S;
+use crate::fact::FactBody;
+use crate::limits::{COMPACTIONS_MAX, GRACE_S, UNASKED_WAIT_S};
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::rows::{Rows, missing};
-use crate::{Head, LogId, Result};
+use crate::statement::Body;
+use crate::{Head, Result};
 
-/// The time of a compaction that has been released, for which no clock matters.
-const RELEASED: Option<u64> = Some(0);
+/// The committed compactions whose bodies this replica still holds.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Compactions {
+    pub waiting: Vec<Waiting>,
+    /// The epochs of those that have been released.
+    pub(super) released: Vec<u64>,
+    /// The phone whose steady time this counts in. A data folder can outlive its vault.
+    pub timed_by: Option<u64>,
+    pub plan: Plan,
+}
 
-/// A committed compaction whose bodies this replica still holds.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Due {
+/// A compaction that waits for its release. All but the first three fields are this phone's own.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Waiting {
+    /// The epoch that it began.
     pub epoch: u64,
-    /// The wall time at which its 30 days are over, once this replica has started to count.
-    pub(super) at_s: Option<u64>,
+    pub unasked: bool,
+    /// The epoch that began with the last recovery or removal after it, or else its own.
+    pub since: u64,
+    /// The steady time at which its wait is over.
+    pub until_s: u64,
+    /// A wait that must follow too, and that this phone has not started to count.
+    pub owed_s: u64,
+    /// The sum of the ids of the guardians' statements on their waits, when they were last read.
+    pub heard: u64,
+    /// Whether a quorum of those say that its wait is over.
+    pub is_agreed: bool,
+    /// On a guardian: the epoch in which it last spoke of this wait, and whether that was over.
+    pub said: Option<(u64, bool)>,
+    /// On a device: whether it names only bodies that nothing needs, once that is known.
+    pub is_sound: Option<bool>,
+}
+
+/// When a device proposes its next compaction, in steady time.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub look_s: Option<u64>,
+    /// Since when it has known of replaced bodies that no compaction names.
+    pub found_s: Option<u64>,
+    /// Since when it has wanted to propose one.
+    pub wanted_s: Option<u64>,
+    /// When it last warned that the journal is nearly full.
+    pub warned_s: Option<u64>,
+}
+
+impl Waiting {
+    pub fn new(epoch: u64, unasked: bool) -> Self {
+        let owed_s = if unasked { UNASKED_WAIT_S } else { GRACE_S };
+        Self { epoch, unasked, since: epoch, owed_s, ..Self::default() }
+    }
+
+    pub fn left_s(&self, now_s: u64) -> u64 {
+        self.until_s.saturating_sub(now_s).max(self.owed_s)
+    }
+
+    /// Notes that `epoch` began with a recovery or a removal, after which 30 days must pass.
+    pub fn prolong(&mut self, epoch: u64) {
+        (self.since, self.owed_s) = (epoch, self.owed_s.max(GRACE_S));
+        (self.heard, self.is_agreed) = (0, false);
+    }
+
+    /// Starts to count what is owed.
+    pub fn start(&mut self, now_s: u64) {
+        if self.owed_s > 0 {
+            let until_s = now_s.saturating_add(std::mem::take(&mut self.owed_s));
+            self.until_s = self.until_s.max(until_s);
+        }
+        // 0.5.0 may have timed it by a wall clock that was far ahead.
+        self.until_s = self.until_s.min(now_s.saturating_add(UNASKED_WAIT_S));
+    }
+
+    /// Shortens the wait to what `quorum` guardians had left, counting only those who knew of all
+    /// that has prolonged it. They spoke before `now_s`, so they have no more left now.
+    pub fn hear<'a>(&mut self, said: impl Iterator<Item = &'a Body>, quorum: usize, now_s: u64) {
+        let lefts_s = said.filter_map(|said| match said {
+            Body::Waits { epoch, left_s } if *epoch >= self.since => {
+                left_s.iter().find(|(of, _)| *of == self.epoch).map(|(_, left_s)| *left_s)
+            }
+            _ => None,
+        });
+        let mut lefts_s: Vec<_> = lefts_s.collect();
+        lefts_s.sort_unstable();
+        let left_s = lefts_s.get(quorum.wrapping_sub(1)).copied().unwrap_or(u64::MAX);
+        self.until_s = self.until_s.min(now_s.saturating_add(left_s));
+        self.is_agreed = left_s == 0;
+    }
+}
+
+impl Compaction {
+    /// Each head with the positions that it names, in order and none of them above it.
+    pub fn named(&self) -> impl Iterator<Item = (Head, Spans)> {
+        self.logs.iter().map(|(head, spans)| {
+            let end = head.seq.saturating_add(1);
+            (*head, spans.iter().map(|it| Span::between(it.first, it.end().min(end))).collect())
+        })
+    }
 }
 
 impl Journal {
     /// Drops the bodies of each compaction that has been released, and whose heads are settled here.
-    pub fn compact(&mut self, rows: &mut Rows, wall_s: u64) -> Result<()> {
-        while let Some(index) = self.root.compactions.iter().position(|due| due.at_s.is_none()) {
-            let compaction = self.compaction(rows, self.root.compactions[index].epoch)?;
-            let at_s = earliest_s(&compaction).max(wall_s.saturating_add(GRACE_S));
-            (self.root.compactions[index].at_s, self.dirty) = (Some(at_s), true);
-        }
-        while let Some(index) =
-            self.root.compactions.iter().position(|due| {
-                due.at_s <= Some(wall_s) && self.root.compacted.contains(&due.epoch)
-            })
-        {
-            let logs = self.compaction(rows, self.root.compactions[index].epoch)?.logs;
-            let heads: Vec<Head> = logs.iter().map(|(head, _)| *head).collect();
-            let named = self.find_all(rows, &heads)?;
-            if !named.is_some_and(|named| self.root.settled.covers(&named.ancestors)) {
-                break;
-            }
-            for (head, spans) in logs {
-                let top = self.find(rows, &head)?.ok_or_else(missing)?;
-                self.drop_bodies(rows, top, &spans)?;
-            }
-            self.root.compactions.remove(index);
-            self.dirty = true;
-        }
-        Ok(())
-    }
-
-    /// The compactions that have waited 30 days for their release by this node's clock.
-    pub fn releasable(&self, wall_s: u64) -> impl Iterator<Item = u64> {
-        let over = move |due: &&Due| due.at_s.is_some_and(|at_s| at_s <= wall_s);
-        self.unreleased().filter(over).map(|due| due.epoch)
-    }
-
-    pub(super) fn unreleased(&self) -> impl Iterator<Item = &Due> {
-        self.root.compactions.iter().filter(|due| !self.root.compacted.contains(&due.epoch))
-    }
-
-    /// Notes a proposal that has just won. A recovery cancels the compactions that still wait.
-    pub(super) fn note_compaction(&mut self, proposal: &Proposal) {
-        let root = &mut self.root;
-        match proposal.change() {
-            None => root.compactions.retain(|due| due.at_s == RELEASED),
-            Some(Change::Compact(compaction)) => {
-                root.compactions.push(Due { epoch: self.epoch.number, at_s: None });
-                root.compacted.extend((!compaction.needs_release()).then_some(self.epoch.number));
-            }
-            Some(Change::Release(epoch)) => {
-                for due in root.compactions.iter_mut().filter(|due| due.epoch == *epoch) {
-                    due.at_s = RELEASED;
-                    root.compacted.push(*epoch);
+    /// Returns whether there was any.
+    pub fn compact(&mut self, rows: &mut Rows) -> Result<bool> {
+        let before = self.root.compactions.released.len();
+        for epoch in self.root.compactions.released.clone() {
+            let compaction = self.compaction(rows, epoch)?;
+            if self.has_settled_heads_of(rows, &compaction)? {
+                for (head, spans) in compaction.named() {
+                    let top = self.find(rows, &head)?.ok_or_else(missing)?;
+                    self.drop_bodies(rows, top, &spans)?;
                 }
-            }
-            Some(_) => {}
-        }
-    }
-
-    /// Whether every body that `run` lacks is named by a compaction whose time has come.
-    pub(super) fn may_lack_bodies(&self, rows: &mut Rows, run: &Run, wall_s: u64) -> Result<bool> {
-        let dropped =
-            (run.first..).zip(&run.bodies).filter(|(_, b)| matches!(b, FactBody::Dropped(_)));
-        self.are_compacted(rows, run.log, dropped.map(|(seq, _)| seq).collect(), wall_s)
-    }
-
-    /// Whether a compaction names the body of `head`.
-    pub fn is_compacted(&self, rows: &mut Rows, head: &Head) -> Result<bool> {
-        self.are_compacted(rows, head.log, vec![head.seq], u64::MAX)
-    }
-
-    fn are_compacted(
-        &self,
-        rows: &mut Rows,
-        log: LogId,
-        mut dropped: Vec<u64>,
-        wall_s: u64,
-    ) -> Result<bool> {
-        for epoch in self.root.compacted.iter().rev() {
-            if dropped.is_empty() {
-                break;
-            }
-            let compaction = self.compaction(rows, *epoch)?;
-            for (head, spans) in &compaction.logs {
-                if head.log == log && earliest_s(&compaction) <= wall_s {
-                    dropped.retain(|seq| *seq > head.seq || !includes(spans, *seq));
-                }
+                self.root.compactions.released.retain(|other| *other != epoch);
+                self.dirty = true;
             }
         }
-        Ok(dropped.is_empty())
+        Ok(self.root.compactions.released.len() < before)
     }
 
-    fn compaction(&self, rows: &mut Rows, epoch: u64) -> Result<Compaction> {
-        match self.winner(rows, epoch - 1)?.motion {
+    pub fn has_settled_heads_of(&self, rows: &mut Rows, compaction: &Compaction) -> Result<bool> {
+        let heads: Vec<Head> = compaction.logs.iter().map(|(head, _)| *head).collect();
+        let named = self.find_all(rows, &heads)?;
+        Ok(named.is_some_and(|named| self.root.settled.covers(&named.ancestors)))
+    }
+
+    /// The compaction that began `epoch`, if it still waits.
+    pub fn waiting_compaction(&self, epoch: u64) -> Option<&Waiting> {
+        self.root.compactions.waiting.iter().find(|waiting| waiting.epoch == epoch)
+    }
+
+    /// The compaction that began `epoch`.
+    pub fn compaction(&self, rows: &mut Rows, epoch: u64) -> Result<Compaction> {
+        match self.winner(rows, epoch.checked_sub(1).ok_or_else(missing)?)?.motion {
             Motion::Change { change: Change::Compact(compaction), .. } => Ok(compaction),
             _ => Err(missing()),
         }
     }
 
-    fn drop_bodies(&mut self, rows: &mut Rows, top: Place, spans: &[Span]) -> Result<()> {
+    /// Why `change` may not be proposed, if it is about compactions.
+    pub(super) fn refuse_compaction(&self, change: &Change) -> Option<&'static str> {
+        let waiting = self.root.compactions.waiting.len();
+        match change {
+            Change::Compact(compaction) => {
+                let mut heads = compaction.logs.iter().map(|(head, _)| head);
+                if heads.any(|head| head.log.seat >= self.epoch.devices_seated) {
+                    return Some("the compaction names a device that has never had a seat");
+                }
+                let most =
+                    if compaction.is_unasked() { COMPACTIONS_MAX / 2 } else { COMPACTIONS_MAX };
+                (waiting >= most).then_some("too many compactions wait for their release")
+            }
+            Change::CancelCompactions => (waiting == 0).then_some("no compaction is waiting"),
+            _ => {
+                let epochs = change.released();
+                (epochs.len() > waiting
+                    || epochs.iter().any(|it| self.waiting_compaction(*it).is_none()))
+                .then_some("that compaction was cancelled, or has been released")
+            }
+        }
+    }
+
+    /// Notes a proposal that has just won.
+    pub(super) fn note_compaction(&mut self, rows: &mut Rows, proposal: &Proposal) -> Result<()> {
+        let (number, compactions) = (self.epoch.number, &mut self.root.compactions);
+        match proposal.change() {
+            change @ (None | Some(Change::RemoveDevice(_))) => {
+                // A thief may have had a hand in them. Those with yeses end with a recovery.
+                compactions.waiting.retain(|waiting| waiting.unasked || change.is_some());
+                compactions.waiting.iter_mut().for_each(|waiting| waiting.prolong(number));
+            }
+            Some(Change::CancelCompactions) => compactions.waiting.clear(),
+            Some(Change::Compact(compaction)) => {
+                compactions.waiting.push(Waiting::new(number, compaction.is_unasked()));
+                (compactions.plan.found_s, compactions.plan.wanted_s) = (None, None);
+                if proposal.is_outdated() {
+                    // Replicas of 0.1.0 dropped its bodies with no release.
+                    self.note_released(rows, compaction)?;
+                }
+            }
+            Some(change) => {
+                for &epoch in change.released() {
+                    if self.waiting_compaction(epoch).is_some() {
+                        self.root.compactions.waiting.retain(|waiting| waiting.epoch != epoch);
+                        self.root.compactions.released.push(epoch);
+                        self.note_release_of(rows, epoch)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_release_of(&mut self, rows: &mut Rows, epoch: u64) -> Result<()> {
+        let compaction = self.compaction(rows, epoch)?;
+        self.note_released(rows, &compaction)
+    }
+
+    fn drop_bodies(&mut self, rows: &mut Rows, top: Place, spans: &Spans) -> Result<()> {
         let mut seq = 1;
-        for span in spans {
+        for span in spans.iter() {
             seq = seq.max(span.first);
             while let Some(place) = self.below(top, seq).filter(|_| seq < span.end()) {
                 let mut segment = self.segment(rows, place)?;
@@ -132,7 +223,7 @@ impl Journal {
                     // Past a fork, the rest of this segment is not below `top`.
                     if self.below(top, at) == Some(Place { seq: at, ..place }) {
                         seq = seq.max(at + 1);
-                        if includes(spans, at) && !self.root.mailbox.pruned.has(place) {
+                        if spans.has(at) && !self.root.mailbox.pruned.has(place) {
                             self.root.bytes -= body.bytes().len() as u64;
                             self.root.room.refund(body.bytes().len() as u64);
                             *body = FactBody::Dropped(body.hash());
@@ -144,12 +235,4 @@ impl Journal {
         }
         Ok(())
     }
-}
-
-fn earliest_s(compaction: &Compaction) -> u64 {
-    if compaction.needs_release() { 0 } else { compaction.after_s }
-}
-
-fn includes(spans: &[Span], seq: u64) -> bool {
-    spans.get(spans.partition_point(|span| span.end() <= seq)).is_some_and(|span| span.first <= seq)
 }

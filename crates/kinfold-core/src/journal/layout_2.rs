@@ -4,7 +4,7 @@
 
 use serde::Deserialize;
 
-use super::compaction::Due;
+use super::compaction::{Compactions, Waiting};
 use super::mailbox::{Mailbox, Member};
 use super::{Branch, Cut, Journal, Lineage, Local, Place, Room, Root};
 use crate::rows::{Rows, Table};
@@ -81,6 +81,7 @@ impl Journal {
     /// bases, so its time does not grow with the data. A device's index goes, and is made again when it is next needed.
     pub fn migrate_from_2(rows: &mut Rows, id: JournalId) -> Result<Self> {
         let root: Root2 = rows.need(&Self::root_key(id))?;
+        let compacted = root.compacted.clone();
         rows.put(&Self::root_key(id), &Root::from(root))?;
         let mut journal = Self::load(rows, id)?;
         for table in [Table::Newest, Table::Older, Table::Spill] {
@@ -89,6 +90,7 @@ impl Journal {
         for branch in 0..journal.root.branches.len() {
             journal.retire_below_bases(rows, branch)?;
         }
+        compacted.into_iter().try_for_each(|epoch| journal.note_release_of(rows, epoch))?;
         journal.tally(rows);
         journal.save(rows)?;
         Ok(journal)
@@ -137,8 +139,7 @@ impl From<Root2> for Root {
             chain_bytes: old.chain_bytes,
             leavers_free: old.leavers_free,
             halted: old.halted,
-            compactions: old.compactions.into_iter().map(Due::from).collect(),
-            compacted: old.compacted,
+            compactions: old.compactions.into(),
             owner_active_s: old.owner_active_s,
             local: old.local.into(),
             mailbox: old.mailbox.into(),
@@ -154,9 +155,18 @@ impl From<Branch2> for Branch {
     }
 }
 
-impl From<Due2> for Due {
-    fn from(Due2 { epoch, at_s }: Due2) -> Self {
-        Self { epoch, at_s }
+impl From<Vec<Due2>> for Compactions {
+    fn from(old: Vec<Due2>) -> Self {
+        let mut new = Self::default();
+        for Due2 { epoch, at_s } in old {
+            let fresh = Waiting::new(epoch, false);
+            match at_s {
+                Some(0) => new.released.push(epoch),
+                Some(until_s) => new.waiting.push(Waiting { until_s, owed_s: 0, ..fresh }),
+                None => new.waiting.push(fresh),
+            }
+        }
+        new
     }
 }
 

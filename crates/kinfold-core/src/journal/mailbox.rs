@@ -38,31 +38,31 @@ impl Mailbox {
 
 impl Journal {
     /// Notes what a member has said that it holds.
-    pub fn note_member(&mut self, phone: PeerKey, holds: Cut, wall_s: u64) {
+    pub fn note_member(&mut self, phone: PeerKey, holds: Cut, now_s: u64) {
         let (members, epoch) = (&mut self.root.mailbox.members, &self.epoch);
         let seats = epoch.seats().map(|(_, seat)| seat).chain(&epoch.leavers);
         let phones: Vec<PeerKey> = seats.map(|seat| seat.phone()).collect();
         members.retain(|member| phones.contains(&member.phone));
         for phone in phones {
             if members.iter().all(|member| member.phone != phone) {
-                members.push(Member { phone, holds: Cut::default(), seen_s: wall_s });
+                members.push(Member { phone, holds: Cut::default(), seen_s: now_s });
                 self.dirty = true;
             }
         }
         if let Some(member) = members.iter_mut().find(|member| member.phone == phone)
-            && (member.holds != holds || member.seen_s.abs_diff(wall_s) > GRACE_S / 30)
+            && (member.holds != holds || member.seen_s.abs_diff(now_s) > GRACE_S / 30)
         {
-            (member.holds, member.seen_s, self.dirty) = (holds, wall_s, true);
+            (member.holds, member.seen_s, self.dirty) = (holds, now_s, true);
         }
     }
 
     /// Drops the bodies of the settled facts that every member holds. A member that has been
     /// silent for 30 days does not count.
-    pub fn prune(&mut self, rows: &mut Rows, wall_s: u64) -> Result<()> {
+    pub fn prune(&mut self, rows: &mut Rows, now_s: u64) -> Result<()> {
         let mut floor = self.root.settled.clone();
         for (_, seat) in self.epoch.seats() {
             match self.root.mailbox.members.iter().find(|member| member.phone == seat.phone()) {
-                Some(member) if member.seen_s.saturating_add(GRACE_S) < wall_s => {}
+                Some(member) if member.seen_s.saturating_add(GRACE_S) < now_s => {}
                 Some(member) => floor.meet(&member.holds),
                 None => return Ok(()),
             }
@@ -89,7 +89,7 @@ impl Journal {
     }
 
     /// Stores a run for a gap, if it is one that this relay once held.
-    pub fn offer_refill(&mut self, rows: &mut Rows, run: &Run, wall_s: u64) -> Result<Verdict> {
+    pub fn offer_refill(&mut self, rows: &mut Rows, run: &Run) -> Result<Verdict> {
         let ids = run.ids(self.id);
         let head = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
         let Some(last) = self.find(rows, &head)? else { return Ok(Verdict::Refused) };
@@ -100,7 +100,7 @@ impl Journal {
         let author = self.tenure(rows, run.log.seat)?;
         if !author.is_some_and(|author| run.signature.verify(&author.key.0, &head.digest(self.id)))
             || run.weight_bytes() > STATEMENT_BYTES_MAX as u64
-            || !self.may_lack_bodies(rows, run, wall_s)?
+            || !self.may_lack_bodies(rows, run)?
         {
             return Ok(Verdict::Refused);
         }

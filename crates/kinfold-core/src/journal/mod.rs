@@ -25,6 +25,7 @@ mod vouching;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::compaction::{Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
@@ -75,10 +76,7 @@ pub(crate) struct Root {
     /// Whether every current guardian has taken over from the last deal's leavers.
     pub leavers_free: bool,
     pub halted: bool,
-    /// Compactions whose bodies are still held.
-    pub compactions: Vec<compaction::Due>,
-    /// The epochs that began with a compaction whose bodies may be gone.
-    pub compacted: Vec<u64>,
+    pub compactions: compaction::Compactions,
     /// When something new last arrived from one of the owner's devices.
     pub owner_active_s: Option<u64>,
     pub local: Local,

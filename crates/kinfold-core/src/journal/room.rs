@@ -40,7 +40,6 @@ pub(crate) struct Admission {
     pub from_source: bool,
     /// Whether this replica held the facts before, or a quorum's receipts wait for them.
     pub owed: bool,
-    pub wall_s: u64,
 }
 
 /// What the seats since the last recovery have taken beyond the quota.
@@ -89,7 +88,6 @@ impl Admission {
         disk_bytes: u64::MAX,
         from_source: true,
         owed: false,
-        wall_s: u64::MAX,
     };
 }
 

@@ -58,7 +58,7 @@ impl Journal {
         };
         if run.weight_bytes() > STATEMENT_BYTES_MAX as u64
             || !run.signature.verify(&tenure.key.0, &last.digest(self.id))
-            || !self.may_lack_bodies(rows, &run, terms.wall_s)?
+            || !self.may_lack_bodies(rows, &run)?
         {
             return Ok(Verdict::Refused);
         }

@@ -3,8 +3,8 @@
 use super::{Journal, News, Verdict};
 use crate::ids::encode;
 use crate::limits::{
-    APPROVALS_MAX, CHALLENGE_FACTS_MAX, DEVICE_PROPOSALS_MAX, EPOCH_PROPOSALS_MAX, HEADS_MAX,
-    KEY_SHARES_PAGE_MAX, REQUESTS_MAX, STATEMENT_BYTES_MAX,
+    APPROVALS_MAX, CHALLENGE_FACTS_MAX, COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, EPOCH_PROPOSALS_MAX,
+    HEADS_MAX, KEY_SHARES_PAGE_MAX, REQUESTS_MAX, STATEMENT_BYTES_MAX,
 };
 use crate::proposal::{Change, Motion, ProposalId};
 use crate::roster::{Device, Epoch};
@@ -214,6 +214,7 @@ impl Journal {
                     && requests.all(|r| r.journal() == self.id && r.is_genuine())
             }
             Body::Objections(requests) => requests.len() <= REQUESTS_MAX,
+            Body::Waits { left_s, .. } => left_s.len() <= COMPACTIONS_MAX,
             Body::Challenge { facts, .. } => facts.len() <= CHALLENGE_FACTS_MAX,
             Body::Behind(needs) => needs.iter().flatten().count() <= 2 * HEADS_MAX,
             Body::SeatLost | Body::Revoked | Body::Unready(_) | Body::Proof { .. } => true,

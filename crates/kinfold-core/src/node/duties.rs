@@ -11,8 +11,9 @@ use crate::{Event, JournalId, Result, Role, SeatKey};
 impl Node {
     /// Does every step that what the phone holds allows.
     pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
-        let now_s = self.steady_s();
-        journal.compact(&mut self.rows, now_s)?;
+        if journal.compact(&mut self.rows)? {
+            self.reader = Default::default();
+        }
         if self.keeper.record(journal.id).is_err() {
             return Ok(());
         }

@@ -23,7 +23,6 @@ mod timers;
 mod trouble;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -80,8 +79,7 @@ pub struct Node {
     /// Whether the index has facts of other devices that wait for a commit.
     index_unsynced: bool,
     indexing: Option<owner::Indexing>,
-    /// Each open upload holds a reference.
-    uploads: Arc<()>,
+    spools: owner::Spools,
     data_keys: Vec<(u64, DataKey)>,
     reader: owner::Reader,
     events: Vec<Event>,
@@ -111,6 +109,7 @@ impl Node {
     /// returns what may leave (R13).
     pub fn flush(&mut self) -> Result<Vec<Output>> {
         self.seal_own()?;
+        self.sweep_spools()?;
         let mut commit = false;
         loop {
             if let Some(id) = self.due.pop_first() {

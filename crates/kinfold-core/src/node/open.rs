@@ -94,7 +94,7 @@ impl Node {
             index_waits: true,
             index_unsynced: false,
             indexing: None,
-            uploads: Default::default(),
+            spools: Default::default(),
             data_keys: Vec::new(),
             reader: Default::default(),
             events: Vec::new(),

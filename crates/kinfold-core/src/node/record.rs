@@ -172,6 +172,7 @@ pub(super) enum Intent {
     },
     /// A guardian change that waits in vain, and why. It is open until its epoch has ended.
     Withdraw(String),
+    CancelCompactions,
 }
 
 impl Record {

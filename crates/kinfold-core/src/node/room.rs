@@ -63,7 +63,6 @@ impl Node {
             disk_bytes,
             from_source: false,
             owed: false,
-            wall_s: self.now.wall_s,
         }
     }
 

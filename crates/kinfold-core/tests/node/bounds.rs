@@ -384,29 +384,6 @@ fn a_long_history_makes_no_wake_larger_and_its_replay_changes_nothing() {
 }
 
 #[test]
-fn a_compaction_frees_the_chunks_of_an_abandoned_save_but_not_of_an_open_one() {
-    for open in [false, true] {
-        let mut world = World::new(1);
-        world.put(OWNER, "before", &bytes(1, 100_000));
-        let mut upload = world.call(OWNER, |node| node.begin_put(&"film".into())).unwrap();
-        world.call(OWNER, |node| node.write(&mut upload, &bytes(2, 900_000))).unwrap();
-        world.put(OWNER, "after", &bytes(3, 100_000));
-        let upload = open.then_some(upload);
-        world.run();
-        compact(&mut world);
-        if let Some(upload) = upload {
-            world.call(OWNER, |node| node.finish_put(upload)).unwrap();
-        }
-        pass_days(&mut world, GRACE_S + 10, &ROSTER);
-        assert_eq!(world.status(2).bytes > 1_000_000, open);
-        assert_eq!(world.status(2).bytes < 210_000, !open);
-        assert_eq!(world.settled(SECOND, "film"), Vec::from_iter(open.then(|| bytes(2, 900_000))));
-        assert_eq!(world.settled(SECOND, "before"), [bytes(1, 100_000)]);
-        assert_eq!(world.settled(SECOND, "after"), [bytes(3, 100_000)]);
-    }
-}
-
-#[test]
 fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_recovery() {
     let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 256 << 10);
     world.put(OWNER, "diary", b"mine");
@@ -434,8 +411,3 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
     assert!(world.done(SPARE[1], second), "{:?}", world.operation(SPARE[1], second));
     assert_eq!(world.settled(SPARE[1], "diary"), [b"mine"]);
 }
-
-#[path = "removals.rs"]
-mod removals;
-#[path = "waits.rs"]
-mod waits;

@@ -100,8 +100,9 @@ impl Put {
         let stream = self.stream.take().ok_or_else(interrupted)?;
         self.await_flush().await?;
         let finish = move |driver: &mut Driver| {
-            stream.write_block(driver)?;
-            driver.node()?.finish_put(stream.upload.lock().take().ok_or_else(interrupted)?)
+            let block = stream.take_block()?;
+            let upload = stream.upload.lock().take().filter(|_| driver.openings == stream.opening);
+            driver.node()?.finish_put_with(upload.ok_or_else(interrupted)?, &block.bytes)
         };
         self.phone.handle.call(Some(self.phone.handle.await_place(0).await?), finish).await
     }
@@ -189,8 +190,12 @@ impl Stream {
         Ok(true)
     }
 
+    fn take_block(&self) -> Result<Block> {
+        self.block.lock().as_mut().map(std::mem::take).map_err(|it| it.clone())
+    }
+
     fn write_block(&self, driver: &mut Driver) -> Result<()> {
-        let block = self.block.lock().as_mut().map(std::mem::take).map_err(|it| it.clone())?;
+        let block = self.take_block()?;
         let written = match self.upload.lock().as_mut() {
             Some(upload) if driver.openings == self.opening => {
                 driver.node().and_then(|node| node.write(upload, &block.bytes))

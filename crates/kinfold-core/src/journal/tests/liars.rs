@@ -60,7 +60,7 @@ fn a_compaction_cannot_name_the_logs_of_a_device_that_is_still_to_come() {
     let (mut replica, (_, head)) = (people.replica(), people.run(0, None, &[], &[1]));
     let head = Head { log: LogId { seat: DEVICES as u32, ..head.log }, seq: u64::MAX, ..head };
     let logs = vec![(head, vec![Span { first: 1, count: u64::MAX }])];
-    let change = Change::Compact(Compaction { after_s: 0, logs });
+    let change = Change::Compact(Compaction { terms: 0, logs });
     let (_, proposal) = people.propose(&replica.journal.epoch, change);
     assert_eq!(replica.statement(&proposal), Verdict::Refused);
 }
@@ -368,7 +368,7 @@ fn an_early_receipt_counts_for_nothing_through_a_device_that_its_epoch_lacks() {
 /// A compaction of the bodies of `heads`.
 fn compaction(heads: Vec<Head>) -> Change {
     let logs = heads.into_iter().map(|head| (head, vec![Span { first: head.seq, count: 1 }]));
-    Change::Compact(Compaction { after_s: u64::MAX, logs: logs.collect() })
+    Change::Compact(Compaction { terms: u64::MAX, logs: logs.collect() })
 }
 
 fn frame(people: &People, message: Message) -> Vec<u8> {

@@ -6,6 +6,7 @@ mod leave;
 mod receipts;
 mod stance;
 mod vote;
+mod waits;
 
 use super::Node;
 use crate::journal::Journal;
@@ -23,6 +24,7 @@ impl Node {
             let chain = journal.root.chain;
             self.close_past_epochs(journal)?;
             self.publish_stance(journal)?;
+            self.publish_waits(journal)?;
             self.confirm_deals(journal)?;
             self.vote(journal)?;
             journal.try_commit(&mut self.rows)?;

@@ -31,8 +31,7 @@ impl Node {
             _ => (Vec::new(), Vote::NONE),
         };
         let (mut approved, mut vote) = before.clone();
-        let (unasked, now_s) = (self.may_approve_unasked(journal), self.steady_s());
-        approve(journal, &poll, &record.guardian.answers, unasked, now_s, &mut approved);
+        self.approve(journal, &poll, &mut approved)?;
         poll.approvers.extend(approved.iter().map(|id| (*id, seat)));
 
         let others: Vec<_> =
@@ -131,34 +130,35 @@ impl Node {
         guardian.vote.take_if(|vote| vote.epoch < journal.epoch.number);
         Ok(())
     }
-}
 
-/// Adds the devices' proposals that this guardian may now approve (R6, R12).
-fn approve(
-    journal: &Journal,
-    poll: &Poll,
-    answers: &[(crate::Hash, bool)],
-    unasked: bool,
-    now_s: u64,
-    approved: &mut Vec<ProposalId>,
-) {
-    let eligible = poll.eligible(journal);
-    if eligible.iter().any(|id| id.recovery) {
-        return;
-    }
-    for (id, proposal) in poll.proposals.iter().rev().filter(|(id, _)| !id.recovery) {
-        if let Some(Change::Release(epoch)) = proposal.change()
-            && journal.releasable(now_s).all(|due| due != *epoch)
-        {
-            continue;
+    /// Adds the devices' proposals that this guardian may now approve (R6, R12).
+    fn approve(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        approved: &mut Vec<ProposalId>,
+    ) -> Result<()> {
+        let (eligible, unasked) = (poll.eligible(journal), self.may_approve_unasked(journal));
+        if eligible.iter().any(|id| id.recovery) {
+            return Ok(());
         }
-        let wanted = match proposal.question() {
-            Some(question) => answers.contains(&(question, true)),
-            // Half of the quota is kept for what people approve.
-            None => unasked && eligible.is_empty() && approved.len() < APPROVALS_MAX / 2,
-        };
-        if wanted && approved.len() < APPROVALS_MAX && !approved.contains(id) {
-            approved.push(*id);
+        for (id, proposal) in poll.proposals.iter().rev() {
+            let Some(change) = proposal.change() else { continue };
+            let wanted = match proposal.question() {
+                Some(question) => {
+                    self.keeper.record(journal.id)?.guardian.answers.contains(&(question, true))
+                }
+                // Half of the quota is kept for what people approve.
+                None => unasked && eligible.is_empty() && approved.len() < APPROVALS_MAX / 2,
+            };
+            if wanted
+                && approved.len() < APPROVALS_MAX
+                && !approved.contains(id)
+                && !self.holds_back(journal, poll, change)?
+            {
+                approved.push(*id);
+            }
         }
+        Ok(())
     }
 }

@@ -1,134 +1,180 @@
-//! Choosing the bodies that a compaction may drop, and asking for their release (R17).
+//! How a device makes space come back: it proposes compactions, checks those of other devices,
+//! and asks for their release (R17).
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
-use super::writes::{Keys, Write, visit_all, visit_older};
-use crate::journal::{Journal, Place};
-use crate::limits::{DEVICE_PROPOSALS_MAX, GRACE_S};
-use crate::node::Node;
-use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
+use crate::journal::{Journal, Poll, Waiting};
+use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX};
+use crate::node::record::Intent;
+use crate::node::{DAY_S, Node};
+use crate::proposal::{Change, Compaction, Motion, Proposal};
 use crate::roster::Device;
-use crate::{Lane, Result};
+use crate::{Event, Result, Space};
 
-/// Keeps a compaction within the size of a proposal. The rest of the bodies stay.
-const SPANS_MAX: usize = 32_768;
+/// A device looks for replaced bodies this often.
+const LOOK_EVERY_S: u64 = 7 * DAY_S;
+/// It proposes a compaction at once if they take this part of the quota,
+const QUOTA_PARTS: u64 = 64;
+/// and otherwise once it has known of them for this long.
+const GATHER_S: u64 = 21 * DAY_S;
+/// A commit voids the yeses to an open change, so compactions and releases wait this long for one.
+const GIVE_WAY_S: u64 = 14 * DAY_S;
 
 impl Node {
-    /// Names every settled write that a settled write replaced, with its chunks, and the
-    /// chunks of this device's saves that were never finished.
-    pub(super) fn plan_compaction(&mut self, journal: &Journal) -> Result<Compaction> {
-        let mut dead: BTreeMap<usize, Vec<Span>> = BTreeMap::new();
-        let mut bury = |Write { place, chunks, .. }| {
-            let start = journal.root.branches[place.branch].start;
-            let chunks = chunks
-                .into_iter()
-                .filter(|span: &Span| span.first > start && span.end() <= place.seq);
-            dead.entry(place.branch)
-                .or_default()
-                .extend(chunks.chain([Span { first: place.seq, count: 1 }]));
-        };
-        let mut keys = Keys::at(journal, "", "");
-        while let Some(key) = keys.key(&mut self.rows)? {
-            let mut settled = Vec::new();
-            for write in keys.newest(&mut self.rows)? {
-                settled.extend(self.settled_write(journal, &key, &write)?);
-            }
-            for Write { place, .. } in &settled {
-                visit_older(
-                    journal,
-                    &mut self.rows,
-                    &key,
-                    Place { seq: place.seq - 1, ..*place },
-                    |write| {
-                        bury(write);
-                        true
-                    },
-                )?;
-            }
-            self.rank(journal, settled)?.1.into_iter().for_each(&mut bury);
-            keys.skip();
-        }
-
-        if let Some(settled) = self.own_bulk_log(journal)? {
-            dead.entry(settled.branch).or_default().extend(self.abandoned(journal, settled)?);
-        }
-
-        // Every settled head is named, so that a replica drops nothing before it has what replaced it.
-        let (mut logs, mut room) = (Vec::new(), SPANS_MAX);
-        for place in journal.root.settled.places() {
-            let mut spans = merge(dead.remove(&place.branch).unwrap_or_default());
-            spans.drain(..spans.len().saturating_sub(room));
-            room -= spans.len();
-            logs.push((journal.head_at(&mut self.rows, place)?, spans));
-        }
-        Ok(Compaction { after_s: Compaction::ON_RELEASE, logs })
+    /// How much of its quota the journal uses, and how much of that can come back. It reads the
+    /// whole index.
+    pub fn space(&mut self) -> Result<Space> {
+        self.reading(|node, journal| {
+            let (survey, named) = (node.survey(journal)?, node.named_by_waiting(journal, false)?);
+            let reclaimable_bytes: u64 = survey.pieces_bytes(journal, &Default::default()).sum();
+            let unnamed_bytes: u64 = survey.pieces_bytes(journal, &named).sum();
+            let (waiting, now_s) = (&journal.root.compactions.waiting, node.steady_s());
+            let left_s = waiting.iter().map(|waiting| waiting.left_s(now_s)).min();
+            Ok(Space {
+                used_bytes: journal.root.bytes,
+                quota_bytes: node.config.limits.journal_bytes_max,
+                reclaimable_bytes,
+                waiting_bytes: reclaimable_bytes - unnamed_bytes,
+                release_s: left_s.map(|left_s| node.wall_of(now_s.saturating_add(left_s))),
+            })
+        })
     }
 
-    /// Proposes the release of a compaction whose 30 days are over. It gives way to any change that
-    /// is open, whose yeses it would void. Another device's may have been cancelled, so it gives way
-    /// to that for only 30 days more.
-    pub(super) fn propose_release(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        let Some(epoch) = journal.releasable(self.steady_s()).next() else { return Ok(()) };
-        let overdue = journal.releasable(self.steady_s().saturating_sub(GRACE_S)).next().is_some();
-        let (poll, proposer) = (journal.poll(&mut self.rows)?, device.seat.key);
-        let gives_way = poll.proposals.values().any(|proposal| match proposal.motion {
-            Motion::Change { change: Change::Release(_), .. } => true,
-            Motion::Change { proposer: by, .. } => by != proposer && !overdue,
-            Motion::Recover(_) => false,
-        });
-        let has_room = poll.made_by(proposer).count() < DEVICE_PROPOSALS_MAX;
-        if self.keeper.own().open.is_empty() && has_room && !gives_way {
-            let motion = Motion::Change { proposer, nonce: 0, change: Change::Release(epoch) };
-            self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
+    /// A compaction for which the guardians' people will be asked.
+    pub(super) fn asked_compaction(&mut self, journal: &Journal) -> Result<Compaction> {
+        let (survey, named) = (self.survey(journal)?, self.named_by_waiting(journal, true)?);
+        Ok(Compaction {
+            terms: Compaction::ASKED,
+            logs: self.plan_compaction(journal, &survey, &named)?,
+        })
+    }
+
+    /// Warns once a day while the journal is four fifths full.
+    pub(super) fn warn_of_space(&mut self, journal: &mut Journal) {
+        let (used_bytes, quota_bytes) = (journal.root.bytes, self.config.limits.journal_bytes_max);
+        let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.steady_s());
+        if used_bytes >= quota_bytes / 5 * 4
+            && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S)
+        {
+            (*warned_s, journal.dirty) = (Some(now_s), true);
+            self.emit(Event::SpaceLow { used_bytes, quota_bytes });
+        }
+    }
+
+    /// Proposes whichever is due first: a cancellation, a release or a compaction.
+    pub(super) fn reclaim_space(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
+        if !journal.root.local.indexed.covers(&journal.root.settled) {
+            return Ok(());
+        }
+        self.time_compactions(journal)?;
+        self.check_compactions(journal)?;
+        self.look_for_space(journal)?;
+        let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
+        // After a theft, the owner gets the whole wait again to undo what the thief wrote, unless
+        // the journal would run out of room meanwhile.
+        let has_room = journal.root.bytes < self.config.limits.journal_bytes_max / 3;
+        let cancels =
+            |it: &Waiting| it.is_sound == Some(false) || (it.since > it.epoch && has_room);
+        let cancels = compactions.waiting.iter().any(cancels);
+        let due = compactions.waiting.iter().filter(|it| it.is_agreed && it.is_sound == Some(true));
+        let (due_s, due) =
+            (due.clone().map(|it| it.until_s).min(), due.map(|it| it.epoch).collect());
+        let wanted_s =
+            compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
+        if !cancels && due_s.or(wanted_s).is_none() {
+            return Ok(());
+        }
+
+        let poll = journal.poll(&mut self.rows)?;
+        let is_open =
+            |is: fn(&Change) -> bool| poll.proposals.values().filter_map(Proposal::change).any(is);
+        let left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
+        let change = if is_open(|change| matches!(change, Change::CancelCompactions)) || left == 0 {
+            None
+        } else if cancels {
+            Some(Change::CancelCompactions)
+        } else if due_s.is_some_and(|due_s| !self.gives_way(&poll, device, due_s))
+            && !is_open(|change| !change.released().is_empty())
+        {
+            Some(Change::ReleaseAll(due))
+        } else if wanted_s.is_some_and(|wanted_s| !self.gives_way(&poll, device, wanted_s))
+            && !is_open(|change| matches!(change, Change::Compact(it) if it.is_unasked()))
+        {
+            self.unasked_compaction(journal)?.map(Change::Compact)
+        } else {
+            None
+        };
+        let Some(mut change) = change else { return Ok(()) };
+        if left == 1 && !cancels {
+            // Guardians may hold it back, and the epoch's last proposal must not wait.
+            change = Change::Rotate;
+        }
+        let motion = Motion::Change { proposer, nonce: 0, change };
+        self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })
+    }
+
+    /// Guardians cannot see what a compaction names, so each device looks, and tells its app.
+    fn check_compactions(&mut self, journal: &mut Journal) -> Result<()> {
+        let mut survey = None;
+        for index in 0..journal.root.compactions.waiting.len() {
+            let waiting = journal.root.compactions.waiting[index];
+            if waiting.is_sound.is_none()
+                && let compaction = journal.compaction(&mut self.rows, waiting.epoch)?
+                && journal.has_settled_heads_of(&mut self.rows, &compaction)?
+            {
+                let survey = match &survey {
+                    Some(survey) => survey,
+                    None => &*survey.insert(self.survey(journal)?),
+                };
+                journal.root.compactions.waiting[index].is_sound = Some(survey.allows(&compaction));
+                journal.dirty = true;
+                self.emit(Event::CompactionWaits);
+            }
         }
         Ok(())
     }
 
-    /// The last settled fact of this device's bulk log, if no more values can come for its chunks.
-    /// Only their author can know that.
-    fn own_bulk_log(&self, journal: &Journal) -> Result<Option<Place>> {
-        let record = &self.keeper.record(journal.id)?.device;
-        let seat = self.device(journal).map(|device| device.number);
-        let mut own = journal.branches().filter(|(_, branch)| {
-            let log = branch.tip.log;
-            (Some(log.seat), log.stream, log.lane) == (seat, record.stream, Lane::Bulk)
-        });
-        let tip = own.next().map(|(tip, _)| tip).filter(|tip| {
-            own.next().is_none()
-                && Arc::strong_count(&self.uploads) == 1
-                && journal.root.local.indexed.has(*tip)
-        });
-        Ok(tip.map(|tip| Place { seq: journal.root.settled.get(tip.branch), ..tip }))
-    }
-
-    /// The facts up to `last` in its branch that are no part of any write.
-    fn abandoned(&mut self, journal: &Journal, last: Place) -> Result<Vec<Span>> {
-        let mut used = vec![Span { first: last.seq + 1, count: 1 }];
-        let note = |Write { place, chunks, .. }| {
-            if place.branch == last.branch {
-                used.extend(chunks.into_iter().chain([Span { first: place.seq, count: 1 }]));
+    fn look_for_space(&mut self, journal: &mut Journal) -> Result<()> {
+        let (mut plan, now_s) = (journal.root.compactions.plan, self.steady_s());
+        if let Some(look_s) = plan.look_s {
+            if plan.wanted_s.is_some() || now_s < look_s {
+                return Ok(());
             }
-        };
-        visit_all(journal, &mut self.rows, note)?;
-        let mut first = 1;
-        let gaps = merge(used).into_iter().filter(|span| span.first <= last.seq + 1).map(|span| {
-            let gap = Span { first, count: span.first.saturating_sub(first) };
-            first = span.end();
-            gap
-        });
-        Ok(gaps.filter(|gap| gap.count > 0).collect())
-    }
-}
-
-fn merge(mut spans: Vec<Span>) -> Vec<Span> {
-    spans.sort_unstable_by_key(|span| span.first);
-    spans.dedup_by(|next, kept| {
-        let touches = next.first <= kept.end();
-        if touches {
-            kept.count = kept.end().max(next.end()) - kept.first;
+            let (survey, named) = (self.survey(journal)?, self.named_by_waiting(journal, false)?);
+            if let Some(bytes) = survey.pieces_bytes(journal, &named).reduce(u64::saturating_add)
+                && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
+                    || bytes >= self.config.limits.journal_bytes_max / QUOTA_PARTS)
+            {
+                plan.wanted_s = Some(now_s);
+            }
         }
-        touches
-    });
-    spans
+        plan.look_s = Some(now_s + LOOK_EVERY_S);
+        (journal.root.compactions.plan, journal.dirty) = (plan, true);
+        Ok(())
+    }
+
+    fn unasked_compaction(&mut self, journal: &mut Journal) -> Result<Option<Compaction>> {
+        let (survey, named) = (self.survey(journal)?, self.named_by_waiting(journal, false)?);
+        let logs = self.plan_compaction(journal, &survey, &named)?;
+        if logs.iter().all(|(_, spans)| spans.is_empty()) {
+            let plan = &mut journal.root.compactions.plan;
+            (plan.found_s, plan.wanted_s, journal.dirty) = (None, None, true);
+            return Ok(None);
+        }
+        Ok(Some(Compaction { terms: Compaction::UNASKED, logs }))
+    }
+
+    /// Whether a proposal that has been due since `due_s` should wait: for a removal, and for a
+    /// while for a change that needs yeses. Another device's may have been cancelled.
+    fn gives_way(&self, poll: &Poll, device: &Device, due_s: u64) -> bool {
+        let is_overdue = self.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
+        let mut own = self.keeper.own().open.iter();
+        let asks = own.any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact));
+        (asks && !is_overdue)
+            || poll.proposals.values().any(|proposal| match proposal.motion {
+                Motion::Change { change: Change::RemoveDevice(_), .. } => true,
+                Motion::Change { proposer, .. } => {
+                    proposer != device.seat.key && proposal.question().is_some() && !is_overdue
+                }
+                Motion::Recover(_) => false,
+            })
+    }
 }

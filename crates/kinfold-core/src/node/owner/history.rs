@@ -61,7 +61,7 @@ impl Node {
             let before = Place { seq: write.place.seq - 1, ..write.place };
             fronts.extend(self.older(journal, key, before)?.map(|write| (None, write)));
             if write.bytes.is_some()
-                && (journal.root.compacted.is_empty()
+                && (!journal.has_released(&mut self.rows)?
                     || self.plaintext(journal, write.place)?.is_some())
             {
                 puts.push(write);

@@ -12,15 +12,18 @@ mod orphans;
 mod read;
 mod reader;
 mod removal;
+mod survey;
 mod unsettled;
+mod upload;
 mod wards;
 mod write;
 mod writes;
 
 pub(super) use self::indexing::Indexing;
 pub(super) use self::reader::Reader;
+pub(super) use self::upload::Spools;
+pub use self::upload::Upload;
 pub(super) use self::write::Unsigned;
-pub use self::write::Upload;
 use super::Node;
 use crate::fact::Base;
 use crate::journal::Journal;
@@ -57,10 +60,11 @@ impl Node {
             self.review_saves(journal, &device)?;
             if self.keeper.record(journal.id)?.device.ready {
                 self.note_wards(journal)?;
+                self.warn_of_space(journal);
                 if may_sign {
                     self.save_orphans(journal, &device)?;
                     self.challenge_when_due(journal)?;
-                    self.propose_release(journal, &device)?;
+                    self.reclaim_space(journal, &device)?;
                 }
             }
         }

@@ -41,6 +41,7 @@ impl Node {
             let intent = match operation {
                 Operation::Rotate => Intent::Rotate,
                 Operation::Compact => Intent::Compact,
+                Operation::CancelCompactions => Intent::CancelCompactions,
                 Operation::RemoveDevice(phone) => Intent::RemoveDevice(phone),
                 Operation::ReplaceKey => {
                     let seat = node.new_seat(journal.id)?;
@@ -143,8 +144,8 @@ impl Node {
         Ok(())
     }
 
-    /// Moves the removals of other devices to the front of the queue, since those may be stolen.
-    /// An operation that seats such a device comes along, or it would undo the removal.
+    /// Moves the removals of other devices to the front of the queue, since those may be stolen,
+    /// and the cancelling of compactions. An operation that seats such a device comes along, or it would undo the removal.
     fn put_urgent_first(&mut self) {
         let (open, own) = (&self.keeper.own().open, self.keeper.phone().public());
         let removes = |operation: &OpenOperation| match operation.intent {
@@ -155,6 +156,7 @@ impl Node {
             Intent::SeatDevice(seat, _) => {
                 open[*index..].iter().any(|later| removes(later) == Some(seat.phone()))
             }
+            Intent::CancelCompactions => true,
             _ => removes(operation).is_some(),
         });
         let urgent: Vec<_> = urgent.map(|(_, operation)| operation.id).collect();
@@ -243,8 +245,9 @@ impl Node {
                 self.set_state(id, OperationState::Refused(why.clone()));
                 return Ok(());
             }
-            // A device is no less stolen for a change of guardians.
-            let lasts = matches!(operation.intent, Intent::RemoveDevice(_));
+            // A change of guardians makes these no less urgent.
+            let lasts =
+                matches!(operation.intent, Intent::RemoveDevice(_) | Intent::CancelCompactions);
             if device.is_none() || (journal.epoch.generation > number && !lasts) {
                 let why = format!("it lost to {}", winner.describe());
                 return self.refuse_change(journal, operation, why);
@@ -369,6 +372,7 @@ impl Node {
         check(journal, intent).map_err(Error::Invalid)?;
         Ok(match intent {
             Intent::Rotate | Intent::Withdraw(_) => Some(Change::Rotate),
+            Intent::CancelCompactions => Some(Change::CancelCompactions),
             Intent::SeatDevice(seat, consent) => {
                 let next = journal.epoch.devices_seated;
                 if !journal.has_room_for_branch(&mut self.rows, next, Starter::Here)? {
@@ -391,7 +395,7 @@ impl Node {
                 })
             }
             Intent::Compact if journal.root.local.indexed.covers(&journal.root.settled) => {
-                Some(Change::Compact(self.plan_compaction(journal)?))
+                Some(Change::Compact(self.asked_compaction(journal)?))
             }
             Intent::Compact | Intent::Recover { .. } => None,
         })
@@ -434,6 +438,13 @@ fn check(journal: &Journal, intent: &Intent) -> Result<(), String> {
             Err("that phone is not one of the devices".into())
         }
         Intent::RemoveDevice(phone) => epoch.circle.check(without(*phone)),
-        Intent::Rotate | Intent::Compact | Intent::Recover { .. } | Intent::Withdraw(_) => Ok(()),
+        Intent::CancelCompactions if journal.root.compactions.waiting.is_empty() => {
+            Err("no compaction is waiting".into())
+        }
+        Intent::Rotate
+        | Intent::Compact
+        | Intent::CancelCompactions
+        | Intent::Recover { .. }
+        | Intent::Withdraw(_) => Ok(()),
     }
 }

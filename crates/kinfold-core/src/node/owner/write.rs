@@ -1,7 +1,6 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use super::body::{Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
@@ -11,24 +10,14 @@ use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
 use crate::node::record::advance;
-use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Phase, Result, SeatKey};
 
-/// A value that is being saved piece by piece. Nothing of it shows until it is finished.
-pub struct Upload {
-    key: Key,
-    buffer: Vec<u8>,
-    bytes: u64,
-    log: Option<LogId>,
-    spans: Vec<Span>,
-    failed: Option<Error>,
-    /// The saves that it must replace, if it names any.
-    replaces: Option<Vec<Head>>,
-    /// Tells the node that some chunks may still get a value.
-    _open: Arc<()>,
-}
+/// More than a chunk costs against the quota besides its part of the value.
+const CHUNK_OVERHEAD_BYTES: u64 = 2 * FACT_OVERHEAD_BYTES;
+/// More than the fact costs that gives chunks their key.
+const LAST_FACT_BYTES_MAX: u64 = 2 << 10;
 
 /// The facts that wait for their signature.
 pub(in crate::node) struct Unsigned {
@@ -43,21 +32,22 @@ pub(in crate::node) struct Unsigned {
 impl Node {
     /// Saves a value. It is durable here after the flush, and pending until it is acknowledged.
     pub fn put(&mut self, key: &Key, value: &[u8]) -> Result<Head> {
-        let mut upload = self.begin_put(key)?;
+        check_own_key(key)?;
         if value.len() <= CHUNK_BYTES {
             return self.mutate(key, Lane::Main, Value::Whole(value));
         }
-        self.check_fits(value.len() as u64)?;
-        self.write(&mut upload, value)?;
-        self.finish_put(upload)
+        let upload = self.begin_put(key)?;
+        self.finish_put_with(upload, value)
     }
 
-    /// Refuses a length that is past the limit or the quota. Ask before streaming a value whose
-    /// length is known, because the chunks of an upload that fails still count against the quota.
+    /// Refuses a length that is past the limit or the quota, as saving such a value would.
     pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
         check_length(bytes)?;
+        let chunks =
+            if bytes > CHUNK_BYTES as u64 { bytes.div_ceil(CHUNK_BYTES as u64) } else { 0 };
+        let beside_bytes = chunks * CHUNK_OVERHEAD_BYTES + chunks.min(1) * LAST_FACT_BYTES_MAX;
         self.with_unsealed(self.own()?, |node, journal| {
-            node.check_room(journal, bytes, 0).map(drop)
+            node.check_room(journal, bytes + beside_bytes, 0).map(drop)
         })
     }
 
@@ -65,53 +55,6 @@ impl Node {
     pub fn delete(&mut self, key: &Key) -> Result<Head> {
         check_own_key(key)?;
         self.mutate(key, Lane::Main, Value::Deleted)
-    }
-
-    /// Starts to save a value of any length up to the limit.
-    pub fn begin_put(&mut self, key: &Key) -> Result<Upload> {
-        check_own_key(key)?;
-        let key = key.clone();
-        Ok(Upload {
-            key,
-            buffer: Vec::new(),
-            bytes: 0,
-            log: None,
-            spans: Vec::new(),
-            failed: None,
-            replaces: None,
-            _open: self.uploads.clone(),
-        })
-    }
-
-    /// The same for a save that fails, now or as it finishes, where [`Self::put_if`] would.
-    pub fn begin_put_if(&mut self, key: &Key, replaces: &[Head]) -> Result<Upload> {
-        self.check_unchanged(key, replaces)?;
-        Ok(Upload { replaces: Some(replaces.to_vec()), ..self.begin_put(key)? })
-    }
-
-    /// Adds `bytes` to the value. After an error, the upload only repeats it.
-    pub fn write(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
-        upload.failed.clone().map_or(Ok(()), Err)?;
-        upload.bytes += bytes.len() as u64;
-        upload.failed = check_length(upload.bytes).and_then(|()| self.buffer(upload, bytes)).err();
-        upload.failed.clone().map_or(Ok(()), Err)
-    }
-
-    /// Saves the value under its key.
-    pub fn finish_put(&mut self, mut upload: Upload) -> Result<Head> {
-        upload.failed.clone().map_or(Ok(()), Err)?;
-        if let Some(replaces) = &upload.replaces {
-            self.check_unchanged(&upload.key, replaces)?;
-        }
-        if upload.spans.is_empty() {
-            return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer));
-        }
-        self.write_chunk(&mut upload)?;
-        self.mutate(
-            &upload.key,
-            Lane::Bulk,
-            Value::Chunks { bytes: upload.bytes, spans: upload.spans },
-        )
     }
 
     /// Signs and stores the facts that wait for it.
@@ -172,33 +115,7 @@ impl Node {
         Ok(())
     }
 
-    fn buffer(&mut self, upload: &mut Upload, mut bytes: &[u8]) -> Result<()> {
-        while !bytes.is_empty() {
-            if upload.buffer.len() == CHUNK_BYTES {
-                self.write_chunk(upload)?;
-            }
-            let (now, later) = bytes.split_at(bytes.len().min(CHUNK_BYTES - upload.buffer.len()));
-            upload.buffer.extend_from_slice(now);
-            bytes = later;
-        }
-        Ok(())
-    }
-
-    fn write_chunk(&mut self, upload: &mut Upload) -> Result<()> {
-        let head = self.with_unsealed(self.own()?, |node, journal| {
-            node.write_fact(journal, Lane::Bulk, true, &upload.buffer, Vec::new(), 0)
-        })?;
-        if *upload.log.get_or_insert(head.log) != head.log {
-            return Err(Error::Refused(
-                "this device's seat changed during the save: save it again".into(),
-            ));
-        }
-        Span::extend(&mut upload.spans, head.seq);
-        upload.buffer.clear();
-        Ok(())
-    }
-
-    fn mutate(&mut self, key: &Key, lane: Lane, value: Value<'_>) -> Result<Head> {
+    pub(super) fn mutate(&mut self, key: &Key, lane: Lane, value: Value<'_>) -> Result<Head> {
         self.with_unsealed(self.own()?, |node, journal| {
             node.write_mutation(journal, key, lane, value)
         })
@@ -224,7 +141,7 @@ impl Node {
     }
 
     /// This phone's seat, if it may save now.
-    fn writer(&mut self, journal: &Journal) -> Result<Device> {
+    pub(super) fn writer(&mut self, journal: &Journal) -> Result<Device> {
         match (self.phase(journal)?, self.device(journal)) {
             (Phase::Draft | Phase::Active | Phase::CatchingUp | Phase::Halted, Some(device)) => {
                 Ok(device)
@@ -370,7 +287,7 @@ impl Node {
     }
 }
 
-fn check_own_key(key: &Key) -> Result<()> {
+pub(super) fn check_own_key(key: &Key) -> Result<()> {
     if key.context.starts_with(RESERVED) {
         return Err(Error::Invalid(format!("contexts that start with {RESERVED:?} are reserved")));
     }

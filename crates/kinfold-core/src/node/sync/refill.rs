@@ -29,10 +29,11 @@ impl Node {
             return Ok(());
         }
         let holds = journal.held_by(&mut self.rows, tips.unwrap_or(&journal.holding()), false)?;
-        journal.note_member(peer, holds, self.now.wall_s);
+        journal.note_member(peer, holds, self.steady_s());
         // An open agreement may be about to seat a phone that holds nothing.
         if short && journal.poll(&mut self.rows)?.proposals.is_empty() {
-            journal.prune(&mut self.rows, self.now.wall_s)?;
+            let now_s = self.steady_s();
+            journal.prune(&mut self.rows, now_s)?;
         }
         self.ask_refill(journal)
     }
@@ -111,7 +112,7 @@ impl Node {
             (others.map(|channel| channel.link).collect(), false);
         for run in runs {
             if run.weight_bytes() <= self.admission(journal, link).reserve_bytes {
-                let verdict = journal.offer_refill(&mut self.rows, run, self.now.wall_s)?;
+                let verdict = journal.offer_refill(&mut self.rows, run)?;
                 progress |= self.count(verdict) == Verdict::Stored;
             } else {
                 // Whoever waits for these facts has to fetch them from the phones.
@@ -127,7 +128,7 @@ impl Node {
             }
         } else if let Some(state) = self.net.links.get(&link) {
             // It is not asked again before its next comparison.
-            journal.note_member(state.peer, Cut::default(), self.now.wall_s);
+            journal.note_member(state.peer, Cut::default(), self.steady_s());
         }
         self.ask_refill(journal)
     }

@@ -7,6 +7,7 @@
 mod room;
 pub(super) mod stage;
 mod survival;
+mod waits;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Debug;

@@ -1,0 +1,183 @@
+//! Which bodies of a journal are still needed, and which a compaction may name (R17).
+
+use std::collections::BTreeMap;
+
+use super::writes::{Keys, Write, visit_all, visit_older};
+use crate::journal::{Journal, Place, Spans};
+use crate::limits::{CHUNK_BYTES, COMPACTION_SPANS_MAX};
+use crate::node::Node;
+use crate::proposal::{Compaction, Span};
+use crate::{Head, Lane, LogId, Result};
+
+/// What a device's index says of the bodies that have not been released.
+pub(super) struct Survey {
+    /// By branch: what can go, each piece with the length of its value.
+    dead: BTreeMap<usize, Vec<(Span, u64)>>,
+    /// Each write that no settled write has replaced, and its chunks.
+    needed: BTreeMap<LogId, Spans>,
+}
+
+/// Positions that compactions name.
+pub(super) type Named = BTreeMap<LogId, Spans>;
+
+impl Survey {
+    /// Whether `compaction` names nothing that is needed.
+    pub fn allows(&self, compaction: &Compaction) -> bool {
+        let mut named = compaction.named();
+        named.all(|(head, spans)| self.needed.get(&head.log).is_none_or(|it| !spans.meets(it)))
+    }
+
+    /// The length of each piece that can go and that is not in `named`.
+    pub fn pieces_bytes<'a>(
+        &'a self,
+        journal: &Journal,
+        named: &'a Named,
+    ) -> impl Iterator<Item = u64> {
+        let branches = self.dead.keys();
+        branches.flat_map(|branch| self.pieces(journal, *branch, named)).map(|(_, bytes)| bytes)
+    }
+
+    fn pieces<'a>(
+        &'a self,
+        journal: &Journal,
+        branch: usize,
+        named: &'a Named,
+    ) -> impl Iterator<Item = (Span, u64)> {
+        let log = journal.root.branches[branch].tip.log;
+        let kept = [named.get(&log), self.needed.get(&log)];
+        let pieces = self.dead.get(&branch).into_iter().flatten().copied();
+        pieces.filter(move |(span, _)| kept.iter().flatten().all(|kept| !kept.has(span.first)))
+    }
+}
+
+impl Node {
+    /// Reads the whole index, which must have seen every settled fact.
+    pub(super) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
+        let log_of = |place: Place| journal.root.branches[place.branch].tip.log;
+        let mut dead: BTreeMap<usize, Vec<(Span, u64)>> = BTreeMap::new();
+        let mut bury = |Write { place, chunks, bytes, .. }| {
+            let (start, pieces) =
+                (journal.root.branches[place.branch].start, dead.entry(place.branch).or_default());
+            let mut left_bytes = bytes.unwrap_or(0);
+            for span in chunks {
+                let bytes = left_bytes.min(span.count.saturating_mul(CHUNK_BYTES as u64));
+                left_bytes -= bytes;
+                pieces.extend(
+                    (span.first > start && span.end() <= place.seq).then_some((span, bytes)),
+                );
+            }
+            pieces.push((Span { first: place.seq, count: 1 }, left_bytes));
+        };
+        let mut needed: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
+        let mut keep = |Write { place, chunks, .. }| {
+            let own = Span { first: place.seq, count: 1 };
+            needed.entry(log_of(place)).or_default().extend(chunks.into_iter().chain([own]));
+        };
+        let mut keys = Keys::at(journal, "", "");
+        while let Some(key) = keys.key(&mut self.rows)? {
+            let mut settled = Vec::new();
+            for newest in keys.newest(&mut self.rows)? {
+                settled.extend(self.settled_write(journal, &key, &newest)?);
+            }
+            for Write { place, .. } in &settled {
+                let before = Place { seq: place.seq - 1, ..*place };
+                visit_older(journal, &mut self.rows, &key, before, |write| {
+                    bury(write);
+                    true
+                })?;
+            }
+            let (current, replaced) = self.rank(journal, settled)?;
+            current.into_iter().for_each(&mut keep);
+            replaced.into_iter().for_each(&mut bury);
+            keys.skip();
+        }
+        let own_bulk = self.own_bulk_log(journal)?;
+        let mut used = Vec::new();
+        visit_all(journal, &mut self.rows, |write| {
+            if own_bulk.is_some_and(|last| last.branch == write.place.branch) {
+                used.extend(
+                    write.chunks.iter().copied().chain([Span { first: write.place.seq, count: 1 }]),
+                );
+            }
+            if !journal.root.settled.has(write.place) {
+                keep(write);
+            }
+        })?;
+        if let Some(last) = own_bulk {
+            // 0.5.0 left these behind when a save was interrupted.
+            let unused = Spans::from_iter([Span::between(1, last.seq + 1)])
+                .without(&used.into_iter().collect());
+            let unused = unused.without(&journal.released(&mut self.rows, log_of(last))?);
+            let pieces = unused.iter().map(|span| (span, span.count * CHUNK_BYTES as u64));
+            dead.entry(last.branch).or_default().extend(pieces);
+        }
+        for (branch, pieces) in &mut dead {
+            let released =
+                journal.released(&mut self.rows, journal.root.branches[*branch].tip.log)?;
+            pieces.retain(|(span, _)| !released.has(span.first));
+        }
+        let needed = needed.into_iter().map(|(log, spans)| (log, spans.into_iter().collect()));
+        Ok(Survey { dead, needed: needed.collect() })
+    }
+
+    /// What the waiting compactions name. With `asked`, only those that have yeses.
+    pub(super) fn named_by_waiting(&mut self, journal: &Journal, asked: bool) -> Result<Named> {
+        let mut named: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
+        for waiting in journal.root.compactions.waiting.iter().filter(|it| !(asked && it.unasked)) {
+            for (head, spans) in journal.compaction(&mut self.rows, waiting.epoch)?.named() {
+                named.entry(head.log).or_default().extend(spans.iter());
+            }
+        }
+        Ok(named.into_iter().map(|(log, spans)| (log, spans.into_iter().collect())).collect())
+    }
+
+    /// A compaction of what can go and is not in `named`. If that is too much for one, it takes
+    /// the large values first, and the next one takes the rest.
+    pub(super) fn plan_compaction(
+        &mut self,
+        journal: &Journal,
+        survey: &Survey,
+        named: &Named,
+    ) -> Result<Vec<(Head, Vec<Span>)>> {
+        let log_of = |place: &Place| journal.root.branches[place.branch].tip.log;
+        let mut places: Vec<_> = journal.root.settled.places().collect();
+        places.sort_by_key(|place| log_of(place).lane == Lane::Main);
+        let (mut logs, mut room) = (BTreeMap::new(), COMPACTION_SPANS_MAX);
+        // With these heads, a replica drops nothing before it has what replaced it.
+        logs.extend(
+            journal
+                .heads(&mut self.rows, &journal.root.settled)?
+                .into_iter()
+                .map(|head| (head, Vec::new())),
+        );
+        for place in places {
+            let dead: Spans =
+                survey.pieces(journal, place.branch, named).map(|(span, _)| span).collect();
+            // A thief's write may share its chunks with a value that is needed.
+            let dead =
+                dead.without(survey.needed.get(&log_of(&place)).unwrap_or(&Spans::default()));
+            let spans: Vec<_> = dead.iter().take(room).collect();
+            if !spans.is_empty() {
+                room -= spans.len();
+                logs.insert(journal.head_at(&mut self.rows, place)?, spans);
+            }
+        }
+        Ok(logs.into_iter().collect())
+    }
+
+    /// The last settled fact of this device's bulk log. Only it can know that no value will come
+    /// for a chunk there.
+    fn own_bulk_log(&self, journal: &Journal) -> Result<Option<Place>> {
+        let record = &self.keeper.record(journal.id)?.device;
+        let seat = self.device(journal).map(|device| device.number);
+        let mut own = journal.branches().filter(|(_, branch)| {
+            let log = branch.tip.log;
+            (Some(log.seat), log.stream, log.lane) == (seat, record.stream, Lane::Bulk)
+        });
+        let tip = own
+            .next()
+            .map(|(tip, _)| tip)
+            .filter(|tip| own.next().is_none() && journal.root.local.indexed.has(*tip));
+        Ok(tip.map(|tip| Place { seq: journal.root.settled.get(tip.branch), ..tip }))
+    }
+}
