@@ -2,15 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::cards::{CardKey, SeatCardKey};
 use crate::crypto::threshold::GroupSignature;
 use crate::proposal::{Change, Proposal, ProposalId};
-use crate::roster::{Deal, Epoch, Genesis};
+use crate::roster::{Deal, Epoch, Genesis, Seat};
 use crate::statement::Statement;
-use crate::{Card, Error, Hash, IdentityId, JournalId, Result};
+use crate::{Card, Error, Hash, IdentityId, JournalId, Result, SeatKey};
 
 /// The namespace in which guardians sign commits.
 pub(crate) const COMMIT_NAMESPACE: &[u8] = b"kinfold 1 commit";
-const CHAIN_VERSION: u32 = 1;
+/// Version 1, which has only clear cards, is still read.
+const CHAIN_VERSION: u32 = 2;
 
 /// An identity's whole commit chain, which anyone can check offline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +20,9 @@ pub struct Chain {
     version: u32,
     genesis: Genesis,
     commits: Vec<Commit>,
+    /// They open the cards of the last roster, and no others.
+    #[serde(default)]
+    card_keys: Vec<(SeatKey, SeatCardKey)>,
 }
 
 /// Where a chain ends.
@@ -68,7 +73,7 @@ pub(crate) struct Commit {
 impl Chain {
     /// Follows the chain from `identity` to its current devices.
     pub fn verify(&self, identity: IdentityId) -> Result<ChainSummary> {
-        if self.version != CHAIN_VERSION {
+        if !(1..=CHAIN_VERSION).contains(&self.version) {
             return Err(Error::Invalid(format!("chain format {} is unknown", self.version)));
         }
         let mut epoch = self.genesis.begin().map_err(Error::Invalid)?;
@@ -87,12 +92,16 @@ impl Chain {
             let next = commit.verify(journal, &epoch);
             epoch = next.map_err(|why| Error::Invalid(format!("commit {number}: {why}")))?;
         }
+        let card = |seat: &Seat| {
+            seat.card
+                .read(self.card_keys.iter().find(|(of, _)| *of == seat.key).map(|(_, key)| key))
+        };
         Ok(ChainSummary {
             epoch: epoch.number,
             state: epoch.state,
             threshold: epoch.quorum(),
-            devices: epoch.devices.into_iter().map(|device| device.seat.card).collect(),
-            guardians: epoch.circle.guardians.into_iter().map(|seat| seat.card).collect(),
+            devices: epoch.devices.iter().map(|device| card(&device.seat)).collect(),
+            guardians: epoch.circle.guardians.iter().map(card).collect(),
             signatures,
         })
     }
@@ -102,8 +111,15 @@ impl Chain {
         self.genesis.circle.threshold
     }
 
-    pub(crate) fn new(genesis: Genesis, commits: Vec<Commit>) -> Self {
-        Self { version: CHAIN_VERSION, genesis, commits }
+    pub(crate) fn new(
+        genesis: Genesis,
+        commits: Vec<Commit>,
+        last: &Epoch,
+        key: Option<&CardKey>,
+    ) -> Self {
+        let card_keys =
+            last.seats().filter_map(|(_, seat)| Some((seat.key, key?.for_seat(seat.key))));
+        Self { version: CHAIN_VERSION, genesis, commits, card_keys: card_keys.collect() }
     }
 }
 

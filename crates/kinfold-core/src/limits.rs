@@ -28,6 +28,8 @@ pub const VALUE_BYTES_MAX: u64 = 128 << 20;
 pub const KEY_BYTES_MAX: usize = 1024;
 /// The longest context, display name or address, in UTF-8.
 pub const NAME_BYTES_MAX: usize = 128;
+/// The largest encrypted card, with a name, an address and the owner's name.
+pub const CARD_BYTES_MAX: usize = 448;
 /// The most devices in a roster.
 pub const DEVICES_MAX: usize = 8;
 /// The most guardians and friends in a roster, together.
@@ -75,6 +77,13 @@ pub const CHALLENGE_EVERY_S: u64 = 20 * 3600;
 /// The oldest proof on which `health` says that the owner could recover: 3 days. A daily wake hears
 /// the answers to yesterday's challenge, so this leaves a guardian a day to spare.
 pub const PROOF_AGE_S_MAX: u64 = 3 * 24 * 3600;
+/// On how many days online a device delivers the revocations of a phone that was removed.
+pub const REVOKING_DAYS: u8 = 30;
+/// The most notes of removed phones that it reads for that, oldest first, and the most revocations
+/// that it takes from them. With their addresses, those take 6 MiB at worst.
+pub const WARD_NOTES_MAX: usize = 1024;
+/// The largest such note. No honest phone writes a larger one.
+pub const WARD_NOTE_BYTES_MAX: u64 = 16 << 10;
 /// The most proposals of one device in one epoch. Further ones are taken only if a vote names them.
 pub const DEVICE_PROPOSALS_MAX: usize = 4;
 /// The most proposals that one guardian approves in one epoch.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::cards::CardKey;
 use crate::crypto::Signature;
 use crate::roster::{Circle, Deal, Seat};
 use crate::{Hash, Head, Request, SeatKey};
@@ -106,10 +107,14 @@ impl Proposal {
     }
 
     /// Names this proposal to the proposer of one that lost to it.
-    pub fn describe(&self) -> String {
+    pub fn describe(&self, key: Option<&CardKey>) -> String {
         let what = match &self.motion {
             Motion::Recover(request) => {
-                format!("the recovery by {:?} (code {})", request.seat.card.name, request.code())
+                format!(
+                    "the recovery by {:?} (code {})",
+                    request.seat.first_card(key).name,
+                    request.code()
+                )
             }
             Motion::Change { change, .. } => String::from(match change {
                 Change::Rotate => "a rotation",

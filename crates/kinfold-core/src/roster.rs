@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::cards::SeatCard;
 use crate::crypto::threshold::Group;
 use crate::crypto::{SealKey, Sealed, Signature};
 use crate::limits::{DEVICES_MAX, HOLDERS_MAX, NAME_BYTES_MAX};
@@ -13,7 +14,7 @@ use crate::{Card, Hash, IdentityId, JournalId, PeerKey, Role, SeatKey};
 pub(crate) struct Seat {
     pub key: SeatKey,
     pub seal: SealKey,
-    pub card: Card,
+    pub card: SeatCard,
 }
 
 /// A device's seat, with the number that its logs carry.
@@ -58,7 +59,8 @@ pub(crate) struct Epoch {
     pub number: u64,
     pub identity: IdentityId,
     pub state: Hash,
-    pub owner: String,
+    /// Where 0.5.0 stored the owner's name. It is never read.
+    pub unused: String,
     pub devices: Vec<Device>,
     pub devices_seated: u32,
     pub circle: Circle,
@@ -79,7 +81,7 @@ impl Seat {
         Hash::of("kinfold 1 consent", &(journal, self))
     }
     pub fn phone(&self) -> PeerKey {
-        self.card.contact.key
+        self.card.phone()
     }
 }
 
@@ -118,7 +120,7 @@ impl Circle {
         for (index, seat) in seats.iter().enumerate() {
             seat.card.check()?;
             if seats[..index].iter().any(|s| s.key == seat.key || s.phone() == seat.phone()) {
-                return Err(format!("{:?} would have two seats", seat.card.name));
+                return Err(format!("phone {:.12} would have two seats", seat.phone()));
             }
         }
         Ok(())
@@ -164,7 +166,6 @@ impl Genesis {
         let mut epoch = Epoch {
             identity,
             state: Hash(identity.0),
-            owner: self.devices[0].card.name.clone(),
             circle: self.circle.clone(),
             group: Some(self.deal.group.clone()),
             ..Epoch::default()

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::agreement::{Ballot, Vote};
+use crate::cards::{CardKey, SeatCard};
 use crate::chain::{Beginning, Commit};
 use crate::crypto::threshold::{GroupSignature, Partial, deal};
 use crate::crypto::{DataKey, Rng, Signature, SigningSecret};
@@ -99,6 +100,8 @@ fn statements() {
         Body::Waits { epoch: 9, left_s: vec![(7, 300)] },
         Body::Unready(PROPOSAL),
         Body::Revoked,
+        Body::Card(vec![8, 9]),
+        Body::CardKey(vec![(AUTHOR, dealt().0.shares.remove(0))]),
     ];
     insta::assert_snapshot!(listing(&bodies));
 }
@@ -126,7 +129,7 @@ fn commits() {
 
 #[test]
 fn tokens() {
-    let (owner, contacts) = ("Ann".into(), vec![seat().card.contact]);
+    let (owner, contacts) = ("Ann".into(), vec![seat().first_card(None).contact]);
     let invitation = Invitation {
         chain: 3,
         journal: JOURNAL,
@@ -140,7 +143,7 @@ fn tokens() {
     let accepted = Accepted::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &secret());
     let acceptance = Acceptance { accepted, name: "Ann".into() };
     let tokens: [&dyn ToString; 7] = [
-        &seat().card,
+        &seat().first_card(None),
         &invitation,
         &acceptance,
         &acceptance.code(),
@@ -160,6 +163,8 @@ fn tokens() {
 #[test]
 fn digests_and_ciphertext() {
     let cipher = DataKey::derive("snapshot", b"material").encrypt(b"aad", b"plain");
+    let key = CardKey::of(&DataKey::derive("snapshot", b"material")).for_seat(AUTHOR);
+    let card = SeatCard::new(seat().first_card(None), Some(&key));
     let lines = [
         format!("journal {}", JournalId::of(AUTHOR)),
         format!("identity {}", genesis().identity()),
@@ -168,6 +173,7 @@ fn digests_and_ciphertext() {
         format!("fact {}", run().ids(JOURNAL)[1]),
         format!("head {}", HEAD.digest(JOURNAL)),
         format!("ciphertext {}", hex::encode(cipher)),
+        format!("card {}", hex::encode(encode(&card))),
     ];
     insta::assert_snapshot!(lines.join("\n"));
 }
@@ -190,7 +196,11 @@ fn secret() -> SigningSecret {
 
 fn seat() -> Seat {
     let contact = Contact { key: PeerKey([0xa6; 32]), address: Some("ann.test:1".into()) };
-    Seat { key: AUTHOR, seal: secret().seal_key(), card: Card { name: "Ann".into(), contact } }
+    Seat {
+        key: AUTHOR,
+        seal: secret().seal_key(),
+        card: SeatCard::Clear(Card { name: "Ann".into(), contact }),
+    }
 }
 
 fn circle() -> Circle {
@@ -238,7 +248,7 @@ fn run() -> Run {
 }
 
 fn link() -> RecoveryLink {
-    let (owner, contacts) = ("Ann".into(), vec![seat().card.contact]);
+    let (owner, contacts) = ("Ann".into(), vec![seat().first_card(None).contact]);
     RecoveryLink {
         journal: JOURNAL,
         identity: IDENTITY,
@@ -247,6 +257,8 @@ fn link() -> RecoveryLink {
         threshold: 3,
         bytes: 300,
         contacts,
+        card_key: None,
+        mailboxes: Vec::new(),
     }
 }
 

@@ -55,6 +55,10 @@ pub(crate) enum Body {
     Revoked,
     /// Standing: how long a guardian that was in `epoch` had still to wait for each compaction (R17).
     Waits { epoch: u64, left_s: Vec<(u64, u64)> },
+    /// Standing: the author's card, encrypted, if it is no longer the one in its seat.
+    Card(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Standing: a device seals the card key to each holder whose seat shows that it lacked it.
+    CardKey(Vec<(SeatKey, Sealed)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +98,8 @@ pub(crate) enum Kind {
     Unready,
     Revoked,
     Waits,
+    Card,
+    CardKey,
 }
 
 /// The standing statements, or those of one epoch.
@@ -128,7 +134,11 @@ impl Section {
 
 impl Kind {
     pub fn is_standing(self) -> bool {
-        self < Self::Vote || matches!(self, Self::Behind | Self::Waits | Self::Revoked)
+        self < Self::Vote
+            || matches!(
+                self,
+                Self::Behind | Self::Waits | Self::Revoked | Self::Card | Self::CardKey
+            )
     }
 
     /// Whether it matters only until the epoch's commit.
@@ -144,6 +154,11 @@ impl Kind {
     /// Whether it can move an agreement on.
     pub fn is_agreement(self) -> bool {
         self.is_passing() || matches!(self, Self::Stance | Self::Closing | Self::Revoked)
+    }
+
+    /// Whether those who may read only the commits may read it too.
+    pub fn is_public(self) -> bool {
+        matches!(self, Self::Stance | Self::Revoked)
     }
 }
 
@@ -189,6 +204,8 @@ impl Statement {
             Body::Waits { .. } => (Kind::Waits, 0),
             Body::Unready(proposal) => (Kind::Unready, proposal.hash.short()),
             Body::Revoked => (Kind::Revoked, 0),
+            Body::Card(_) => (Kind::Card, 0),
+            Body::CardKey(_) => (Kind::CardKey, 0),
         };
         Slot::new(self.epoch, kind, self.author, detail)
     }

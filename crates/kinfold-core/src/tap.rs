@@ -83,7 +83,7 @@ pub fn stored_closings(node: &mut Node, journal: JournalId, epoch: u64) -> Resul
 /// The name of the phone whose recovery ended the seat of `log`, if it was a recovery that did.
 pub fn recoverer(node: &mut Node, journal: JournalId, log: LogId) -> Result<Option<String>> {
     Ok(match node.unseating(journal, log.seat)? {
-        Some((_, Motion::Recover(request))) => Some(request.seat.card.name),
+        Some((_, Motion::Recover(request))) => Some(node.first_card(journal, &request.seat).name),
         _ => None,
     })
 }

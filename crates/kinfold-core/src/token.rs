@@ -70,6 +70,8 @@ pub struct RecoveryLink {
     pub(crate) threshold: u8,
     pub(crate) bytes: u64,
     pub(crate) contacts: Vec<Contact>,
+    pub(crate) card_key: Option<CardKey>,
+    pub(crate) mailboxes: Vec<Contact>,
 }
 
 /// A new phone's signed wish to become an identity's only device.
@@ -162,7 +164,7 @@ pub(crate) fn from_version_1<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 fn acceptance_from_version_1(bytes: &[u8]) -> Option<Acceptance> {
     let accepted: Accepted = decode(bytes)?;
-    Some(Acceptance { name: accepted.seat.card.name.clone(), accepted })
+    Some(Acceptance { name: accepted.seat.first_card(None).name, accepted })
 }
 
 macro_rules! text_form {
@@ -190,5 +192,5 @@ macro_rules! text_form {
 text_form!(Card, "card", decode);
 text_form!(Invitation, "invitation", from_version_1);
 text_form!(Acceptance, "acceptance", acceptance_from_version_1);
-text_form!(RecoveryLink, "link", decode);
+text_form!(RecoveryLink, "link", from_version_1);
 text_form!(Request, "request", decode);

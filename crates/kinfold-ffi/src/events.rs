@@ -35,6 +35,8 @@ pub enum Event {
     SpaceLow { used_bytes: u64, quota_bytes: u64 },
     /// More happened than can be listed, or the watcher fell behind. Read again all that you show.
     Missed,
+    /// A guardian or friend of this journal has removed their phone, so its seat no longer counts.
+    Revoked { journal: JournalId },
 }
 
 #[uniffi::export]
@@ -73,6 +75,7 @@ fn for_app(notice: Notice) -> Option<Event> {
         kinfold::Event::SpaceLow { used_bytes, quota_bytes } => {
             Event::SpaceLow { used_bytes, quota_bytes }
         }
+        kinfold::Event::Revoked(journal) => Event::Revoked { journal },
         kinfold::Event::Held(..) => return None,
     })
 }

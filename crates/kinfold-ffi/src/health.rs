@@ -51,6 +51,9 @@ pub enum Trouble {
     Resigned,
     /// It has closed one epoch for two proposals, which no honest phone does.
     Lied,
+    /// Its own owner has removed that phone, which may be stolen. It no longer counts, and the
+    /// person needs a new seat on another phone.
+    Revoked,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

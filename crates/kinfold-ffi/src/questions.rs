@@ -1,6 +1,6 @@
 //! What needs a guardian's own yes.
 
-use kinfold::JournalId;
+use kinfold::{Holder, JournalId, PeerKey, Role};
 
 use crate::error::Result;
 use crate::names::{Count, QuestionId, parse};
@@ -16,6 +16,10 @@ pub struct Question {
     /// The name that the asking phone gave itself. It proves nothing.
     pub asker: String,
     pub subject: Subject,
+    /// In a guardian change, each seat that is new. Show them all: a name proves nothing.
+    pub joining: Vec<Holder>,
+    /// In a guardian change, each seat that ends.
+    pub leaving: Vec<Holder>,
     /// The short code to compare by voice.
     pub code: String,
     /// This guardian's answer so far.
@@ -31,12 +35,32 @@ pub struct Question {
     pub owner_active_s: Option<u64>,
 }
 
+/// A guardian or friend whom a guardian change seats or leaves out.
+#[uniffi::remote(Record)]
+pub struct Holder {
+    pub name: String,
+    pub phone: PeerKey,
+    pub role: Role,
+}
+
+/// Whether a reader could take one name for the other, whatever their case, spacing and script.
+#[uniffi::export]
+pub fn same_name(one: String, other: String) -> bool {
+    kinfold::same_name(&one, &other)
+}
+
+/// Whether a code that a person typed is the one shown, however it is spaced and in whatever script.
+#[uniffi::export]
+pub fn same_code(one: String, other: String) -> bool {
+    kinfold::same_code(&one, &other)
+}
+
 /// What a question asks for.
 #[derive(uniffi::Enum)]
 pub enum Subject {
     /// To make the asking phone the only device.
     Recovery,
-    /// To seat these holders, given by name.
+    /// To seat these holders, given by name. A newcomer whose name looks like another's is marked.
     Holders { guardians: Vec<String>, friends: Vec<String>, threshold: u8, wait_s: u64 },
     /// To drop the bodies of this many facts.
     Compaction { facts: u64 },
@@ -91,6 +115,8 @@ impl From<kinfold::Question> for Question {
             owner: question.owner,
             asker: question.asker,
             subject: question.subject.into(),
+            joining: question.joining,
+            leaving: question.leaving,
             code: question.code,
             answer: question.answer.into(),
             approvals: question.approvals,

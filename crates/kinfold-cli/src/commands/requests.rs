@@ -1,6 +1,6 @@
 //! The questions that need a guardian's own yes, and the owner's objections.
 
-use kinfold::{Answer, Question, Subject};
+use kinfold::{Answer, Holder, Question, Subject};
 use serde_json::json;
 
 use super::SYNC_HINT;
@@ -8,7 +8,7 @@ use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Report, counted, span, when};
+use crate::output::{Report, counted, span, when, word};
 
 #[derive(clap::Args)]
 pub struct Requests {
@@ -94,6 +94,11 @@ fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String
         lines.push(format!("  guardians     any {threshold} of: {}", guardians.join(", ")));
         if !friends.is_empty() {
             lines.push(format!("  friends       {}", friends.join(", ")));
+        }
+        for (label, holders) in [("NEW", &question.joining), ("LEAVES", &question.leaving)] {
+            lines.extend(holders.iter().map(|Holder { name, phone, role }| {
+                format!("  {label:14}{} on phone {phone:.12}: \"{name}\"", word(role))
+            }));
         }
         lines.push(format!("  recovery wait {}", span(*wait_s)));
     }

@@ -174,6 +174,7 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
         Some(Event::Committed { journal, .. }) => ("committed", journal, "a new epoch began"),
         Some(Event::Asked(journal)) => ("asked", journal, "the requests changed"),
         Some(Event::SeatLost(journal)) => ("seat_lost", journal, "this phone needs a new seat"),
+        Some(Event::Revoked(journal)) => ("revoked", journal, "a removed phone no longer counts"),
         Some(Event::Halted(journal)) => ("halted", journal, "there are two commits on one state"),
     };
     let status = phone.status(journal)?;

@@ -86,6 +86,7 @@ pub fn trouble(trouble: Trouble) -> &'static str {
         Trouble::CatchingUp => "catching up, and gives no receipt or vote yet",
         Trouble::Silent => "silent: call them, or replace them",
         Trouble::Resigned => "resigned: replace them",
+        Trouble::Revoked => "its owner removed this phone: seat their new one",
         Trouble::Lied => "signed for two rival changes: replace them",
     }
 }

@@ -164,6 +164,8 @@ pub enum Event {
         /// Bytes allowed.
         quota_bytes: u64,
     },
+    /// A guardian or friend of this journal has removed their phone, so its seat no longer counts.
+    Revoked(JournalId),
 }
 
 /// Counts since a node was opened, and its present size.

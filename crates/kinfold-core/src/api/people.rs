@@ -115,6 +115,10 @@ pub struct Question {
     pub asker: String,
     /// What is asked.
     pub subject: Subject,
+    /// In a guardian change, each seat that is new. Show them all: a name proves nothing.
+    pub joining: Vec<Holder>,
+    /// In a guardian change, each seat that ends.
+    pub leaving: Vec<Holder>,
     /// The short code to compare by voice.
     pub code: String,
     /// This guardian's answer so far.
@@ -131,13 +135,24 @@ pub struct Question {
     pub owner_active_s: Option<u64>,
 }
 
+/// A guardian or friend whom a guardian change seats or leaves out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The name in its seat.
+    pub name: String,
+    /// The phone in its seat.
+    pub phone: PeerKey,
+    /// Its role.
+    pub role: Role,
+}
+
 /// What a question asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Subject {
     /// To make the asking phone the only device.
     Recovery,
-    /// To seat these holders, given by name.
+    /// To seat these holders, given by name. A newcomer whose name looks like another's is marked.
     Holders {
         /// The guardians.
         guardians: Vec<String>,
@@ -259,6 +274,9 @@ pub enum Trouble {
     Resigned,
     /// It has closed one epoch for two proposals, which no honest phone does.
     Lied,
+    /// Its own owner has removed that phone, which may be stolen. It no longer counts, and the
+    /// person needs a new seat on another phone.
+    Revoked,
 }
 
 /// Whether the owner could recover today.

@@ -118,7 +118,6 @@ impl Journal {
     /// Starts a journal whose genesis is still to be signed, so that its founder can save.
     pub fn draft(&mut self, rows: &mut Rows, number: u64, founder: &Seat) -> Result<()> {
         self.root.number = number;
-        self.epoch.owner.clone_from(&founder.card.name);
         self.epoch.seat_device(founder);
         self.dirty = true;
         rows.put(&Self::roster_key(self.id), &self.epoch)
@@ -129,7 +128,7 @@ impl Journal {
         if let Some(Change::SeatDevice(seat, consent)) = proposal.change()
             && !consent.verify(&seat.key.0, &seat.consent(self.id))
         {
-            return Ok(Err(format!("{:?} did not agree to that seat", seat.card.name)));
+            return Ok(Err(format!("phone {:.12} did not agree to that seat", seat.phone())));
         }
         if let Some(why) = proposal.change().and_then(|change| self.refuse_compaction(change)) {
             return Ok(Err(why.into()));
@@ -142,8 +141,8 @@ impl Journal {
         for seat in moved.map(|(_, seat)| seat).chain(reseated.map(|device| &device.seat)) {
             if self.was_seated(rows, seat.key)? {
                 return Ok(Err(format!(
-                    "{:?} needs a new invitation: its key was used",
-                    seat.card.name
+                    "phone {:.12} needs a new invitation: its key was used",
+                    seat.phone()
                 )));
             }
         }

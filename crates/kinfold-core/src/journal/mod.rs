@@ -36,7 +36,7 @@ use crate::fact::Run;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Item, Statement};
-use crate::{Contact, DiskError, FactId, Hash, JournalId, Result};
+use crate::{DiskError, FactId, Hash, JournalId, Result};
 
 pub(crate) struct Journal {
     pub id: JournalId,
@@ -178,12 +178,6 @@ impl Journal {
             return Ok(self.epoch.clone());
         }
         rows.need(&self.key(Table::Epoch).number(number))
-    }
-
-    /// The phones of the roster that can be dialled.
-    pub fn contacts(&self) -> Vec<Contact> {
-        let contacts = self.epoch.seats().map(|(_, seat)| &seat.card.contact);
-        contacts.filter(|contact| contact.address.is_some()).cloned().collect()
     }
 
     /// A digest of all that this replica holds.

@@ -3,8 +3,9 @@
 use super::{Journal, News, Verdict};
 use crate::ids::encode;
 use crate::limits::{
-    APPROVALS_MAX, CHALLENGE_FACTS_MAX, COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, EPOCH_PROPOSALS_MAX,
-    HEADS_MAX, KEY_SHARES_PAGE_MAX, REQUESTS_MAX, STATEMENT_BYTES_MAX,
+    APPROVALS_MAX, CARD_BYTES_MAX, CHALLENGE_FACTS_MAX, COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX,
+    EPOCH_PROPOSALS_MAX, HEADS_MAX, HOLDERS_MAX, KEY_SHARES_PAGE_MAX, REQUESTS_MAX,
+    STATEMENT_BYTES_MAX,
 };
 use crate::proposal::{Change, Motion, ProposalId};
 use crate::roster::{Device, Epoch};
@@ -216,6 +217,8 @@ impl Journal {
             Body::Objections(requests) => requests.len() <= REQUESTS_MAX,
             Body::Waits { left_s, .. } => left_s.len() <= COMPACTIONS_MAX,
             Body::Challenge { facts, .. } => facts.len() <= CHALLENGE_FACTS_MAX,
+            Body::Card(cipher) => cipher.len() <= CARD_BYTES_MAX,
+            Body::CardKey(_) => encode(&statement.body).len() <= 128 * HOLDERS_MAX,
             Body::Behind(needs) => needs.iter().flatten().count() <= 2 * HEADS_MAX,
             Body::SeatLost | Body::Revoked | Body::Unready(_) | Body::Proof { .. } => true,
         })
@@ -280,6 +283,8 @@ fn signer(epoch: &Epoch, statement: &Statement) -> Option<[u8; 32]> {
     let needed = match &statement.body {
         Body::SeatLost => return Some(seat.phone().0),
         Body::Proposal(_) | Body::Objections(_) | Body::Challenge { .. } => Role::Device,
+        Body::Card(_) => role,
+        Body::CardKey(_) => Role::Device,
         Body::Proof { device, .. } => epoch.device(*device).map(|_| Role::Guardian)?,
         _ => Role::Guardian,
     };

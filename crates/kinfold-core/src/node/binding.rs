@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use postcard::take_from_bytes;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, Zeroizing};
 
 use super::DAY_S;
@@ -34,6 +35,8 @@ pub(super) struct Keeper {
     stored: Vec<u8>,
     changed: BTreeSet<JournalId>,
     own_changed: bool,
+    /// The store still has 0.5.0's last change, in the clear.
+    has_old_binding: bool,
     unbound_changed: bool,
     /// The clock as the vault holds it, and whether it waits for the vault's next write.
     clock_stored: Clock,
@@ -83,6 +86,9 @@ struct Stamp {
     count: u64,
     nonce: u64,
 }
+
+/// The records that one change replaced, and all of [`Own`].
+type Parts = (Vec<(JournalId, Record)>, Own);
 
 /// One change to [`Bound`]: the stamps before and after, and the parts that changed.
 type Binding<R, O> = (Stamp, Stamp, Vec<(JournalId, R)>, O);
@@ -141,12 +147,11 @@ impl Keeper {
 
     /// Compares the store with the vault, and completes a change that a crash cut in two.
     pub fn compare(&mut self, rows: &mut Rows) -> Result<Standing> {
-        let binding: Option<Binding<Record, Own>> = match rows.get(&binding_key())? {
-            None => rows.get::<contents_2::Binding>(&binding_key_2())?.map(Into::into),
-            found => found,
+        let Some((before, after, parts)) = self.read_binding(rows)? else {
+            return Ok(Standing::StoreBehind);
         };
-        let Some((before, after, records, own)) = binding else { return Ok(Standing::StoreBehind) };
         if before == self.bound.stamp && before.count > 0 {
+            let (records, own) = parts.ok_or_else(crate::rows::unreadable)?;
             self.bound.records.extend(records);
             (self.bound.own, self.bound.stamp) = (own, after);
             // The commit that a killed process left in the page cache may not be on disk yet.
@@ -159,6 +164,21 @@ impl Keeper {
             false if after.count > self.bound.stamp.count => Standing::VaultStale,
             false => Standing::StoreBehind,
         })
+    }
+
+    /// The store's copy of the last change. Its parts hold names and card keys, so they are
+    /// encrypted, and only the vault that wrote them can read them.
+    fn read_binding(&mut self, rows: &mut Rows) -> Result<Option<(Stamp, Stamp, Option<Parts>)>> {
+        let Some((before, after, cipher)) = rows.get::<(Stamp, Stamp, ByteBuf)>(&binding_key())?
+        else {
+            let old = rows.get::<contents_2::Binding>(&binding_key_2())?.map(Binding::from);
+            self.has_old_binding = old.is_some();
+            return Ok(
+                old.map(|(before, after, records, own)| (before, after, Some((records, own))))
+            );
+        };
+        let plain = self.local_key().decrypt(&encode(&after), &cipher).map(Erased);
+        Ok(Some((before, after, plain.and_then(|plain| decode(&plain.0)))))
     }
 
     /// Syncs the store and then the vault, each only if it changed.
@@ -178,11 +198,14 @@ impl Keeper {
             let before = self.bound.stamp;
             self.bound.stamp = Stamp { count: before.count.saturating_add(1), nonce: rng.u64() };
             let changed = std::mem::take(&mut self.changed).into_iter();
-            let records =
+            let records: Vec<_> =
                 changed.filter_map(|id| Some((id, self.bound.records.get(&id)?))).collect();
-            let binding: Binding<&Record, &Own> =
-                (before, self.bound.stamp, records, &self.bound.own);
-            rows.put(&binding_key(), &binding)?;
+            let parts = Erased(encode(&(records, &self.bound.own)));
+            let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
+            if std::mem::take(&mut self.has_old_binding) {
+                rows.delete(&binding_key_2())?;
+            }
+            rows.put(&binding_key(), &(before, self.bound.stamp, ByteBuf::from(cipher)))?;
         }
         if rows.dirty > Dirty::No {
             counters.store_commits += 1;
@@ -346,6 +369,7 @@ impl Keeper {
             stored,
             changed: BTreeSet::new(),
             own_changed: false,
+            has_old_binding: false,
             unbound_changed: false,
             clock_changed: false,
         }

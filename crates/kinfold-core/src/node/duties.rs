@@ -25,12 +25,14 @@ impl Node {
             self.index_hearsay(journal)?;
         }
         self.catch_up(journal)?;
+        self.heed_removal(journal)?;
         self.start_notice(journal.id)?;
         if self.keeper.record(journal.id)?.behind {
             return self.act_while_behind(journal);
         }
         // A phone fetches before it signs: a peer may hold proof that its vault is stale (R15).
         let may_sign = self.net.has_fetched(journal.id) && !journal.root.halted;
+        self.keep_cards(journal, may_sign)?;
         if may_sign {
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
@@ -183,7 +185,7 @@ impl Node {
         Ok(())
     }
 
-    /// Keeps the record's role and contacts in line with the roster.
+    /// Keeps the record's role in line with the roster.
     fn follow_roster(&mut self, journal: &Journal) -> Result<()> {
         let (record, epoch) = (self.keeper.record(journal.id)?, &journal.epoch);
         if journal.root.chain == 0 || journal.root.chain < record.chain {
@@ -195,17 +197,9 @@ impl Node {
         };
         let seat = record.seat_in(epoch);
         let role = seat.map_or(record.role, |(role, _)| role);
-        // A phone that is not seated yet keeps the contacts that it was handed, which may be newer.
-        let contacts =
-            seat.map(|_| journal.contacts()).filter(|contacts| *contacts != record.contacts);
         // It took this seat after it was found stale, so all that it showed came before.
         let is_renewed = record.is_stale() && (seated || seat.is_some());
-        if seated
-            || is_renewed
-            || role != record.role
-            || contacts.is_some()
-            || record.identity.is_none()
-        {
+        if seated || is_renewed || role != record.role || record.identity.is_none() {
             let record: &mut Record = self.keeper.record_mut(journal.id)?;
             (record.role, record.identity) = (role, Some(epoch.identity));
             if let Some(fresh) = record.unseated.take_if(|_| seated)
@@ -215,9 +209,6 @@ impl Node {
                 // Its earlier seats may still owe closings, which they can no longer give in full.
                 record.seats.retain(|seat| *seat == fresh);
                 record.guardian.held.clear();
-            }
-            if let Some(contacts) = contacts {
-                record.contacts = contacts;
             }
             if seat.is_some() || is_renewed {
                 (record.chain, record.recall) = (journal.root.chain, Recall::Whole);

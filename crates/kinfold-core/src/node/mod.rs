@@ -1,6 +1,7 @@
 //! A phone or relay: its journals, its vault and its links, driven by calls and frames.
 
 mod binding;
+mod cards;
 mod clock;
 mod duties;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -14,6 +15,7 @@ mod open;
 mod owner;
 mod questions;
 mod record;
+mod revocations;
 mod room;
 mod seats;
 mod shares;

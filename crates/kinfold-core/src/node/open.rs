@@ -182,6 +182,9 @@ impl Node {
     /// The data folder may hold less than the vault remembers of this journal.
     fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
         self.unsay(journal)?;
+        if self.own_journal() == Some(journal.id) {
+            self.renew_notes()?;
+        }
         // A later acceptance or request may have replaced this note.
         self.forget_awaited(journal)?;
         if journal.root.chain > 0 {

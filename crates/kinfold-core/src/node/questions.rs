@@ -1,13 +1,16 @@
 //! The questions that people answer: recoveries, guardian changes and compactions (R6, R12).
 
+use std::collections::BTreeMap;
+
 use super::Node;
 use crate::journal::Journal;
 use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
 use crate::proposal::{Change, Motion, Proposal};
-use crate::roster::{Device, Seat};
+use crate::roster::{Circle, Device, Seat};
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{
-    Answer, Error, Event, Hash, JournalId, Question, Request, Result, Role, Subject, text,
+    Answer, Error, Event, Hash, Holder, JournalId, Question, Request, Result, Role, SeatKey,
+    Subject, same_name, text,
 };
 
 impl Node {
@@ -48,6 +51,11 @@ impl Node {
         self.check_guardian(journal)?;
         self.due.insert(journal);
         self.with(journal, |node, journal| {
+            if node.is_revoked_in(journal)? {
+                let why =
+                    "this phone has been removed from its owner's devices, so it guards nobody";
+                return Err(Error::Refused(why.into()));
+            }
             let (asked, _) = node
                 .asked(journal)?
                 .into_iter()
@@ -156,24 +164,23 @@ impl Node {
             .filter_map(|(p, _)| p.question())
             .collect();
         let objections = journal.statements(&mut self.rows, Section::STANDING, Kind::Objections)?;
-        let name = |key| journal.epoch.seat(key).map(|(_, seat)| seat.card.name.clone());
-        let names = |seats: &[Seat]| seats.iter().map(|seat| seat.card.name.clone()).collect();
+        let mut names = BTreeMap::new();
+        for device in &journal.epoch.devices {
+            names.insert(device.seat.key, self.card_of(journal, &device.seat)?.name);
+        }
+        let name = |key| names.get(&key).cloned();
         let mut questions = Vec::new();
         for (proposal, approvals) in asked {
             let id = proposal.question().unwrap_or_default();
+            let (mut joining, mut leaving) = Default::default();
             let (asker, subject) = match proposal.motion {
-                Motion::Recover(request) => (Some(request.seat.card.name), Subject::Recovery),
+                Motion::Recover(request) => {
+                    (Some(self.first_card(journal.id, &request.seat).name), Subject::Recovery)
+                }
                 Motion::Change { proposer, change: Change::Deal { circle, .. }, .. } => {
-                    let (guardians, friends) = (names(&circle.guardians), names(&circle.friends));
-                    (
-                        name(proposer),
-                        Subject::Holders {
-                            guardians,
-                            friends,
-                            threshold: circle.threshold,
-                            wait_s: circle.wait_s,
-                        },
-                    )
+                    let subject;
+                    (subject, joining, leaving) = self.describe_holders(journal, &circle)?;
+                    (name(proposer), subject)
                 }
                 Motion::Change { proposer, change: Change::Compact(compaction), .. } => {
                     let spans = compaction.logs.iter().flat_map(|(_, spans)| spans);
@@ -195,6 +202,8 @@ impl Node {
                 owner: self.keeper.record(journal.id)?.owner.clone(),
                 asker: asker.unwrap_or_default(),
                 subject,
+                joining,
+                leaving,
                 code: text::short_code(&id),
                 answer: self.answer_given(journal.id, id)?,
                 approvals,
@@ -205,6 +214,46 @@ impl Node {
             });
         }
         Ok(questions)
+    }
+
+    /// What a guardian change asks for, with the seats that it adds and those that it ends.
+    fn describe_holders(
+        &mut self,
+        journal: &Journal,
+        circle: &Circle,
+    ) -> Result<(Subject, Vec<Holder>, Vec<Holder>)> {
+        let mut holders = |circle: &Circle| -> Result<BTreeMap<SeatKey, Holder>> {
+            let holder = |seat: &Seat| {
+                let role = circle.guardian(seat.key).map_or(Role::Friend, |_| Role::Guardian);
+                let name = self.card_of(journal, seat)?.name;
+                Ok((seat.key, Holder { name, phone: seat.phone(), role }))
+            };
+            circle.seats().map(holder).collect()
+        };
+        let (before, after) = (holders(&journal.epoch.circle)?, holders(circle)?);
+        // The proposer chooses a newcomer's name, and even the phone that its seat claims.
+        let name = |seat: &Seat| {
+            let Holder { name, phone, .. } = &after[&seat.key];
+            let mut others = before.iter().chain(&after).filter(|(key, _)| **key != seat.key);
+            match !before.contains_key(&seat.key) && others.any(|(_, it)| same_name(name, &it.name))
+            {
+                true => format!("{name} (new seat, phone {phone:.12})"),
+                false => name.clone(),
+            }
+        };
+        let subject = Subject::Holders {
+            guardians: circle.guardians.iter().map(name).collect(),
+            friends: circle.friends.iter().map(name).collect(),
+            threshold: circle.threshold,
+            wait_s: circle.wait_s,
+        };
+        let only_in = |one: &BTreeMap<SeatKey, Holder>, other: &BTreeMap<SeatKey, Holder>| {
+            one.iter()
+                .filter(|(key, _)| !other.contains_key(key))
+                .map(|(_, it)| it.clone())
+                .collect()
+        };
+        Ok((subject, only_in(&after, &before), only_in(&before, &after)))
     }
 
     fn answer_given(&self, id: JournalId, question: Hash) -> Result<Answer> {

@@ -29,6 +29,8 @@ pub(super) struct Record {
     pub mailboxes: Vec<Contact>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
+    /// A digest of the cards, its own too, that this record is in line with.
+    pub cards: u64,
     /// The seats for which it may sign.
     pub seats: Vec<SeatKey>,
     /// The one of them that is not in the roster yet.
@@ -184,6 +186,7 @@ impl Record {
             contacts: Vec::new(),
             mailboxes: Vec::new(),
             card_key: None,
+            cards: 0,
             seats: Vec::new(),
             unseated: None,
             invited: None,

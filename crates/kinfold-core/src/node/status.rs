@@ -146,7 +146,8 @@ impl Node {
                     Beginning::Genesis(_) => Err(missing()),
                 }
             });
-            Ok(Chain::new(genesis, commits.collect::<Result<_>>()?))
+            let commits = commits.collect::<Result<_>>()?;
+            Ok(Chain::new(genesis, commits, &journal.epoch, node.card_key(journal.id)))
         })
     }
 
@@ -160,6 +161,9 @@ impl Node {
         });
         Ok(match seat {
             _ if record.retired => Phase::Removed,
+            Some((_, seat)) if journal.is_revoked(seat) && record.unseated.is_none() => {
+                Phase::Removed
+            }
             _ if recovering => Phase::Recovering,
             None if !record.lost.is_empty() && record.unseated.is_none() => Phase::SeatLost,
             _ if record.behind => Phase::CatchingUp,

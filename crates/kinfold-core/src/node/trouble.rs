@@ -24,12 +24,17 @@ impl Node {
             let guardian = journal.epoch.circle.guardian(seat.key);
             members.push(Member {
                 phone: seat.phone(),
-                name: seat.card.name.clone(),
+                name: self.card_of(journal, seat)?.name,
                 role,
                 receipted_facts: guardian.map(|index| journal.count(&journal.root.covers[index])),
                 needs_seat: matches!(
                     trouble,
-                    Some(Trouble::SeatLost | Trouble::BadShare | Trouble::DataLost)
+                    Some(
+                        Trouble::Revoked
+                            | Trouble::SeatLost
+                            | Trouble::BadShare
+                            | Trouble::DataLost
+                    )
                 ),
                 trouble,
                 proved_s: self.proved(journal, seat.key)?.map(|at| at.wall_s),
@@ -78,6 +83,9 @@ impl Node {
     ) -> Result<Option<Trouble>> {
         if journal.is_liar(&mut self.rows, seat)? {
             return Ok(Some(Trouble::Lied));
+        }
+        if journal.is_revoked(seat) {
+            return Ok(Some(Trouble::Revoked));
         }
         if journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat, 0))?.is_some() {
             return Ok(Some(Trouble::SeatLost));

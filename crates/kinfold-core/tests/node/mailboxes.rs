@@ -225,6 +225,14 @@ fn a_new_device_on_other_relays_finds_those_of_its_identity() {
 }
 
 #[test]
+fn a_recovering_phone_on_other_relays_finds_those_of_its_identity() {
+    let mut world = on_other_relays();
+    let recovery = world.recover(NEW, &GUARDIANS[..3]);
+    world.only(&[&GUARDIANS[..], &[NEW]].concat());
+    assert!(world.done(NEW, recovery));
+}
+
+#[test]
 fn a_phone_whose_listed_relays_are_gone_turns_to_those_of_its_app() {
     let mut world = World::new(2);
     world.set_online(RELAY, false);

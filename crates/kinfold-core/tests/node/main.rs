@@ -4,6 +4,7 @@
 
 mod agreement;
 mod bounds;
+mod cards;
 mod copies;
 mod disks;
 mod edits;
@@ -17,6 +18,7 @@ mod orphans;
 mod overload;
 mod quiet;
 mod removals;
+mod revocations;
 mod room;
 mod saves;
 mod seats;

@@ -20,7 +20,7 @@ fn naming_a_requests_key_as_a_phone_does_not_use_it_up() {
         replica.statement(&people.say(DEVICES + guardian, 0, 1, Body::Stance(stance)));
     }
     let mut decoy = seat(&thief);
-    decoy.card.contact.key = PeerKey(new.public());
+    decoy.card = seat(&new).card;
     let consent = thief.sign(&decoy.consent(people.id));
     for change in [Change::SeatDevice(decoy.clone(), consent), Change::RemoveDevice(decoy.key)] {
         commit(&people, &mut replica, change, &[]);

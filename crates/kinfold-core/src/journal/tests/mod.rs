@@ -131,6 +131,8 @@ impl People {
             threshold: 3,
             bytes: 0,
             contacts: Vec::new(),
+            card_key: None,
+            mailboxes: Vec::new(),
         };
         Request::new(&link, seat(secret), secret)
     }
@@ -187,6 +189,6 @@ fn seat(secret: &SigningSecret) -> Seat {
     Seat {
         key: SeatKey(secret.public()),
         seal: secret.seal_key(),
-        card: Card { name: String::new(), contact },
+        card: crate::cards::SeatCard::Clear(Card { name: String::new(), contact }),
     }
 }

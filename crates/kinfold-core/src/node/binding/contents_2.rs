@@ -165,6 +165,7 @@ impl From<Record> for record::Record {
             contacts: old.contacts,
             mailboxes: Vec::new(),
             card_key: None,
+            cards: 0,
             seats: old.seats,
             unseated: old.unseated,
             invited: old.invited,

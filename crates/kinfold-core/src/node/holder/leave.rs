@@ -89,6 +89,8 @@ impl Node {
             self.due.extend(self.own_journal());
         } else {
             self.forget_admitted(journal)?;
+            // The seats that it holds for others end with this one.
+            self.due.extend(self.journals());
         }
         self.review_access(journal)?;
         self.plan(journal)

@@ -144,6 +144,8 @@ impl Guardian {
             threshold: 0,
             bytes: 0,
             contacts: Vec::new(),
+            card_key: None,
+            mailboxes: Vec::new(),
         };
         let mut stance = self.stance.clone();
         while stance.requests.len() < pen.pick([1, REQUESTS_MAX]) {

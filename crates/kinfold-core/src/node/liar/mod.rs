@@ -150,7 +150,7 @@ impl Pen {
     fn false_seat(&mut self) -> (Seat, SigningSecret) {
         let secret = SigningSecret::generate(&mut self.rng);
         let contact = Contact { key: PeerKey(self.rng.bytes()), address: None };
-        let card = Card { name: "nobody".into(), contact };
+        let card = crate::cards::SeatCard::Clear(Card { name: "nobody".into(), contact });
         (Seat { key: SeatKey(secret.public()), seal: secret.seal_key(), card }, secret)
     }
 }

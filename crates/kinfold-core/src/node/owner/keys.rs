@@ -50,7 +50,11 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn data_key(&mut self, journal: &Journal, number: u64) -> Result<Option<DataKey>> {
+    pub(in crate::node) fn data_key(
+        &mut self,
+        journal: &Journal,
+        number: u64,
+    ) -> Result<Option<DataKey>> {
         if let Some((_, key)) = self.data_keys.iter().find(|(cached, _)| *cached == number) {
             return Ok(Some(key.clone()));
         }
@@ -116,9 +120,18 @@ impl Node {
         let wrapped = wrap_key.encrypt(&journal.id.0, &Zeroizing::new(encode(&wrapped)));
         let context = share_context(journal.id, group.public_key());
         let shares = circle.guardians.iter().zip(&shares).map(|(seat, share)| {
-            let sealed = seat.seal.seal(&mut self.rng, &context, &Zeroizing::new(encode(share)));
+            // A revoked seat that stays in the roster gets no share.
+            let share = Zeroizing::new(if journal.is_revoked(seat.key) {
+                Vec::new()
+            } else {
+                encode(share)
+            });
+            let sealed = seat.seal.seal(&mut self.rng, &context, &share);
             sealed.ok_or_else(|| {
-                Error::Invalid(format!("{:?} accepted with a bad key", seat.card.name))
+                Error::Invalid(format!(
+                    "{:?} accepted with a bad key",
+                    self.first_card(journal.id, seat).name
+                ))
             })
         });
         let shares = shares.collect::<Result<_>>()?;

@@ -61,6 +61,7 @@ impl Node {
             if self.keeper.record(journal.id)?.device.ready {
                 self.note_wards(journal)?;
                 self.warn_of_space(journal);
+                self.deliver_revocations(journal, &device)?;
                 if may_sign {
                     self.save_orphans(journal, &device)?;
                     self.challenge_when_due(journal)?;

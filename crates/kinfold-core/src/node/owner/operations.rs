@@ -204,7 +204,7 @@ impl Node {
         let seated = journal.was_seated(&mut self.rows, request.seat.key)?;
         let ended = if seated { epoch.removal.saturating_sub(1) } else { last.number };
         let winner = if epoch.number > 0 {
-            journal.winner(&mut self.rows, ended)?.describe()
+            journal.winner(&mut self.rows, ended)?.describe(self.card_key(journal.id))
         } else {
             "the genesis".into()
         };
@@ -249,7 +249,7 @@ impl Node {
             let lasts =
                 matches!(operation.intent, Intent::RemoveDevice(_) | Intent::CancelCompactions);
             if device.is_none() || (journal.epoch.generation > number && !lasts) {
-                let why = format!("it lost to {}", winner.describe());
+                let why = format!("it lost to {}", winner.describe(self.card_key(journal.id)));
                 return self.refuse_change(journal, operation, why);
             }
         }
@@ -350,7 +350,7 @@ impl Node {
                 && journal.epoch.seat(seat.key).is_none()
             {
                 self.forget_acceptance(journal, seat)?;
-                names.push(format!("{:?}", seat.card.name));
+                names.push(format!("{:?}", self.first_card(journal.id, seat).name));
             }
         }
         if names.is_empty() {

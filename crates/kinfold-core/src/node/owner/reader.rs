@@ -31,18 +31,28 @@ impl Node {
         &mut self.reader
     }
 
+    /// Forgets the names of authors, one of which may have changed.
+    pub(in crate::node) fn forget_authors(&mut self, journal: &Journal) {
+        self.reader(journal).authors.clear();
+    }
+
     /// The phone and the name of the device that has, or had, the seat with `number`.
     pub(super) fn author(&mut self, journal: &Journal, number: u32) -> Result<(PeerKey, String)> {
-        let describe = |epoch: &crate::roster::Epoch| {
-            let seat = &epoch.devices.iter().find(|device| device.number == number)?.seat;
-            Some((seat.phone(), seat.card.name.clone()))
+        let seat_in = |epoch: &crate::roster::Epoch| {
+            Some(epoch.devices.iter().find(|device| device.number == number)?.seat.clone())
         };
         let known = self.reader(journal).authors.iter().find(|(seat, _)| *seat == number);
-        if let Some(author) = describe(&journal.epoch).or(known.map(|(_, it)| it.clone())) {
-            return Ok(author);
+        if let Some((_, author)) = known {
+            return Ok(author.clone());
         }
-        let joined = journal.tenure(&mut self.rows, number)?.ok_or_else(missing)?.joined;
-        let author = describe(&journal.epoch_at(&mut self.rows, joined)?).ok_or_else(missing)?;
+        let seat = match seat_in(&journal.epoch) {
+            Some(seat) => seat,
+            None => {
+                let joined = journal.tenure(&mut self.rows, number)?.ok_or_else(missing)?.joined;
+                seat_in(&journal.epoch_at(&mut self.rows, joined)?).ok_or_else(missing)?
+            }
+        };
+        let author = (seat.phone(), self.card_of(journal, &seat)?.name);
         let authors = &mut self.reader(journal).authors;
         authors.truncate(AUTHORS_MAX - 1);
         authors.insert(0, (number, author.clone()));

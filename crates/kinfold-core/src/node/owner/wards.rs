@@ -4,16 +4,22 @@
 //! They also hold each seat's revocation, signed in advance, for the person's other devices to
 //! deliver once this phone has been removed.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::body::Value;
+use super::writes::{Keys, Write, visit_older};
 use crate::crypto::Signature;
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
+use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
 use crate::node::Node;
 use crate::node::record::Record;
 use crate::statement::{Body, Statement};
-use crate::{Error, Hash, Invitation, JournalId, Key, Lane, Result, Role, Scope, SeatKey, token};
+use crate::{
+    Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, Scope, SeatKey, token,
+};
 
 const CONTEXT: &str = "kinfold:wards";
 
@@ -58,8 +64,9 @@ impl Node {
             let record = self.keeper.record(id)?;
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
             let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
-            let note =
-                encode(&Note { invitation: record.invitation(id, record.role), revocations });
+            let mailboxes = self.mailboxes_to_name(id);
+            let invitation = Invitation { mailboxes, ..record.invitation(id, record.role) };
+            let note = encode(&Note { invitation, revocations });
             let noted = note_digest(record);
             let key = Key::new(CONTEXT, format!("{id}/{}", self.card()?.contact.key));
             let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
@@ -73,8 +80,59 @@ impl Node {
         self.seal(journal)
     }
 
+    /// Has the notes written again, because they may be gone or in another journal.
+    pub(in crate::node) fn renew_notes(&mut self) -> Result<()> {
+        for id in self.journals() {
+            if self.keeper.record(id)?.noted.is_some() {
+                self.keeper.record_mut(id)?.noted = Some(0);
+            }
+        }
+        Ok(())
+    }
+
     pub(in crate::node) fn revocation(&self, id: JournalId, seat: SeatKey) -> Result<Statement> {
         Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.keeper.secret(seat)?))
+    }
+
+    /// Visits the notes that removed devices wrote, oldest first. A thief may have overwritten or
+    /// deleted them, or added many more, so replaced ones count and the oldest come first.
+    pub(in crate::node) fn visit_removed_notes(
+        &mut self,
+        journal: &Journal,
+        mut visit: impl FnMut(Note),
+    ) -> Result<()> {
+        let (mut keys, mut saves) = (Keys::at(journal, CONTEXT, ""), BTreeMap::new());
+        while let Some(key) = keys.key(&mut self.rows)?.filter(|key| key.context == CONTEXT) {
+            for newest in keys.newest(&mut self.rows)? {
+                let (place, log) =
+                    (newest.place, journal.root.branches[newest.place.branch].tip.log);
+                let mut keep = |write: Write| {
+                    if write.bytes.is_some_and(|bytes| bytes <= WARD_NOTE_BYTES_MAX) {
+                        let save = Head { log, seq: write.place.seq, fact: write.fact };
+                        saves.insert((log.seat, log.stream, save.seq, save.fact), save);
+                    }
+                    if saves.len() > WARD_NOTES_MAX {
+                        saves.pop_last();
+                    }
+                    true
+                };
+                if journal.removal_of(&mut self.rows, log.seat)?.is_some() {
+                    keep(newest);
+                    visit_older(journal, &mut self.rows, &key, place, keep)?;
+                }
+            }
+            keys.skip();
+        }
+        for save in saves.values() {
+            match self.chunk(journal, save, 0) {
+                Ok(bytes) => {
+                    bytes.and_then(|bytes| Note::read(&bytes)).into_iter().for_each(&mut visit)
+                }
+                Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 }
 

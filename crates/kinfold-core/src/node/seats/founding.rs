@@ -1,5 +1,8 @@
 //! Making an identity: the draft, then the genesis.
 
+use zeroize::Zeroizing;
+
+use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::crypto::{DataKey, Signature};
 use crate::journal::{Journal, Verdict};
@@ -7,7 +10,7 @@ use crate::node::Node;
 use crate::node::record::Record;
 use crate::node::shares::{Label, derive_key};
 use crate::roster::Genesis;
-use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, Role};
+use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, Role, SeatKey};
 
 impl Node {
     /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
@@ -18,6 +21,7 @@ impl Node {
         let mut record = Record::new(Role::Device);
         (record.founding, record.device.ready) = (Some(founding), true);
         record.owner.clone_from(&self.config.name);
+        record.card_key = Some(CardKey::of(&self.first_data_key(founding)?));
         self.add_record(id, record)?;
         self.new_seat(id)?;
         self.become_own(id)?;
@@ -34,7 +38,7 @@ impl Node {
                     "this identity is already founded, or this phone is not its founder".into(),
                 ));
             };
-            let mut seats = vec![node.seat(device.seat.key)?];
+            let mut seats = vec![node.seat(journal.id, device.seat.key)?];
             for phone in devices {
                 seats.push(node.acceptance(journal, *phone, Role::Device)?.seat);
             }
@@ -64,14 +68,19 @@ impl Node {
     /// Gives a draft its rows and its first key, when it is new or its data folder was lost.
     pub(in crate::node) fn redraft(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.keeper.record(journal.id)?;
-        if let Some(founder) =
-            record.seats.first().filter(|_| record.founding.is_some() && journal.root.number == 0)
-        {
-            let founder = self.seat(*founder)?;
+        let founders = record.seats.first().copied().zip(record.founding);
+        if let Some((founder, founding)) = founders.filter(|_| journal.root.number == 0) {
+            let founder = self.seat(journal.id, founder)?;
             journal.draft(&mut self.rows, self.totals.allocate(), &founder)?;
-            let key = DataKey::generate(&mut self.rng);
+            let key = self.first_data_key(founding)?;
             self.keep_data_key(journal, 0, &key)?;
         }
         Ok(())
+    }
+
+    /// It comes from the founding key, so the card key in a draft's invitations outlasts its folder.
+    fn first_data_key(&self, founding: SeatKey) -> Result<DataKey> {
+        let seed = Zeroizing::new(self.keeper.secret(founding)?.to_bytes());
+        Ok(DataKey::derive("kinfold 1 first data key", &*seed))
     }
 }

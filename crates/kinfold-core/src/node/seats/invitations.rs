@@ -16,6 +16,7 @@ impl Node {
     /// An invitation to a seat in this phone's identity. Several people may use the same one.
     pub fn invite(&mut self, role: Role) -> Result<Invitation> {
         let id = self.own()?;
+        self.with(id, |node, journal| node.keep_cards(journal, false))?;
         let mut invitation = self.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         invitation.mailboxes = self.mailboxes_to_name(id);
@@ -33,13 +34,20 @@ impl Node {
             return Err(Error::Refused("this phone has asked to recover that identity, and takes no other seat until the guardians have answered".into()));
         }
         Self::check_mailboxes(&invitation.mailboxes)?;
-        self.expect_seat(id, role, &invitation.owner, invitation.identity, &invitation.contacts)?;
+        self.expect_seat(
+            id,
+            role,
+            &invitation.owner,
+            invitation.identity,
+            &invitation.contacts,
+            &invitation.card_key,
+        )?;
         self.learn_mailboxes(id, &invitation.mailboxes)?;
         // Accepting twice gives one seat. After a commit, that seat may have come and gone.
         let (record, invited) = (self.keeper.record(id)?, Some((role, invitation.chain)));
         let unseated = record.unseated.filter(|_| record.invited == invited);
         let seat = match unseated {
-            Some(key) => self.seat(key)?,
+            Some(key) => self.seat(id, key)?,
             None => self.new_seat(id)?,
         };
         self.await_seat(id, role, seat.key)?;
@@ -55,7 +63,8 @@ impl Node {
         if accepted.journal != self.own()? {
             return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
         }
-        if !accepted.is_genuine() || *name != accepted.seat.card.name {
+        if !accepted.is_genuine() || *name != self.first_card(accepted.journal, &accepted.seat).name
+        {
             return Err(Error::Invalid("this acceptance has a bad signature".into()));
         }
         if self.admitted()?.len() >= ADMITTED_MAX {
@@ -81,7 +90,10 @@ impl Node {
                 if journal.was_seated(&mut node.rows, accepted.seat.key)? {
                     node.rows.delete(&row)?;
                 } else {
-                    waiting.push(Acceptance { name: accepted.seat.card.name.clone(), accepted });
+                    waiting.push(Acceptance {
+                        name: node.first_card(journal.id, &accepted.seat).name,
+                        accepted,
+                    });
                 }
             }
             Ok(waiting)
@@ -132,7 +144,10 @@ impl Node {
             let mut present = journal.epoch.circle.seats();
             if present.any(|it| it.phone() == seat.phone() && it.key != seat.key) {
                 self.forget_acceptance(journal, seat)?;
-                why += &format!("; {:?} gets a new seat only if admitted again", seat.card.name);
+                why += &format!(
+                    "; {:?} gets a new seat only if admitted again",
+                    self.first_card(journal.id, seat).name
+                );
             }
         }
         Ok(why)

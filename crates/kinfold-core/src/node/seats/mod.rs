@@ -4,6 +4,7 @@ mod founding;
 mod invitations;
 mod recovery;
 
+use crate::cards::{CardKey, SeatCard};
 use crate::crypto::{Signature, SigningSecret};
 use crate::journal::Journal;
 use crate::limits::NAME_BYTES_MAX;
@@ -51,15 +52,17 @@ impl Node {
     pub(super) fn new_seat(&mut self, id: JournalId) -> Result<Seat> {
         let key = self.keeper.new_secret(&mut self.rng);
         self.keeper.record_mut(id)?.seats.push(key);
-        self.seat(key)
+        self.seat(id, key)
     }
 
     pub(super) fn consent(&self, id: JournalId, seat: &Seat) -> Result<Signature> {
         Ok(self.keeper.secret(seat.key)?.sign(&seat.consent(id)))
     }
 
-    fn seat(&self, key: SeatKey) -> Result<Seat> {
-        Ok(Seat { key, seal: self.keeper.secret(key)?.seal_key(), card: self.card()? })
+    fn seat(&self, id: JournalId, key: SeatKey) -> Result<Seat> {
+        let card =
+            SeatCard::new(self.card()?, self.card_key(id).map(|it| it.for_seat(key)).as_ref());
+        Ok(Seat { key, seal: self.keeper.secret(key)?.seal_key(), card })
     }
 
     /// Checks that this phone may take a seat in journal `id`, and gives the journal a record.
@@ -70,6 +73,7 @@ impl Node {
         owner: &str,
         identity: Option<IdentityId>,
         contacts: &[Contact],
+        card_key: &Option<CardKey>,
     ) -> Result<()> {
         let long =
             |contact: &Contact| contact.address.as_ref().is_some_and(|a| a.len() > NAME_BYTES_MAX);
@@ -98,6 +102,9 @@ impl Node {
         }
         let record = self.add_record(id, Record::new(role))?;
         owner.clone_into(&mut record.owner);
+        record.card_key = card_key.clone().or(record.card_key.take());
+        // The journal's own word replaces the token's, once this phone has a seat.
+        (record.cards, record.renamed) = (0, (0, 0));
         record.identity = record.identity.or(identity);
         record.contacts.retain(|known| contacts.iter().all(|contact| contact.key != known.key));
         record.contacts.splice(..0, contacts.iter().cloned());
@@ -161,7 +168,9 @@ impl Node {
         if self.own_journal().is_some_and(|old| old != id) {
             self.leave_own("this phone joined another identity")?;
         }
-        self.keeper.own_mut().journal = Some(id);
+        if self.keeper.own_mut().journal.replace(id) != Some(id) {
+            self.renew_notes()?;
+        }
         Ok(())
     }
 

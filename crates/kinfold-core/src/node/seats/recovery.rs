@@ -13,15 +13,19 @@ impl Node {
             if journal.root.chain < node.keeper.record(journal.id)?.chain.max(1) {
                 return Err(Error::Busy(Busy::CatchingUp));
             }
-            let holders = epoch.circle.seats().map(|seat| seat.card.contact.clone());
+            let mut contacts = node.contacts(journal)?;
+            contacts.retain(|contact| epoch.circle.seats().any(|seat| seat.phone() == contact.key));
+            let record = node.keeper.record(journal.id)?;
             Ok(RecoveryLink {
                 journal: journal.id,
                 identity: epoch.identity,
-                owner: epoch.owner.clone(),
+                owner: record.owner.clone(),
                 generation: epoch.generation,
                 threshold: epoch.circle.threshold,
                 bytes: journal.root.bytes,
-                contacts: holders.filter(|contact| contact.address.is_some()).collect(),
+                contacts,
+                card_key: record.card_key.clone(),
+                mailboxes: node.mailboxes_to_name(journal.id),
             })
         })
     }
@@ -31,6 +35,10 @@ impl Node {
         if let Some(seat) = self.requested_seat(link.journal) {
             // The phone may have been in other hands since it last asked.
             self.with(link.journal, |node, journal| node.note_awaited_again(journal, seat))?;
+        }
+        Self::check_mailboxes(&link.mailboxes)?;
+        if self.keeper.own().request_for(link.journal).is_some() {
+            self.learn_mailboxes(link.journal, &link.mailboxes)?;
         }
         let open = self.keeper.own().open.first().map(|operation| operation.id);
         if let Some((id, request)) = open.zip(self.keeper.own().request_for(link.journal))
@@ -54,7 +62,9 @@ impl Node {
             &link.owner,
             Some(link.identity),
             &link.contacts,
+            &link.card_key,
         )?;
+        self.learn_mailboxes(link.journal, &link.mailboxes)?;
         self.refuse_all("a newer request replaced it");
         let seat = self.new_seat(link.journal)?;
         let request = Request::new(link, seat.clone(), self.keeper.secret(seat.key)?);

@@ -8,7 +8,7 @@ use crate::journal::{Journal, News};
 use crate::limits::PUSH_BYTES_MAX;
 use crate::node::Node;
 use crate::node::timers::{Timer, on_beat};
-use crate::statement::{Body, Kind, Statement};
+use crate::statement::{Body, Statement};
 use crate::wire::Message;
 use crate::{Event, JournalId, Lane, LinkId, LogId, Output, Result, Role};
 
@@ -146,6 +146,9 @@ impl Node {
                 if journal.epoch.device(statement.author).is_some() {
                     journal.root.owner_active_s = Some(self.now.wall_s);
                 }
+                if statement.body == Body::Revoked {
+                    self.emit(Event::Revoked(id));
+                }
                 let asks = match &statement.body {
                     Body::Proposal(proposal) => proposal.question().is_some(),
                     Body::Stance(stance) => !stance.requests.is_empty(),
@@ -192,7 +195,7 @@ impl Node {
                 (Access::Commits, Message::Commits { first: number, beginnings })
             }
             News::Statement(statement) => {
-                let public = statement.slot().kind == Kind::Stance;
+                let public = statement.slot().kind.is_public();
                 (if public { Access::Commits } else { Access::Full }, Message::Statement(statement))
             }
         };

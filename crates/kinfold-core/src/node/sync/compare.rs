@@ -9,7 +9,7 @@ use crate::limits::{FRAME_BYTES_FULL, OFFERED_HEADS_MAX, PARKED_RECEIPTS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::rows::Dirty;
-use crate::statement::{Item, Kind, Section, Statement};
+use crate::statement::{Item, Section, Statement};
 use crate::wire::{Message, Shelves, Summary};
 use crate::{LinkId, Request, Result};
 
@@ -80,9 +80,8 @@ impl Node {
         } else if access == Access::Full {
             self.send_summary(journal, link, true);
         } else {
-            for stance in journal.statements(&mut self.rows, Section::STANDING, Kind::Stance)? {
-                self.send(link, id, &Message::Statement(stance));
-            }
+            let public = journal.root.recent.iter().filter(|item| item.slot.kind.is_public());
+            self.send_lacking(journal, link, &public.copied().collect::<Vec<_>>(), &[])?;
         }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if self.is_relay() && journal.root.chain > 0 && !self.has_room_for_commit(journal) {

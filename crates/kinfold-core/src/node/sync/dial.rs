@@ -86,6 +86,7 @@ impl Node {
         }
         let wait_ms = wait_ms / 2 + self.rng.below(wait_ms / 2);
         self.arm(Timer::Dial(peer), wait_ms);
+        self.reroute_errands(peer);
     }
 
     /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
@@ -171,6 +172,7 @@ impl Node {
         if !self.wanting(peer).is_empty() {
             self.dial(peer);
         }
+        self.run_errands();
     }
 
     pub(super) fn connected(&mut self, link: LinkId, peer: PeerKey) {
@@ -179,6 +181,7 @@ impl Node {
             state.dialling = false;
             state.links.push(link);
             self.seek(link, JournalId::default());
+            self.run_errands();
             self.due.extend(self.wanting(peer));
         }
     }
@@ -289,7 +292,8 @@ impl Node {
                 Motion::Change { .. } => {}
             }
         }
-        let known = seats.into_iter().map(|seat| &seat.card.contact).chain(&record.contacts);
-        Ok(journal.contacts().into_iter().chain(known.cloned()).collect())
+        let known = seats.into_iter().map(|seat| self.first_card(journal.id, seat).contact);
+        let known: Vec<_> = known.chain(record.contacts.iter().cloned()).collect();
+        Ok([self.contacts(journal)?, known].concat())
     }
 }

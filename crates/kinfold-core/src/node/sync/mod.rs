@@ -9,6 +9,7 @@ mod admission;
 mod announce;
 mod compare;
 mod dial;
+mod errands;
 mod evidence;
 mod link;
 mod offer;
@@ -34,7 +35,7 @@ use super::timers::Timer;
 use crate::ids::encode;
 use crate::journal::{Journal, Verdict};
 use crate::limits::LINK_CHANNELS_MAX;
-use crate::statement::{Kind, Statement};
+use crate::statement::Statement;
 use crate::wire::Message;
 use crate::{Cause, Head, IdentityId, JournalId, LinkId, LogId, PeerKey, Result};
 
@@ -69,6 +70,7 @@ pub(super) struct Net {
     swept: u64,
     /// How long a phone that searches for forgotten seats waits before it asks again.
     search_wait_ms: u64,
+    pub errands: errands::Errands,
     channels: usize,
     /// The transfers that it sends and those that it receives. With one count for both, two peers
     /// could each spend theirs on a pull that the other then has no room to serve.
@@ -295,7 +297,7 @@ impl Node {
                 Ok(())
             }
             Message::Statement(statement)
-                if access == Access::Commits && statement.slot().kind == Kind::Stance =>
+                if access == Access::Commits && statement.slot().kind.is_public() =>
             {
                 self.on_statement(journal, link, statement)
             }

@@ -1,0 +1,80 @@
+//! Handing a statement to a journal that this phone may not read.
+//!
+//! It goes to the journal's mailboxes, or to its phones if one of those cannot be reached. Its
+//! signature is the check, so it needs no channel.
+
+use crate::node::Node;
+use crate::statement::Statement;
+use crate::wire::Message;
+use crate::{Contact, Direct, Invitation, JournalId, PeerKey, mailboxes};
+
+/// What is still to be handed over in this wake.
+#[derive(Default)]
+pub(in crate::node) struct Errands {
+    /// What the caller knows these errands by.
+    pub round: Option<(u64, u64)>,
+    open: Vec<Errand>,
+}
+
+struct Errand {
+    journal: JournalId,
+    statement: Statement,
+    /// Who is still to get it.
+    peers: Vec<Contact>,
+    /// Who gets it too if one of those cannot be reached.
+    fallback: Vec<Contact>,
+}
+
+impl Node {
+    /// Replaces the errands. Each is a statement, and the invitation that leads to its journal.
+    pub(in crate::node) fn begin_errands(
+        &mut self,
+        round: (u64, u64),
+        errands: impl Iterator<Item = (Statement, Invitation)>,
+    ) {
+        let (config, own) = (&self.config, self.keeper.phone().public());
+        let open = errands.map(|(statement, invitation)| {
+            let Invitation { journal, contacts: mut fallback, mailboxes: mut peers, .. } =
+                invitation;
+            for relay in mailboxes(&journal.0, &config.relays, config.mailboxes) {
+                peers.retain(|noted| noted.key != relay.key);
+                peers.push(relay.clone());
+            }
+            fallback.retain(|phone| config.direct != Direct::Never && phone.key.0 != own);
+            if peers.is_empty() || config.direct == Direct::Always {
+                peers.append(&mut fallback);
+            }
+            Errand { journal, statement, peers, fallback }
+        });
+        self.net.errands = Errands { round: Some(round), open: open.collect() };
+        self.run_errands();
+    }
+
+    /// Sends what can be sent, and dials for the rest.
+    pub(super) fn run_errands(&mut self) {
+        for mut errand in std::mem::take(&mut self.net.errands.open) {
+            errand.peers.retain(|peer| {
+                let link = self.net.links.iter().find(|(_, link)| link.peer == peer.key);
+                let link = link.map(|(id, _)| *id);
+                match link {
+                    Some(link) => {
+                        self.send(link, errand.journal, &Message::Disown(errand.statement.clone()))
+                    }
+                    None => self.dial_once(peer.clone()),
+                }
+                link.is_none()
+            });
+            self.net.errands.open.extend((!errand.peers.is_empty()).then_some(errand));
+        }
+    }
+
+    /// Turns to the phones of the journals for which `peer` could not be reached.
+    pub(super) fn reroute_errands(&mut self, peer: PeerKey) {
+        for errand in &mut self.net.errands.open {
+            if errand.peers.iter().any(|untold| untold.key == peer) {
+                errand.peers.append(&mut errand.fallback);
+            }
+        }
+        self.run_errands();
+    }
+}

@@ -1,0 +1,108 @@
+//! Names and addresses: who can read them, how a new one travels, and that none hides a newcomer.
+
+use kinfold_core::*;
+
+use crate::agreement::change_guardians;
+use crate::world::*;
+
+const NEW: usize = SPARE[0];
+
+fn rename(world: &mut World, phone: usize, name: &str) {
+    world.peers[phone].config.name = name.into();
+    world.restart(phone);
+    world.call(phone, |_| Ok(())).unwrap();
+}
+
+fn name_of(world: &mut World, viewer: usize, phone: usize) -> String {
+    let (members, key) = (world.status(viewer).members, world.peers[phone].key);
+    members.into_iter().find(|member| member.phone == key).unwrap().name
+}
+
+fn shows_a_card(bytes: &[u8]) -> bool {
+    [&b"phone-"[..], b"phone:1"].iter().any(|it| bytes.windows(it.len()).any(|part| part == *it))
+}
+
+#[test]
+fn no_frame_and_no_data_folder_shows_a_name_or_an_address() {
+    let mut world = World::new(2);
+    rename(&mut world, OWNER, "phone-renamed");
+    let change = change_guardians(&mut world, &GUARDIANS[1..], &[NEW]);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    assert!(world.done(OWNER, change));
+    world.enlist(OWNER, Role::Friend, &[SPARE[2]]);
+    let recovery = world.recover(SPARE[1], &GUARDIANS[1..4]);
+    world.run();
+    assert!(world.done(SPARE[1], recovery));
+    assert_eq!(name_of(&mut world, SPARE[1], NEW), "phone-7");
+    assert_eq!(name_of(&mut world, NEW, SPARE[1]), "phone-8");
+
+    assert!(!world.frames.iter().any(|(_, _, frame)| shows_a_card(frame)));
+    for (index, peer) in world.peers.iter().enumerate() {
+        let rows = peer.disk.store().scan(&[], &[u8::MAX], usize::MAX).unwrap();
+        assert!(!rows.iter().any(|(_, value)| shows_a_card(value)), "the folder of {index}");
+    }
+}
+
+#[test]
+fn a_new_name_reaches_every_member_and_outlasts_the_seat_that_gave_it() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    rename(&mut world, OWNER, "Robin");
+    rename(&mut world, 2, "Quinn");
+    let replace = world.propose(OWNER, Operation::ReplaceKey);
+    world.only(&[OWNER, 2, 3, 4]);
+    assert!(world.done(OWNER, replace));
+    for viewer in ROSTER {
+        world.wake(&[viewer]);
+        assert_eq!(world.status(viewer).owner, "Robin");
+        assert_eq!([OWNER, 2].map(|it| name_of(&mut world, viewer, it)), ["Robin", "Quinn"]);
+    }
+    world.only(&(0..PHONES).collect::<Vec<_>>());
+    world.recover(NEW, &GUARDIANS[..3]);
+    world.run();
+    assert_eq!([NEW, 6].map(|viewer| world.status(viewer).owner), ["Robin", "Robin"]);
+    assert_eq!(name_of(&mut world, NEW, 2), "Quinn");
+    rename(&mut world, NEW, "Ann");
+    world.run();
+    assert_eq!(world.status(6).owner, "Ann", "the only device names its owner");
+}
+
+#[test]
+fn renaming_a_second_device_or_giving_no_name_leaves_the_owners_name() {
+    let mut world = World::new(2);
+    rename(&mut world, SECOND, "tablet");
+    rename(&mut world, OWNER, "");
+    world.run();
+    assert_eq!([OWNER, SECOND].map(|it| name_of(&mut world, 2, it)), ["phone-0", "tablet"]);
+    assert_eq!(world.status(2).owner, "phone-0");
+}
+
+#[test]
+fn a_new_address_reaches_the_next_recovery_link() {
+    let (mut world, address) = (World::new(2), "moved.test:2");
+    world.peers[2].config.address = Some(address.into());
+    world.restart(2);
+    world.run();
+    let journal = world.journal;
+    let link = world.call(3, |node| node.recovery_link(journal)).unwrap();
+    assert!(format!("{link:?}").contains(address));
+}
+
+#[test]
+fn a_newcomer_cannot_hide_behind_a_familiar_name() {
+    for (name, is_marked) in [("phone-2", true), ("Ph\u{43e}ne-3\u{200b}", true), ("Zed", false)] {
+        let mut world = World::new(2);
+        rename(&mut world, NEW, name);
+        change_guardians(&mut world, &GUARDIANS[1..], &[NEW]);
+        world.run();
+        let question = world.call(3, Node::questions).unwrap().remove(0);
+        let phones = |holders: &[Holder]| holders.iter().map(|it| it.phone).collect::<Vec<_>>();
+        assert_eq!(phones(&question.joining), [world.peers[NEW].key]);
+        assert_eq!(phones(&question.leaving), [world.peers[2].key]);
+        let Subject::Holders { guardians, .. } = question.subject else { panic!() };
+        let marked = guardians.iter().filter(|it| it.contains("new seat")).count();
+        assert_eq!(marked, usize::from(is_marked), "{guardians:?}");
+    }
+}

@@ -1,0 +1,201 @@
+//! A guardian's stolen phone stops counting once its owner has removed it, or has recovered.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+/// Bob's phone, which guards the world's identity.
+const STOLEN: usize = GUARDIANS[0];
+const BOBS_OTHER: usize = SPARE[0];
+const THIEF: usize = SPARE[1];
+const BOBS_GUARDIANS: [usize; 5] = [9, 10, 11, 12, 13];
+const OTHERS: [usize; 4] = [3, 4, 5, 6];
+
+/// A world in which the first guardian made its own identity after it was seated.
+fn world_with_bob(relays: usize, devices: &[usize]) -> (World, JournalId) {
+    let mut world = World::new(relays);
+    let bob = world.found(STOLEN, devices, &BOBS_GUARDIANS, 0);
+    world.run();
+    (world, bob)
+}
+
+/// Runs Bob's side with the stolen phone, the ward and the ward's other guardians all offline.
+fn bobs_side(world: &mut World) {
+    world.only(&[&[BOBS_OTHER][..], &BOBS_GUARDIANS].concat());
+}
+
+fn remove(world: &mut World) {
+    bobs_side(world);
+    let removal = world.propose(BOBS_OTHER, Operation::RemoveDevice(world.peers[STOLEN].key));
+    world.run();
+    assert!(world.done(BOBS_OTHER, removal));
+}
+
+fn recover(world: &mut World, bob: JournalId) {
+    let ward = std::mem::replace(&mut world.journal, bob);
+    bobs_side(world);
+    let recovery = world.recover(BOBS_OTHER, &BOBS_GUARDIANS[..3]);
+    world.run();
+    assert!(world.done(BOBS_OTHER, recovery));
+    world.journal = ward;
+}
+
+fn is_revoked(world: &mut World, viewer: usize) -> bool {
+    let (members, phone) = (world.status(viewer).members, world.peers[STOLEN].key);
+    members.iter().any(|it| it.phone == phone && it.trouble == Some(Trouble::Revoked))
+}
+
+fn assert_all_learn_in_one_wake(world: &mut World) {
+    for viewer in [OWNER, SECOND].into_iter().chain(OTHERS) {
+        world.wake(&[viewer]);
+        assert!(is_revoked(world, viewer), "phone {viewer}");
+        assert!(world.peers[viewer].events.contains(&Event::Revoked(world.journal)));
+    }
+}
+
+#[test]
+fn after_a_removal_all_learn_in_one_wake_though_the_stolen_phone_stays_off() {
+    let (mut world, _) = world_with_bob(5, &[BOBS_OTHER]);
+    remove(&mut world);
+    assert_all_learn_in_one_wake(&mut world);
+}
+
+#[test]
+fn after_a_recovery_all_learn_in_one_wake_though_the_stolen_phone_stays_off() {
+    let (mut world, bob) = world_with_bob(5, &[]);
+    recover(&mut world, bob);
+    assert_all_learn_in_one_wake(&mut world);
+}
+
+#[test]
+fn a_thief_who_has_the_note_deleted_hides_nothing() {
+    let (mut world, bob) = world_with_bob(2, &[]);
+    // The notice runs out, which deletes the note. The thief could have kept the seat's key.
+    let ward = world.journal;
+    world.call(STOLEN, |node| node.resign(ward)).unwrap();
+    world.run();
+    world.only(&[]);
+    world.pass(31 * 24 * 3600);
+    world.only(&[&[STOLEN][..], &BOBS_GUARDIANS].concat());
+    recover(&mut world, bob);
+    assert_eq!(world.call(BOBS_OTHER, Node::wards).unwrap(), []);
+    assert_all_learn_in_one_wake(&mut world);
+}
+
+#[test]
+fn a_new_key_or_the_removal_of_another_device_revokes_nothing() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    for operation in [Operation::ReplaceKey, Operation::RemoveDevice(world.peers[BOBS_OTHER].key)] {
+        let id = world.propose(STOLEN, operation);
+        world.run();
+        assert!(world.done(STOLEN, id) && !is_revoked(&mut world, OWNER));
+    }
+}
+
+#[test]
+fn a_yes_that_the_stolen_phone_gave_before_no_longer_counts() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    world.only(&[STOLEN, THIEF]);
+    let ward = world.journal;
+    let link = world.call(STOLEN, |node| node.recovery_link(ward)).unwrap();
+    let (theft, request) = world.call(THIEF, |node| node.recover(&link)).unwrap();
+    world.approve(STOLEN, &request);
+    world.run();
+    remove(&mut world);
+    [3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
+    world.only(&[THIEF, STOLEN, 3, 4, 5, 6]);
+    assert_eq!(world.call(THIEF, Node::recovery_progress).unwrap().approvals, 2);
+    assert_eq!(world.status(3).epoch, world.status(OWNER).epoch);
+    world.approve(5, &request);
+    world.run();
+    assert!(world.done(THIEF, theft), "three who still count are enough");
+}
+
+#[test]
+fn a_revoked_phone_acknowledges_no_save_and_answers_no_question() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    remove(&mut world);
+    world.only(&[OWNER, STOLEN, 3, 4]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.run();
+    assert!(!world.acked(OWNER, save));
+    assert_eq!(world.status(STOLEN).phase, Phase::Removed);
+    let ward = world.journal;
+    let link = world.call(3, |node| node.recovery_link(ward)).unwrap();
+    let (_, request) = world.call(THIEF, |node| node.recover(&link)).unwrap();
+    let question = world.call(STOLEN, |node| node.hand_request(&request)).unwrap();
+    let answered = world.call(STOLEN, |node| node.answer(ward, question, true));
+    assert!(matches!(answered, Err(Error::Refused(_))));
+    world.wake(&[5, OWNER]);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn the_ward_seats_the_new_phone_and_the_old_one_lets_go() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    remove(&mut world);
+    world.only(&(0..PHONES).collect::<Vec<_>>());
+    let change = crate::agreement::change_guardians(&mut world, &OTHERS, &[BOBS_OTHER]);
+    world.run();
+    world.approve_all(&OTHERS[..3]);
+    world.run();
+    assert!(world.done(OWNER, change));
+    assert!(world.status(OWNER).members.iter().all(|member| member.trouble.is_none()));
+    world.wake(&[STOLEN]);
+    assert_eq!((world.status(STOLEN).phase, world.status(STOLEN).facts), (Phase::Removed, 0));
+}
+
+#[test]
+fn it_is_delivered_again_after_the_mailboxes_were_wiped_but_not_for_ever() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    remove(&mut world);
+    world.only(&[]);
+    for relay in PHONES..PHONES + 2 {
+        world.peers[relay].disk.wipe();
+        world.restart(relay);
+    }
+    world.wake(&[OWNER]);
+    assert!(!is_revoked(&mut world, OWNER));
+    world.wake(&[BOBS_OTHER, OWNER]);
+    assert!(is_revoked(&mut world, OWNER));
+
+    let ward = world.journal;
+    let days = (0..40).filter(|_| {
+        world.only(&[]);
+        world.pass(2 * 24 * 3600);
+        world.frames.clear();
+        world.wake(&[BOBS_OTHER]);
+        world.frames.iter().any(|(_, _, frame)| frame.windows(32).any(|bytes| bytes == ward.0))
+    });
+    assert_eq!(days.count(), 29);
+}
+
+#[test]
+fn with_no_relay_it_goes_to_the_wards_phones() {
+    let (mut world, _) = world_with_bob(0, &[BOBS_OTHER]);
+    remove(&mut world);
+    world.only(&[]);
+    world.only(&[3, BOBS_GUARDIANS[0], BOBS_OTHER]);
+    world.only(&[3, OWNER]);
+    assert!(is_revoked(&mut world, OWNER));
+}
+
+#[test]
+fn a_phone_whose_notes_never_left_it_gives_up_its_seats_when_it_hears_of_its_removal() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    let bob = world.found(BOBS_OTHER, &[STOLEN], &BOBS_GUARDIANS, 0);
+    bobs_side(&mut world);
+    world.only(&[STOLEN]);
+    world.only(&[]);
+    for relay in PHONES..PHONES + 2 {
+        world.peers[relay].disk.wipe();
+        world.restart(relay);
+    }
+    remove(&mut world);
+    world.wake(&[OWNER]);
+    assert!(!is_revoked(&mut world, OWNER));
+    world.wake(&[STOLEN, OWNER]);
+    assert_eq!(world.call(STOLEN, |node| node.status(bob)).unwrap().phase, Phase::Removed);
+    assert!(is_revoked(&mut world, OWNER));
+}
