@@ -28,7 +28,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use calls::{Call, Session};
-use control::{Host, PIECE_BYTES};
+use control::{Host, PIECE_BYTES, STREAMED_BYTES};
 use failure::{Failure, Kind, Result};
 use kinfold::{Acceptance, Hash, Holders, Invitation, JournalId, Operation, Phone, PhoneOptions};
 use kinfold::{RecoveryLink, Request, Role, Scope, Version};
@@ -38,8 +38,6 @@ use serde_bytes::ByteBuf;
 
 /// A call may rightly wait, so an exchange is cut after this much silence.
 const SILENCE_MAX: Duration = Duration::from_millis(200);
-/// The longest call that is sure to be read from the socket itself.
-const SMALL_BYTES_MAX: usize = 16 << 10;
 
 /// Makes one call, with arguments that the host's phone knows.
 type Command = fn(&mut Client, &Stage) -> Result<()>;
@@ -76,17 +74,20 @@ const COMMANDS: &[Command] = commands! { stage;
     scrub(1),
     resign(stage.invitation.journal),
     wards(),
-    put("note".into(), ByteBuf::from("value")),
+    put("note".into(), ByteBuf::from("value"), None),
     put_many(vec![("note".into(), ByteBuf::from("value"))]),
     check_fits(1),
-    begin_put("note".into()),
+    begin_put("note".into(), None),
     write(ByteBuf::from("value")),
     finish_put(),
     get("note".into(), Scope::History),
     read_part(stage.version.clone(), 0),
     list("".into(), Some("a".into()), 3, Scope::Latest),
+    history("note".into(), Some(stage.version.save), 3),
+    orphans(Some(stage.version.save), 3),
+    read_many(vec![stage.version.clone()]),
     contexts(),
-    delete("note".into()),
+    delete("note".into(), Some(vec![stage.version.save])),
     counters(),
 };
 
@@ -142,15 +143,14 @@ fn run(input: &[u8]) {
 
 /// A phone that went online would dial addresses from the inputs.
 fn stays_offline(mut frames: &[u8]) -> bool {
-    let mut is_first = true;
     while let Some((length, rest)) = frames.split_first_chunk() {
         let length = u32::from_le_bytes(*length) as usize;
         let goes_online =
             matches!(postcard::from_bytes(rest), Ok(Call::connect { .. } | Call::sync { .. }));
-        if goes_online || (length > SMALL_BYTES_MAX && !is_first) {
+        if goes_online {
             return false;
         }
-        (frames, is_first) = (rest.get(length..).unwrap_or_default(), false);
+        frames = rest.get(length..).unwrap_or_default();
     }
     true
 }

@@ -13,6 +13,7 @@ mod input;
 mod output;
 mod settings;
 mod source;
+mod stop;
 
 use std::process::ExitCode;
 

@@ -1,18 +1,16 @@
 //! `demo`: the whole story, on real processes. Each claim is checked before it is printed.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::{Cluster, GUARDIANS, Lifetime, OWNER, compare_folders, text, write_sample};
 use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Output, Report, counted};
+use crate::stop;
 
 const LAPTOP: &str = "ann-laptop";
 const RIVALS: [&str; 2] = ["new-phone", "new-tablet"];
@@ -27,13 +25,13 @@ pub struct Demo {
 
 impl Demo {
     pub fn run(self, globals: &Globals) -> Result<Report> {
+        // The scratch folder has exports in the clear, so a signal must not skip its removal.
+        stop::hold_back(|| self.play(globals))
+    }
+
+    fn play(self, globals: &Globals) -> Result<Report> {
         let start = Instant::now();
         let scratch = tempfile::Builder::new().prefix("kinfold-demo-").tempdir()?;
-        // The scratch folder has exports in the clear, so a signal must not skip its removal.
-        let stopped = Arc::new(AtomicBool::new(false));
-        for signal in [SIGHUP, SIGINT, SIGTERM] {
-            signal_hook::flag::register(signal, stopped.clone())?;
-        }
         let original = match self.dir {
             Some(dir) if dir.read_dir().at(&dir)?.next().is_none() => {
                 return Err(Kind::Invalid.because("the folder is empty")).at(&dir);
@@ -49,8 +47,8 @@ impl Demo {
             return Err(Kind::Invalid.because(message)).at(&original);
         }
         let cluster = Cluster::open(&std::env::current_exe()?, scratch.path(), Lifetime::Attached)?;
-        let story = Story { cluster, original, output: globals.output, stopped: &stopped };
-        let winner = story.tell().or_else(|failure| go_on(&stopped).and(Err(failure)))?;
+        let story = Story { cluster, original, output: globals.output };
+        let winner = story.tell().or_else(|failure| stop::check().and(Err(failure)))?;
         scratch.close()?;
         let seconds = start.elapsed().as_secs_f64();
         Ok(Report::new(json!({ "passed": true, "winner": winner, "seconds": seconds }))
@@ -59,14 +57,13 @@ impl Demo {
     }
 }
 
-struct Story<'a> {
+struct Story {
     cluster: Cluster,
     original: PathBuf,
     output: Output,
-    stopped: &'a AtomicBool,
 }
 
-impl Story<'_> {
+impl Story {
     /// Returns the phone that recovered.
     fn tell(mut self) -> Result<&'static str> {
         let identity = self.set_up()?;
@@ -183,7 +180,7 @@ impl Story<'_> {
     }
 
     fn say(&self, step: impl AsRef<str>) -> Result<()> {
-        go_on(self.stopped)?;
+        stop::check()?;
         let step = step.as_ref();
         self.output.show(Report::new(json!({ "step": step })).line(format!("   {step}")))
     }
@@ -193,14 +190,6 @@ impl Story<'_> {
 fn holds_all(status: &Value, guardian: &str) -> bool {
     let mut members = status["members"].as_array().into_iter().flatten();
     members.any(|member| member["name"] == guardian && member["receipted_facts"] == status["facts"])
-}
-
-fn go_on(stopped: &AtomicBool) -> Result<()> {
-    if stopped.load(Ordering::Relaxed) {
-        Err(Kind::Failed.because("the demo was stopped"))
-    } else {
-        Ok(())
-    }
 }
 
 fn check(holds: bool, claim: &str) -> Result<()> {

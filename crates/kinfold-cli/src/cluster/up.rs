@@ -13,6 +13,7 @@ use super::{Cluster, GUARDIANS, Lifetime, OWNER};
 use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted};
+use crate::stop;
 
 /// The folder of pid files. It also marks its parent as a cluster's.
 const PIDS: &str = "kinfold-pids";
@@ -29,6 +30,11 @@ pub struct Up {
 
 impl Up {
     pub fn run(self, globals: &Globals) -> Result<Report> {
+        stop::hold_back(|| self.start(globals))
+    }
+
+    fn start(self, globals: &Globals) -> Result<Report> {
+        let existed = self.dir.exists();
         let spinner = globals.output.spinner("Starting");
         spinner.enable_steady_tick(std::time::Duration::from_millis(100));
         let mut cluster = Cluster::open(&std::env::current_exe()?, &self.dir, Lifetime::Detached)?;
@@ -43,8 +49,20 @@ impl Up {
             return Err(Kind::Invalid.because("the folder is not empty")).at(&self.dir);
         } else {
             fs::create_dir(self.dir.join(PIDS)).at(&self.dir)?;
-            cluster.found(self.relays.into(), &[])?;
+            if let Err(failure) = cluster.found(self.relays.into(), &[]).and_then(|_| stop::check())
+            {
+                // Half a cluster is of no use, and a later `up` would take it for a whole one.
+                drop(cluster);
+                for entry in self.dir.read_dir().at(&self.dir)? {
+                    let path = entry?.path();
+                    if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
+                        .at(&path)?;
+                }
+                (!existed).then(|| fs::remove_dir(&self.dir)).transpose().at(&self.dir)?;
+                return Err(failure);
+            }
         }
+        stop::check()?;
         let (relays, owner) = (cluster.relays(), self.dir.join(OWNER));
         cluster.detach();
         let homes: Vec<_> = GUARDIANS.map(|name| self.dir.join(name).display().to_string()).into();

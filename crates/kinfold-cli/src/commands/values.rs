@@ -8,7 +8,7 @@ use kinfold::{Entry, Head, Key, LogId, Phase, SaveState, Scope, Status, Version}
 use serde_bytes::ByteBuf;
 
 use super::own_journal;
-use crate::control::{Client, PIECE_BYTES, Part};
+use crate::control::{Client, PIECE_BYTES, Part, STREAMED_BYTES};
 use crate::failure::{Kind, Result};
 use crate::output::{Output, counted};
 
@@ -34,12 +34,12 @@ pub fn save(
     replaces: Option<Vec<Head>>,
 ) -> Result<Head> {
     let mut next_piece = || -> Result<ByteBuf> {
-        let mut piece = Vec::with_capacity(PIECE_BYTES);
-        source.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
+        let mut piece = Vec::with_capacity(STREAMED_BYTES);
+        source.by_ref().take(STREAMED_BYTES as u64).read_to_end(&mut piece)?;
         Ok(piece.into())
     };
     let mut piece = next_piece()?;
-    if piece.len() < PIECE_BYTES {
+    if piece.len() < STREAMED_BYTES {
         return phone.put(key, piece, replaces);
     }
     phone.check_fits(expected_bytes)?;

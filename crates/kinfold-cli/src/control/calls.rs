@@ -8,7 +8,7 @@ use kinfold::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Client, PIECE_BYTES, encode};
+use super::{Client, PIECE_BYTES, STREAMED_BYTES, encode};
 use crate::failure::{Kind, Result};
 
 /// Some chunks of a value.
@@ -234,7 +234,7 @@ impl Session {
     async fn read_part(&self, version: Version, first: u64) -> kinfold::Result<Part> {
         let read = move |node: &mut Node| {
             let mut part = Part { bytes: ByteBuf::new(), next: None };
-            let end = first.saturating_add((PIECE_BYTES / CHUNK_BYTES) as u64);
+            let end = first.saturating_add((STREAMED_BYTES / CHUNK_BYTES) as u64);
             for index in first..end {
                 let Some(chunk) = node.read_chunk(&version, index)? else { return Ok(part) };
                 part.bytes.extend_from_slice(&chunk);

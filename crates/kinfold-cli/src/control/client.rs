@@ -9,7 +9,6 @@ use serde::de::DeserializeOwned;
 
 use super::calls::Call;
 use super::door::{self, Caller, Entry};
-use super::tray::{SMALL_BYTES_MAX, Tray};
 use super::{GREETING, Host, LENGTH_BYTES, decode, encode, frame_length};
 use crate::failure::{Failure, Kind, Result};
 use crate::settings::Settings;
@@ -20,7 +19,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A phone, wherever it is open.
 pub struct Client {
     stream: UnixStream,
-    tray: Tray,
     frame: Vec<u8>,
     timeout: Option<Duration>,
     host: Option<Host>,
@@ -85,18 +83,13 @@ impl Client {
             let message = format!("{greeting} serves this phone; restart it as {GREETING}");
             return Err(Kind::Refused.because(message));
         }
-        let tray = Tray::receive(&stream).map_err(cut)?;
-        Ok(Self { stream, tray, frame, timeout, host })
+        Ok(Self { stream, frame, timeout, host })
     }
 
     pub(super) fn call<T: DeserializeOwned>(&mut self, call: &Call) -> Result<T> {
-        self.stream.write_all(&self.tray.load(encode(call)?)?).map_err(cut)?;
+        self.stream.write_all(&encode(call)?).map_err(cut)?;
         self.frame.resize(read_length(&mut self.stream)?, 0);
-        if self.frame.len() > SMALL_BYTES_MAX {
-            self.tray.unload(&mut self.frame)?;
-        } else {
-            self.stream.read_exact(&mut self.frame).map_err(cut)?;
-        }
+        self.stream.read_exact(&mut self.frame).map_err(cut)?;
         decode(&self.frame)?
     }
 }

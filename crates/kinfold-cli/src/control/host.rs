@@ -14,13 +14,14 @@ use tokio::sync::Semaphore;
 
 use super::calls::{Call, Session};
 use super::door::{self, Caller, Door, Entry};
-use super::tray::{SMALL_BYTES_MAX, Tray};
 use super::{Client, GREETING, decode, encode, frame_length};
 use crate::failure::{About, Kind, Result};
 use crate::settings::Settings;
 
-/// How many calls with a large message or reply are under way at once. Further ones wait unread.
+/// How many calls with a large message or reply are worked on at once. Further ones wait.
 const LARGE_CALLS_MAX: usize = 4;
+/// A longer message is large.
+const SMALL_BYTES_MAX: usize = 16 << 10;
 
 /// An open phone, and the runtime that carries its links and calls.
 pub struct Host {
@@ -62,7 +63,7 @@ impl Host {
 
     /// Lets other processes in.
     pub(super) fn shared(self) -> Result<Self> {
-        // Each client takes two descriptors. Those past the limit wait to be let in.
+        // Each client takes a descriptor. Those past the limit wait to be let in.
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let listener = self.door.listen()?;
@@ -71,10 +72,9 @@ impl Host {
         let (phone, turns) = (self.phone.clone(), self.turns.clone());
         self.runtime.spawn(async move {
             loop {
-                match async { std::io::Result::Ok((Tray::new()?, listener.accept().await?)) }.await
-                {
-                    Ok((tray, (stream, _))) => {
-                        drop(tokio::spawn(answer(stream, tray, phone.clone(), turns.clone())))
+                match listener.accept().await {
+                    Ok((stream, _)) => {
+                        drop(tokio::spawn(answer(stream, phone.clone(), turns.clone())))
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot take a command");
@@ -91,7 +91,7 @@ impl Host {
         let (near, far) = UnixStream::pair()?;
         far.set_nonblocking(true)?;
         let far = self.runtime.block_on(async { tokio::net::UnixStream::from_std(far) })?;
-        self.runtime.spawn(answer(far, Tray::new()?, self.phone.clone(), self.turns.clone()));
+        self.runtime.spawn(answer(far, self.phone.clone(), self.turns.clone()));
         Client::greet(near, Some(self), timeout)
     }
 }
@@ -106,33 +106,21 @@ impl Drop for Host {
 }
 
 /// Answers one client until it hangs up, which drops any value that it had half sent. It never
-/// waits for the client while it has a turn or a large frame.
-async fn answer(
-    stream: tokio::net::UnixStream,
-    tray: Tray,
-    phone: Phone,
-    turns: Arc<Semaphore>,
-) -> Result<()> {
+/// waits for the client while it has a turn, so a suspended one holds up no other.
+async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Semaphore>) -> Result<()> {
     let mut stream = tokio::io::BufReader::new(stream);
     let mut session = Session::new(phone);
     stream.write_all(&encode(&GREETING)?).await?;
-    tray.send(stream.get_ref())?;
     loop {
         let length = frame_length(stream.read_u32_le().await?)?;
-        let mut turn = if length > SMALL_BYTES_MAX { turns.acquire().await.ok() } else { None };
         let call: Call = {
             let mut body = vec![0; length];
-            if length > SMALL_BYTES_MAX {
-                tray.unload(&mut body)?;
-            } else {
-                stream.read_exact(&mut body).await?;
-            }
+            stream.read_exact(&mut body).await?;
             decode(&body)?
         };
-        if turn.is_none() && call.has_large_reply() {
-            turn = turns.acquire().await.ok();
-        }
-        let reply = tray.load(session.answer(call).await?);
+        let is_large = length > SMALL_BYTES_MAX || call.has_large_reply();
+        let turn = if is_large { turns.acquire().await.ok() } else { None };
+        let reply = session.answer(call).await;
         drop(turn);
         stream.write_all(&reply.or_else(|failure| encode(&Err::<(), _>(failure)))?).await?;
     }
@@ -162,8 +150,8 @@ mod tests {
             };
             stream.read_exact(&mut encode(&GREETING).unwrap()).unwrap();
             let value = vec![7; [100, 100_000][index % 2]].into();
-            let call = encode(&Call::put { key: "note".into(), value, replaces: None }).unwrap();
-            let mut frame = Tray::receive(&stream).unwrap().load(call).unwrap();
+            let mut frame =
+                encode(&Call::put { key: "note".into(), value, replaces: None }).unwrap();
             let last = frame.pop().unwrap();
             stream.write_all(&frame).unwrap();
             (stream, last)
@@ -180,7 +168,7 @@ mod tests {
     }
 
     #[test]
-    fn a_host_that_passes_no_tray_is_refused_by_its_greeting() {
+    fn a_host_of_another_version_is_refused_by_its_greeting() {
         let (near, mut far) = UnixStream::pair().unwrap();
         far.write_all(&encode(&"kinfold 0.4.0").unwrap()).unwrap();
         let failure = Client::greet(near, None, None).err().unwrap();

@@ -8,20 +8,21 @@ mod calls;
 mod client;
 mod door;
 mod host;
-mod tray;
 
 pub use calls::{Part, Scrubbed};
 pub use client::Client;
 pub use host::Host;
 
-/// How much of a value, or of a batch of small values, goes in one call.
+/// How much of a large value goes in one call. It fits in a socket's buffer, so a command that is
+/// suspended amid a value leaves none of it in the host's memory.
+pub const STREAMED_BYTES: usize = 128 << 10;
+/// Values of up to this size go whole, and as many in one call as make this much.
 pub const PIECE_BYTES: usize = 1 << 20;
-/// A frame is a little-endian `u32` length and a body of that many bytes. A large body goes by
-/// the [`tray`].
+/// A frame is a little-endian `u32` length and a body of that many bytes.
 const LENGTH_BYTES: usize = 4;
 /// The largest call or reply.
 const FRAME_BYTES_MAX: usize = 64 << 20;
-/// A host's first frame, which its tray follows. Calls have no stable encoding, so both ends must
+/// A host's first frame. Calls have no stable encoding, so both ends must
 /// be one version.
 const GREETING: &str = concat!("kinfold ", env!("CARGO_PKG_VERSION"));
 

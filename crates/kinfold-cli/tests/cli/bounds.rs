@@ -80,11 +80,12 @@ fn many_large_saves_at_once_take_a_server_little_more_memory_than_two() {
 
 #[test]
 fn commands_suspended_amid_large_values_hold_up_no_other_and_go_on_when_resumed() {
-    const MIB: usize = 1 << 20;
+    const PIECE: usize = 128 << 10;
+    const PIPE: usize = 64 << 10;
     let mut world = World::draft();
     world.start(OWNER).unwrap();
     let server = world.process_id(OWNER).unwrap();
-    let film: Vec<u8> = (0..2 * MIB + 100).map(|index| 32 + (index % 91) as u8).collect();
+    let film: Vec<u8> = (0..(2 << 20) + 100).map(|index| 32 + (index % 91) as u8).collect();
     assert!(world.plain(OWNER, &["put", "film"], &film).status.success());
     let peak_before_kib = peak_kib(server);
 
@@ -106,11 +107,11 @@ fn commands_suspended_amid_large_values_hold_up_no_other_and_go_on_when_resumed(
         }
         puts.iter().chain(&gets).map(|command| command.0.id()).collect::<Vec<_>>()
     };
-    // Each command makes the call for its second MiB while the server stands still.
-    pass(&film[..3 * MIB / 2], &film[..1]);
+    // Each command makes the call for its second piece while the server stands still.
+    pass(&film[..=PIECE + PIPE], &film[..1]);
     signal(server, Signal::STOP);
     await_state(server, "T");
-    let commands = pass(&film[3 * MIB / 2..2 * MIB], &film[1..MIB]);
+    let commands = pass(&film[PIECE + PIPE + 1..2 * PIECE], &film[1..PIECE]);
     for &command in &commands {
         await_state(command, "S");
         signal(command, Signal::STOP);
@@ -124,7 +125,7 @@ fn commands_suspended_amid_large_values_hold_up_no_other_and_go_on_when_resumed(
     assert!(peaks_kib[1] < peaks_kib[0] + 48 * 1024, "{peaks_kib:?}");
 
     commands.iter().for_each(|&command| signal(command, Signal::CONT));
-    pass(&film[2 * MIB..], &film[MIB..]);
+    pass(&film[2 * PIECE..], &film[PIECE..]);
     assert!(puts.iter_mut().chain(&mut gets).all(|command| command.0.wait().unwrap().success()));
     assert!(keys.iter().all(|key| world.value(OWNER, key) == film));
 }

@@ -2,13 +2,15 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::OWNER;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::support::{World, str};
+use crate::support::{PROGRAM, World, str, succeed};
 
 fn alone_and_served(test: impl Fn(&World)) {
     for serves in [false, true] {
@@ -158,4 +160,55 @@ fn what_cannot_be_read_is_named_and_stops_no_import() {
     );
     assert_eq!(output.status.code(), Some(1));
     assert_eq!([world.value(OWNER, "a"), world.value(OWNER, "z")], [b"a", b"z"]);
+}
+
+#[test]
+fn a_limit_on_the_size_of_files_does_not_stop_a_value_on_its_way_to_a_pipe() {
+    alone_and_served(|world| {
+        let film = vec![b'x'; 3 << 20];
+        assert!(world.plain(OWNER, &["put", "film"], &film).status.success());
+        let mut get = Command::new("sh");
+        get.args(["-c", "ulimit -f 100 && exec \"$0\" get film", PROGRAM]);
+        assert!(succeed(get.env("KINFOLD_HOME", world.home(OWNER))).into_bytes() == film);
+    });
+}
+
+/// Starts `command`, and sends it `signal` as soon as `has_begun`.
+fn stop_once(mut command: Command, signal: Signal, has_begun: impl Fn() -> bool) {
+    let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+    while !has_begun() && child.try_wait().unwrap().is_none() {
+        std::thread::yield_now();
+    }
+    if child.try_wait().unwrap().is_none() {
+        kill_process(Pid::from_child(&child), signal).unwrap();
+    }
+    child.wait().unwrap();
+}
+
+#[test]
+fn a_stopped_export_leaves_only_whole_files() {
+    let world = World::draft();
+    let film = vec![7; 32 << 20];
+    world.ok(OWNER, &["put", "a", "first"]);
+    assert!(world.plain(OWNER, &["put", "film"], &film).status.success());
+    for signal in [Signal::TERM, Signal::KILL] {
+        let (out, mut export) = (tempfile::tempdir().unwrap(), world.command(OWNER));
+        export.args(["export", str(out.path())]);
+        stop_once(export, signal, || out.path().join("a").exists());
+        for entry in out.path().read_dir().unwrap().map(Result::unwrap) {
+            let whole = world.value(OWNER, entry.file_name().to_str().unwrap());
+            assert!(fs::read(entry.path()).unwrap() == whole);
+        }
+    }
+}
+
+#[test]
+fn a_stopped_up_leaves_no_half_cluster() {
+    let (outer, mut up) = (tempfile::tempdir().unwrap(), Command::new(PROGRAM));
+    let dir = outer.path().join("cluster");
+    up.args(["up", str(&dir)]);
+    stop_once(up, Signal::TERM, || dir.join(OWNER).exists());
+    let is_left = dir.exists();
+    Command::new(PROGRAM).args(["down", str(&dir)]).output().unwrap();
+    assert!(!is_left);
 }

@@ -1,15 +1,18 @@
 //! The folder that `export` writes. Keys are arbitrary text, so this decides which of them can be
 //! paths, and sets the rest aside. Every access goes through a handle that cannot leave the folder.
 
+mod file;
+
 use std::collections::HashSet;
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use cap_std::fs::{Dir, MetadataExt, OpenOptions};
+use cap_std::fs::{Dir, DirBuilder, DirBuilderExt as _, MetadataExt};
 use kinfold::FactId;
 use serde::Serialize;
 
+use self::file::replace;
 use crate::failure::{About, Kind, Result};
 
 /// The folder for values that cannot go where their keys say.
@@ -134,27 +137,12 @@ fn enter(parent: &Dir, name: &str) -> io::Result<Option<Dir>> {
     match parent.symlink_metadata(name) {
         Ok(found) if found.is_dir() => {}
         Ok(_) => return Ok(None),
-        Err(error) if error.kind() == ErrorKind::NotFound => parent.create_dir(name)?,
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            parent.create_dir_with(name, DirBuilder::new().mode(0o700))?
+        }
         Err(error) => return Err(error),
     }
     parent.open_dir(name).map(Some)
-}
-
-/// Fills a new file, renames it to `name` and returns its inode. A rename never writes through a
-/// link of either kind.
-fn replace(
-    folder: &Dir,
-    name: &str,
-    fill: impl FnOnce(&mut dyn Write) -> Result<()>,
-) -> Result<u64> {
-    let partial = format!(".kinfold-{}.partial", std::process::id());
-    let mut file = folder.open_with(&partial, OpenOptions::new().write(true).create_new(true))?;
-    if let Err(failure) = fill(&mut file) {
-        folder.remove_file(&partial)?;
-        return Err(failure);
-    }
-    folder.rename(&partial, folder, name)?;
-    Ok(file.metadata()?.ino())
 }
 
 /// A name that is unique to the put, and ends as the key does so that it keeps its extension.
@@ -220,6 +208,36 @@ mod tests {
         assert_eq!(export(out.path(), &["folder/kept", "folder/new", "soft", "hard"]).len(), 3);
         assert_eq!(fs::read_to_string(kept).unwrap(), "before");
         assert_eq!(fs::read_dir(outside.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_replaced_file_keeps_its_mode_and_a_new_one_is_private() {
+        use std::os::unix::fs::PermissionsExt;
+        let out = tempfile::tempdir().unwrap();
+        let old = [("private", 0o600), ("shared", 0o640), ("program", 0o755), ("fixed", 0o400)];
+        for (name, mode) in old {
+            fs::write(out.path().join(name), "old").unwrap();
+            fs::set_permissions(out.path().join(name), PermissionsExt::from_mode(mode)).unwrap();
+        }
+        assert_eq!(export(out.path(), &["private", "shared", "program", "fixed", "a/new"]), []);
+        for (name, mode) in old.into_iter().chain([("a", 0o700), ("a/new", 0o600)]) {
+            assert_eq!(
+                out.path().join(name).metadata().unwrap().permissions().mode() & 0o777,
+                mode
+            );
+        }
+    }
+
+    #[test]
+    fn a_file_has_no_name_until_it_is_whole() {
+        let out = tempfile::tempdir().unwrap();
+        let fill = |file: &mut dyn Write| {
+            file.write_all(b"half")?;
+            assert_eq!(fs::read_dir(out.path()).unwrap().count(), 0);
+            Ok(())
+        };
+        let mut destination = Destination::open(out.path(), false).unwrap();
+        destination.write("a", FactId::default(), true, fill).unwrap();
     }
 
     #[test]

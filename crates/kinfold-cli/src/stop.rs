@@ -1,0 +1,59 @@
+//! Holding back Ctrl-C, `SIGTERM` and `SIGHUP` for a step that would leave something behind.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
+use std::{fs, io};
+
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::{flag, low_level};
+
+use crate::failure::{Kind, Result};
+
+static SIGNALS: LazyLock<io::Result<Signals>> = LazyLock::new(Signals::watch);
+
+struct Signals {
+    /// Whether a signal ends the process at once.
+    ends: Arc<AtomicBool>,
+    /// The last that came, or 0.
+    came: Arc<AtomicUsize>,
+}
+
+/// Runs `step` to its end. If a signal came meanwhile, the command then fails, or the signal ends it.
+pub fn hold_back<T>(step: impl FnOnce() -> Result<T>) -> Result<T> {
+    let signals = SIGNALS.as_ref().map_err(|error| io::Error::from(error.kind()))?;
+    let is_outermost = signals.ends.swap(false, SeqCst);
+    let result = step();
+    if is_outermost {
+        signals.ends.store(true, SeqCst);
+        if let (Ok(_), signal @ 1..) = (&result, signals.came.load(SeqCst)) {
+            low_level::emulate_default_handler(signal as i32)?;
+        }
+    }
+    result
+}
+
+/// Within [`hold_back`]: fails if a signal waits for the step to end.
+pub fn check() -> Result<()> {
+    match SIGNALS.as_ref().is_ok_and(|signals| signals.came.load(SeqCst) != 0) {
+        true => Err(Kind::Failed.because("stopped")),
+        false => Ok(()),
+    }
+}
+
+impl Signals {
+    fn watch() -> io::Result<Self> {
+        let signals = Self { ends: Arc::new(true.into()), came: Arc::default() };
+        // One that is ignored, as under `nohup`, stays so.
+        let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+        let ignored =
+            ignored.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0);
+        for signal in
+            [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|it| ignored >> (it - 1) & 1 == 0)
+        {
+            flag::register_usize(signal, signals.came.clone(), signal as usize)?;
+            flag::register_conditional_default(signal, signals.ends.clone())?;
+        }
+        Ok(signals)
+    }
+}
