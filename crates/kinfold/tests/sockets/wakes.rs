@@ -1,0 +1,112 @@
+//! What `sync` reports when the way to the relay fails, or something else is at its address.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kinfold::{Cause, Contact, PeerKey, Phone, Relay};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::cluster::*;
+
+async fn listen() -> (TcpListener, Option<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, Some(address))
+}
+
+/// A server that gives this answer to whatever it is sent.
+async fn answering(answer: &'static [u8]) -> Option<String> {
+    let (listener, address) = listen().await;
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            socket.read_u8().await.ok();
+            socket.write_all(answer).await.ok();
+            socket.read_to_end(&mut Vec::new()).await.ok();
+        }
+    });
+    address
+}
+
+/// A way to `relay` whose first connection ends once it has carried `first_bytes` towards it. The
+/// connections that are open when the sender is used fall silent for good.
+async fn proxy(relay: &Relay, mut first_bytes: u64) -> (Contact, Arc<watch::Sender<()>>) {
+    let ((listener, address), target) = (listen().await, relay.address());
+    let silence = Arc::new(watch::Sender::new(()));
+    let silences = silence.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let (bytes, mut silenced) =
+                (std::mem::replace(&mut first_bytes, u64::MAX), silences.subscribe());
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(target).await.unwrap();
+                let ((up, mut back), (mut down, mut onward)) = (near.split(), far.split());
+                let mut up = up.take(bytes);
+                tokio::select! {
+                    _ = tokio::io::copy(&mut up, &mut onward) => {}
+                    _ = tokio::io::copy(&mut down, &mut back) => {}
+                    _ = silenced.changed() => std::future::pending().await,
+                }
+            });
+        }
+    });
+    (Contact { address, ..relay.contact() }, silence)
+}
+
+async fn owner(cluster: &Cluster) -> Phone {
+    let ann = cluster.phone("ann").await;
+    found(&ann, &cluster.guardians().await).await;
+    ann
+}
+
+async fn left(phone: &Phone, at_most: Duration) -> Vec<(Cause, Option<Contact>)> {
+    let report = phone.sync(at_most).await.unwrap();
+    assert_eq!(report.caught_up, report.shortfalls.is_empty());
+    report.shortfalls.into_iter().map(|shortfall| (shortfall.cause, shortfall.peer)).collect()
+}
+
+#[tokio::test]
+async fn a_wake_names_what_is_at_the_address_of_its_relay() {
+    let cluster = Cluster::start(1).await;
+    let (ann, relay) = (owner(&cluster).await, cluster.relays[0].contact());
+    let at = |address| Contact { address, ..relay.clone() };
+    // The fatal TLS alert `no_application_protocol`, as a relay of another version sends it.
+    let alert = b"\x15\x03\x03\x00\x02\x02\x78";
+    let cases = [
+        (Cause::Unreachable, at(listen().await.1)),
+        (Cause::NotARelay, at(answering(b"HTTP/1.1 400 Bad Request\r\n\r\n").await)),
+        (Cause::AnotherVersion, at(answering(alert).await)),
+        (Cause::AnotherKey, Contact { key: PeerKey([7; 32]), ..relay.clone() }),
+    ];
+    for (cause, contact) in cases {
+        ann.set_relays(vec![contact.clone()]).await.unwrap();
+        assert_eq!(left(&ann, PATIENCE).await, [(cause, Some(contact))]);
+    }
+    ann.set_relays(vec![relay]).await.unwrap();
+    assert_eq!(left(&ann, PATIENCE).await, []);
+}
+
+#[tokio::test]
+async fn a_wake_whose_connection_is_cut_sends_the_rest_by_another() {
+    let cluster = Cluster::start(1).await;
+    let (ann, (way, _)) = (owner(&cluster).await, proxy(&cluster.relays[0], 1 << 20).await);
+    ann.set_relays(vec![way]).await.unwrap();
+    ann.put(&"photo".into(), &vec![7; 6 << 20]).await.unwrap();
+    let first = ann.sync(PATIENCE).await.unwrap();
+    assert!(first.caught_up && first.traffic.connections == 2, "{first:?}");
+    assert!(ann.sync(PATIENCE).await.unwrap().traffic.sent_bytes < 10_000);
+}
+
+#[tokio::test]
+async fn a_connected_phone_whose_socket_died_in_silence_catches_up_only_by_a_new_one() {
+    let cluster = Cluster::start(1).await;
+    let (ann, (way, silence)) = (owner(&cluster).await, proxy(&cluster.relays[0], u64::MAX).await);
+    ann.set_relays(vec![way.clone()]).await.unwrap();
+    ann.connect().await.unwrap();
+    soon(ann.wait_caught_up()).await.unwrap();
+    silence.send_replace(());
+    assert_eq!(left(&ann, Duration::from_millis(200)).await, [(Cause::OutOfTime, Some(way))]);
+    assert_eq!(left(&ann, PATIENCE).await, []);
+    assert_eq!(ann.traffic().connections, 2);
+}
