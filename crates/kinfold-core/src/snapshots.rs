@@ -56,7 +56,7 @@ fn messages() {
         Message::Shelves(Shelves { chain: 3, before: Section(2), items, shelved: 7, reply: true }),
         Message::Statement(statement(Body::SeatLost)),
         Message::Have(vec![HEAD]),
-        Message::Pull { have: holding(), exact: true, bulk: false },
+        Message::Pull { have: holding(), exact: true, chunks: crate::wire::Chunks::None },
         Message::Facts { runs: vec![run()], done: true },
         Message::Busy { retry_ms: 300 },
         Message::Full,

@@ -60,7 +60,7 @@ pub(crate) enum Message {
     Pull {
         have: Holding,
         exact: bool,
-        bulk: bool,
+        chunks: Chunks,
     },
     /// `done` ends the answer to a `Pull`.
     Facts {
@@ -89,6 +89,17 @@ pub(crate) enum Message {
     },
     /// The sender's word that it does not have the key of one of them.
     Disown(Statement),
+}
+
+/// Which facts of the bulk lane a pull asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Chunks {
+    None,
+    All,
+    /// Those that are ancestors of facts in the main lane.
+    Ancestors,
+    /// Those, and what the last epoch's closings name.
+    Closed,
 }
 
 /// A seat in a roster, or in the guardian change that is proposed in an epoch.

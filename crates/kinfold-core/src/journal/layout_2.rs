@@ -172,7 +172,7 @@ impl From<Vec<Due2>> for Compactions {
 
 impl From<Local2> for Local {
     fn from(Local2 { keys, newest_key, shared, checked, answered, .. }: Local2) -> Self {
-        Self { keys, newest_key, indexed: Cut::default(), shared, checked, answered }
+        Self { keys, newest_key, shared, checked, answered, ..Self::default() }
     }
 }
 

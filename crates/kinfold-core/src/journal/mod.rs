@@ -95,6 +95,8 @@ pub(crate) struct Local {
     pub newest_key: Option<u64>,
     /// On a device: the facts that its index has seen.
     pub indexed: Cut,
+    /// On a device: heads of the bulk lane that it left unfetched on a metered link.
+    pub waiting: Vec<crate::Head>,
     /// On a guardian: it has given key shares for all epochs below this one.
     pub shared: u64,
     /// On a guardian: the deal whose share it checked, and whether that was good.

@@ -146,15 +146,18 @@ impl Journal {
     }
 
     /// The next run that a peer holding `theirs` can store, main lane first. Adds it to `theirs`.
+    /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set.
     pub fn next_run(
         &mut self,
         rows: &mut Rows,
         theirs: &mut Cut,
-        bulk: bool,
+        chunks: Option<&Cut>,
     ) -> Result<Option<Run>> {
         let lacking = self.branches().filter(|(tip, _)| !theirs.has(*tip));
         let mut lacking: Vec<_> = lacking.map(|(tip, b)| (b.tip.log.lane, b.start, tip)).collect();
-        lacking.retain(|(lane, ..)| bulk || *lane == Lane::Main);
+        lacking.retain(|(lane, _, Place { branch, .. })| {
+            *lane == Lane::Main || chunks.is_none_or(|cut| cut.get(*branch) > theirs.get(*branch))
+        });
         // What a removed device left unsettled goes last: a peer that is full stops at it.
         lacking.sort_by_key(|(lane, start, tip)| {
             let next = Place { seq: theirs.get(tip.branch).max(*start) + 1, ..*tip };

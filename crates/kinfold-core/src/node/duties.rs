@@ -23,6 +23,7 @@ impl Node {
         if self.own_journal() == Some(journal.id) {
             self.gather_keys(journal)?;
             self.index_hearsay(journal)?;
+            self.note_waiting_values(journal)?;
         }
         self.catch_up(journal)?;
         self.heed_removal(journal)?;

@@ -26,5 +26,6 @@ mod space;
 mod turns;
 mod urgency;
 mod waits;
+mod wakes;
 mod windows;
 mod world;

@@ -115,7 +115,9 @@ impl Node {
             self.keeper.record(journal.id)?.guardian_in(&epoch.circle);
         let Some(me) = me else { return Ok(()) };
         if journal.take_over(&mut self.rows, epoch.number)?.is_none() {
-            return Ok(());
+            // Once the commit exists, nobody waits for this closing.
+            let is_awaited = epoch.number == journal.epoch.number;
+            return if is_awaited { self.pull_closed(journal) } else { Ok(()) };
         }
         let deal = self.deal_at(journal, epoch.dealt)?;
         let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(()) };

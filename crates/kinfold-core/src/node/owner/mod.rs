@@ -85,7 +85,9 @@ impl Node {
         if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
             return Ok(());
         }
-        let Some(closings) = journal.take_over(&mut self.rows, epoch)? else { return Ok(()) };
+        let Some(closings) = journal.take_over(&mut self.rows, epoch)? else {
+            return self.pull_closed(journal);
+        };
         let named: Vec<_> =
             closings.iter().filter_map(Statement::closing).flat_map(|c| c.heads.clone()).collect();
         let based = journal.find_all(&mut self.rows, &named)?.unwrap_or_default().based;

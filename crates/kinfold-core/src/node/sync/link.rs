@@ -86,7 +86,8 @@ pub(super) struct Serving {
     pub id: JournalId,
     /// What the peer holds or has been sent.
     pub theirs: Cut,
-    pub bulk: bool,
+    /// The facts of the bulk lane that it may have, or `None` for all.
+    pub chunks: Option<Cut>,
     /// If small, its next message may pass the line.
     pub size: Size,
     pub since_ms: u64,

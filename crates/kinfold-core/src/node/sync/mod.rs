@@ -7,6 +7,7 @@
 mod access;
 mod admission;
 mod announce;
+mod chunks;
 mod compare;
 mod dial;
 mod errands;
@@ -132,6 +133,8 @@ struct Channel {
     incomplete: bool,
     /// The peer cannot serve as a mailbox: it said `Full`, denied a request or sent a bad run.
     full: bool,
+    /// The epoch in which it last [pulled what closings name](chunks), unless more was offered since.
+    pulled_closed: Option<u64>,
     evidence: evidence::ChannelEvidence,
 }
 
@@ -167,7 +170,8 @@ impl Net {
 }
 
 impl Node {
-    /// While the link is metered, values in chunks are neither sent nor fetched.
+    /// While the link is metered, values in chunks wait, unless a small save or an agreement waits
+    /// for them.
     pub fn set_metered(&mut self, metered: bool) {
         if std::mem::replace(&mut self.net.metered, metered) && !metered {
             let channels =
@@ -176,6 +180,11 @@ impl Node {
                 self.arm(Timer::Reopen(id, link), 0);
             }
         }
+    }
+
+    /// Whether the link is [metered](Self::set_metered).
+    pub fn is_metered(&self) -> bool {
+        self.net.metered
     }
 
     /// Skips the short delays that batch comparisons and confirmations, for a wake that ends once it is idle.
@@ -314,7 +323,9 @@ impl Node {
             Message::Refill { top, first } => self.on_refill(journal, link, top, first),
             Message::Refilled(runs) => self.on_refilled(journal, link, &runs),
             Message::Have(heads) => self.on_have(journal, link, &heads),
-            Message::Pull { have, exact, bulk } => self.on_pull(journal, link, &have, exact, bulk),
+            Message::Pull { have, exact, chunks } => {
+                self.on_pull(journal, link, &have, exact, chunks)
+            }
             Message::Facts { runs, done } => self.on_facts(journal, link, runs, done),
             Message::Seek | Message::Found { .. } | Message::Disown(_) => Ok(()),
         }
@@ -352,6 +363,7 @@ impl Node {
             deferred: false,
             incomplete: false,
             full: false,
+            pulled_closed: None,
             evidence: evidence::ChannelEvidence::default(),
         });
         Ok(true)

@@ -12,7 +12,7 @@ use crate::limits::{FRAME_BYTES_FULL, OFFERED_HEADS_MAX};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::rows::{Dirty, Rows};
-use crate::wire::Message;
+use crate::wire::{Chunks, Message};
 use crate::{Cause, Head, JournalId, Lane, LinkId, Result};
 
 /// A pull moves to another peer once its link has brought no facts for this long.
@@ -175,7 +175,7 @@ impl Node {
         } else {
             // The logs may have forked, so that neither side knows the other's tip.
             self.net.channel(id, link).into_iter().for_each(|channel| channel.incomplete = true);
-            self.start_pull(journal, link, true)
+            self.start_pull(journal, link, true, self.chunks_to_pull(journal)?)
         }
     }
 
@@ -185,7 +185,7 @@ impl Node {
         link: LinkId,
         have: &Holding,
         exact: bool,
-        bulk: bool,
+        asked: Chunks,
     ) -> Result<()> {
         self.stop_serving(link, journal.id);
         self.end_offer(journal.id, link);
@@ -194,17 +194,18 @@ impl Node {
             self.arm(Timer::Reopen(journal.id, link), BUSY_MS);
         }
         let theirs = journal.held_by(&mut self.rows, have, exact)?;
-        let mut chunks = journal.branches().filter(|(_, branch)| branch.tip.log.lane == Lane::Bulk);
-        let withholds = self.net.metered && chunks.any(|(tip, _)| !theirs.has(tip));
+        let chunks = self.chunks_to_serve(journal, &theirs, asked)?;
+        let mut withholds = false;
+        let size = Size::of(journal.branches().map(|(tip, branch)| {
+            let (lane, from) = (branch.tip.log.lane, theirs.get(tip.branch).max(branch.start));
+            let limit = chunks.as_ref().filter(|_| lane == Lane::Bulk);
+            let to = limit.map_or(tip.seq, |chunks| chunks.get(tip.branch));
+            withholds |= to.max(from) < tip.seq;
+            (lane, to.saturating_sub(from))
+        }));
         if let Some(channel) = self.net.channel(journal.id, link) {
             channel.evidence.unsent = withholds.then_some(Cause::Metered);
         }
-        let bulk = bulk && !self.net.metered;
-        let lacking = journal.branches().map(|(tip, branch)| {
-            let from = theirs.get(tip.branch).max(branch.start);
-            (branch.tip.log.lane, tip.seq.saturating_sub(from))
-        });
-        let size = Size::of(lacking.filter(|(lane, _)| bulk || *lane == Lane::Main));
         let small = size == Size::Small;
         if !self.may_serve(link, small) || !self.offer_place(journal.id, link) {
             self.defer_serving(link, journal.id);
@@ -214,7 +215,7 @@ impl Node {
         } else if let Some(state) = self.net.links.get_mut(&link) {
             let place = state.serving.iter().take_while(|it| it.size == Size::Small).count();
             let since_ms = self.now.monotonic_ms;
-            state.serving.insert(place, Serving { id: journal.id, theirs, bulk, size, since_ms });
+            state.serving.insert(place, Serving { id: journal.id, theirs, chunks, size, since_ms });
             self.net.servings += 1;
             self.wake_link(link);
         }
@@ -226,7 +227,11 @@ impl Node {
         self.with(serving.id, |node, journal| {
             let (mut runs, mut bytes, mut done) = (Vec::new(), 0, false);
             while bytes < FRAME_BYTES_FULL as u64 / 2 && !done {
-                let run = journal.next_run(&mut node.rows, &mut serving.theirs, serving.bulk)?;
+                let run = journal.next_run(
+                    &mut node.rows,
+                    &mut serving.theirs,
+                    serving.chunks.as_ref(),
+                )?;
                 bytes += run.as_ref().map_or(0, Run::weight_bytes);
                 done = run.is_none();
                 runs.extend(run);
@@ -266,7 +271,16 @@ impl Node {
 
     fn give_up_offer(&mut self, id: JournalId, link: LinkId, why: Cause) {
         let offered = self.net.channel(id, link).map(|channel| channel.offered.clone());
-        self.note_lacking(id, link, &offered.unwrap_or_default(), why);
+        self.keep_back(id, link, &offered.unwrap_or_default(), why);
+    }
+
+    /// Leaves `heads` with the peer, unless a duty turns out to need them.
+    fn keep_back(&mut self, id: JournalId, link: LinkId, heads: &[Head], why: Cause) {
+        if !heads.is_empty() && !self.is_relay() {
+            self.note_lacking(id, link, heads, why);
+            self.net.channel(id, link).into_iter().for_each(|channel| channel.pulled_closed = None);
+            self.due.insert(id);
+        }
     }
 
     /// Remembers that what `link` offered exists, though it will not come from there.
@@ -393,7 +407,7 @@ impl Node {
                 && has_turn
                 && self.may_pull(link, small)
             {
-                return self.start_pull(journal, link, false);
+                return self.start_pull(journal, link, false, self.chunks_to_pull(journal)?);
             } else if let Some(channel) = self.net.channel(journal.id, link) {
                 (channel.paused, channel.deferred) = (true, true);
                 self.defer(link, journal.id);
@@ -440,7 +454,7 @@ impl Node {
         let waits = |head: &mut Head| metered && head.log.lane == Lane::Bulk;
         let waiting: Vec<_> = channel.offered.extract_if(.., waits).collect();
         let wants = !channel.offered.is_empty();
-        self.note_lacking(journal.id, link, &waiting, Cause::Metered);
+        self.keep_back(journal.id, link, &waiting, Cause::Metered);
         Ok(wants)
     }
 
@@ -451,7 +465,13 @@ impl Node {
         }))
     }
 
-    fn start_pull(&mut self, journal: &Journal, link: LinkId, exact: bool) -> Result<()> {
+    pub(super) fn start_pull(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        exact: bool,
+        chunks: Chunks,
+    ) -> Result<()> {
         let have = if exact { journal.exact_holding(&mut self.rows)? } else { journal.holding() };
         if let Some(topic) = self.net.topics.get_mut(&journal.id) {
             let since_ms = self.now.monotonic_ms;
@@ -469,7 +489,7 @@ impl Node {
                 state.pulls += 1;
             }
             self.arm(Timer::Pull(journal.id), PULL_STALL_MS);
-            self.send(link, journal.id, &Message::Pull { have, exact, bulk: !self.net.metered });
+            self.send(link, journal.id, &Message::Pull { have, exact, chunks });
         }
         Ok(())
     }

@@ -1,0 +1,229 @@
+//! What a wake says that it came to, and what crosses a metered link.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+const RELAY: usize = PHONES;
+const PHOTO_BYTES: usize = 2_000_000;
+
+fn node(world: &mut World, phone: usize) -> &mut Node {
+    world.peers[phone].node.as_mut().unwrap()
+}
+
+fn meter(world: &mut World, phones: &[usize], metered: bool) {
+    phones.iter().for_each(|phone| node(world, *phone).set_metered(metered));
+}
+
+/// Begins a wake as a runtime does.
+fn begin(world: &mut World, phone: usize) {
+    world.set_online(phone, true);
+    let begin = |node: &mut Node| {
+        node.set_hurry(true);
+        node.begin_wake();
+        Ok(())
+    };
+    world.call(phone, begin).unwrap();
+}
+
+/// Runs until the wake is over or `at_most_ms` have passed, and says whether it is over, and what
+/// is left with which peer.
+fn end(world: &mut World, phone: usize, at_most_ms: u64) -> (bool, Vec<(Cause, Option<usize>)>) {
+    let end_ms = world.now_ms + at_most_ms;
+    while !node(world, phone).outcome().is_over && world.now_ms < end_ms {
+        world.run_for(10);
+    }
+    let Outcome { is_over, shortfalls } = node(world, phone).outcome();
+    let index = |contact: Contact| world.peers.iter().position(|peer| peer.key == contact.key);
+    (is_over, shortfalls.into_iter().map(|it| (it.cause, it.peer.and_then(index))).collect())
+}
+
+/// One whole wake, which must end by itself.
+#[track_caller]
+fn sync(world: &mut World, phone: usize) -> Vec<(Cause, Option<usize>)> {
+    begin(world, phone);
+    let (is_over, left) = end(world, phone, 60_000);
+    assert!(is_over, "{left:?}");
+    world.set_online(phone, false);
+    left
+}
+
+#[test]
+fn a_link_that_is_cut_at_any_frame_is_dialled_again_and_the_work_is_finished() {
+    for frames in 0..40 {
+        let mut world = World::new(1);
+        world.only(&[]);
+        world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+        for phone in [OWNER, 2] {
+            world.cut_after = Some(frames);
+            assert_eq!(sync(&mut world, phone), [], "cut after {frames}");
+        }
+        assert!(world.status(2).bytes > PHOTO_BYTES as u64, "cut after {frames}");
+    }
+}
+
+#[test]
+fn a_relay_that_dies_in_a_transfer_is_dialled_while_time_remains() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    begin(&mut world, OWNER);
+    world.run_frames(8);
+    world.set_online(RELAY, false);
+    assert_eq!(end(&mut world, OWNER, 20_000), (false, vec![(Cause::Unreachable, Some(RELAY))]));
+    world.set_online(RELAY, true);
+    assert_eq!(end(&mut world, OWNER, 20_000), (true, vec![]));
+    assert!(world.counters(RELAY).held_bytes > PHOTO_BYTES as u64);
+}
+
+#[test]
+fn a_connected_phone_whose_link_died_in_silence_has_not_caught_up() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    assert!(node(&mut world, OWNER).is_caught_up());
+    world.vanish(RELAY);
+    begin(&mut world, OWNER);
+    assert_eq!(end(&mut world, OWNER, 5_000), (false, vec![(Cause::OutOfTime, Some(RELAY))]));
+    assert_eq!(end(&mut world, OWNER, 60_000), (true, vec![(Cause::Unreachable, Some(RELAY))]));
+}
+
+#[test]
+fn one_mailbox_is_enough_and_without_any_both_are_named() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.set_online(RELAY, false);
+    world.put(OWNER, "note", b"hi");
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.set_online(RELAY + 1, false);
+    let both = [RELAY, RELAY + 1].map(|relay| (Cause::Unreachable, Some(relay)));
+    assert_eq!(sync(&mut world, OWNER), both);
+}
+
+#[test]
+fn whoever_has_no_room_is_named_and_the_wake_ends() {
+    for (full, phone, named) in [(RELAY, OWNER, Some(RELAY)), (2, 2, None)] {
+        let mut world = World::new(1);
+        world.only(&[]);
+        world.peers[full].config.limits.journal_bytes_max = 200_000;
+        world.restart(full);
+        world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+        if phone != OWNER {
+            assert_eq!(sync(&mut world, OWNER), []);
+        }
+        assert_eq!(sync(&mut world, phone), [(Cause::Full, named)]);
+    }
+}
+
+#[test]
+fn a_busy_mailbox_is_named_when_time_runs_out() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.run();
+    world.peers[RELAY].config.limits.transfers_max = 0;
+    world.restart(RELAY);
+    begin(&mut world, 2);
+    assert_eq!(end(&mut world, 2, 5_000), (false, vec![(Cause::Busy, Some(RELAY))]));
+}
+
+#[test]
+fn a_phone_that_is_only_invited_has_nothing_to_catch_up_with() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.enlist(OWNER, Role::Guardian, &[SPARE[0]]);
+    assert_eq!(sync(&mut world, SPARE[0]), []);
+}
+
+#[test]
+fn a_large_value_that_waits_on_either_side_is_a_shortfall() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    meter(&mut world, &[OWNER, 2], true);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    assert_eq!(sync(&mut world, OWNER), [(Cause::Metered, Some(RELAY))]);
+    meter(&mut world, &[OWNER], false);
+    assert_eq!(sync(&mut world, OWNER), []);
+    assert_eq!(sync(&mut world, 2), [(Cause::Metered, Some(RELAY))]);
+
+    let mut world = World::new(0);
+    world.only(&[2]);
+    meter(&mut world, &[2], true);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.put(OWNER, "note", b"hi");
+    assert!(sync(&mut world, OWNER).contains(&(Cause::Metered, Some(2))));
+}
+
+/// Only three guardians are left, and two of them are metered and lack a photo that closings name.
+fn two_of_three_metered(relays: usize) -> World {
+    let mut world = World::new(relays);
+    world.only(&[OWNER, 2, 3, 4]);
+    meter(&mut world, &[5, 6], true);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.run();
+    let rotation = world.propose(OWNER, Operation::Rotate);
+    world.run();
+    assert!(world.done(OWNER, rotation));
+    world.only(&[OWNER, 4, 5, 6]);
+    assert_a_note_is_acknowledged(&mut world);
+    assert!(world.status(5).bytes < 100_000, "a photo that holds nothing up was fetched");
+    world
+}
+
+#[track_caller]
+fn assert_a_note_is_acknowledged(world: &mut World) {
+    let note = world.put(OWNER, "note", b"hi");
+    world.run();
+    assert!(world.acked(OWNER, note));
+}
+
+#[test]
+fn metered_guardians_fetch_what_a_removal_needs_and_no_more() {
+    for (relays, metered) in [(2, &[5, 6][..]), (2, &[OWNER, 4, 5, 6]), (0, &[OWNER, 4, 5, 6])] {
+        let mut world = two_of_three_metered(relays);
+        meter(&mut world, metered, true);
+        let removal = world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+        world.run();
+        assert!(world.done(OWNER, removal), "{relays} relays, {metered:?} metered");
+        assert_a_note_is_acknowledged(&mut world);
+        world.put(OWNER, "video", &bytes(2, PHOTO_BYTES));
+        assert_a_note_is_acknowledged(&mut world);
+        assert!(world.status(5).bytes < PHOTO_BYTES as u64 + 100_000);
+    }
+}
+
+#[test]
+fn metered_guardians_that_wake_in_turn_finish_a_rotation() {
+    let mut world = two_of_three_metered(2);
+    world.only(&[]);
+    let rotation = world.propose(OWNER, Operation::Rotate);
+    (0..5).for_each(|_| world.wake(&[OWNER, 4, 5, 6]));
+    assert!(world.done(OWNER, rotation));
+}
+
+#[test]
+fn deleting_a_large_value_stops_no_small_save() {
+    let mut world = two_of_three_metered(2);
+    world.call(OWNER, |node| node.delete(&"photo".into())).unwrap();
+    assert_a_note_is_acknowledged(&mut world);
+
+    meter(&mut world, &[OWNER], true);
+    world.put(OWNER, "unsent", &bytes(2, 200_000));
+    world.put(OWNER, "unsent", b"small after all");
+    world.put(OWNER, "video", &bytes(3, PHOTO_BYTES));
+    assert_a_note_is_acknowledged(&mut world);
+    assert!(world.counters(RELAY).held_bytes < PHOTO_BYTES as u64 + 1_000_000);
+}
+
+#[test]
+fn a_metered_device_signs_the_base_of_its_removal() {
+    let mut world = World::new(2);
+    meter(&mut world, &[OWNER], true);
+    world.put(SECOND, "photo", &bytes(1, PHOTO_BYTES));
+    world.run();
+    let removal = world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    assert!(world.done(OWNER, removal));
+    assert_eq!(world.settled(OWNER, "photo"), [bytes(1, PHOTO_BYTES)]);
+    assert_a_note_is_acknowledged(&mut world);
+}
