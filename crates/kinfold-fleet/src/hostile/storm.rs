@@ -172,6 +172,7 @@ fn operate(trial: &mut Trial<'_>) -> Result<()> {
         }
         4 => {
             let operation = trial.dice.pick(&[Operation::ReplaceKey, Operation::Compact]);
+            trial.has_asked_to_compact |= operation == Operation::Compact;
             trial.record("other_operation", phone, format_args!("{operation:?}"));
             trial.world.call(phone, |node| node.propose(operation));
             return Ok(());

@@ -45,6 +45,7 @@ pub(super) struct Trial<'a> {
     pub(super) resigned: BTreeMap<HostId, u64>,
     /// Hosts whose disk has ever been wiped, damaged or put back.
     pub(super) put_back: BTreeSet<HostId>,
+    pub(super) has_asked_to_compact: bool,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
     one_commit: OneCommit,
@@ -110,6 +111,7 @@ impl<'a> Trial<'a> {
             turned: Vec::new(),
             resigned: BTreeMap::new(),
             put_back: BTreeSet::new(),
+            has_asked_to_compact: false,
             shows: Shows::default(),
             presence: Presence::default(),
             wakes: BTreeMap::new(),
@@ -185,21 +187,14 @@ impl<'a> Trial<'a> {
         self.wakes.insert(phone, Wake::begin(&self.world, &super::storm::hosts(self)));
         self.world.set_online(phone, true);
         self.world.weather.syncing.insert(phone);
-        self.world.call(phone, |node| {
-            node.set_hurry(true);
-            node.begin_wake();
-            Ok(())
-        });
+        self.world.set_syncing(phone, true);
         Ok(())
     }
 
     pub(super) fn end_wake(&mut self, phone: HostId) {
         self.wakes.remove(&phone);
         self.world.weather.syncing.remove(&phone);
-        self.world.call(phone, |node| {
-            node.set_hurry(false);
-            Ok(())
-        });
+        self.world.set_syncing(phone, false);
     }
 
     /// Asks `phone` for all that it can show, and checks it. Returns its view if it has one.
@@ -350,7 +345,8 @@ impl<'a> Trial<'a> {
     fn waits(&self) -> Waits<'_> {
         let Self { plan, ledger, durable, resigned, .. } = self;
         let (now_us, recovery_wait_s) = (self.world.now_us(), self.life.recovery_wait_s);
-        Waits { now_us, recovery_wait_s, plan, ledger, durable, resigned }
+        let has_asked_to_compact = self.has_asked_to_compact;
+        Waits { now_us, recovery_wait_s, has_asked_to_compact, plan, ledger, durable, resigned }
     }
 
     fn woke(&mut self, phone: HostId, is_caught_up: bool) -> Result<()> {

@@ -32,6 +32,8 @@ pub(super) struct Host {
     /// When it was last switched on.
     pub(super) booted_us: u64,
     pub(super) metered: bool,
+    /// It is in a `sync`, which goes on if its node is opened again.
+    pub(super) syncing: bool,
     /// When it next flushes.
     pub(super) turn_us: Option<u64>,
     /// While it is frozen, what it has still to learn.

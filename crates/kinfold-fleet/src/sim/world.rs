@@ -276,6 +276,18 @@ impl<W: Weather> World<W> {
         self.deliver_letters();
     }
 
+    /// Begins or ends a `sync`, as the real runtime does.
+    pub(crate) fn set_syncing(&mut self, id: HostId, syncing: bool) {
+        self.hosts[id].syncing = syncing;
+        self.call(id, |node| {
+            node.set_hurry(syncing);
+            if syncing {
+                node.begin_wake();
+            }
+            Ok(())
+        });
+    }
+
     /// Switches a phone off and on again.
     pub(crate) fn reboot(&mut self, id: HostId) {
         self.hosts[id].booted_us = self.now_us();
@@ -488,6 +500,7 @@ impl<W: Weather> World<W> {
         };
         host.repair = false;
         node.set_metered(host.metered);
+        node.set_hurry(host.syncing);
         if host.online {
             node.set_online(true);
             self.network.attach(id, key);

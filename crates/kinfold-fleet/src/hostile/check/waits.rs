@@ -5,21 +5,24 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use kinfold_core::limits::GRACE_S;
 use kinfold_core::{Answer, FactId, Question, Role, Status, Subject};
 
 use super::Durable;
 use crate::hostile::ledger::Ledger;
+use crate::hostile::life::DAY_US;
 use crate::hostile::plan::Plan;
 use crate::script::Call;
 use crate::sim::{HostId, SECOND_US};
 
-const GRACE_US: u64 = GRACE_S * SECOND_US;
+/// As the manual gives them, and not the limits of the code that is checked.
+const GRACE_DAYS: u64 = 30;
+const UNASKED_DAYS: u64 = 90;
 
 /// What the trial knows when a wait may have ended.
 pub(in crate::hostile) struct Waits<'a> {
     pub(in crate::hostile) now_us: u64,
     pub(in crate::hostile) recovery_wait_s: u64,
+    pub(in crate::hostile) has_asked_to_compact: bool,
     pub(in crate::hostile) plan: &'a Plan,
     pub(in crate::hostile) ledger: &'a Ledger,
     pub(in crate::hostile) durable: &'a Durable,
@@ -50,10 +53,15 @@ impl Waits<'_> {
         Ok(())
     }
 
-    /// A put stays in the history for 30 days at the least.
+    /// A put stays in the history for 90 days after it was replaced, or for 30 if guardians were
+    /// asked for their yes.
     pub(in crate::hostile) fn may_be_compacted(&self, fact: FactId) -> bool {
-        let put = self.ledger.0.values().find(|entry| entry.fact == Some(fact));
-        self.is_grace_over(put.map_or(0, |put| put.called_us))
+        let mut saves = self.ledger.0.values().skip_while(|entry| entry.fact != Some(fact));
+        let put = saves.next();
+        let replacement = saves.find(|later| put.is_some_and(|put| put.key() == later.key()));
+        let since_us = replacement.or(put).map_or(0, |save| save.called_us);
+        let days = if self.has_asked_to_compact { GRACE_DAYS } else { UNASKED_DAYS };
+        self.now_us - since_us >= days * DAY_US
     }
 
     /// A guardian drops the facts 30 days after its notice or its replacement, or else once all
@@ -83,6 +91,6 @@ impl Waits<'_> {
     }
 
     fn is_grace_over(&self, since_us: u64) -> bool {
-        self.now_us - since_us >= GRACE_US
+        self.now_us - since_us >= GRACE_DAYS * DAY_US
     }
 }
