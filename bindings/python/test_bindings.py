@@ -60,6 +60,23 @@ class Data(OnePhone):
             self.assertEqual((version.bytes, await self.owner.read(version)), (size, value))
         self.assertEqual(await self.owner.contexts(), ["größe"])
 
+    async def test_a_phone_keeps_to_its_limits_and_warns_before_it_is_full(self) -> None:
+        limits = kinfold.Limits(journal_bytes_max=100_000)
+        home = str(self.folder / "small")
+        options = kinfold.PhoneOptions(home=home, name="small", relays=[], limits=limits)
+        phone = await kinfold.open_phone(options)
+        self.addAsyncCleanup(phone.shutdown)
+        await phone.create_identity()
+        watcher = phone.watch()
+        await phone.put(PHOTO, bytes(90_000))
+        async with asyncio.timeout(60):
+            while not isinstance(await watcher.next(), kinfold.Event.SPACE_LOW):
+                pass
+        space = await phone.space()
+        self.assertEqual((space.used_bytes // 10_000, space.quota_bytes), (9, 100_000))
+        with self.assertRaises(KinfoldError.Full):
+            await phone.put(NOTE, bytes(20_000))
+
     async def test_a_list_is_paged_and_omits_deleted_keys(self) -> None:
         await self.owner.put_many([kinfold.Item(key=Key(name=n), value=b"v") for n in "abcd"])
         await self.owner.delete(Key(name="c"))

@@ -15,6 +15,7 @@ mod questions;
 mod records;
 mod recovery;
 mod roster;
+mod space;
 mod vault;
 mod wake;
 

@@ -6,6 +6,7 @@ use kinfold::{Contact, Listener, PeerKey, SyncReport, Traffic};
 
 use crate::bytes::Bytes;
 use crate::error::{KinfoldError, Result};
+use crate::space::Limits;
 use crate::vault::{Vault, choose};
 
 /// One phone: a device of at most one identity, and a guardian or friend of many.
@@ -39,6 +40,9 @@ pub struct PhoneOptions {
     /// keys are stored under them in `home`. On Android and iOS, a phone does not open without.
     #[uniffi(default = None)]
     pub vault_key: Option<Bytes>,
+    /// How much the phone may hold, if not the defaults.
+    #[uniffi(default = None)]
+    pub limits: Option<Limits>,
 }
 
 /// Opens the phone in `options.home`, or makes a new one if the vault is empty.
@@ -53,6 +57,7 @@ pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) ->
     let mut library = kinfold::PhoneOptions::new(options.home);
     library.config.name = options.name;
     library.config.relays = options.relays;
+    library.config.limits = options.limits.map(Into::into).unwrap_or_default();
     library.operator = options.operator_key;
     library.vault = choose(&library.home, options.vault_key, vault)?;
     library.listener = options.listen.as_deref().map(listen).transpose()?;

@@ -7,3 +7,4 @@ mod phone;
 mod relays;
 mod saves;
 mod trunks;
+mod waits;

@@ -1,5 +1,8 @@
 //! One identity's life on real nodes, recorded as material for the fuzz targets.
 
+#[cfg(test)]
+mod compactions;
+
 use std::collections::BTreeMap;
 
 use super::forger::Forger;

@@ -91,10 +91,11 @@ impl Node {
             replaced.into_iter().for_each(&mut bury);
             keys.skip();
         }
-        let own_bulk = self.own_bulk_log(journal)?;
-        let mut used = Vec::new();
+        let closed = self.closed_bulk_logs(journal)?;
+        let mut used: BTreeMap<usize, Vec<Span>> =
+            closed.iter().map(|last| (last.branch, Vec::new())).collect();
         visit_all(journal, &mut self.rows, |write| {
-            if own_bulk.is_some_and(|last| last.branch == write.place.branch) {
+            if let Some(used) = used.get_mut(&write.place.branch) {
                 used.extend(
                     write.chunks.iter().copied().chain([Span { first: write.place.seq, count: 1 }]),
                 );
@@ -103,11 +104,12 @@ impl Node {
                 keep(write);
             }
         })?;
-        if let Some(last) = own_bulk {
-            // 0.5.0 left these behind when a save was interrupted.
-            let unused = Spans::from_iter([Span::between(1, last.seq + 1)])
-                .without(&used.into_iter().collect());
-            let unused = unused.without(&journal.released(&mut self.rows, log_of(last))?);
+        // Chunks that have no value: their device was lost while it sent them, or ran 0.5.0.
+        for last in closed {
+            let settled = Span::between(journal.root.branches[last.branch].start + 1, last.seq + 1);
+            let used = used.remove(&last.branch).into_iter().flatten().collect();
+            let released = journal.released(&mut self.rows, log_of(last))?;
+            let unused = Spans::from_iter([settled]).without(&used).without(&released);
             let pieces = unused.iter().map(|span| (span, span.count * CHUNK_BYTES as u64));
             dead.entry(last.branch).or_default().extend(pieces);
         }
@@ -165,19 +167,22 @@ impl Node {
         Ok(logs.into_iter().collect())
     }
 
-    /// The last settled fact of this device's bulk log. Only it can know that no value will come
-    /// for a chunk there.
-    fn own_bulk_log(&self, journal: &Journal) -> Result<Option<Place>> {
-        let record = &self.keeper.record(journal.id)?.device;
-        let seat = self.device(journal).map(|device| device.number);
-        let mut own = journal.branches().filter(|(_, branch)| {
-            let log = branch.tip.log;
-            (Some(log.seat), log.stream, log.lane) == (seat, record.stream, Lane::Bulk)
-        });
-        let tip = own
-            .next()
-            .map(|(tip, _)| tip)
-            .filter(|tip| own.next().is_none() && journal.root.local.indexed.has(*tip));
-        Ok(tip.map(|tip| Place { seq: journal.root.settled.get(tip.branch), ..tip }))
+    /// The last settled fact of each bulk log for whose chunks no value can still come: the one that
+    /// this device writes, and those of removed devices.
+    fn closed_bulk_logs(&mut self, journal: &Journal) -> Result<Vec<Place>> {
+        let stream = self.keeper.record(journal.id)?.device.stream;
+        let own = self.device(journal).map(|device| (device.number, stream));
+        let mut closed = Vec::new();
+        for last in journal.root.settled.places() {
+            let tip = journal.root.branches[last.branch].tip;
+            if tip.log.lane == Lane::Bulk
+                && journal.root.local.indexed.has(Place { seq: tip.seq, ..last })
+                && (own == Some((tip.log.seat, tip.log.stream))
+                    || journal.removal_of(&mut self.rows, tip.log.seat)?.is_some())
+            {
+                closed.push(last);
+            }
+        }
+        Ok(closed)
     }
 }
