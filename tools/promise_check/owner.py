@@ -206,7 +206,7 @@ class Owner:
         requests = {phone: phone.insist("recover", link["link"]) for phone in phones}
         self.outsiders += phones
         for guardian in self.random.sample(guardians, THRESHOLD - 1):
-            _approve(guardian, requests[short])
+            approve(guardian, requests[short])
         time.sleep(1.5)
         for words in (["list"], ["get", "often/0"], ["status"], ["recover"]):
             short.call(*words)
@@ -215,7 +215,7 @@ class Owner:
         winners: list[Phone] = []
 
         def is_decided() -> bool:
-            asks[:] = [(one, phone) for one, phone in asks if not _approve(one, requests[phone])]
+            asks[:] = [(one, phone) for one, phone in asks if not approve(one, requests[phone])]
             states = {phone: self._states(phone) for phone in phones}
             winners[:] = [phone for phone in phones if states[phone] == ["done"]]
             return bool(winners) and all(s and s[0] in FINISHED for s in states.values())
@@ -341,6 +341,6 @@ def _soon(look: Callable[[], Any]) -> Any:
     return answer
 
 
-def _approve(guardian: Phone, request: dict[str, str]) -> bool:
+def approve(guardian: Phone, request: dict[str, str]) -> bool:
     guardian.call("requests", request["request"])
     return guardian.call("approve", request["code"]) is not None

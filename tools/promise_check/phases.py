@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from .nodes import Phone, World, until
-from .owner import Owner
+from .owner import Owner, approve
 
 NAME = "traveller"
 
@@ -62,10 +62,12 @@ class Traveller(Owner):
         until("the first guardian knows the roster", lambda: self._epoch(guardians[0]) == epoch)
         request = heir.insist("recover", guardians[0].insist("link", self.name)["link"])
         self._copy(heir)
-        for guardian in guardians:
-            guardian.insist("requests", request["request"])
-            guardian.call("approve", request["code"])
-        until(f"{heir.name} recovers", lambda: self._states(heir) == ["done"])
+
+        def has_recovered() -> bool:
+            guardians[:] = [one for one in guardians if not approve(one, request)]
+            return self._states(heir) == ["done"]
+
+        until(f"{heir.name} recovers", has_recovered)
         self.outsiders += self.devices
         self.devices = [heir]
         for parts in (("data",), ("data", "vault")):
