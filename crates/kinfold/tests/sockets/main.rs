@@ -8,3 +8,4 @@ mod relays;
 mod saves;
 mod trunks;
 mod waits;
+mod wakes;
