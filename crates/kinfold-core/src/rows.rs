@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::crypto::DataKey;
 use crate::ids::{decode, encode_into};
 use crate::{DiskError, Error, Result, Store};
 
@@ -83,6 +84,8 @@ pub(crate) struct RowKey(Vec<u8>);
 pub(crate) struct Rows {
     store: Box<dyn Store>,
     pub dirty: Dirty,
+    /// Encrypts the rows that would show the names of the owner's keys.
+    seal: Option<DataKey>,
     /// By local number: what journals have written that their summaries do not count yet.
     growth: BTreeMap<u64, Growth>,
 }
@@ -197,7 +200,11 @@ impl RowKey {
 
 impl Rows {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, dirty: Dirty::No, growth: BTreeMap::new() }
+        Self { store, dirty: Dirty::No, seal: None, growth: BTreeMap::new() }
+    }
+
+    pub fn sealing(self, key: DataKey) -> Self {
+        Self { seal: Some(key), ..self }
     }
 
     pub fn get<T: DeserializeOwned>(&mut self, key: &RowKey) -> Result<Option<T>> {
@@ -227,6 +234,22 @@ impl Rows {
     /// The first row in a range, as it is stored.
     pub fn first_bytes(&mut self, from: &RowKey, to: &RowKey) -> Result<Option<(RowKey, Vec<u8>)>> {
         Ok(self.store.scan(&from.0, &to.0, 1)?.pop().map(|(key, bytes)| (RowKey(key), bytes)))
+    }
+
+    /// The first row in a range of sealed rows, opened.
+    pub fn first_sealed(
+        &mut self,
+        from: &RowKey,
+        to: &RowKey,
+    ) -> Result<Option<(RowKey, Vec<u8>)>> {
+        let Some((key, cipher)) = self.first_bytes(from, to)? else { return Ok(None) };
+        let plain = self.seal.as_ref().and_then(|seal| seal.decrypt(&key.0, &cipher));
+        Ok(Some((key, plain.ok_or_else(unreadable)?)))
+    }
+
+    pub fn put_sealed(&mut self, key: &RowKey, plain: &[u8]) -> Result<()> {
+        let cipher = self.seal.as_ref().ok_or_else(missing)?.encrypt(&key.0, plain);
+        self.put_bytes(key, &cipher)
     }
 
     /// Reads rows from `from` on, `at_once` at a time, so that the store checks them. Returns where

@@ -79,7 +79,7 @@ impl Node {
             config,
             now,
             rng,
-            rows: Rows::new(store),
+            rows: Rows::new(store).sealing(keeper.local_key().clone()),
             totals: Totals::default(),
             totals_stored: Totals::default(),
             cache: BTreeMap::new(),

@@ -111,3 +111,41 @@ fn names_that_start_alike_are_kept_apart_and_listed_in_order() {
         }
     }
 }
+
+#[test]
+fn a_key_that_was_written_very_often_shows_its_last_value_after_one_fetch() {
+    const WRITES: u64 = 25_000;
+    let mut world = World::new(1);
+    world.only(&[OWNER, 2, 3, 4]);
+    let put =
+        |node: &mut Node, fact: u64| node.put(&"counter".into(), &fact.to_le_bytes()).map(drop);
+    world.call(OWNER, |node| (0..=WRITES).try_for_each(|fact| put(node, fact))).unwrap();
+    world.run();
+    world.only(&ROSTER);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(world.settled(phone, "counter"), [WRITES.to_le_bytes()]);
+    }
+}
+
+#[test]
+fn no_row_shows_a_name_even_in_the_middle_of_a_long_fetch() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    let key = |fact: u64| Key::new("zebra", format!("{fact}{}", "zebra".repeat(40)));
+    let put = |node: &mut Node, fact| node.put(&key(fact % KEYS), b"zebra").map(drop);
+    world.call(OWNER, |node| (0..2 * KEYS).try_for_each(|fact| put(node, fact))).unwrap();
+    world.run();
+    world.set_online(SECOND, true);
+    while world.status(SECOND).facts < KEYS {
+        world.run_frames(1);
+    }
+    // Under any shift of the bytes, a name keeps the steps between its letters.
+    let steps =
+        |text: &[u8]| text.windows(2).map(|it| it[1].wrapping_sub(it[0])).collect::<Vec<_>>();
+    let name = steps(b"zebrazebra");
+    for phone in [OWNER, SECOND] {
+        for (key, value) in world.peers[phone].disk.snapshot().rows() {
+            assert!(!steps(&[key, value].concat()).windows(name.len()).any(|it| it == name));
+        }
+    }
+}

@@ -112,8 +112,8 @@ impl NewWrites {
     /// Puts them into the index.
     pub fn merge(&mut self, rows: &mut Rows) -> Result<()> {
         let Self { newest, older, entry } = self;
-        let ignore = |_: &mut Rows, _: &[u8], _: &[u8]| Ok(());
-        newest.merge(rows, |rows, key, value| {
+        let ignore = &mut |_: &mut Rows, _: &[u8], _: &[u8]| Ok(());
+        newest.merge(rows, &mut |rows, key, value| {
             let (place, _) = postcard::take_from_bytes::<Place>(value).map_err(|_| unreadable())?;
             key.clone_into(entry);
             push_seq(entry, place.seq);
