@@ -10,7 +10,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::cluster::{demo, up};
 use crate::commands::{
     care, chain, data, folders, operations, orphans, people, recovery, relay, requests, running,
-    status,
+    stale, status,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -108,6 +108,8 @@ pub enum Command {
     Import(folders::Import),
     /// Write every value to a folder
     Export(folders::Export),
+    /// Write out what a phone that has lost its seat still holds, which may be out of date
+    ExportStale(stale::Export),
     /// Stay online until every save is acknowledged
     Wait,
     /// List, keep or discard the saves that a removed device left unacknowledged
@@ -192,6 +194,7 @@ impl Command {
             Self::Contexts => data::contexts(globals),
             Self::Import(command) => command.run(globals),
             Self::Export(command) => command.run(globals),
+            Self::ExportStale(command) => command.run(globals),
             Self::Wait => data::wait(globals),
             Self::Orphans(command) => command.run(globals),
             Self::Rotate(waiting) => waiting.run(globals, kinfold::Operation::Rotate),

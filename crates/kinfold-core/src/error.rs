@@ -61,6 +61,8 @@ pub enum Busy {
     #[error("recovering: {0}")]
     Recovering(crate::RecoveryProgress),
     /// Its vault was put back from a copy, so it waits for a new seat.
-    #[error("this phone's vault was put back from a copy, so it needs a new seat")]
+    #[error(
+        "this phone's vault was put back from a copy, so it needs a new seat; until then its data can only be exported as stale"
+    )]
     SeatLost,
 }

@@ -131,6 +131,19 @@ impl Phone {
         Ok(self.0.discard_orphan(&orphan).await?)
     }
 
+    /// Up to `count` keys of all contexts, with whatever values this phone holds, when other reads
+    /// fail because it has lost its seat or cannot catch up. Tell the person that the values may be
+    /// out of date, and keys may be missing. To go on, pass the last key as `after`.
+    #[uniffi::method(default(after = None, count = 1000))]
+    pub async fn list_stale(&self, after: Option<Key>, count: u32) -> Result<Vec<Entry>> {
+        Ok(self.0.list_stale(after.as_ref(), count as Count).await?)
+    }
+
+    /// As `read_chunk`, for a version from `list_stale`.
+    pub async fn read_stale(&self, version: Version, index: u64) -> Result<Option<Bytes>> {
+        Ok(self.0.read_stale(&version, index).await?.map(Bytes))
+    }
+
     /// The contexts that hold keys.
     pub async fn contexts(&self) -> Result<Vec<String>> {
         Ok(self.0.contexts().await?)

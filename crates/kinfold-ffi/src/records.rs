@@ -135,7 +135,7 @@ pub struct Status {
     pub role: Role,
     pub phase: Phase,
     /// The number of commits.
-    pub epoch: u64,
+    pub epoch: Option<u64>,
     pub threshold: Count,
     /// The waiting period for recoveries.
     pub wait_s: u64,

@@ -95,7 +95,10 @@ fn journal(status: &Status) -> Vec<String> {
     let guardians = status.members.iter().filter(|m| m.role == Role::Guardian).count();
     let mut lines = vec![
         format!("identity  {} ({})", id(status), status.owner),
-        format!("phase     {}, in epoch {}", phase(status.phase), status.epoch),
+        match status.epoch {
+            Some(epoch) => format!("phase     {}, in epoch {epoch}", phase(status.phase)),
+            None => format!("phase     {}", phase(status.phase)),
+        },
         format!(
             "facts     {} ({}), of which {} pending",
             status.facts,
@@ -136,7 +139,9 @@ fn phase(phase: Phase) -> &'static str {
         Phase::Recovering => "recovering (see `kinfold recover`)",
         Phase::CatchingUp => "catching up",
         Phase::Active => "active",
-        Phase::SeatLost => "seat lost: the vault was put back from a copy",
+        Phase::SeatLost => {
+            "seat lost: the vault was put back from a copy (see `kinfold export-stale`)"
+        }
         Phase::Removed => "removed",
         Phase::Halted => "halted: there are two commits on one state. Export the data",
     }

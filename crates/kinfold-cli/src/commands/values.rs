@@ -13,7 +13,7 @@ use crate::failure::{Kind, Result};
 use crate::output::{Output, counted};
 
 /// Keys or versions in one call.
-const PAGE_ENTRIES: usize = 2048;
+pub const PAGE_ENTRIES: usize = 2048;
 
 /// Refuses a value that is known to be too long, before any of it is stored.
 pub fn check_length(bytes: u64) -> Result<()> {

@@ -122,6 +122,10 @@ calls! { session, phone;
     read_part(version: Version, first: u64) -> Part = session.read_part(version, first);
     list(from: Key, after: Option<String>, count: usize, scope: Scope) -> Vec<Entry> =
         phone.list(&from.context, &from.name, after.as_deref(), count, scope);
+    list_stale(after: Option<Key>, count: usize) -> Vec<Entry> =
+        phone.list_stale(after.as_ref(), count);
+    read_stale(version: Version, index: u64) -> Option<ByteBuf> =
+        phone.call(move |node| Ok(node.read_stale(&version, index)?.map(ByteBuf::from)));
     contexts() -> Vec<String> = phone.contexts();
     save_state(save: Head) -> SaveState = phone.save_state(&save);
     counters() -> Counters = phone.counters();
@@ -136,6 +140,7 @@ impl Call {
                 | Self::history { .. }
                 | Self::orphans { .. }
                 | Self::list { .. }
+                | Self::list_stale { .. }
                 | Self::export_chain { .. }
         )
     }

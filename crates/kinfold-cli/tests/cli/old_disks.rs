@@ -150,3 +150,29 @@ fn a_device_that_was_put_back_does_not_say_that_all_is_well() {
     copy(&world.home(OWNER), &world.home("clone"));
     world.fails(Kind::Refused, "clone", &["wait"]);
 }
+
+#[test]
+fn a_device_that_was_put_back_shows_nothing_but_exports_what_it_holds_as_stale() {
+    let mut world = World::founded(1);
+    world.ok(OWNER, &["put", "note", "mine"]);
+    world.ok(OWNER, &["put", "--context", "work", "plans/may", "secret"]);
+    world.kill_all().unwrap();
+    copy(&world.home(OWNER), &world.home("old"));
+    fs::remove_dir_all(world.home(OWNER)).unwrap();
+    fs::rename(world.home("old"), world.home(OWNER)).unwrap();
+
+    for out in ["alone", "served"].map(|name| world.home(name)) {
+        let status = &world.ok(OWNER, &["status"])["own"];
+        assert_eq!(
+            json!([status["phase"], status["epoch"], status["members"]]),
+            json!(["seat_lost", null, []])
+        );
+        world.fails(Kind::Busy, OWNER, &["get", "note"]);
+        let report = world.ok(OWNER, &["export-stale", out.to_str().unwrap()]);
+        assert_eq!(json!([report["files"], report["may_be_stale"]]), json!([2, true]));
+        assert_eq!(fs::read(out.join("keys/note")).unwrap(), b"mine");
+        assert_eq!(fs::read(out.join("contexts/work/plans/may")).unwrap(), b"secret");
+        world.kill_all().unwrap();
+        world.start(OWNER).unwrap();
+    }
+}

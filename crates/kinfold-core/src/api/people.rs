@@ -194,8 +194,9 @@ pub struct Status {
     pub role: Role,
     /// Whether this phone can act in that role.
     pub phase: Phase,
-    /// The number of commits.
-    pub epoch: u64,
+    /// The number of commits. It is `None` while this phone may know fewer than it once showed.
+    /// The roster is then left out too: no members, and a threshold and waiting period of 0.
+    pub epoch: Option<u64>,
     /// The size of a quorum.
     pub threshold: usize,
     /// The waiting period for recoveries.
@@ -229,7 +230,7 @@ pub enum Phase {
     CatchingUp,
     /// It acts in its role.
     Active,
-    /// Its vault was stale (R15).
+    /// Its vault was stale (R15). It signs and shows nothing until it has a new seat.
     SeatLost,
     /// It left the roster, or its recovery lost.
     Removed,

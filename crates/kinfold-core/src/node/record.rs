@@ -256,6 +256,14 @@ impl Record {
         self.device = DeviceRecord { needs_base: true, ..DeviceRecord::default() };
     }
 
+    /// Notes that it is out of the roster, and has no more to do with the journal.
+    pub fn retire(&mut self) {
+        (self.retired, self.seats) = (true, Vec::new());
+        if self.is_stale() {
+            self.recall = Recall::StaleAndLeft;
+        }
+    }
+
     /// Whether its phone may have shown more than it knows.
     pub fn is_stale(&self) -> bool {
         self.recall != Recall::Whole

@@ -1,7 +1,7 @@
 //! What a phone reports about its journals.
 
 use super::Node;
-use super::record::Intent;
+use super::record::{Intent, Recall};
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
 use crate::proposal::Motion;
@@ -20,7 +20,8 @@ impl Node {
     /// What is pending, and which guardian holds what.
     pub fn status(&mut self, journal: JournalId) -> Result<Status> {
         self.with_held(journal, |node, journal| {
-            let (phase, members) = (node.phase(journal)?, node.members(journal)?);
+            let (phase, is_shown) = (node.phase(journal)?, node.bind_roster(journal)?);
+            let members = if is_shown { node.members(journal)? } else { Vec::new() };
             let (carried, orphaned_saves) =
                 (node.carried_facts(journal)?, node.count_orphans(journal)?);
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
@@ -44,9 +45,9 @@ impl Node {
                 owner: record.owner.clone(),
                 role: record.seat_in(epoch).map_or(record.role, |(role, _)| role),
                 phase,
-                epoch: epoch.number,
-                threshold: epoch.quorum(),
-                wait_s: epoch.circle.wait_s,
+                epoch: is_shown.then_some(epoch.number),
+                threshold: if is_shown { epoch.quorum() } else { 0 },
+                wait_s: if is_shown { epoch.circle.wait_s } else { 0 },
                 facts: journal.fact_count(),
                 pending_facts: unsettled.sum::<u64>() + carried + missing - lost_facts,
                 lost_facts,
@@ -134,6 +135,7 @@ impl Node {
     /// The genesis and every commit, for checking offline.
     pub fn export_chain(&mut self, journal: JournalId) -> Result<Chain> {
         self.with_held(journal, |node, journal| {
+            node.check_roster(journal)?;
             if journal.root.chain == 0 {
                 return Err(Error::NotFound("this phone holds no genesis of that identity".into()));
             }
@@ -160,12 +162,12 @@ impl Node {
             request.journal() == journal.id && !added
         });
         Ok(match seat {
+            _ if record.recall == Recall::Stale && record.unseated.is_none() => Phase::SeatLost,
             _ if record.retired => Phase::Removed,
             Some((_, seat)) if journal.is_revoked(seat) && record.unseated.is_none() => {
                 Phase::Removed
             }
             _ if recovering => Phase::Recovering,
-            None if !record.lost.is_empty() && record.unseated.is_none() => Phase::SeatLost,
             _ if record.behind => Phase::CatchingUp,
             _ if journal.root.halted => Phase::Halted,
             _ if record.founding.is_some() => Phase::Draft,
@@ -176,11 +178,34 @@ impl Node {
         })
     }
 
+    /// Fails unless this phone may show its epoch and roster, and makes the vault remember them.
+    pub(super) fn check_roster(&mut self, journal: &Journal) -> Result<()> {
+        match self.bind_roster(journal)? {
+            true => Ok(()),
+            false => Err(self.inactive(journal, self.phase(journal)?)?),
+        }
+    }
+
+    /// Whether its epoch is surely no older than one that it has shown. If so, the vault remembers it.
+    fn bind_roster(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.keeper.record(journal.id)?;
+        if record.is_stale() || journal.root.chain < record.chain {
+            return Ok(false);
+        }
+        if journal.root.chain > record.chain {
+            self.keeper.record_mut(journal.id)?.chain = journal.root.chain;
+        }
+        Ok(true)
+    }
+
     /// Why a phone in `phase` cannot do what it was asked.
     pub(super) fn inactive(&mut self, journal: &Journal, phase: Phase) -> Result<Error> {
         Ok(match phase {
             Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(journal)?)),
             Phase::SeatLost => Error::Busy(Busy::SeatLost),
+            Phase::Removed if self.keeper.record(journal.id)?.is_stale() => {
+                Error::Refused(Busy::SeatLost.to_string())
+            }
             Phase::Removed => Error::Refused("this phone has no seat in that identity".into()),
             Phase::Halted => Error::Refused(
                 "this journal has stopped: it has two commits on one state, so export its data"

@@ -16,6 +16,7 @@ type Unanswered = Vec<(SeatKey, u64)>;
 impl Node {
     /// The roster, with what is wrong with each seat as far as this phone knows.
     pub(super) fn members(&mut self, journal: &Journal) -> Result<Vec<Member>> {
+        self.check_roster(journal)?;
         self.note_proofs(journal)?;
         let (stances, mut members) = (journal.stances(&mut self.rows)?, Vec::new());
         for (role, seat) in journal.epoch.seats() {

@@ -159,7 +159,7 @@ fn a_recovery_cancels_a_compaction_that_still_waits() {
     let history = world.get(NEW, "photo", Scope::History).unwrap();
     assert_eq!(history, [b"overwritten by a thief".to_vec(), bytes(1, 200_000)]);
     assert!(
-        world.status(2).epoch == 2
+        world.status(2).epoch.unwrap() == 2
             && world.status(2).bytes > 200_000
             && world.status(NEW).bytes > 200_000
     );

@@ -184,7 +184,7 @@ fn a_guardian_put_back_from_a_copy_never_helps_a_rival() {
         });
         world.only(&[4, 5, 6, RIVAL]);
         assert!(matches!(world.operation(RIVAL, second), OperationState::Proposed(_)));
-        assert_eq!(world.status(5).epoch, 0);
+        assert_eq!(world.status(5).epoch, Some(0));
 
         world.only(&[2, 3, 4, 5, 6, NEW, RIVAL]);
         assert!(matches!(world.operation(RIVAL, second), OperationState::Refused(_)));
@@ -398,7 +398,7 @@ fn a_guardian_whose_vault_is_from_before_its_new_seat_keeps_the_data_and_tells_t
     world.run();
     assert_eq!(
         (world.status(2).phase, world.status(2).epoch, world.status(2).facts),
-        (Phase::SeatLost, 1, 1)
+        (Phase::SeatLost, None, 1)
     );
     assert!(world.call(OWNER, Node::health).unwrap().guardians[4].needs_seat);
 }

@@ -23,6 +23,7 @@ mod room;
 mod saves;
 mod seats;
 mod space;
+mod stale;
 mod turns;
 mod urgency;
 mod waits;

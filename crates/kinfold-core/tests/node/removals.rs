@@ -25,7 +25,10 @@ fn a_removal_passes_an_unanswered_question_and_a_full_queue() {
         let removal = remove(&mut world, SECOND);
         world.run();
         assert!(world.done(OWNER, removal));
-        assert_eq!((world.status(2).epoch, world.status(SECOND).phase), (1, Phase::Removed));
+        assert_eq!(
+            (world.status(2).epoch.unwrap(), world.status(SECOND).phase),
+            (1, Phase::Removed)
+        );
 
         world.approve_all(&GUARDIANS);
         world.run_for(60_000);
@@ -60,7 +63,7 @@ fn a_removal_that_loses_to_the_guardian_change_that_it_passed_is_made_again() {
     world.only(&[2, 3, 4]);
     world.approve_all(&[2, 3, 4]);
     world.run();
-    assert_eq!(world.status(2).epoch, 1);
+    assert_eq!(world.status(2).epoch.unwrap(), 1);
     world.only(&[OWNER, 2, 3, 4]);
     assert!(world.done(OWNER, change) && world.done(OWNER, removal));
 }

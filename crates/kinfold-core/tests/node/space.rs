@@ -37,9 +37,15 @@ fn compacting(live_bytes: usize) -> World {
     world.run();
     world.put(SECOND, "photo", b"overwritten");
     world.run();
-    assert_eq!((space(&mut world, OWNER).reclaimable_bytes, world.status(2).epoch), (100_000, 0));
+    assert_eq!(
+        (space(&mut world, OWNER).reclaimable_bytes, world.status(2).epoch.unwrap()),
+        (100_000, 0)
+    );
     pass_days(&mut world, 7, &ROSTER);
-    assert_eq!((space(&mut world, OWNER).waiting_bytes, world.status(2).epoch), (100_000, 1));
+    assert_eq!(
+        (space(&mut world, OWNER).waiting_bytes, world.status(2).epoch.unwrap()),
+        (100_000, 1)
+    );
     world
 }
 
@@ -57,7 +63,7 @@ fn a_replaced_value_goes_after_ninety_days_and_nobody_is_asked() {
     assert!(world.counters(PHONES).held_bytes < 100_000);
     assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 0);
     pass_days(&mut world, 60, &ROSTER);
-    assert_eq!(world.status(2).epoch, 2, "nothing is named twice");
+    assert_eq!(world.status(2).epoch.unwrap(), 2, "nothing is named twice");
 }
 
 #[test]
@@ -143,7 +149,7 @@ fn an_unanswered_guardian_change_only_delays_it() {
     world.put(OWNER, "photo", b"overwritten");
     change_guardians(&mut world, &GUARDIANS, &[]);
     pass_days(&mut world, 20, &ROSTER);
-    assert_eq!(world.status(2).epoch, 0);
+    assert_eq!(world.status(2).epoch.unwrap(), 0);
     pass_days(&mut world, 1 + 90 + 15, &ROSTER);
     assert!(!has_original(&mut world, OWNER));
 }

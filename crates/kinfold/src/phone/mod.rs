@@ -6,6 +6,7 @@ mod home;
 mod options;
 mod people;
 mod put;
+mod stale;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -4,7 +4,7 @@ use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
-use crate::node::record::{GuardianRecord, Recall};
+use crate::node::record::{GuardianRecord, Record};
 use crate::{Error, JournalId, Result, Role, SeatKey};
 
 impl Node {
@@ -18,7 +18,7 @@ impl Node {
                 let why = "a device cannot resign; another device can remove it";
                 return Err(Error::Refused(why.into()));
             }
-            _ if record.retired => return Ok(()),
+            _ if record.retired => return self.keeper.record_mut(journal).map(Record::retire),
             Role::Friend => 0,
             // It has vouched for nothing, and there may be no journal to fetch.
             Role::Guardian if record.chain == 0 => self.end_of_wait(GRACE_S),
@@ -62,6 +62,8 @@ impl Node {
         let record = self.keeper.record(journal.id)?;
         let stays = journal.root.chain == 0
             || record.unseated.is_some()
+            // The roster that a stale vault came with may be from before a later seat.
+            || record.is_stale() && !self.net.has_drained(journal.id)
             || !record.lost.is_empty()
                 && journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key))
             || record.seat_in(&journal.epoch).is_some();
@@ -72,11 +74,8 @@ impl Node {
             return Ok(());
         }
         let record = self.keeper.record_mut(journal.id)?;
-        (record.retired, record.unseated) = (true, None);
-        if record.is_stale() {
-            record.recall = Recall::StaleAndLeft;
-        }
-        (record.seats, record.contacts) = (Vec::new(), Vec::new());
+        record.retire();
+        (record.unseated, record.contacts) = (None, Vec::new());
         record.guardian = GuardianRecord::default();
         if record.role != Role::Device {
             // Only the commits stay, so this phone can no longer show the view that it showed.

@@ -12,6 +12,7 @@ mod orphans;
 mod read;
 mod reader;
 mod removal;
+mod stale;
 mod survey;
 mod unsettled;
 mod upload;

@@ -33,20 +33,7 @@ impl Node {
 
     /// The contexts that have a key with a value, in order.
     pub fn contexts(&mut self) -> Result<Vec<String>> {
-        self.reading(|node, journal| {
-            let (mut from, mut contexts) = (String::new(), Vec::new());
-            while let Some(Key { context, .. }) =
-                Keys::at(journal, &from, "").key(&mut node.rows)?
-            {
-                from = format!("{context}\0");
-                if !context.starts_with(RESERVED)
-                    && !node.entries(journal, &context, "", None, 1, Scope::Latest)?.is_empty()
-                {
-                    contexts.push(context);
-                }
-            }
-            Ok(contexts)
-        })
+        self.reading(Self::contexts_in)
     }
 
     /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
@@ -66,9 +53,17 @@ impl Node {
             let shown =
                 record.shown.iter().any(|head| head.log == save.log && head.seq >= save.seq);
             let own = record.device.written.iter().any(|head| head.log == save.log);
+            // It may have called the save acknowledged, and must not take that back.
+            if record.is_stale() {
+                return Err(node.inactive(journal, node.phase(journal)?)?);
+            }
             if record.behind {
-                // Its own logs cannot have forked, or it would have lost its seat.
-                return Ok(if shown && own { SaveState::Acknowledged } else { SaveState::Pending });
+                return match (shown, own) {
+                    // Its own logs cannot have forked, or it would have lost its seat.
+                    (true, true) => Ok(SaveState::Acknowledged),
+                    (true, false) => Err(Error::Busy(Busy::CatchingUp)),
+                    (false, _) => Ok(SaveState::Pending),
+                };
             }
             let Some(place) = journal.find(&mut node.rows, save)? else {
                 let unsure = record.device.unsure || !record.device.ready;
@@ -92,7 +87,7 @@ impl Node {
         let (phase, record) = (self.phase(journal)?, self.keeper.record(journal.id)?);
         let readable =
             matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
-        if !readable || !record.device.ready || record.behind {
+        if !readable || !record.device.ready || record.behind || record.is_stale() {
             return Err(self.inactive(journal, phase)?);
         }
         self.index_waiting(journal)?;
@@ -114,6 +109,19 @@ impl Node {
             node.check_readable(journal)?;
             read(node, journal)
         })
+    }
+
+    pub(super) fn contexts_in(&mut self, journal: &mut Journal) -> Result<Vec<String>> {
+        let (mut from, mut contexts) = (String::new(), Vec::new());
+        while let Some(Key { context, .. }) = Keys::at(journal, &from, "").key(&mut self.rows)? {
+            from = format!("{context}\0");
+            if !context.starts_with(RESERVED)
+                && !self.entries(journal, &context, "", None, 1, Scope::Latest)?.is_empty()
+            {
+                contexts.push(context);
+            }
+        }
+        Ok(contexts)
     }
 
     pub(super) fn entries(

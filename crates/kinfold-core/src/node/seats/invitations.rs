@@ -103,6 +103,7 @@ impl Node {
     /// The current holders of this phone's identity.
     pub fn holders(&mut self) -> Result<Holders> {
         self.with(self.own()?, |node, journal| {
+            node.check_roster(journal)?;
             let Circle { guardians, friends, threshold, wait_s } = &journal.epoch.circle;
             if journal.root.chain == 0 {
                 let phase = node.phase(journal)?;

@@ -179,7 +179,8 @@ impl Node {
         self.seal_own()?;
         self.refuse_all(why);
         let record = self.keeper.record_mut(old)?;
-        (record.retired, record.founding, record.seats) = (true, None, Vec::new());
+        record.founding = None;
+        record.retire();
         (self.data_keys, self.reader) = Default::default();
         self.keeper.own_mut().journal = None;
         Ok(())

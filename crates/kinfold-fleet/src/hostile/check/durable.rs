@@ -66,9 +66,9 @@ impl Durable {
             members.map(|member| member.name.clone()).collect()
         };
         let (devices, guardians) = (named(Role::Device), named(Role::Guardian));
-        if !status.members.is_empty() {
+        if let Some(epoch) = status.epoch.filter(|_| !status.members.is_empty()) {
             let roster = Roster { devices, guardians, threshold: status.threshold, since_us };
-            self.rosters.entry(status.epoch).or_insert(roster);
+            self.rosters.entry(epoch).or_insert(roster);
         }
     }
 

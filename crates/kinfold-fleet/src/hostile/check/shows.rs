@@ -98,6 +98,10 @@ impl Shows {
     fn status(&mut self, phone: HostId, name: &str, status: &Status) -> Result<()> {
         let Status { epoch, phase, ref members, .. } = *status;
         ensure!(phase != Phase::Draft, "it is a draft again");
+        let Some(epoch) = epoch else {
+            ensure!(phase != Phase::Active && members.is_empty(), "it shows a roster of no epoch");
+            return Ok(());
+        };
         let roster: Vec<_> =
             members.iter().map(|member| (member.role, member.name.clone())).collect();
         if phase == Phase::Active {

@@ -68,7 +68,8 @@ impl Waits<'_> {
     /// the guardians of a later roster have held what it had vouched for.
     pub(in crate::hostile) fn dropped(&self, phone: HostId, status: &Status) -> Result<()> {
         let name = &self.plan.names[phone];
-        let rosters: Vec<_> = self.durable.rosters_until(status.epoch).collect();
+        let Some(epoch) = status.epoch else { return Ok(()) };
+        let rosters: Vec<_> = self.durable.rosters_until(epoch).collect();
         let last = rosters.iter().rposition(|roster| roster.guardians.contains(name));
         let Some(last) = last.filter(|_| status.role == Role::Guardian) else { return Ok(()) };
         let left_us = rosters.get(last + 1).map(|roster| roster.since_us);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::{MemoryDisk, Snapshot};
 use kinfold_core::{FactId, Hash, JournalId, Phase, tap};
 
@@ -71,11 +71,12 @@ impl Wake {
             return Ok(false);
         };
         let held = truth::facts(world.disk(phone), journal);
+        let epoch = status.epoch.context("it is active in no epoch")?;
         let mut is_level = false;
         for (peer, heard) in &self.heard {
             // What was there at both moments, since the disk may have been wiped in between.
             let [before, then] = [self.began.get(peer), Some(&heard.disk)].map(|disk| {
-                truth::holdings(&disk.cloned().unwrap_or_default().to_disk(), journal, status.epoch)
+                truth::holdings(&disk.cloned().unwrap_or_default().to_disk(), journal, epoch)
             });
             let lacking = before.facts.intersection(&then.facts).filter(|it| !held.contains(it));
             let (lacking, name) = (lacking.count(), world.name(*peer));

@@ -1,0 +1,60 @@
+//! `export-stale`.
+
+use std::path::PathBuf;
+
+use indicatif::HumanBytes;
+use kinfold::{Entry, Key};
+use serde_json::json;
+
+use super::values::PAGE_ENTRIES;
+use crate::arguments::Globals;
+use crate::destination::{ASIDE, Destination};
+use crate::failure::{About, Result};
+use crate::output::{Report, counted, word};
+
+const WARNING: &str = "These may be out of date, and newer keys may be missing.";
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// An empty folder. Keys go under keys/ in it, and those of other contexts under contexts/NAME/
+    dir: PathBuf,
+}
+
+impl Export {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let mut page = phone.list_stale(None, PAGE_ENTRIES)?;
+        let mut destination = Destination::open(&self.dir, false)?;
+        let (mut files, mut bytes) = (0usize, 0);
+        while let Some(last) = page.last().map(|entry| entry.key.clone()) {
+            for Entry { key, versions, .. } in page {
+                for (rank, version) in versions.iter().enumerate() {
+                    let written =
+                        destination.write(&path(&key), version.save.fact, rank == 0, |file| {
+                            for index in 0.. {
+                                let Some(chunk) = phone.read_stale(version.clone(), index)? else {
+                                    break;
+                                };
+                                file.write_all(&chunk)?;
+                            }
+                            Ok(())
+                        });
+                    written.about(&key.name)?;
+                    (files, bytes) = (files + 1, bytes + version.bytes);
+                }
+            }
+            page = phone.list_stale(Some(last), PAGE_ENTRIES)?;
+        }
+        let aside = destination.finish().at(&self.dir)?;
+        let moved =
+            aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
+        let report =
+            json!({ "files": files, "bytes": bytes, "set_aside": aside, "may_be_stale": true });
+        let (files, bytes) = (counted(files, "file"), HumanBytes(bytes));
+        Ok(Report::new(report).lines(moved).line(format!("Exported {files} ({bytes}). {WARNING}")))
+    }
+}
+
+fn path(Key { context, name }: &Key) -> String {
+    if context.is_empty() { format!("keys/{name}") } else { format!("contexts/{context}/{name}") }
+}
