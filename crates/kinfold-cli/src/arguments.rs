@@ -10,7 +10,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::cluster::{demo, up};
 use crate::commands::{
     care, chain, data, folders, operations, orphans, people, recovery, relay, requests, running,
-    stale, status,
+    space, stale, status,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -123,8 +123,10 @@ pub enum Command {
     Devices(operations::Devices),
     /// List or change the guardians, friends, threshold and waiting period
     Guardians(operations::Guardians),
-    /// Let replicas drop overwritten and deleted values
-    Compact(operations::Waiting),
+    /// Show how much of the quota is used, and how much will come back
+    Space,
+    /// Have overwritten and deleted values dropped sooner, or keep them longer
+    Compact(space::Compact),
     /// List this phone's operations, wait for one or cancel one
     Operations(operations::Operations),
 
@@ -199,7 +201,8 @@ impl Command {
             Self::Orphans(command) => command.run(globals),
             Self::Rotate(waiting) => waiting.run(globals, kinfold::Operation::Rotate),
             Self::ReplaceKey(waiting) => waiting.run(globals, kinfold::Operation::ReplaceKey),
-            Self::Compact(waiting) => waiting.run(globals, kinfold::Operation::Compact),
+            Self::Space => space::show(globals),
+            Self::Compact(command) => command.run(globals),
             Self::Devices(command) => command.run(globals),
             Self::Guardians(command) => command.run(globals),
             Self::Operations(command) => command.run(globals),

@@ -11,6 +11,7 @@ pub mod recovery;
 pub mod relay;
 pub mod requests;
 pub mod running;
+pub mod space;
 pub mod stale;
 pub mod status;
 mod values;

@@ -126,6 +126,7 @@ calls! { session, phone;
         phone.list_stale(after.as_ref(), count);
     read_stale(version: Version, index: u64) -> Option<ByteBuf> =
         phone.call(move |node| Ok(node.read_stale(&version, index)?.map(ByteBuf::from)));
+    space() -> Space = phone.space();
     contexts() -> Vec<String> = phone.contexts();
     save_state(save: Head) -> SaveState = phone.save_state(&save);
     counters() -> Counters = phone.counters();

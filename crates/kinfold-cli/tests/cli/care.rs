@@ -53,7 +53,7 @@ fn a_scrub_finds_flipped_bits_and_peers_repair_them() {
 }
 
 #[test]
-fn a_compaction_needs_a_yes_and_changes_no_value() {
+fn a_hurried_compaction_needs_a_yes_changes_no_value_and_can_be_cancelled() {
     let world = World::founded(2);
     for value in ["old", "new"] {
         world.ok(OWNER, &["put", "note", value, "--wait"]);
@@ -64,6 +64,12 @@ fn a_compaction_needs_a_yes_and_changes_no_value() {
     approve_open(&world, &GUARDIANS[..3]);
     world.ok(OWNER, &["operations", "wait", &id]);
     assert_eq!(world.value(OWNER, "note"), b"new");
+
+    let space = world.ok(OWNER, &["space"]);
+    assert!(space["waiting_bytes"] == 3 && space["release_s"].is_u64(), "{space}");
+    world.ok(OWNER, &["compact", "--cancel", "--wait"]);
+    let space = world.ok(OWNER, &["space"]);
+    assert!(space["reclaimable_bytes"] == 3 && space["waiting_bytes"] == 0, "{space}");
 }
 
 #[test]
