@@ -3,6 +3,7 @@
 use super::Node;
 use super::record::Moment;
 use super::timers::Timer;
+use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
 use crate::statement::{Body, Kind, Section, Slot};
@@ -95,13 +96,19 @@ impl Node {
             let place = journal.below(top, 1 + self.rng.below(top.seq)).unwrap_or(top);
             facts.push(journal.head_at(&mut self.rows, place)?);
         }
-        let nonce = Hash(self.rng.bytes());
-        self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
         let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
+        let nonce = self.nonce(journal, now);
+        self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
         self.keeper.keep_clock();
         let record = &mut self.keeper.record_mut(journal.id)?.device;
         (record.challenged, record.wants_challenge) = (now, false);
         Ok(())
+    }
+
+    /// No guardian can foresee it. It ties a challenge to its time, so that an older one in a data
+    /// folder that was put back cannot pass for the newest.
+    fn nonce(&self, journal: &Journal, at: Moment) -> Hash {
+        Hash::of("kinfold 1 nonce", &self.keeper.local_key().encrypt(&journal.id.0, &encode(&at)))
     }
 
     /// When this device made the last challenge that a guardian met.
@@ -161,6 +168,9 @@ impl Node {
             return Ok(());
         };
         let (at, mut proved) = (record.device.challenged, record.device.proved.clone());
+        if nonce != self.nonce(journal, at) {
+            return Ok(());
+        }
         proved.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());
         for (index, seat) in journal.epoch.circle.guardians.iter().enumerate() {
             if !proved.contains(&(seat.key, at))

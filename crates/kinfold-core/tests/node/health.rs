@@ -117,3 +117,16 @@ fn setting_the_clock_back_makes_no_proof_younger() {
     let health = health(&mut world);
     assert_eq!((health.recoverable, health.evidence_age_s.unwrap() / DAY_S), (None, 10));
 }
+
+#[test]
+fn old_proofs_in_a_data_folder_that_was_put_back_do_not_pass_for_new_ones() {
+    let mut world = World::new(0);
+    sleep(&mut world, 10 * DAY_S);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.only(&[OWNER, SECOND]);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    let health = health(&mut world);
+    assert_eq!((health.recoverable, health.evidence_age_s.unwrap() / DAY_S), (None, 10));
+}
