@@ -7,7 +7,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold_core::{DiskError, Row, Store, Vault, VaultContents};
 use kinfold_fuzz::Target;
@@ -55,7 +55,7 @@ fn rows() -> Vec<Row> {
 fn write(data: &Path, vault: &Path) -> Result<(), DiskError> {
     let rows = rows();
     for batch in [&rows[..40], &rows[40..44], &rows[44..]] {
-        let mut store = SqliteStore::open(data, CACHE_BYTES)?;
+        let mut store = FileStore::open(data, CACHE_BYTES)?;
         if batch.len() == 40 {
             store.put(b"padding", &vec![0; 300 << 10])?;
             store.commit()?;
@@ -87,8 +87,8 @@ fn damage(path: &Path, how: u8, place: u16, value: u8) {
 
 /// A store gives the rows of one of its commits, or reports damage and salvages only true rows.
 fn check_store(data: &Path) {
-    let (mut store, written) = (SqliteStore::open(data, CACHE_BYTES).unwrap(), rows());
-    let read = |store: &mut SqliteStore| store.scan(&[], b"p", usize::MAX);
+    let (mut store, written) = (FileStore::open(data, CACHE_BYTES).unwrap(), rows());
+    let read = |store: &mut FileStore| store.scan(&[], b"p", usize::MAX);
     match read(&mut store) {
         Ok(rows) => assert!([0, 40, 44, 48].contains(&rows.len()) && written.starts_with(&rows)),
         Err(DiskError::Damaged(_)) => {

@@ -9,7 +9,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{
@@ -74,7 +74,7 @@ impl Fixture {
             folder
         };
         let (data, vault) = (copy("data"), copy("vault"));
-        let mut store = SqliteStore::open(data.path(), 1 << 20).unwrap();
+        let mut store = FileStore::open(data.path(), 1 << 20).unwrap();
         let vault = match FileVault::open(vault.path()).unwrap().load().unwrap() {
             VaultContents::Current(blob) | VaultContents::Copied(blob) => Some(blob),
             VaultContents::Empty => None,

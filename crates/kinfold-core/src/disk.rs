@@ -3,6 +3,9 @@
 /// A key and its value.
 pub type Row = (Vec<u8>, Vec<u8>);
 
+/// Keys from a first to a last.
+pub type KeyRange = std::ops::RangeInclusive<Vec<u8>>;
+
 /// An ordered map of bytes with atomic, durable commits.
 ///
 /// Reads see uncommitted writes. Dropping a store discards them. A read returns what was written
@@ -25,13 +28,14 @@ pub trait Store: Send {
     /// Makes every write since the last commit survive a power loss, all or none.
     fn commit(&mut self) -> Result<(), DiskError>;
 
-    /// Discards uncommitted writes and rows that cannot be read, and leaves the store sound.
-    fn salvage(&mut self) -> Result<(), DiskError>;
+    /// Discards uncommitted writes, and deletes rows that cannot be read, as a write for the next
+    /// commit. Returns ranges that include all of those, or `None` if it knows of no damage.
+    fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError>;
 
-    /// Says whether the rows that are used from now on only pass through, so that caching many of
-    /// them would be a waste. At first they do not.
-    fn set_passing(&mut self, _passing: bool) -> Result<(), DiskError> {
-        Ok(())
+    /// Commits, and does a short step of giving back the room of deleted and replaced values. Once
+    /// it says that it is done, none of their bytes is left in its files.
+    fn tidy(&mut self) -> Result<bool, DiskError> {
+        self.commit().map(|()| true)
     }
 }
 

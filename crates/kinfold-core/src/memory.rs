@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{DiskError, Row, Store, Vault, VaultContents};
+use crate::{DiskError, KeyRange, Row, Store, Vault, VaultContents};
 
 /// One phone's or relay's data folder and vault. Clones are handles on the same disk, which
 /// outlives the nodes that are opened on it.
@@ -176,12 +176,17 @@ impl Store for MemoryDisk {
         })
     }
 
-    fn salvage(&mut self) -> Result<(), DiskError> {
-        self.lock().write(Point::Sync, |disk| {
+    fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
+        let mut lost = Vec::new();
+        self.lock().write(Point::Write, |disk| {
             roll_back(&mut disk.now.rows, &std::mem::take(&mut disk.undo));
-            Arc::make_mut(&mut disk.now.rows).retain(|_, cell| !cell.rotten);
-            disk.version += 1;
-        })
+            let rotten = disk.now.rows.iter().filter(|(_, cell)| cell.rotten);
+            for key in Vec::from_iter(rotten.map(|(key, _)| key.clone())) {
+                lost.push(key.to_vec()..=key.to_vec());
+                disk.set(key, None);
+            }
+        })?;
+        Ok((!lost.is_empty()).then_some(lost))
     }
 }
 

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::crypto::DataKey;
 use crate::ids::{decode, encode_into};
-use crate::{DiskError, Error, Result, Store};
+use crate::{DiskError, Error, KeyRange, Result, Store};
 
 /// The version of this layout.
 pub(crate) const STORE_VERSION: u32 = 3;
@@ -84,6 +84,8 @@ pub(crate) struct RowKey(Vec<u8>);
 pub(crate) struct Rows {
     store: Box<dyn Store>,
     pub dirty: Dirty,
+    /// Whether facts have gone or lost their bodies since the node last looked.
+    pub has_dropped: bool,
     /// Encrypts the rows that would show the names of the owner's keys.
     seal: Option<DataKey>,
     /// By local number: what journals have written that their summaries do not count yet.
@@ -182,6 +184,11 @@ impl RowKey {
         self
     }
 
+    /// Whether any key in `range` starts with this one.
+    pub fn starts_any_of(&self, range: &KeyRange) -> bool {
+        self.0 <= *range.end() && *range.start() < self.clone().end().0
+    }
+
     /// What follows `prefix` in this key.
     pub fn after(&self, prefix: &Self) -> &[u8] {
         self.0.get(prefix.0.len()..).unwrap_or_default()
@@ -200,7 +207,7 @@ impl RowKey {
 
 impl Rows {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, dirty: Dirty::No, seal: None, growth: BTreeMap::new() }
+        Self { store, dirty: Dirty::No, has_dropped: false, seal: None, growth: BTreeMap::new() }
     }
 
     pub fn sealing(self, key: DataKey) -> Self {
@@ -294,18 +301,26 @@ impl Rows {
         Ok(self.store.delete(&from.0, &to.0)?)
     }
 
+    /// Deletes all rows under a journal's local number.
+    pub fn drop_journal(&mut self, number: u64) -> Result<()> {
+        self.take_growth(number);
+        self.has_dropped = true;
+        self.delete_range(&RowKey::journal(number), &RowKey::journal(number + 1))
+    }
+
     pub fn commit(&mut self) -> Result<()> {
         self.store.commit()?;
         self.dirty = Dirty::No;
         Ok(())
     }
 
-    pub fn salvage(&mut self) -> Result<()> {
+    pub fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>> {
+        self.dirty = Dirty::Yes;
         Ok(self.store.salvage()?)
     }
 
-    pub fn set_passing(&mut self, passing: bool) -> Result<()> {
-        Ok(self.store.set_passing(passing)?)
+    pub fn tidy(&mut self) -> Result<bool> {
+        Ok(self.store.tidy()?)
     }
 
     pub fn growth(&self, number: u64) -> Growth {
@@ -327,6 +342,7 @@ impl Rows {
         if let Some(share) = growth.share(&key.0) {
             let before = self.store.get(&key.0)?.map_or(0, |value| key.0.len() + value.len());
             *share += bytes as i64 - before as i64;
+            self.has_dropped |= before > 0 && key.0.get(5) == Some(&(Table::Segment as u8));
             self.growth.insert(key.journal_number(), growth);
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use kinfold::crypto::Rng;
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold::{Store, Vault};
 use rustix::time::{ClockId, clock_gettime};
@@ -32,18 +32,16 @@ fn main() -> Result {
 fn phone() -> Result {
     let dir = tempdir()?;
     let home = |number: u64| dir.path().join(number.to_string());
-    measure("create", 50, |round| {
-        Ok(SqliteStore::open(&home(round), PHONE_CACHE_BYTES).map(drop)?)
-    })?;
+    measure("create", 50, |round| Ok(FileStore::open(&home(round), PHONE_CACHE_BYTES).map(drop)?))?;
     println!("{:<36}{:>9} KiB", "empty, on disk", disk_bytes(&home(0))? >> 10);
-    let mut store = SqliteStore::open(&home(0), PHONE_CACHE_BYTES)?;
+    let mut store = FileStore::open(&home(0), PHONE_CACHE_BYTES)?;
     for row in 0..JOURNALS * 200 {
         store.put(&key(row % JOURNALS, row / JOURNALS), &VALUE[..1000 + row as usize % 2000])?;
     }
     store.commit()?;
     drop(store);
     let wake = |round: u64, commits: u64| -> Result {
-        let mut store = SqliteStore::open(&home(0), PHONE_CACHE_BYTES)?;
+        let mut store = FileStore::open(&home(0), PHONE_CACHE_BYTES)?;
         for row in 0..JOURNALS * 2 {
             store.get(&key(row / 2, row % 2))?.ok_or("a row is missing")?;
         }
@@ -58,7 +56,7 @@ fn phone() -> Result {
     };
     measure("wake: 60 reads", 1000, |round| wake(round, 0))?;
     measure("wake: 60 reads, 2 commits of 8 rows", 300, |round| wake(round, 2))?;
-    let mut store = SqliteStore::open(&home(0), PHONE_CACHE_BYTES)?;
+    let mut store = FileStore::open(&home(0), PHONE_CACHE_BYTES)?;
     measure("commit of 2 rows", 1000, |round| {
         store.put(&key(0, 0), &VALUE[..1500 + round as usize % 99])?;
         store.put(&key(0, 100_000 + round), &VALUE[..400])?;
@@ -68,7 +66,7 @@ fn phone() -> Result {
 
 fn relay() -> Result {
     let dir = tempdir()?;
-    let mut store = SqliteStore::open(dir.path(), RELAY_CACHE_BYTES)?;
+    let mut store = FileStore::open(dir.path(), RELAY_CACHE_BYTES)?;
     let journals = 100_000;
     (0..journals).try_for_each(|journal| store.put(&key(journal, 0), &VALUE[..1500]))?;
     store.commit()?;
@@ -94,7 +92,7 @@ fn import() -> Result {
     ] {
         measure(name, 3, |round| {
             let mut store =
-                SqliteStore::open(&dir.path().join(format!("{name}{round}")), PHONE_CACHE_BYTES)?;
+                FileStore::open(&dir.path().join(format!("{name}{round}")), PHONE_CACHE_BYTES)?;
             for row in 0..rows {
                 store.put(&key(0, if shuffled { rng.u64() } else { row }), &VALUE[..bytes])?;
             }

@@ -1,7 +1,6 @@
 //! A phone that starts on a damaged store repairs it and carries on.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use kinfold::{Phone, PhoneOptions};
@@ -33,23 +32,23 @@ fn damage_each_page(starts: impl Fn(&mut World) -> bool) {
     world.ok(OWNER, &["rotate", "--wait"]);
     world.until(GUARDIAN, &["status", OWNER], |status| status["epoch"] == 1).unwrap();
     // A later journal, whose summary lies far from the rows that opening reads. Its saves are too
-    // large for the recent commits, and take those along into the database.
-    let value = "x".repeat(10 * PAGE_BYTES);
+    // large for the log, and take its commits along into the tree.
+    let value = "x".repeat(20 * PAGE_BYTES);
     world.ok(OWNER, &["put", "note", &value, "--wait"]);
     world.ok(GUARDIAN, &["create"]);
     world.ok(GUARDIAN, &["put", "note", &value]);
     world.kill(GUARDIAN).unwrap();
-    // After a kill, opening moves the log into the store.
+    // The first opening after a kill writes the last commit afresh.
     world.ok(GUARDIAN, &["status"]);
     let snapshot = Snapshot::take(&world.home(GUARDIAN), world.dir.path());
 
-    let store = world.home(GUARDIAN).join("data/store");
+    let store = world.home(GUARDIAN).join("data/store-tree");
     let whole = fs::read(&store).unwrap();
     let pages = 0..whole.len() / PAGE_BYTES;
     let damage = |page: usize| {
         snapshot.put_back();
         let mut bytes = whole.clone();
-        bytes[page * PAGE_BYTES + 2000] ^= 1;
+        bytes[page * PAGE_BYTES + 20] ^= 1;
         fs::write(&store, bytes).unwrap();
     };
     let fails = |page: &usize| {
@@ -59,12 +58,12 @@ fn damage_each_page(starts: impl Fn(&mut World) -> bool) {
     let failed: Vec<_> = pages.clone().filter(fails).collect();
     assert!(failed.is_empty(), "damage in pages {failed:?} stopped the phone");
 
-    // A repair replaces the file.
+    // A repair makes a checkpoint, and damage that awaits one leaves a note.
     let repairs = |page, online| {
         damage(page);
-        let inode = store.metadata().unwrap().ino();
+        let before = fs::read(&store).unwrap();
         open_and_close(&world, online).unwrap();
-        store.metadata().unwrap().ino() != inode
+        fs::read(&store).unwrap() != before || store.with_file_name("store-damage").exists()
     };
     let mut late = pages.filter(|page| repairs(*page, true) && !repairs(*page, false));
     assert!(late.next().is_some(), "no page is read first on going online, so this tests nothing");

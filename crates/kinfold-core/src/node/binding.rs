@@ -65,8 +65,7 @@ struct Unbound {
     /// Encrypts the data keys in the store, which may be backed up.
     local: DataKey,
     seats: BTreeMap<SeatKey, SigningSecret>,
-    /// A repair has begun, so the store may lack rows.
-    repair: Repair,
+    repair: OldRepair,
     search: Search,
     /// `None` until it is first set.
     clock: Option<Clock>,
@@ -93,9 +92,9 @@ type Parts = (Vec<(JournalId, Record)>, Own);
 /// One change to [`Bound`]: the stamps before and after, and the parts that changed.
 type Binding<R, O> = (Stamp, Stamp, Vec<(JournalId, R)>, O);
 
-/// The last repair of the store.
+/// How far 0.5.0 came with its last repair. It cut out damaged rows before it noted which were gone.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Repair {
+pub(super) enum OldRepair {
     Never,
     Begun,
     Ended,
@@ -104,7 +103,7 @@ enum Repair {
 impl Keeper {
     pub fn new(vault: Option<Box<dyn Vault>>, rng: &mut Rng) -> Self {
         let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
-        let (seats, repair, search) = (BTreeMap::new(), Repair::Never, Search::default());
+        let (seats, repair, search) = (BTreeMap::new(), OldRepair::Never, Search::default());
         let unbound = Unbound { phone, local, seats, repair, search, clock: None };
         Self::with(vault, unbound, Bound::default(), encode(&Bound::default()))
     }
@@ -254,25 +253,8 @@ impl Keeper {
         self.vault.is_none()
     }
 
-    pub fn is_repairing(&self) -> bool {
-        self.unbound.repair == Repair::Begun
-    }
-
-    pub fn was_repaired(&self) -> bool {
-        self.unbound.repair == Repair::Ended
-    }
-
-    /// Notes, before any row goes, that the store is about to lose some.
-    pub fn begin_repair(&mut self) -> Result<()> {
-        self.unbound.repair = Repair::Begun;
-        self.store_vault()
-    }
-
-    /// Takes effect with the next commit.
-    pub fn end_repair(&mut self) {
-        if self.is_repairing() {
-            self.unbound.repair = Repair::Ended;
-        }
+    pub fn old_repair(&self) -> OldRepair {
+        self.unbound.repair
     }
 
     /// Whether this vault was lately found stale, so that seats may exist which it does not name.

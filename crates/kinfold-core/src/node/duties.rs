@@ -11,6 +11,9 @@ use crate::{Event, JournalId, Result, Role, SeatKey};
 impl Node {
     /// Does every step that what the phone holds allows.
     pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
+        if self.is_repairing(journal.id) {
+            return Ok(());
+        }
         if journal.compact(&mut self.rows)? {
             self.reader = Default::default();
         }

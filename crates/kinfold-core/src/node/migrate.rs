@@ -22,7 +22,7 @@ impl Node {
     pub(super) fn migrate_from_2(&mut self) -> Result<()> {
         let key = RowKey::new(0, Table::Totals);
         let numbers = self.rows.get::<Totals2>(&key)?.map_or(0, |totals| totals.numbers);
-        self.totals = Totals { numbers, ..self.totals.clone() };
+        self.totals = Totals { numbers, is_untidy: true, ..self.totals.clone() };
         self.for_each_root(|node, _, id| {
             node.totals.bytes += Journal::migrate_from_2(&mut node.rows, id)?.total_bytes();
             Ok(())

@@ -15,6 +15,7 @@ mod open;
 mod owner;
 mod questions;
 mod record;
+mod repair;
 mod revocations;
 mod room;
 mod seats;
@@ -23,6 +24,7 @@ mod status;
 mod sync;
 mod timers;
 mod trouble;
+mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,10 +44,6 @@ const RELAY_COMMIT_MS: u64 = 1_000;
 /// A phone syncs other phones' facts and statements with its next real change, when it shows them,
 /// at the end of its wake, or after this long.
 const HEARSAY_COMMIT_MS: u64 = 10_000;
-/// A node scrubs its store once in this long: a part each day, or on a relay each minute.
-const SCRUB_PASS_S: u64 = 30 * DAY_S;
-/// The largest such part. Reading it keeps the node from other work for about 50 ms.
-const SCRUB_BYTES_MAX: u64 = 32 << 20;
 /// A journal with many logs takes one more place in the cache for each this much of its summary.
 const CACHE_PLACE_BYTES: usize = 6 << 10;
 const DAY_S: u64 = 24 * 3600;
@@ -72,6 +70,7 @@ pub struct Node {
     keeper: Keeper,
     net: sync::Net,
     timers: Timers,
+    upkeep: upkeep::Upkeep,
     /// Journals in which this phone may have something to do.
     due: BTreeSet<JournalId>,
     /// This device's facts since the last signature.
@@ -98,6 +97,9 @@ struct Totals {
     bytes: u64,
     scrubbed_s: u64,
     scrub_from: Vec<u8>,
+    /// The store's files may still have bytes of facts that are gone.
+    is_untidy: bool,
+    repairs: Vec<repair::Repair>,
 }
 
 impl Node {
@@ -112,6 +114,7 @@ impl Node {
     pub fn flush(&mut self) -> Result<Vec<Output>> {
         self.seal_own()?;
         self.sweep_spools()?;
+        self.do_upkeep()?;
         let mut commit = false;
         loop {
             if let Some(id) = self.due.pop_first() {
@@ -150,7 +153,8 @@ impl Node {
         let work = !self.due.is_empty()
             || !self.outputs.is_empty()
             || self.can_write_frames()
-            || self.can_resume();
+            || self.can_resume()
+            || self.has_upkeep();
         if work { Some(self.now.monotonic_ms) } else { self.timers.next() }
     }
 
@@ -158,19 +162,6 @@ impl Node {
     pub fn counters(&self) -> Counters {
         let (links, channels) = self.net.size();
         Counters { links, channels, held_bytes: self.totals.bytes, ..self.counters }
-    }
-
-    /// Reads about `bytes` of the store, from where the last scrub stopped, and says whether it
-    /// reached the end. Damage is an error, after which a repair refetches what was hit.
-    pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
-        self.rows.set_passing(!self.is_relay())?;
-        // Rows can be large. A relay is short of time, and a phone of memory.
-        let at_once = if self.is_relay() { 8 } else { 1 };
-        let from = std::mem::take(&mut self.totals.scrub_from);
-        let rest = self.rows.read_through(from, bytes, at_once)?;
-        self.totals.scrubbed_s = self.now.wall_s;
-        self.totals.scrub_from = rest.unwrap_or_default();
-        Ok(self.totals.scrub_from.is_empty())
     }
 
     fn is_relay(&self) -> bool {
@@ -194,8 +185,6 @@ impl Node {
         id: JournalId,
         work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
-        // A phone comes back to its own index. What it holds for others it seldom reads again.
-        self.rows.set_passing(!self.is_relay() && self.own_journal() != Some(id))?;
         let tick = self.cache_order.last_key_value().map_or(0, |(tick, _)| tick + 1);
         let mut journal = match self.cache.remove(&id) {
             Some((used, journal)) => {
@@ -230,13 +219,19 @@ impl Node {
         result
     }
 
-    fn commit(&mut self) -> Result<()> {
-        self.timers.cancel(Timer::Commit);
+    fn save_summaries(&mut self) -> Result<()> {
         while let Some(id) = self.unsaved.pop_first() {
             if let Some((_, journal)) = self.cache.get_mut(&id) {
                 journal.save(&mut self.rows)?;
             }
         }
+        Ok(())
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        self.timers.cancel(Timer::Commit);
+        self.save_summaries()?;
+        self.totals.is_untidy |= std::mem::take(&mut self.rows.has_dropped);
         if self.totals != self.totals_stored {
             self.rows.put(&RowKey::new(0, Table::Totals), &self.totals)?;
             self.totals_stored.clone_from(&self.totals);
@@ -249,14 +244,7 @@ impl Node {
     fn fire(&mut self, timer: Timer) -> Result<()> {
         match timer {
             Timer::Commit => {}
-            Timer::Scrub => {
-                let since_s = self.now.wall_s.abs_diff(self.totals.scrubbed_s);
-                let bytes = self.totals.bytes.saturating_mul(since_s) / SCRUB_PASS_S;
-                self.scrub(bytes.clamp(1, SCRUB_BYTES_MAX))?;
-                if self.is_relay() {
-                    self.arm(Timer::Scrub, 60_000);
-                }
-            }
+            Timer::Scrub => self.scrub_as_relay()?,
             Timer::Search => self.search(),
             Timer::Pace => self.keep_pace(),
             Timer::Due(id) => drop(self.due.insert(id)),

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::{Keeper, Standing};
-use super::timers::{Timer, Timers};
+use super::binding::{Keeper, OldRepair, Standing};
+use super::timers::Timers;
 use super::{Node, Totals};
 use crate::crypto::Rng;
 use crate::journal::{Journal, Kept};
@@ -30,28 +30,34 @@ impl Node {
             node.lose_all_seats()?;
             node.keeper.store_now(&mut node.rng)?;
         }
-        let repair = repair || node.keeper.is_repairing();
-        if repair {
-            node.keeper.begin_repair()?;
-        }
-        node.open_store(repair)?;
+        let is_migrated = node.open_store(repair)?;
         let standing = node.keeper.compare(&mut node.rows)?;
-        // A copy from the middle of a repair lacks rows, and nothing in it says so.
-        if standing != Standing::InStep && node.keeper.was_repaired() {
-            node.keeper.begin_repair()?;
-            node.open_store(true)?;
+        if is_migrated
+            && standing != Standing::InStep
+            && node.keeper.old_repair() == OldRepair::Ended
+        {
+            // A copy from the middle of 0.5.0's repair lacks rows, and nothing in it says so.
+            node.begin_repairs(None)?;
         }
-        node.keeper.end_repair();
         if standing == Standing::VaultStale {
             node.keeper.begin_search();
             node.lose_all_seats()?;
         }
-        if repair || standing != Standing::InStep {
+        if standing != Standing::InStep {
             for id in node.journals() {
-                node.with(id, Self::fall_behind)?;
+                if !node.is_repairing(id) {
+                    node.with(id, Self::fall_behind)?;
+                }
             }
+        }
+        if repair || standing != Standing::InStep || !node.totals.repairs.is_empty() {
+            node.resume_repairs()?;
             node.keeper.own_mut();
             node.commit()?;
+        }
+        // The index of 0.5.0 showed the names of keys, so its bytes do not wait for a wake.
+        while is_migrated && node.totals.is_untidy {
+            node.tidy()?;
         }
         Ok(node)
     }
@@ -69,7 +75,7 @@ impl Node {
         let mut node = Self::new(store, keeper, config, rng, now);
         node.open_store(repair)?;
         node.commit()?;
-        node.arm(Timer::Scrub, 60_000);
+        node.arm_relay_scrub();
         Ok(node)
     }
 
@@ -89,6 +95,7 @@ impl Node {
             keeper,
             net: super::sync::Net::default(),
             timers: Timers::default(),
+            upkeep: Default::default(),
             due: BTreeSet::new(),
             unsigned: None,
             index_waits: true,
@@ -104,10 +111,9 @@ impl Node {
         }
     }
 
-    fn open_store(&mut self, repair: bool) -> Result<()> {
-        if repair {
-            self.rows.salvage()?;
-        }
+    /// Says whether the store was 0.5.0's.
+    fn open_store(&mut self, repair: bool) -> Result<bool> {
+        let lost = if repair { self.rows.salvage()? } else { None };
         let key = RowKey::new(0, Table::Version);
         let version = self.rows.get::<u32>(&key)?;
         match version {
@@ -122,36 +128,17 @@ impl Node {
             }
         }
         self.totals = Totals { scrubbed_s: self.now.wall_s, ..Totals::default() };
-        if repair {
-            self.rebuild_all()?;
-            return self.index_all_seats();
-        }
-        if version == Some(2) {
-            return self.migrate_from_2();
-        }
-        if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
+        let is_old = version == Some(2);
+        if repair || (is_old && self.keeper.old_repair() == OldRepair::Begun) {
+            // Today's code cannot read 0.5.0's summaries, and a relay's lists span all journals.
+            self.begin_repairs(lost.as_deref().filter(|_| !is_old && !self.is_relay()))?;
+            self.index_all_seats()?;
+        } else if is_old {
+            self.migrate_from_2()?;
+        } else if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
             (self.totals, self.totals_stored) = (totals.clone(), totals);
         }
-        Ok(())
-    }
-
-    /// Makes every journal again from the rows that survived. Peers supply the rest.
-    fn rebuild_all(&mut self) -> Result<()> {
-        let mut numbers = Vec::new();
-        let end = RowKey::journal(u64::MAX);
-        while let from = RowKey::journal(self.totals.numbers + 1)
-            && let Some((key, ())) = self.rows.scan(&from, &end, 1)?.pop()
-        {
-            self.totals.numbers = key.journal_number();
-            numbers.push(self.totals.numbers);
-        }
-        let roots = RowKey::new(0, Table::Root);
-        self.rows.delete_range(&roots, &roots.clone().end())?;
-        for old in numbers {
-            let rebuilt = Journal::rebuild(&mut self.rows, old, self.totals.allocate(), Kept::ALL)?;
-            self.totals.bytes += rebuilt.map_or(0, |journal| journal.total_bytes());
-        }
-        Ok(())
+        Ok(is_old)
     }
 
     fn lose_all_seats(&mut self) -> Result<()> {
@@ -180,7 +167,7 @@ impl Node {
     }
 
     /// The data folder may hold less than the vault remembers of this journal.
-    fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(super) fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
         self.unsay(journal)?;
         if self.own_journal() == Some(journal.id) {
             self.renew_notes()?;

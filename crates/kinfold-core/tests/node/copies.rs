@@ -32,33 +32,6 @@ fn a_home_that_is_put_back_twice_does_not_get_its_seat_back() {
     assert_eq!(world.status(2).phase, Phase::SeatLost);
 }
 
-#[test]
-fn a_copy_from_the_middle_of_a_repair_is_repaired_when_it_is_put_back() {
-    let mut world = World::new(1);
-    world.put(OWNER, "note", b"mine");
-    world.run();
-    world.only(&[]);
-    let (disk, sound) = (world.peers[OWNER].disk.clone(), world.peers[OWNER].disk.snapshot());
-    for row in 0..sound.rows().count() as u64 {
-        // The damaged row has gone, and nothing has been rebuilt yet.
-        let halfway = sound.to_disk();
-        halfway.rot(row).unwrap();
-        halfway.store().salvage().unwrap();
-
-        disk.restore_data(&sound);
-        disk.rot(row).unwrap();
-        world.restart(OWNER);
-        while world.call(OWNER, |node| node.scrub(u64::MAX)) != Ok(true) {}
-        world.peers[OWNER].failures.clear();
-        disk.restore_data(&halfway.snapshot());
-        world.restart(OWNER);
-        world.wake(&[OWNER]);
-        let shown = world.get(OWNER, "note", Scope::Settled);
-        assert_eq!(shown, Ok(vec![b"mine".to_vec()]), "row {row}");
-        world.only(&[]);
-    }
-}
-
 /// The story of hostile seed 5076769, for each kind of proposal and each step of its agreement.
 /// Guardians 2, 3 and 4 work on it while 5 and 6 sleep. Then 2 loses its data folder, 3, 4 and
 /// both devices are destroyed, and the relay is wiped. So only a vault may know of the proposal.

@@ -25,6 +25,7 @@ mod seats;
 mod space;
 mod stale;
 mod turns;
+mod upkeep;
 mod urgency;
 mod waits;
 mod wakes;

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold::{Row, Store, Vault};
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ impl Image {
     /// Writes the phone into `home` with the library's own store and vault, over any earlier try.
     pub fn install(&self, home: &Path) -> anyhow::Result<()> {
         unless_missing(std::fs::remove_dir_all(home))?;
-        let mut store = SqliteStore::open(&home.join("data"), CACHE_BYTES)?;
+        let mut store = FileStore::open(&home.join("data"), CACHE_BYTES)?;
         self.rows.iter().try_for_each(|(key, value)| store.put(key, value))?;
         store.commit()?;
         Ok(FileVault::open(&home.join("vault"))?.store(&self.vault)?)

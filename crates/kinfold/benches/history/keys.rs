@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use kinfold::crypto::Rng;
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold_core::{Config, Key, Node, Scope, Time};
 
@@ -40,7 +40,7 @@ pub fn uneven_key(rng: &mut Rng) -> Key {
 
 fn measure(facts: usize) {
     let home = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let store = Box::new(SqliteStore::open(&home.path().join("data"), 1 << 20).unwrap());
+    let store = Box::new(FileStore::open(&home.path().join("data"), 1 << 20).unwrap());
     let vault = Box::new(FileVault::open(&home.path().join("vault")).unwrap());
     let node = Node::open_phone(store, vault, Config::default(), [1; 32], Time::default(), false);
     let (mut node, mut rng, mut model) = (node.unwrap(), Rng::new([2; 32]), Model::new());

@@ -10,7 +10,7 @@ use tokio::sync::broadcast;
 use super::Notice;
 use crate::driver::{Owner, Start};
 use crate::net::Credentials;
-use crate::store::SqliteStore;
+use crate::store::FileStore;
 use crate::vault::FileVault;
 use crate::{Hook, RelayList, Result};
 
@@ -28,7 +28,7 @@ pub struct Home {
 
 impl Owner for Home {
     fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
-        let store = SqliteStore::open(&self.folder.join("data"), self.cache_bytes)?;
+        let store = FileStore::open(&self.folder.join("data"), self.cache_bytes)?;
         let vault: Box<dyn Vault> = match &self.vault {
             Some(vault) => Box::new(vault.clone()),
             None => Box::new(FileVault::open(&self.folder.join("vault"))?),

@@ -17,7 +17,7 @@ pub use self::options::RelayOptions;
 pub use self::urgent::UrgentMail;
 use crate::driver::{Handle, Owner, Start};
 use crate::net::{Bounds, Credentials, Directory, Meter, Port, Role, Settings};
-use crate::store::SqliteStore;
+use crate::store::FileStore;
 use crate::{Listener, RelayList, Result, Traffic, open_key_file};
 
 /// How often the relay list's file is read.
@@ -126,7 +126,7 @@ struct Mailboxes {
 
 impl Owner for Mailboxes {
     fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
-        let store = SqliteStore::open(&self.options.data, self.options.cache_bytes)?;
+        let store = FileStore::open(&self.options.data, self.options.cache_bytes)?;
         let config = Config { limits: self.options.limits.clone(), ..Config::default() };
         let node = Node::open_relay(Box::new(store), config, start.seed, start.now, start.repair)?;
         Ok((node, self.credentials.clone()))

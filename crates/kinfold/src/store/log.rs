@@ -1,78 +1,126 @@
-//! Moving the log into the database.
+//! The log: the commits since the last checkpoint, one record each.
 //!
-//! Damage cuts a log short. If some of it was moved already, its first pages would mix with newer
-//! ones in the database, each with a good checksum. So a damaged log is not moved, one that was
-//! moved is emptied, and in between it is sealed: its file is one byte longer than its frames.
+//! A record is its length (4 bytes) and an XXH3 (8), both little-endian, and then its changes. The
+//! first checksum is seeded with the checkpoint's edition, and each other with the one before. So
+//! records count only in order, and only on top of the very state that they were written for. Damage
+//! ends them early, which gives an older state.
 
+use std::fs::File;
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use kinfold_core::DiskError;
-use rusqlite::wal::CheckpointMode;
-use rusqlite::{Connection, MAIN_DB};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::database::Disk;
-use super::pages::{FRAME_BYTES, FRAME_HEADER_BYTES, Kind, LOG_HEADER_BYTES, PAGE_BYTES, PageFile};
-use crate::folder::At;
+use super::blocks::unless_full;
+use super::changes::Recent;
+use super::page::malformed;
+use super::tree::LOG_BYTES_MAX;
+use crate::folder::{At, Folder, is_bad_sector, open_private};
 
-/// The log's file.
-pub(super) struct Log(pub(super) PathBuf);
+const FILE: &str = "store-log";
+const PREFIX_BYTES: usize = 12;
+/// The file grows by this many zeros, and is then only overwritten, so that most of its syncs have
+/// no metadata to write.
+const STEP_BYTES: u64 = 32 << 10;
+
+pub(super) struct Log {
+    path: PathBuf,
+    /// Where the records end.
+    end: u64,
+    /// The file and its length, once a write has needed them.
+    file: Option<(File, u64)>,
+    /// The last record's checksum, or the edition.
+    seed: u64,
+}
 
 impl Log {
-    /// Moves the log and empties it, if it is longer than `bytes_max` or a move was cut short.
-    /// Returns whether it did.
-    pub(super) fn move_if_over(
-        &self,
-        connection: &Connection,
-        bytes_max: usize,
-    ) -> Result<bool, DiskError> {
-        let frames = checkpoint(connection, CheckpointMode::NOOP)?;
-        if frames <= (bytes_max / FRAME_BYTES) as u64 && self.sealed_frames()?.is_none() {
-            return Ok(false);
-        }
-        let mut file = PageFile::open(&self.0, Kind::Log)?;
-        let mut page = [0; PAGE_BYTES];
-        for frame in 0..frames {
-            file.read(&mut page, frame_offset(frame) + FRAME_HEADER_BYTES as u64)?;
-        }
-        // SQLite syncs the log, and with it the seal, before it moves anything.
-        file.truncate(frame_offset(frames) + 1)?;
-        checkpoint(connection, CheckpointMode::TRUNCATE)?;
-        file.sync().map(|()| true)
-    }
-
-    /// Moves a log whose last commit may be unsynced. It is synced first, or a power loss could
-    /// leave the seal without the frames that it counts.
-    pub(super) fn move_unsynced(&self, connection: &Connection) -> Result<bool, DiskError> {
-        PageFile::open(&self.0, Kind::Log)?.sync()?;
-        self.move_if_over(connection, 0)
-    }
-
-    /// Fails if a move was cut short and the log has been damaged since. No row can be trusted then.
-    pub(super) fn check_seal(&self, connection: &Connection) -> Result<(), DiskError> {
-        match self.sealed_frames()? {
-            Some(sealed) if checkpoint(connection, CheckpointMode::NOOP)? < sealed => {
-                Err(DiskError::Damaged(format!(
-                    "{} lost pages while it was being moved",
-                    self.0.display()
-                )))
+    /// Opens the log, and reads the records that follow `edition`.
+    pub fn open(folder: &Folder, edition: u64) -> Result<(Self, Recent), DiskError> {
+        let path = folder.path().join(FILE);
+        let (mut recent, mut record, mut end, mut seed) =
+            (Recent::default(), Vec::new(), 0, edition);
+        let mut reader = match File::open(&path) {
+            Err(why) if why.kind() == ErrorKind::NotFound => None,
+            opened => Some(BufReader::with_capacity(STEP_BYTES as usize, opened.at(&path)?)),
+        };
+        while let Some(reader) = &mut reader {
+            match read_record(reader, seed, &mut record) {
+                Ok(Some(checksum)) => seed = checksum,
+                Ok(None) => break,
+                Err(why) if why.kind() == ErrorKind::UnexpectedEof || is_bad_sector(&why) => break,
+                Err(why) => return Err(why).at(&path),
             }
-            _ => Ok(()),
+            recent.replay(&record).ok_or_else(malformed)?;
+            end += (PREFIX_BYTES + record.len()) as u64;
         }
+        Ok((Self { path, end, file: None, seed }, recent))
     }
 
-    fn sealed_frames(&self) -> Result<Option<u64>, DiskError> {
-        let length = self.0.metadata().at(&self.0)?.len();
-        let frames = length / FRAME_BYTES as u64;
-        Ok((length == frame_offset(frames) + 1).then_some(frames))
+    /// Writes afresh records that may be readable and yet not on disk.
+    pub fn rewrite(&self) -> Result<(), DiskError> {
+        let (file, mut records) =
+            (open_private(&self.path).at(&self.path)?, vec![0; self.end as usize]);
+        file.read_exact_at(&mut records, 0).at(&self.path)?;
+        unless_full(file.write_all_at(&records, 0).at(&self.path))?;
+        file.sync_data().at(&self.path)
+    }
+
+    /// Where the log would end with a further record.
+    pub fn end_with(&self, record: &[u8]) -> u64 {
+        self.end + (PREFIX_BYTES + record.len()) as u64
+    }
+
+    /// Adds a record, and syncs it.
+    pub fn append(&mut self, folder: &Folder, record: &[u8]) -> Result<(), DiskError> {
+        let (file, length) = match self.file.take() {
+            Some(opened) => opened,
+            None => {
+                let file = open_private(&self.path).at(&self.path)?;
+                let length = file.metadata().at(&self.path)?.len();
+                (file, length)
+            }
+        };
+        if length == 0 {
+            // A commit syncs only the file, so its name must be on disk before its first byte.
+            folder.sync()?;
+        }
+        let (end, checksum) = (self.end_with(record), xxh3_64_with_seed(record, self.seed));
+        let count = record.len() as u32;
+        let mut bytes = [&count.to_le_bytes()[..], &checksum.to_le_bytes(), record].concat();
+        if end > length {
+            bytes.resize((end.next_multiple_of(STEP_BYTES) - self.end) as usize, 0);
+        }
+        file.write_all_at(&bytes, self.end).and_then(|()| file.sync_data()).at(&self.path)?;
+        self.file = Some((file, length.max(self.end + bytes.len() as u64)));
+        (self.end, self.seed) = (end, checksum);
+        Ok(())
+    }
+
+    /// Starts again, on top of a new checkpoint.
+    pub fn restart(&mut self, edition: u64) {
+        (self.end, self.seed) = (0, edition);
+    }
+
+    /// Removes the bytes of earlier records. It must just have [restarted](Self::restart).
+    pub fn erase(&mut self) -> Result<(), DiskError> {
+        self.file = None;
+        let file = open_private(&self.path).at(&self.path)?;
+        file.set_len(0).and_then(|()| file.sync_data()).at(&self.path)
     }
 }
 
-fn frame_offset(frame: u64) -> u64 {
-    LOG_HEADER_BYTES as u64 + frame * FRAME_BYTES as u64
-}
-
-/// Returns how many committed frames the log has afterwards.
-fn checkpoint(connection: &Connection, mode: CheckpointMode) -> Result<u64, DiskError> {
-    let (frames, _) = connection.wal_checkpoint_v2(Some(MAIN_DB), mode).disk()?;
-    Ok(frames.try_into().unwrap_or(0))
+/// Reads the next record, and returns its checksum if it is sound and follows `seed`.
+fn read_record(reader: &mut impl Read, seed: u64, record: &mut Vec<u8>) -> io::Result<Option<u64>> {
+    let (mut length, mut checksum) = ([0; 4], [0; 8]);
+    reader.read_exact(&mut length)?;
+    reader.read_exact(&mut checksum)?;
+    let (length, checksum) = (u32::from_le_bytes(length), u64::from_le_bytes(checksum));
+    if !(1..=LOG_BYTES_MAX).contains(&length) {
+        return Ok(None);
+    }
+    record.resize(length as usize, 0);
+    reader.read_exact(record)?;
+    Ok((xxh3_64_with_seed(record, seed) == checksum).then_some(checksum))
 }

@@ -1,327 +1,330 @@
-//! The data folder: an ordered map in SQLite, with a checksum on every page.
+//! The data folder: an ordered map with a checksum on every byte.
 //!
 //! | File | Holds |
 //! | --- | --- |
-//! | `store` | the database |
-//! | `store-wal` | the log of the newest commits, which stays between opens |
-//! | `store-recent` | small commits that are newer still, until there are 64 KiB of them |
-//! | `store-bulk` | the large values, if there are any |
+//! | `store-tree` | the rows as of the last checkpoint |
+//! | `store-log` | the commits since |
+//! | `store-damage` | where damage was met, until it is repaired |
 //! | `lock` | the lock; it is one byte long while a commit may be unsynced |
 //!
-//! SQLite's own tools do not know the checksums, and would discard the log.
+//! A small commit adds one record to the log. A large one, or one that finds the log full, is a
+//! checkpoint: it writes new pages into free blocks of the tree's file, and then a header that
+//! names them.
 
-mod bulk;
-mod database;
-mod front;
+mod blocks;
+mod changes;
+mod header;
+mod import;
 mod log;
-mod pages;
-mod recent;
+mod merge;
+mod page;
 mod salvage;
-mod syncer;
-mod vfs;
+mod space;
+mod sqlite;
+mod tidy;
+mod tree;
 
+use std::ops::ControlFlow;
 use std::path::Path;
 
-use kinfold_core::{DiskError, Row, Store};
-use rusqlite::{Connection, OptionalExtension, Params};
+use kinfold_core::{DiskError, KeyRange, Row, Store};
 
-use self::bulk::{BULK_BYTES_MIN, Bulk, Held};
-use self::database::Disk;
-pub use self::front::SqliteStore;
+use self::blocks::readable;
+use self::changes::Recent;
+use self::import::Import;
 use self::log::Log;
-use crate::folder::{At, Folder, open_private};
+use self::merge::Edit;
+use self::tidy::Tidying;
+use self::tree::{LARGE_BYTES, Tree, Visit};
+use crate::folder::{At, Folder};
 
-const DATABASE: &str = "store";
-const LOG: &str = "store-wal";
-/// A database that is being written, and means nothing yet.
-const UNFINISHED: &str = "store.unfinished";
-/// A whole database that is about to replace the old one and its log.
-const FINISHED: &str = "store.finished";
+const TREE: &str = "store-tree";
+/// A new tree's file, until it is whole.
+const UNFINISHED: &str = "store-tree.unfinished";
+const KEY_BYTES_MAX: usize = 2 << 10;
+/// Uncommitted changes go into the tree once they take this much memory, or half the cache's. Their
+/// commit is then a checkpoint, so that they are written only once.
+const UNCOMMITTED_BYTES_FULL: usize = 256 << 10;
 
-/// The log is emptied before a write once it is longer than this, and than the cache.
-const OPEN_LOG_BYTES_MAX: usize = 4 << 20;
-/// Emptying it costs four syncs, so a log of a few large transactions may grow to this. Near 16 MiB,
-/// SQLite's index of it would double.
-const BULK_LOG_BYTES_MAX: usize = 14 << 20;
-const BULK_TRANSACTIONS_MAX: u64 = 64;
-/// The log is emptied on closing if it is longer than this, because each open reads all of it.
-/// A store that wrote enough to empty it while open can afford to, whatever its length.
-const CLOSED_LOG_BYTES_MAX: usize = 256 << 10;
-
-/// The database with its log.
-struct Engine {
-    /// After any error, that error: SQLite may have dropped some of the uncommitted writes.
-    connection: Result<Connection, DiskError>,
-    bulk: Bulk,
-    cache_bytes: usize,
-    /// Whether it keeps only a quarter of that.
-    passing: bool,
+/// A [`Store`] in one folder. A small commit costs one sync, and a checkpoint two. Opening, reading
+/// and closing cost none.
+pub struct FileStore {
+    tree: Tree,
+    log: Log,
+    recent: Recent,
+    /// The first error, which every later call reports.
+    state: Result<(), DiskError>,
+    /// Whether the tree has changed since its last checkpoint.
+    is_merged: bool,
+    /// Whether the next commit completes a salvage.
+    is_salvaged: bool,
     /// Whether the lock file says that a commit may be unsynced.
-    marked: bool,
-    /// How many were begun since the store was opened or its log emptied.
-    transactions: u64,
-    /// Whether its log was emptied since it was opened.
-    moved_log: bool,
+    is_marked: bool,
+    tidying: Tidying,
+    cache_bytes: usize,
     folder: Folder,
 }
 
-impl Engine {
-    /// A damaged database opens, and every call but [`Store::salvage`] then reports the damage.
-    fn open(dir: &Path, cache_bytes: usize) -> Result<Self, DiskError> {
+impl FileStore {
+    /// Opens the store in `dir`, making both if they are missing. It keeps about `cache_bytes` of
+    /// pages in memory. A store of 0.5.0 is first copied into today's files.
+    ///
+    /// Fails with [`DiskError::InUse`] if it is open already, here or in another process. A damaged
+    /// store opens, and every call but [`Store::salvage`] then reports the damage.
+    pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self, DiskError> {
         let folder = Folder::open(dir)?;
-        let exists = |name| folder.path().join(name).try_exists().at(dir);
-        if exists(FINISHED)? {
-            // A kill may have kept its name from the disk, and the old log is about to go.
-            folder.sync()?;
-            install(&folder)?;
-        } else if !exists(DATABASE)? {
-            replace(&folder, |_| Ok(()))?;
-        } else if !exists(LOG)? {
-            start_log(&folder)?;
+        let is_marked = folder.lock_file().metadata().at(dir)?.len() > 0;
+        let is_new = !folder.path().join(TREE).try_exists().at(dir)?;
+        if is_new {
+            create(&folder)?;
         }
-        let marked = folder.lock_file().metadata().at(dir)?.len() > 0;
-        let connection = match connect(&folder, cache_bytes, marked) {
-            Err(damage @ DiskError::Damaged(_)) => Err(damage),
-            result => Ok(result?),
-        };
-        Ok(Self {
-            connection,
-            bulk: Bulk::default(),
+        let (tree, log, recent, state) = read(&folder, cache_bytes)?;
+        let mut store = Self {
+            tree,
+            log,
+            recent,
+            state: Ok(()),
+            is_merged: false,
+            is_salvaged: false,
+            is_marked: is_marked || is_new,
+            tidying: Tidying::default(),
             cache_bytes,
-            passing: false,
-            marked,
-            transactions: 0,
-            moved_log: false,
             folder,
-        })
+        };
+        let opened = store.run(|store| {
+            state?;
+            if is_marked {
+                store.settle()?;
+            }
+            store.import()?;
+            store.check()
+        });
+        readable(opened).map(|_| store)
+    }
+
+    /// The last commit may have been cut before its sync, or its sync may have failed. It can then
+    /// be read and yet not be on disk, so it is written afresh before anyone relies on it.
+    fn settle(&mut self) -> Result<(), DiskError> {
+        self.tree.rewrite_header()?;
+        self.log.rewrite()?;
+        self.folder.sync()
+    }
+
+    /// Fails if damage is known without reading a page. The scrub would take weeks to reach the end
+    /// of a file that was cut short, and a guardian would give receipts meanwhile.
+    fn check(&self) -> Result<(), DiskError> {
+        let Tree { blocks, header, .. } = &self.tree;
+        if blocks.count()? < header.blocks.into() {
+            return Err(blocks.damaged("is cut short"));
+        }
+        if header.is_suspect || salvage::noted(&self.folder)?.is_some() {
+            return Err(blocks.damaged("awaits a repair"));
+        }
+        Ok(())
     }
 
     fn run<T>(
         &mut self,
-        action: impl FnOnce(&Connection) -> Result<T, DiskError>,
+        action: impl FnOnce(&mut Self) -> Result<T, DiskError>,
     ) -> Result<T, DiskError> {
-        self.run_with_bulk(|connection, _, _| action(connection))
-    }
-
-    fn run_with_bulk<T>(
-        &mut self,
-        action: impl FnOnce(&Connection, &mut Bulk, &Folder) -> Result<T, DiskError>,
-    ) -> Result<T, DiskError> {
-        let result =
-            action(self.connection.as_ref().map_err(Clone::clone)?, &mut self.bulk, &self.folder);
-        if let Err(error) = &result {
-            self.connection = Err(error.clone());
-        }
-        result
-    }
-
-    /// Fails if an earlier call did.
-    fn check(&mut self) -> Result<(), DiskError> {
-        self.run(|_| Ok(()))
-    }
-
-    /// Works on other files of the store. A failure counts as the database's own.
-    fn in_folder<T>(
-        &mut self,
-        action: impl FnOnce(&Folder) -> Result<T, DiskError>,
-    ) -> Result<T, DiskError> {
-        self.run_with_bulk(|_, _, folder| action(folder))
-    }
-
-    /// The number that tells the database's state from all its others, or 0 if it has none yet.
-    fn edition(&mut self) -> Result<u32, DiskError> {
-        self.run(database::edition)
-    }
-
-    /// Gives the open transaction its edition.
-    fn set_edition(&mut self, edition: u32) -> Result<(), DiskError> {
-        self.run(|connection| database::set_edition(connection, edition))
-    }
-
-    fn is_marked(&self) -> bool {
-        self.marked
-    }
-
-    /// Comes before each write. Notes that a commit may be unsynced, until the store is closed.
-    fn mark(&mut self) -> Result<(), DiskError> {
-        self.run_with_bulk(|connection, bulk, folder| bulk.check_length(folder, connection))?;
-        if !self.marked {
-            self.in_folder(|folder| folder.lock_file().set_len(1).at(folder.path()))?;
-            self.marked = true;
-        }
-        Ok(())
-    }
-
-    /// Begins a transaction, unless one is open.
-    fn begin(&mut self) -> Result<(), DiskError> {
-        self.mark()?;
-        if !self.is_writing()? {
-            let bulk = self.transactions < BULK_TRANSACTIONS_MAX;
-            let log_bytes_max = if bulk { BULK_LOG_BYTES_MAX } else { OPEN_LOG_BYTES_MAX };
-            self.move_log(log_bytes_max.max(self.cache_bytes))?;
-            self.transactions += 1;
-            self.execute("BEGIN", [])?;
-        }
-        Ok(())
-    }
-
-    fn is_writing(&mut self) -> Result<bool, DiskError> {
-        self.run(|connection| Ok(!connection.is_autocommit()))
-    }
-
-    fn execute(&mut self, statement: &str, arguments: impl Params) -> Result<usize, DiskError> {
-        self.run(|connection| {
-            connection.prepare_cached(statement).disk()?.execute(arguments).disk()
+        self.state.clone()?;
+        action(self).inspect_err(|error| {
+            if let DiskError::Damaged(_) = error {
+                // Without the note, a salvage still finds damage that lies near the start.
+                let _ = salvage::note(&self.folder, self.tree.unreadable_block.unwrap_or(0));
+            }
+            self.state = Err(error.clone());
         })
     }
 
-    fn move_log(&mut self, log_bytes_max: usize) -> Result<(), DiskError> {
-        let log = log_in(&self.folder);
-        if self.run(|connection| log.move_if_over(connection, log_bytes_max))? {
-            (self.transactions, self.moved_log) = (0, true);
+    /// Visits the rows with `from <= key < to`, in order.
+    fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visit<'_>) -> Result<(), DiskError> {
+        let (recent, mut from) = (&self.recent, from);
+        for newer in recent.rows(from, to).map(Some).chain([None]) {
+            let mut older = |key: &[u8], value: &[u8]| match recent.get(key) {
+                None => visit(key, value),
+                Some(_) => ControlFlow::Continue(()),
+            };
+            let flow = self.tree.scan(from, newer.map_or(to, |(key, _)| key), &mut older)?;
+            match newer {
+                Some((key, value)) if flow.is_continue() && visit(key, value).is_continue() => {
+                    from = key;
+                }
+                _ => break,
+            }
         }
         Ok(())
     }
 
-    /// With uncommitted writes this is like a crash: the mark stays.
-    fn close(&mut self) -> Result<(), DiskError> {
-        if self.is_writing()? {
-            return Ok(());
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
+        self.recent.set(key, value);
+        if self.recent.uncommitted_bytes >= UNCOMMITTED_BYTES_FULL.max(self.cache_bytes / 2) {
+            self.merge(None)?;
         }
-        self.move_log(if self.moved_log { 0 } else { CLOSED_LOG_BYTES_MAX })?;
-        self.folder.lock_file().set_len(0).at(self.folder.path())
+        Ok(())
+    }
+
+    /// Moves the recent changes into the tree, and then deletes the rows in `cut`.
+    fn merge(&mut self, cut: Option<(&[u8], &[u8])>) -> Result<(), DiskError> {
+        let mut changes = self.recent.take();
+        changes.retain(|key, _| !cut.is_some_and(|(from, to)| (from..to).contains(&&key[..])));
+        self.is_merged = true;
+        self.tree.merge(Edit { cut, changes, ..Edit::default() })
+    }
+
+    fn checkpoint(&mut self) -> Result<(), DiskError> {
+        self.mark()?;
+        self.merge(None)?;
+        self.tree.checkpoint()?;
+        self.log.restart(self.tree.header.edition);
+        self.is_merged = false;
+        if std::mem::take(&mut self.is_salvaged) {
+            salvage::forget(&self.folder)?;
+        }
+        Ok(())
+    }
+
+    /// Notes that a commit may be unsynced, until the store is closed. The mark needs no sync:
+    /// after a power loss, whatever can be read is on disk.
+    fn mark(&mut self) -> Result<(), DiskError> {
+        if !self.is_marked {
+            self.folder.lock_file().set_len(1).at(self.folder.path())?;
+            self.is_marked = true;
+        }
+        Ok(())
     }
 }
 
-impl Store for Engine {
+impl Store for FileStore {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
-        self.run_with_bulk(|connection, bulk, folder| {
-            let query = "SELECT value FROM rows WHERE key = ?1";
-            let mut statement = connection.prepare_cached(query).disk()?;
-            let held = statement.query_row([key], |row| row.get(0)).optional().disk()?;
-            held.map(|held| bulk.read(folder, held)).transpose()
+        self.run(|store| {
+            if let Some(value) = store.recent.get(key) {
+                return Ok(value.clone());
+            }
+            let mut found = None;
+            let _ = store.tree.scan(key, &[key, &[0]].concat(), &mut |_, value| {
+                found = Some(value.to_vec());
+                ControlFlow::Break(())
+            })?;
+            Ok(found)
         })
     }
 
     fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
-        self.run_with_bulk(|connection, bulk, folder| {
-            let query = "SELECT key, value FROM rows WHERE key >= ?1 AND key < ?2 ORDER BY key";
-            let mut statement = connection.prepare_cached(query).disk()?;
-            let rows = statement.query_map([from, to], |row| <(_, Held)>::try_from(row)).disk()?;
-            let mut read = |(key, held)| Ok((key, bulk.read(folder, held)?));
-            rows.take(count).map(|row| row.disk().and_then(&mut read)).collect()
-        })
+        let mut rows = Vec::new();
+        self.run(|store| {
+            store.visit(from, if count == 0 { from } else { to }, &mut |key, value| {
+                rows.push((key.to_vec(), value.to_vec()));
+                if rows.len() < count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })
+        })?;
+        Ok(rows)
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
-        self.begin()?;
-        if value.len() < BULK_BYTES_MIN {
-            if self.execute(database::PUT, [key, value])? == 0 {
-                self.delete(key, &[key, &[0]].concat())?;
-                self.execute(database::PUT, [key, value])?;
-            }
-            return Ok(());
-        }
-        self.delete(key, &[key, &[0]].concat())?;
-        let extent =
-            self.run_with_bulk(|connection, bulk, folder| bulk.write(folder, connection, value))?;
-        self.execute(database::PUT, (key, extent.to_string())).map(drop)
+        self.run(|store| store.set(key, Some(value)))
     }
 
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
-        self.begin()?;
-        self.run_with_bulk(|connection, bulk, _| bulk.release(connection, from, to))?;
-        self.execute("DELETE FROM rows WHERE key >= ?1 AND key < ?2", [from, to]).map(drop)
+        self.run(|store| {
+            if to.strip_suffix(&[0]) == Some(from) {
+                return store.set(from, None);
+            }
+            // A few rows go one by one, which spares the commit a checkpoint.
+            let (mut keys, mut bytes) = (Vec::new(), 0);
+            store.visit(from, to, &mut |key, value| {
+                keys.push(key.to_vec());
+                bytes += key.len() + value.len();
+                if bytes < LARGE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+            match bytes < LARGE_BYTES {
+                true => keys.iter().try_for_each(|key| store.set(key, None)),
+                false => store.merge(Some((from, to))),
+            }
+        })
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
-        if self.is_writing()? {
-            self.run_with_bulk(|connection, bulk, folder| bulk.finish(folder, connection))?;
-            self.execute("COMMIT", [])?;
-        }
-        Ok(())
+        self.run(|store| {
+            if store.is_merged {
+                return store.checkpoint();
+            }
+            let record = store.recent.commit();
+            if record.is_empty() {
+                return Ok(());
+            }
+            if store.log.end_with(&record) > store.tree.header.log_bytes_max.into() {
+                return store.checkpoint();
+            }
+            store.mark()?;
+            store.log.append(&store.folder, &record)
+        })
     }
 
-    /// Needs room for a second copy of the database. A crash leaves the old store or the new one.
-    fn salvage(&mut self) -> Result<(), DiskError> {
-        self.connection = Err(DiskError::Failed("the store's salvage did not finish".into()));
-        (self.bulk, self.passing) = (Bulk::default(), false);
-        let damaged = self.folder.path().join(DATABASE);
-        replace(&self.folder, |target| {
-            salvage::copy_rows(&self.folder, &damaged, &log_in(&self.folder), target)
-        })?;
-        self.connection = Ok(connect(&self.folder, self.cache_bytes, false)?);
-        Ok(())
+    fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
+        // A read that met damage has left a note, unless the disk is full.
+        let (met, noted) = (self.state.is_err(), salvage::noted(&self.folder)?);
+        let has_header;
+        (self.tree, self.log, self.recent, has_header) = read(&self.folder, self.cache_bytes)?;
+        (self.state, self.is_merged, self.is_salvaged) = (Ok(()), true, true);
+        self.run(|store| {
+            let mut lost = store.tree.salvage(noted.as_deref().unwrap_or_default())?;
+            if std::mem::take(&mut store.tree.header.is_suspect) || has_header.is_err() {
+                lost = vec![Vec::new()..=vec![u8::MAX; KEY_BYTES_MAX]];
+            }
+            Ok((met || !lost.is_empty()).then_some(lost))
+        })
     }
 
-    fn set_passing(&mut self, passing: bool) -> Result<(), DiskError> {
-        if std::mem::replace(&mut self.passing, passing) == passing {
-            return Ok(());
-        }
-        let bytes = if passing { self.cache_bytes / 4 } else { self.cache_bytes };
-        self.run(|connection| database::set_cache(connection, bytes))
+    fn tidy(&mut self) -> Result<bool, DiskError> {
+        self.run(|store| {
+            if !store.recent.is_empty() || store.is_merged {
+                store.checkpoint()?;
+            }
+            let root = store.tree.header.root.clone();
+            let is_done = store.tree.tidy(&mut store.tidying)?;
+            // The list of the blocks in use may lie at the file's end too.
+            if is_done || store.tree.header.root != root {
+                store.checkpoint()?;
+            }
+            if is_done {
+                store.tree.trim()?;
+                store.log.erase()?;
+            }
+            Ok(is_done)
+        })
     }
 }
 
-impl Drop for Engine {
+impl Drop for FileStore {
     fn drop(&mut self) {
-        if self.marked {
-            // On failure the mark stays, and the next open does this work.
-            let _ = self.close();
+        if self.is_marked && self.state.is_ok() {
+            // On failure the mark stays, which costs the next opening three syncs.
+            let _ = self.folder.lock_file().set_len(0);
         }
     }
 }
 
-fn connect(folder: &Folder, cache_bytes: usize, marked: bool) -> Result<Connection, DiskError> {
-    let connection = database::connect(&folder.path().join(DATABASE))?;
-    database::configure(&connection, cache_bytes)?;
-    log_in(folder).check_seal(&connection)?;
-    if marked {
-        // The last commit may have been cut before its sync, or its sync may have failed. It can
-        // then be read and yet not be on disk, so it is written afresh before anyone relies on it.
-        folder.remove(UNFINISHED)?;
-        folder.sync()?;
-        match log_in(folder).move_unsynced(&connection) {
-            // The log is synced before it is moved. A full disk must not stop reads.
-            Ok(_) | Err(DiskError::Full) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(connection)
-}
-
-fn log_in(folder: &Folder) -> Log {
-    Log(folder.path().join(LOG))
-}
-
-/// Atomically replaces the database, if there is one, by one with the rows that `fill` puts in.
-fn replace(
-    folder: &Folder,
-    fill: impl FnOnce(&Connection) -> Result<(), DiskError>,
-) -> Result<(), DiskError> {
+/// Puts an empty tree in place, whole or not at all.
+fn create(folder: &Folder) -> Result<(), DiskError> {
+    let import = Import::begin(folder)?;
     folder.remove(UNFINISHED)?;
-    if let Err(error) = database::create(&folder.path().join(UNFINISHED), fill) {
-        folder.remove(UNFINISHED)?;
-        return Err(error);
-    }
-    // After a kill, the mark makes the next open sync these names before it commits under them.
-    let (lock, path) = (folder.lock_file(), folder.path());
-    let mark = lock.metadata().at(path)?.len();
-    lock.set_len(1).at(path)?;
-    folder.rename(UNFINISHED, FINISHED)?;
-    install(folder)?;
-    lock.set_len(mark).at(path)
+    let mut tree = Tree::open(folder.path().join(UNFINISHED), 0)?;
+    tree.header.import = import;
+    tree.checkpoint()?;
+    // After a kill, the mark makes the next opening sync the name before it commits under it.
+    folder.lock_file().set_len(1).at(folder.path())?;
+    folder.rename(UNFINISHED, TREE)
 }
 
-/// The old log must be gone for good before the new database could meet it.
-fn install(folder: &Folder) -> Result<(), DiskError> {
-    start_log(folder)?;
-    folder.rename(FINISHED, DATABASE)
-}
-
-/// Puts an empty log in place. A commit syncs only the file, so its name must be on disk already.
-fn start_log(folder: &Folder) -> Result<(), DiskError> {
-    folder.remove(LOG)?;
-    open_private(&folder.path().join(LOG)).at(folder.path())?;
-    folder.sync()
+/// Reads the header and the log. If either is damaged, the store is empty and the last part says why.
+fn read(
+    folder: &Folder,
+    cache_bytes: usize,
+) -> Result<(Tree, Log, Recent, Result<(), DiskError>), DiskError> {
+    let mut tree = Tree::open(folder.path().join(TREE), cache_bytes)?;
+    let state = tree.read_header();
+    readable(state.clone())?;
+    let (log, recent) = Log::open(folder, tree.header.edition)?;
+    Ok((tree, log, recent, state))
 }

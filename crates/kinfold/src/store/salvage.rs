@@ -1,109 +1,103 @@
-//! Copies what can be read out of a damaged database.
+//! Cutting damaged pages out of the tree.
 //!
-//! Rows are walked by SQLite's row number, so a damaged index loses nothing. Memory does not grow
-//! with the store.
+//! A parent knows each child's first and last key, so a salvage can say which rows it cost. It reads
+//! every inner page, which is a seventieth of the file, but only the leaves near known damage. The
+//! scrub finds any others.
 
-use std::path::Path;
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 
-use kinfold_core::DiskError;
-use rusqlite::config::DbConfig;
-use rusqlite::{Connection, OptionalExtension};
+use kinfold_core::{DiskError, KeyRange};
 
-use super::bulk::{self, Bulk, Held};
-use super::database::{self, Disk, PUT};
-use super::log::Log;
-use crate::folder::Folder;
+use super::blocks::{Address, readable};
+use super::merge::Edit;
+use super::page::Child;
+use super::space::Space;
+use super::tree::Tree;
+use crate::folder::{At, Folder, open_private};
 
-const NEXT: &str = "SELECT rowid FROM rows WHERE rowid >= ?1 ORDER BY rowid LIMIT 1";
-const PREVIOUS: &str = "SELECT rowid FROM rows WHERE rowid <= ?1 ORDER BY rowid DESC LIMIT 1";
-const READ: &str = "SELECT key, value FROM rows WHERE rowid = ?1";
-/// Inside damage, each probe skips this fraction of the distance covered so far.
-const STRIDE_DIVISOR: i64 = 256;
+/// Exists from when damage is met until its repair is committed, so that a kill does not hide it.
+/// It lists the first blocks of the pages that could not be read, in 4 little-endian bytes each.
+const FILE: &str = "store-damage";
+/// A salvage reads this much of the leaves from the start, and from each damaged one.
+const NEARBY_BYTES: u32 = 64 << 20;
 
-/// Puts the readable rows of the database at `path` into `target`. Large values stay where
-/// they are, and all else in their file becomes gaps.
-pub(super) fn copy_rows(
-    folder: &Folder,
-    path: &Path,
-    log: &Log,
-    target: &Connection,
-) -> Result<(), DiskError> {
-    let source = database::connect(path)?;
-    // Without this, SQLite refuses to read any of a file that is shorter than its header says.
-    source.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, true).disk()?;
-    if readable(source.table_exists(None, "rows").disk())? != Some(true)
-        || readable(log.check_seal(&source))?.is_none()
-    {
-        return Ok(());
+struct Survey<'a> {
+    tree: &'a mut Tree,
+    suspects: &'a [u32],
+    file_blocks: u64,
+    nearby_bytes: u32,
+    /// The blocks of the pages that stay.
+    space: Space,
+    lost: Vec<(KeyRange, Address)>,
+}
+
+/// The blocks that were noted as damaged, or `None` if no damage awaits a repair.
+pub(super) fn noted(folder: &Folder) -> Result<Option<Vec<u32>>, DiskError> {
+    let path = folder.path().join(FILE);
+    match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => Ok(Some(
+            read.at(&path)?.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
+        )),
     }
-    // The recent commits then still apply.
-    database::set_edition(target, database::edition(&source)?)?;
-    let mut copier = Copier { source: &source, target, folder, bulk: Bulk::default() };
-    let (mut position, mut copied) = (1_i64, 0);
-    loop {
-        match copier.seek(NEXT, position)? {
-            Some(None) => return copier.copy_back(position, copied),
-            Some(Some(number)) => {
-                if position > copied + 1 {
-                    copier.copy_back(number - 1, copied)?;
-                }
-                copier.copy(number)?;
-                (position, copied) = (number + 1, number);
+}
+
+pub(super) fn note(folder: &Folder, block: u32) -> Result<(), DiskError> {
+    let path = folder.path().join(FILE);
+    let file = open_private(&path).at(&path)?;
+    let end = file.metadata().at(&path)?.len().next_multiple_of(4);
+    file.write_all_at(&block.to_le_bytes(), end).at(&path)
+}
+
+pub(super) fn forget(folder: &Folder) -> Result<(), DiskError> {
+    folder.remove(FILE)
+}
+
+impl Tree {
+    /// Removes the pages that cannot be read, and returns the keys that they spanned. It counts the
+    /// blocks in use afresh, since nothing names those below a lost page.
+    pub fn salvage(&mut self, suspects: &[u32]) -> Result<Vec<KeyRange>, DiskError> {
+        let (file_blocks, root, list) =
+            (self.blocks.count()?, self.root(), self.header.space.clone());
+        let space = Space::of(list.into_iter().flat_map(|list| list.extents));
+        let mut survey = Survey {
+            tree: self,
+            suspects,
+            file_blocks,
+            nearby_bytes: NEARBY_BYTES,
+            space,
+            lost: Vec::new(),
+        };
+        root.map_or(Ok(()), |root| survey.visit(&root))?;
+        let Survey { mut space, lost, .. } = survey;
+        space.save();
+        self.space = Some(space);
+        let (ranges, lost): (Vec<KeyRange>, Vec<_>) = lost.into_iter().unzip();
+        let touched = Vec::from_iter(ranges.iter().map(|range| range.start().clone()));
+        self.merge(Edit { touched: &touched, lost: &lost, ..Edit::default() })?;
+        Ok(ranges)
+    }
+}
+
+impl Survey<'_> {
+    fn visit(&mut self, child: &Child<'_>) -> Result<(), DiskError> {
+        let address = &child.address;
+        let is_suspect = self.suspects.contains(&address.first_block())
+            || u64::from(address.end()) > self.file_blocks;
+        if child.height > 0 || is_suspect || self.nearby_bytes > 0 {
+            let Some(page) = readable(self.tree.page(address))? else {
+                self.lost.push((child.first.to_vec()..=child.last.to_vec(), address.clone()));
+                self.nearby_bytes = NEARBY_BYTES;
+                return Ok(());
+            };
+            self.nearby_bytes = self.nearby_bytes.saturating_sub(address.bytes);
+            if child.height > 0 {
+                page.children_near(&[], child.height).try_for_each(|below| self.visit(&below?))?;
             }
-            None => match position.checked_add(1 + (position - copied) / STRIDE_DIVISOR) {
-                Some(further) => position = further,
-                None => return Ok(()),
-            },
         }
-    }
-}
-
-struct Copier<'a> {
-    source: &'a Connection,
-    target: &'a Connection,
-    folder: &'a Folder,
-    bulk: Bulk,
-}
-
-impl Copier<'_> {
-    /// The nearest row's number: `None` if damage is in the way, `Some(None)` past the last row.
-    fn seek(&self, query: &str, position: i64) -> Result<Option<Option<i64>>, DiskError> {
-        let mut statement = self.source.prepare_cached(query).disk()?;
-        readable(statement.query_row([position], |row| row.get(0)).optional().disk())
-    }
-
-    /// Copies the rows that a stride skipped: from `position` down to the damage, or to `copied`.
-    fn copy_back(&mut self, mut position: i64, copied: i64) -> Result<(), DiskError> {
-        while let Some(number) = self.seek(PREVIOUS, position)?.flatten().filter(|n| *n > copied) {
-            self.copy(number)?;
-            position = number - 1;
-        }
+        address.extents.iter().for_each(|extent| self.space.take(extent.clone()));
         Ok(())
-    }
-
-    fn copy(&mut self, number: i64) -> Result<(), DiskError> {
-        let mut statement = self.source.prepare_cached(READ).disk()?;
-        let row = statement.query_row([number], |row| <(Vec<u8>, Held)>::try_from(row));
-        let mut put = self.target.prepare_cached(PUT).disk()?;
-        match readable(row.disk())? {
-            Some((key, Held::Value(value))) => drop(put.execute((key, value)).disk()?),
-            Some((key, Held::Extent(extent))) => {
-                bulk::create_gaps(self.target)?;
-                let whole = self.bulk.read(self.folder, Held::Extent(extent));
-                if readable(whole.and_then(|_| bulk::occupy(self.target, extent)))?.is_some() {
-                    put.execute((key, extent.to_string())).disk()?;
-                }
-            }
-            None => {}
-        }
-        Ok(())
-    }
-}
-
-/// `None` for damage. Any other error stops the salvage, since the rows may be fine.
-fn readable<T>(result: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
-    match result {
-        Err(DiskError::Damaged(_)) => Ok(None),
-        result => result.map(Some),
     }
 }

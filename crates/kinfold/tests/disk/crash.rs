@@ -6,18 +6,18 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold::{DiskError, Store, Vault, VaultContents};
 use tempfile::tempdir;
 
-use crate::{flip_bit, length, open, pattern, read_all};
+use crate::{open, pattern, read_all};
 
 const HOME: &str = "KINFOLD_TEST_WRITER_HOME";
 /// If set, five rounds in seven are small from the start.
 const MIXED: &str = "KINFOLD_TEST_WRITER_MIXED";
 const ROWS: u64 = 8;
-/// Rounds from this one on are small enough to be recent commits.
+/// Rounds from this one on are small enough for the log.
 const SMALL_ROUNDS: u64 = 1 << 20;
 
 /// Every row and the vault name the round that wrote them, and change size with it.
@@ -43,7 +43,7 @@ fn write_rounds(home: &Path) -> Result<(), DiskError> {
     let mut vault = FileVault::open(&home.join("vault"))?;
     vault.load()?;
     loop {
-        let mut store = SqliteStore::open(&home.join("data"), 64 << 10)?;
+        let mut store = FileStore::open(&home.join("data"), 64 << 10)?;
         let last = store.get(&[0])?.map_or(0, |value| round_of(&value));
         println!("\nfound {last}");
         for round in last + 1..last + 4 {
@@ -53,6 +53,7 @@ fn write_rounds(home: &Path) -> Result<(), DiskError> {
             if round % 5 == 0 {
                 store.salvage()?;
             }
+            while round % 8 == 0 && !store.tidy()? {}
         }
     }
 }
@@ -72,7 +73,7 @@ fn survivors() {
     }
 }
 
-fn write_round(store: &mut SqliteStore, round: u64) -> Result<(), DiskError> {
+fn write_round(store: &mut FileStore, round: u64) -> Result<(), DiskError> {
     (0..ROWS).try_for_each(|row| store.put(&[row as u8], &value(round, row)))?;
     store.commit()
 }
@@ -128,7 +129,7 @@ fn a_kill_at_any_moment_keeps_every_small_round() {
     store.commit().unwrap();
     drop(store);
     kill_at_any_moment(home.path());
-    assert!(home.path().join("data/store-recent").exists());
+    assert!(crate::length(&home.path().join("data/store-log")) > 0);
 }
 
 fn kill_at_any_moment(home: &Path) {
@@ -140,7 +141,7 @@ fn kill_at_any_moment(home: &Path) {
         // The other kills fall during start-up, which cleans up after the last kill.
         if kill % 2 == 1 {
             reported = rounds.next().expect("the writer can always write again");
-            let second = SqliteStore::open(&home.join("vault"), 0);
+            let second = FileStore::open(&home.join("vault"), 0);
             assert!(matches!(second, Err(DiskError::InUse(_))));
         }
         thread::sleep(Duration::from_micros(kill * 1237 % 20_000));
@@ -167,29 +168,4 @@ fn a_full_disk_is_named_and_loses_nothing() {
         check(home.path(), reported);
     }
     assert!(reported > 0);
-}
-
-#[test]
-fn a_log_damaged_after_half_of_it_was_moved_never_mixes_two_states() {
-    for spot in 0..8 {
-        let home = tempdir().unwrap();
-        let data = home.path().join("data");
-        let mut store = open(&data);
-        (0..ROWS).for_each(|row| store.put(&[row as u8], &value(1, row)).unwrap());
-        // In rows small enough to stay in the database.
-        (0..64).for_each(|row| store.put(&[b'f', row], &pattern(0, 16 << 10)).unwrap());
-        store.commit().unwrap();
-        drop(store);
-        // The log fits under the limit. The database's last pages do not, so the move stops there.
-        let (mut child, lines) = spawn(home.path(), "trap '' XFSZ; ulimit -f 2000;");
-        assert!(lines.collect::<Vec<_>>().iter().any(|line| line == "stopped: Err(Full)"));
-        child.wait().unwrap();
-        let log = data.join("store-wal");
-        assert_eq!(length(&log) % 2, 1, "the log is sealed");
-        flip_bit(&log, length(&log) * spot);
-        let mut store = open(&data);
-        assert!(matches!(read_all(&mut store), Err(DiskError::Damaged(_))));
-        store.salvage().unwrap();
-        assert!(read_all(&mut store).unwrap().is_empty());
-    }
 }

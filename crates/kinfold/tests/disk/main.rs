@@ -2,10 +2,11 @@
 
 #![allow(clippy::unwrap_used)]
 
-mod bulk;
 mod crash;
 mod damage;
+mod import;
 mod store;
+mod tidy;
 mod vault;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::{DiskError, Store};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -22,11 +23,11 @@ type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 const END: &[u8] = &[0xff; 16];
 
 /// The cache is small, so that pages are really written and read again.
-fn open(dir: &Path) -> SqliteStore {
-    SqliteStore::open(dir, 64 << 10).unwrap()
+fn open(dir: &Path) -> FileStore {
+    FileStore::open(dir, 64 << 10).unwrap()
 }
 
-fn read_all(store: &mut SqliteStore) -> Result<Rows, DiskError> {
+fn read_all(store: &mut FileStore) -> Result<Rows, DiskError> {
     Ok(store.scan(&[], END, usize::MAX)?.into_iter().collect())
 }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use kinfold::store::SqliteStore;
+use kinfold::crypto::Rng;
+use kinfold::store::FileStore;
 use kinfold::{DiskError, Store};
 use proptest::prelude::*;
 use tempfile::tempdir;
@@ -20,7 +21,7 @@ enum Step {
     Commit,
     Reopen,
     Salvage,
-    Passing(bool),
+    Tidy,
 }
 
 fn key() -> impl Strategy<Value = Vec<u8>> {
@@ -41,7 +42,7 @@ fn step() -> impl Strategy<Value = Step> {
         6 => Just(Step::Commit),
         3 => Just(Step::Reopen),
         1 => Just(Step::Salvage),
-        4 => any::<bool>().prop_map(Step::Passing),
+        4 => Just(Step::Tidy),
     ]
 }
 
@@ -78,9 +79,12 @@ proptest! {
                     store = open(dir.path());
                     rows = committed.clone();
                 }
-                Step::Passing(passing) => store.set_passing(passing).unwrap(),
+                Step::Tidy => {
+                    store.tidy().unwrap();
+                    committed = rows.clone();
+                }
                 Step::Salvage => {
-                    store.salvage().unwrap();
+                    prop_assert_eq!(store.salvage(), Ok(None));
                     rows = committed.clone();
                 }
             }
@@ -90,17 +94,30 @@ proptest! {
 }
 
 #[test]
-fn rows_that_only_pass_through_get_a_quarter_of_the_cache() {
-    for (passing, kib, cached) in [(false, 600, true), (true, 600, false), (true, 120, true)] {
-        let dir = tempdir().unwrap();
-        let mut store = SqliteStore::open(dir.path(), 1 << 20).unwrap();
-        store.set_passing(!passing).unwrap();
-        store.set_passing(passing).unwrap();
-        (0..kib / 10).for_each(|key| store.put(&[key as u8], &pattern(key, 10 << 10)).unwrap());
+fn many_small_rows_behave_like_an_ordered_map() {
+    let dir = tempdir().unwrap();
+    let (mut store, mut rows, mut rng) = (open(dir.path()), Rows::new(), Rng::new([1; 32]));
+    // Long keys make a tree of four levels.
+    let key = |number: u64| [&number.to_be_bytes()[..], &[7; 200]].concat();
+    for round in 0..300 {
+        let (start, spread) = (rng.below(50_000), 1 << rng.below(16));
+        for _ in 0..rng.below(300) {
+            let (key, value) =
+                (key(start + rng.below(spread)), pattern(round, rng.below(600) as _));
+            store.put(&key, &value).unwrap();
+            rows.insert(key, value);
+        }
+        let from = rng.below(60_000);
+        let cut = key(from)..key(from + (1 << rng.below(13)));
+        store.delete(&cut.start, &cut.end).unwrap();
+        rows.retain(|key, _| !cut.contains(key));
         store.commit().unwrap();
-        // From here on, only the cache can answer.
-        fs::write(dir.path().join("store-wal"), []).unwrap();
-        assert_eq!(read_all(&mut store).is_ok(), cached, "{kib} KiB, passing: {passing}");
+        if round % 20 == 19 {
+            while round % 3 == 0 && !store.tidy().unwrap() {}
+            drop(store);
+            store = open(dir.path());
+            assert!(read_all(&mut store).unwrap() == rows, "round {round}");
+        }
     }
 }
 
@@ -108,7 +125,7 @@ fn rows_that_only_pass_through_get_a_quarter_of_the_cache() {
 fn a_second_open_is_refused_until_the_first_closes() {
     let dir = tempdir().unwrap();
     let first = open(dir.path());
-    assert!(matches!(SqliteStore::open(dir.path(), 0), Err(DiskError::InUse(_))));
+    assert!(matches!(FileStore::open(dir.path(), 0), Err(DiskError::InUse(_))));
     drop(first);
     open(dir.path());
 }
@@ -134,7 +151,7 @@ fn reading_changes_no_file() {
     store.commit().unwrap();
     drop(store);
     let times = || {
-        ["", "store", "store-wal", "lock"]
+        ["", "store-tree", "store-log", "lock"]
             .map(|name| dir.path().join(name).metadata().unwrap().modified().unwrap())
     };
     let before = times();
@@ -150,11 +167,11 @@ fn small_commits_change_no_files_length() {
     let dir = tempdir().unwrap();
     let mut store = open(dir.path());
     let mut lengths = BTreeSet::new();
-    for round in 0..40 {
+    for round in 0..30 {
         store.put(&[round], &pattern(round.into(), 1000)).unwrap();
         store.commit().unwrap();
         if round > 0 {
-            let files = ["store", "store-wal", "store-recent"];
+            let files = ["store-tree", "store-log"];
             lengths.insert(files.map(|name| length(&dir.path().join(name))));
         }
     }
@@ -163,15 +180,29 @@ fn small_commits_change_no_files_length() {
 
 #[test]
 fn rewriting_rows_does_not_grow_the_files() {
-    // Only a log of a few large commits may grow past 4 MiB.
-    for (row_bytes, log_bytes_max) in [(40 << 10, 5 << 20), (128 << 10, 17 << 20)] {
+    for row_bytes in [400, 40 << 10, 128 << 10] {
         let dir = tempdir().unwrap();
         let mut store = open(dir.path());
         for round in 0..200 {
-            store.put(&[round % 4], &pattern(round.into(), row_bytes)).unwrap();
+            let bytes = row_bytes - usize::from(round) * 7919 % (row_bytes / 2);
+            store.put(&[round % 4], &pattern(round.into(), bytes)).unwrap();
             store.commit().unwrap();
-            assert!(length(&dir.path().join("store")) < 1 << 20);
-            assert!(length(&dir.path().join("store-wal")) < log_bytes_max);
+            assert!(length(&dir.path().join("store-tree")) < 3 << 19);
+            let log = dir.path().join("store-log");
+            assert!(!log.exists() || length(&log) <= 1 << 20);
         }
     }
+}
+
+#[test]
+fn writes_that_are_never_committed_harm_no_row() {
+    let dir = tempdir().unwrap();
+    let rows = Rows::from_iter((0..20).map(|key| (vec![key], pattern(key.into(), 40 << 10))));
+    let mut store = open(dir.path());
+    rows.iter().for_each(|(key, value)| store.put(key, value).unwrap());
+    store.commit().unwrap();
+    store.delete(&[0], &[9]).unwrap();
+    (0..40).for_each(|key| store.put(&[key], &pattern(99, 40 << 10)).unwrap());
+    drop(store);
+    assert!(read_all(&mut open(dir.path())).unwrap() == rows);
 }

@@ -13,7 +13,7 @@ mod write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold_core::{Key, Node, Phase, Scope, Store};
 use serde_json::{Value, json};
 
@@ -103,7 +103,7 @@ fn they_count_what_their_rows_take() {
             let node = open(&home, opening);
             let counted = node.counters().held_bytes;
             node.close().unwrap();
-            let mut store = SqliteStore::open(&home.join("data"), 1 << 20).unwrap();
+            let mut store = FileStore::open(&home.join("data"), 1 << 20).unwrap();
             // The node's own rows are the first three.
             let rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
             let stored: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use kinfold::store::SqliteStore;
+use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold_core::{
     Config, Contact, DiskError, Hash, LinkId, Node, Output, PeerKey, Time, Vault, VaultContents,
@@ -39,7 +39,7 @@ impl Vault for NotCopied {
 }
 
 pub fn open(home: &Path, opening: Opening) -> Node {
-    let store = Box::new(SqliteStore::open(&home.join("data"), 1 << 20).unwrap());
+    let store = Box::new(FileStore::open(&home.join("data"), 1 << 20).unwrap());
     let vault = || FileVault::open(&home.join("vault")).unwrap();
     let name = home.file_name().unwrap().to_string_lossy().into();
     let relays = vec![Contact { key: RELAY, address: Some("localhost:1".into()) }];

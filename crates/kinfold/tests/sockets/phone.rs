@@ -245,8 +245,8 @@ async fn a_wake_whose_last_sync_fails_does_not_report_success() {
     let mut options = cluster.phone_options("ann");
     options.config.relays[1].address = Some(paused.local_addr().unwrap().to_string());
     let ann = Phone::open(options).await.unwrap();
-    let recent = cluster.home("ann").join("data/store-recent");
-    std::fs::remove_file(&recent).and_then(|()| std::fs::create_dir(&recent)).unwrap();
+    let log = cluster.home("ann").join("data/store-log");
+    std::fs::remove_file(&log).and_then(|()| std::fs::create_dir(&log)).unwrap();
     let mut long = Box::pin(ann.sync(Duration::MAX));
     let fetched = async || ann.counters().await.ok().filter(|now| now.statements_stored > 0);
     tokio::select! {

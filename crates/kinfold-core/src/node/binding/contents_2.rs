@@ -21,11 +21,6 @@ pub(super) fn read(version: u32, bytes: &[u8]) -> Option<(super::Unbound, super:
     let ((days_left, answered_day), bytes) =
         if version == 1 { ((0, 0), bytes) } else { take_from_bytes(bytes).ok()? };
     let Contents { phone, local, seats, repair, stamp, records, own } = crate::ids::decode(bytes)?;
-    let repair = match repair {
-        Repair::Never => super::Repair::Never,
-        Repair::Begun => super::Repair::Begun,
-        Repair::Ended => super::Repair::Ended,
-    };
     let search = super::Search { days_left, answered_day };
     let unbound = super::Unbound { phone, local, seats, repair, search, clock: None };
     let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
@@ -41,17 +36,10 @@ struct Contents {
     phone: SigningSecret,
     local: DataKey,
     seats: BTreeMap<SeatKey, SigningSecret>,
-    repair: Repair,
+    repair: super::OldRepair,
     stamp: super::Stamp,
     records: BTreeMap<JournalId, Record>,
     own: Own,
-}
-
-#[derive(Deserialize)]
-enum Repair {
-    Never,
-    Begun,
-    Ended,
 }
 
 #[derive(Deserialize)]

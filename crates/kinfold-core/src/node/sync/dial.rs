@@ -3,8 +3,8 @@
 use super::Net;
 use super::evidence::PeerEvidence;
 use crate::journal::Journal;
+use crate::node::Node;
 use crate::node::timers::{Timer, Timers};
-use crate::node::{DAY_S, Node};
 use crate::proposal::{Change, Motion};
 use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result};
 
@@ -13,8 +13,6 @@ const REDIAL_MS: u64 = 200;
 const REDIAL_RELAY_MS_MAX: u64 = 6_400;
 /// A phone that wakes dials its own peers, so dialling it again matters only after a partition.
 const REDIAL_PHONE_MS_MAX: u64 = 60_000;
-/// A scrub waits until the wake's real work is done.
-const SCRUB_AFTER_MS: u64 = 3_000;
 
 #[derive(Default)]
 pub(super) struct Peer {
@@ -44,13 +42,11 @@ impl Node {
             Net { online, metered: self.net.metered, hurry: self.net.hurry, ..Net::default() };
         self.timers = Timers::default();
         self.outputs.clear();
+        self.set_upkeep(online);
         if online {
             self.due.extend(self.journals());
             if self.keeper.is_searching() {
                 self.arm(Timer::Search, 0);
-            }
-            if self.now.wall_s.abs_diff(self.totals.scrubbed_s) >= DAY_S {
-                self.arm(Timer::Scrub, SCRUB_AFTER_MS);
             }
         } else if self.index_waits {
             self.due.extend(self.own_journal());

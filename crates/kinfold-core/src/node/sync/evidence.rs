@@ -125,6 +125,9 @@ impl Node {
     }
 
     fn findings(&self, id: JournalId) -> Findings {
+        if self.is_repairing(id) {
+            return Findings { peers: Vec::new(), lacks: vec![(None, Cause::OutOfTime)] };
+        }
         let Some(topic) = self.net.topics.get(&id) else { return Findings::default() };
         let TopicEvidence { lacking, is_full, parted } = &topic.evidence;
         let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));

@@ -207,6 +207,7 @@ impl Node {
             topic.pull.is_none() && !topic.channels.iter().any(waits)
         };
         self.due.is_empty()
+            && !self.awaits_upkeep()
             && self.net.peers.values().all(Peer::is_idle)
             && self.net.links.values().all(Link::is_idle)
             && self.net.topics.iter().all(calm)
@@ -246,7 +247,9 @@ impl Node {
                 return Ok(());
             }
             let known = |record: &super::record::Record| record.founding.is_none();
-            if !self.is_relay() && !self.keeper.record(id).is_ok_and(known) {
+            if !self.is_relay()
+                && (!self.keeper.record(id).is_ok_and(known) || self.is_repairing(id))
+            {
                 self.send(link, id, &Message::Denied);
                 return Ok(());
             }

@@ -39,7 +39,7 @@ pub(super) fn judge(
     let mut is_over = is_idle;
     for (id, Findings { peers, mut lacks }) in journals {
         let is_level = peers.iter().any(|(_, standing)| *standing == Standing::Level);
-        if peers.is_empty() {
+        if peers.is_empty() && lacks.is_empty() {
             lacks.push((None, Cause::Unreachable));
         }
         for (peer, standing) in peers {

@@ -1,0 +1,114 @@
+//! Looking after the store, one short step in each flush: repairing, tidying and scrubbing.
+
+use super::repair::STEP_WORK;
+use super::timers::Timer;
+use super::{DAY_S, HEARSAY_COMMIT_MS, Node};
+use crate::Result;
+
+/// A node reads all of its store in this long. That leaves days to spare, of the 30 that it promises.
+const SCRUB_PASS_S: u64 = 25 * DAY_S;
+/// A phone's step takes about a millisecond, or some tens on slow flash.
+const SCRUB_STEP_BYTES: u64 = 1 << 20;
+/// A relay scrubs once a minute, and then does nothing else for up to about 50 ms.
+const RELAY_SCRUB_BYTES_MAX: u64 = 32 << 20;
+const RELAY_SCRUB_MS: u64 = 60_000;
+/// The totals leave out a device's index, which is smaller than its journal and than this.
+const INDEX_BYTES_MAX: u64 = 64 << 20;
+/// A wake waits this long at most for its scrub and tidying. The next goes on with what is left.
+const WAKE_UPKEEP_MS: u64 = 10_000;
+
+/// A phone's upkeep in this wake.
+#[derive(Default)]
+pub(super) struct Upkeep {
+    /// When the wake stops waiting for it, or `None` while the phone is offline.
+    until_ms: Option<u64>,
+    /// A day's scrub has begun, and is not complete.
+    is_scrubbing: bool,
+}
+
+impl Node {
+    /// Reads about `bytes` of the store, from where the last scrub stopped, and says whether it
+    /// reached the end. Damage is an error, after which a repair refetches what was hit.
+    pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
+        // Rows can be large. A relay is short of time, and a phone of memory.
+        let at_once = if self.is_relay() { 8 } else { 1 };
+        let from = std::mem::take(&mut self.totals.scrub_from);
+        let rest = self.rows.read_through(from, bytes, at_once)?;
+        let owed_s =
+            self.unscrubbed_s().saturating_sub(scale(SCRUB_PASS_S, bytes, self.pass_bytes()));
+        self.totals.scrubbed_s = self.now.wall_s.saturating_sub(owed_s);
+        self.totals.scrub_from = rest.unwrap_or_default();
+        Ok(self.totals.scrub_from.is_empty())
+    }
+
+    pub(super) fn set_upkeep(&mut self, online: bool) {
+        let until_ms = online.then(|| self.now.monotonic_ms.saturating_add(WAKE_UPKEEP_MS));
+        self.upkeep = Upkeep { until_ms, is_scrubbing: false };
+    }
+
+    /// Whether the next flush has a step to do. Only a repair goes on while the phone is offline.
+    pub(super) fn has_upkeep(&self) -> bool {
+        let scrubs = self.upkeep.is_scrubbing || self.unscrubbed_s() >= DAY_S;
+        !self.totals.repairs.is_empty()
+            || (self.upkeep.until_ms.is_some() && (self.totals.is_untidy || scrubs))
+    }
+
+    /// Whether the wake must not end yet.
+    pub(super) fn awaits_upkeep(&self) -> bool {
+        !self.totals.repairs.is_empty()
+            || (self.has_upkeep() && Some(self.now.monotonic_ms) < self.upkeep.until_ms)
+    }
+
+    pub(super) fn do_upkeep(&mut self) -> Result<()> {
+        if !self.totals.repairs.is_empty() {
+            return self.repair(STEP_WORK);
+        }
+        if !self.has_upkeep() {
+            return Ok(());
+        }
+        if self.totals.is_untidy {
+            self.tidy()?;
+        } else {
+            self.upkeep.is_scrubbing = self.scrub_owed(SCRUB_STEP_BYTES)?;
+        }
+        self.arm(Timer::Commit, HEARSAY_COMMIT_MS);
+        Ok(())
+    }
+
+    pub(super) fn tidy(&mut self) -> Result<()> {
+        // The store commits as it tidies, and must not do so without the vault's binding.
+        self.commit()?;
+        self.totals.is_untidy = !self.rows.tidy()?;
+        Ok(())
+    }
+
+    pub(super) fn scrub_as_relay(&mut self) -> Result<()> {
+        self.arm_relay_scrub();
+        self.scrub_owed(RELAY_SCRUB_BYTES_MAX).map(drop)
+    }
+
+    pub(super) fn arm_relay_scrub(&mut self) {
+        self.arm(Timer::Scrub, RELAY_SCRUB_MS);
+    }
+
+    /// Reads what the time since the last scrub calls for, up to `bytes_max`. Says if more is owed.
+    fn scrub_owed(&mut self, bytes_max: u64) -> Result<bool> {
+        let owed_bytes = scale(self.pass_bytes(), self.unscrubbed_s(), SCRUB_PASS_S) + 1;
+        self.scrub(owed_bytes.min(bytes_max))?;
+        Ok(owed_bytes > bytes_max)
+    }
+
+    /// By the wall clock, which counts the time that a phone was off. A wrong one costs one pass.
+    fn unscrubbed_s(&self) -> u64 {
+        self.now.wall_s.abs_diff(self.totals.scrubbed_s).min(SCRUB_PASS_S)
+    }
+
+    fn pass_bytes(&self) -> u64 {
+        self.totals.bytes.saturating_add(self.totals.bytes.clamp(1, INDEX_BYTES_MAX))
+    }
+}
+
+/// `whole * part / of`, rounded up.
+fn scale(whole: u64, part: u64, of: u64) -> u64 {
+    u64::try_from((u128::from(whole) * u128::from(part)).div_ceil(of.into())).unwrap_or(u64::MAX)
+}

@@ -1,0 +1,207 @@
+//! The rows as of the last checkpoint: a B+ tree whose pages are never changed in place.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kinfold_core::DiskError;
+
+use super::blocks::{Address, BLOCK_BYTES, Blocks, blocks_for, unless_full};
+use super::header::Header;
+use super::page::{Child, Page, encode, malformed};
+use super::space::{Extent, Space};
+
+/// A row of this size has a page to itself, which is not cached.
+pub(super) const LARGE_BYTES: usize = 32 << 10;
+/// Each opening reads the log, so it stays within these lengths.
+const LOG_BYTES_MIN: u32 = 64 << 10;
+pub(super) const LOG_BYTES_MAX: u32 = 1 << 20;
+
+pub(super) struct Tree {
+    pub blocks: Blocks,
+    /// What the next checkpoint will say.
+    pub header: Header,
+    /// The block of a copy of the header that is known to be on disk.
+    header_block: u32,
+    /// Read when it is first needed, since most wakes make no checkpoint.
+    pub space: Option<Space>,
+    /// The first block of the last page that could not be read.
+    pub unreadable_block: Option<u32>,
+    cache: Cache,
+}
+
+/// Pages by their first block, in two generations. A page that is used moves to the young one, and
+/// the old one goes when the young one is full.
+#[derive(Default)]
+struct Cache {
+    young: HashMap<u32, Arc<Page>>,
+    old: HashMap<u32, Arc<Page>>,
+    young_bytes: usize,
+    bytes_max: usize,
+}
+
+/// Takes a row, and says whether it wants the next.
+pub(super) type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+impl Tree {
+    /// Opens the file. The tree is empty until [`Self::read_header`].
+    pub fn open(path: PathBuf, cache_bytes: usize) -> Result<Self, DiskError> {
+        Ok(Self {
+            blocks: Blocks::open(path)?,
+            header: Header { log_bytes_max: LOG_BYTES_MIN, ..Header::default() },
+            header_block: 0,
+            space: None,
+            unreadable_block: None,
+            cache: Cache { bytes_max: cache_bytes, ..Cache::default() },
+        })
+    }
+
+    pub fn read_header(&mut self) -> Result<(), DiskError> {
+        (self.header, self.header_block) = Header::read(&self.blocks)?;
+        Ok(())
+    }
+
+    /// Writes afresh a header that may be readable and yet not on disk.
+    pub fn rewrite_header(&mut self) -> Result<(), DiskError> {
+        self.header.write(&mut self.blocks, self.header_block)?;
+        unless_full(self.blocks.flush())?;
+        self.blocks.sync()
+    }
+
+    /// Visits the rows with `from <= key < to`, in order.
+    pub fn scan(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visit<'_>,
+    ) -> Result<ControlFlow<()>, DiskError> {
+        match self.root().filter(|_| from < to) {
+            Some(root) => self.scan_below(&root, from, to, visit),
+            None => Ok(ControlFlow::Continue(())),
+        }
+    }
+
+    pub fn root(&self) -> Option<Child<'static>> {
+        self.header.root.clone().map(Child::root)
+    }
+
+    pub fn page(&mut self, address: &Address) -> Result<Arc<Page>, DiskError> {
+        if let Some(page) = self.cache.get(address.first_block()) {
+            return Ok(page);
+        }
+        let page = self.blocks.read(address).and_then(Page::parse);
+        let page = page.inspect_err(|_| self.unreadable_block = Some(address.first_block()))?;
+        let page = Arc::new(page);
+        if page.weight_bytes() < LARGE_BYTES {
+            self.cache.insert(address.first_block(), page.clone());
+        }
+        Ok(page)
+    }
+
+    /// Queues a write of a new page.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<Address, DiskError> {
+        let extents = self.space()?.allocate(blocks_for(bytes.len()));
+        self.blocks.write(bytes, extents)
+    }
+
+    /// Gives up the blocks of a page that the tree no longer names.
+    pub fn release(&mut self, address: &Address) -> Result<(), DiskError> {
+        self.cache.remove(address.first_block());
+        let space = self.space()?;
+        address.extents.iter().for_each(|extent| space.release(extent.clone()));
+        Ok(())
+    }
+
+    pub fn space(&mut self) -> Result<&mut Space, DiskError> {
+        let space = match (self.space.take(), &self.header.space) {
+            (Some(space), _) => space,
+            (None, None) => Space::of([]),
+            (None, Some(list)) => {
+                let bytes = self.blocks.read(list)?;
+                let extents: Vec<Extent> = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
+                Space::of(extents.into_iter().chain(list.extents.clone()))
+            }
+        };
+        Ok(self.space.insert(space))
+    }
+
+    /// Makes the tree as it is now survive a power loss, with two syncs. That ends the log's records.
+    pub fn checkpoint(&mut self) -> Result<(), DiskError> {
+        if let Some(list) = self.header.space.clone() {
+            self.release(&list)?;
+        }
+        let space = self.space()?;
+        let list = encode(&space.extents());
+        let extent = space.allocate_together(blocks_for(list.len()));
+        let (blocks, released_blocks) = (space.end(), space.released_blocks);
+        space.save();
+        self.header.space = Some(self.blocks.write(&list, vec![extent])?);
+        self.blocks.sync()?;
+
+        // The more pages a checkpoint rewrites, the more commits should share the next one.
+        let rewritten_bytes = released_blocks.saturating_mul(BLOCK_BYTES as u32);
+        let log_bytes_max =
+            rewritten_bytes.saturating_mul(2).max(self.header.log_bytes_max / 4 * 3);
+        self.header = Header {
+            serial: self.header.serial + 1,
+            edition: getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))?,
+            blocks,
+            log_bytes_max: log_bytes_max.clamp(LOG_BYTES_MIN, LOG_BYTES_MAX),
+            ..self.header.clone()
+        };
+        self.header_block = 1 - self.header_block;
+        self.header.write(&mut self.blocks, self.header_block)?;
+        self.blocks.sync()?;
+        self.header.write(&mut self.blocks, 1 - self.header_block)?;
+        self.blocks.flush()
+    }
+
+    fn scan_below(
+        &mut self,
+        top: &Child<'_>,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visit<'_>,
+    ) -> Result<ControlFlow<()>, DiskError> {
+        let page = self.page(&top.address)?;
+        if top.height == 0 {
+            let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
+            return Ok(rows.take_while(|(key, _)| *key < to).try_for_each(|(k, v)| visit(k, v)));
+        }
+        for child in page.children_near(from, top.height) {
+            let child = child?;
+            if child.first >= to {
+                break;
+            }
+            if child.last >= from && self.scan_below(&child, from, to, visit)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+impl Cache {
+    fn get(&mut self, block: u32) -> Option<Arc<Page>> {
+        if let Some(page) = self.young.get(&block) {
+            return Some(page.clone());
+        }
+        let page = self.old.remove(&block)?;
+        self.insert(block, page.clone());
+        Some(page)
+    }
+
+    fn insert(&mut self, block: u32, page: Arc<Page>) {
+        if self.young_bytes >= self.bytes_max / 2 {
+            (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
+        }
+        self.young_bytes += page.weight_bytes();
+        self.young.insert(block, page);
+    }
+
+    fn remove(&mut self, block: u32) {
+        self.young_bytes -= self.young.remove(&block).map_or(0, |page| page.weight_bytes());
+        self.old.remove(&block);
+    }
+}
