@@ -56,7 +56,8 @@ fn devices_come_and_go_and_the_chain_shows_it() {
     assert_eq!(summary["devices"].as_array().unwrap().len(), 1);
     assert_eq!(summary["devices"][0]["name"], "laptop");
     assert_eq!(verify(&"0".repeat(64)).unwrap_err().kind, Kind::Refused);
-    fs::write(&path, String::from_utf8(chain).unwrap().replace("laptop", "lapdog")).unwrap();
+    let laptop = summary["devices"][0]["phone"].as_str().unwrap();
+    fs::write(&path, String::from_utf8(chain).unwrap().replace(laptop, &"7".repeat(64))).unwrap();
     assert_eq!(verify(&identity).unwrap_err().kind, Kind::Refused);
 }
 

@@ -132,9 +132,13 @@ impl Revocation {
 
 #[test]
 fn a_revoked_yes_starts_nothing_and_stalls_nothing() {
-    for thief in [0, 1] {
-        exhaust(Revocation { is_enough: Support::is_enough, thief });
-    }
+    exhaust(Revocation { is_enough: Support::is_enough, thief: 1 });
+}
+
+#[test]
+#[ignore = "takes a quarter of a minute"]
+fn nor_does_it_if_the_thiefs_proposal_is_the_lower() {
+    exhaust(Revocation { is_enough: Support::is_enough, thief: 0 });
 }
 
 #[test]

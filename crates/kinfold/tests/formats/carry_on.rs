@@ -1,6 +1,6 @@
 //! All the phones of a fixture and their relay are updated in place, and finish what was open.
 
-use kinfold_core::{Node, Operation, OperationState, Phase, Scope, Time};
+use kinfold_core::{Holders, Node, Operation, OperationState, Phase, Role, Scope, Time, Trouble};
 use serde_json::Value;
 
 use crate::nodes::{NOW, Opening, exchange, open};
@@ -141,5 +141,52 @@ fn a_new_phone_recovers_everything_from_three_updated_guardians() {
         let fresh = open(&family.folder.path().join("fresh"), Opening::AsItIs);
         family.phones.push(("fresh", fresh));
         family.recover("fresh", "newcomer");
+    }
+}
+
+#[test]
+fn a_seat_taken_after_the_update_has_an_encrypted_card_that_the_old_guardians_read() {
+    for mut family in Family::all() {
+        family.rounds(8);
+        family
+            .phones
+            .push(("Quintessa", open(&family.folder.path().join("Quintessa"), Opening::AsItIs)));
+        family.recover("Quintessa", "guardian");
+        let guardian = family.phone("b");
+        let journal = guardian.journals()[0];
+        assert_eq!(guardian.status(journal).unwrap().members[0].name, "Quintessa");
+        let chain = serde_json::to_string(&guardian.export_chain(journal).unwrap()).unwrap();
+        assert!(chain.contains("tablet") && !chain.contains("Quintessa"));
+    }
+}
+
+#[test]
+fn a_seat_from_before_the_update_is_revoked_when_its_phone_is_removed() {
+    for mut family in Family::all() {
+        family.rounds(8);
+        let ward = family.phone("b").journals()[0];
+        family.phones.push(("other", open(&family.folder.path().join("other"), Opening::AsItIs)));
+        family.phone("b").create_identity().unwrap();
+        let mut enlist = |name, role| {
+            let invitation = family.phone("b").invite(role).unwrap();
+            let acceptance = family.phone(name).accept(&invitation).unwrap();
+            family.phone("b").admit(&acceptance).unwrap();
+            acceptance.phone()
+        };
+        let guardians =
+            ["owner", "guardian", "c", "d", "friend"].map(|it| enlist(it, Role::Guardian));
+        let holders =
+            Holders { guardians: guardians.into(), friends: Vec::new(), threshold: 3, wait_s: 0 };
+        let other = enlist("other", Role::Device);
+        family.phone("b").found(&[other], &holders).unwrap();
+        family.rounds(4);
+
+        let stolen = family.phone("b").card().unwrap().contact.key;
+        family.phones.retain(|(name, _)| *name != "b");
+        family.phone("other").propose(Operation::RemoveDevice(stolen)).unwrap();
+        family.rounds(6);
+        let members = family.phone("owner").status(ward).unwrap().members;
+        let seat = members.iter().find(|member| member.phone == stolen).unwrap();
+        assert_eq!(seat.trouble, Some(Trouble::Revoked));
     }
 }

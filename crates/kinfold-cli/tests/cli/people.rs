@@ -1,0 +1,72 @@
+//! What people type and paste, what they are called, and a guardian whose phone is stolen.
+
+use std::fs;
+
+use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
+use serde_json::Value;
+
+use crate::support::{World, member, str};
+
+#[test]
+fn a_link_inside_a_message_and_a_code_in_other_digits_are_read() {
+    let world = World::founded(1);
+    world.add_phone("new").unwrap();
+    let link = text(&world.ok("bob", &["link", &format!("\u{200b}{OWNER} ")])["link"]);
+    let asked = world.ok("new", &["recover", &format!("{link}.")]);
+    let mail = world.dir.path().join("mail.txt");
+    fs::write(&mail, format!("Hi,\r\n\r\n{}\r\n\r\n-- \r\nAnn", text(&asked["request"]))).unwrap();
+    world.ok("bob", &["requests", str(&mail)]);
+    let wide = |digit: char| char::from_u32(0xff10 + digit.to_digit(10)?);
+    let code: String = text(&asked["code"]).chars().filter_map(wide).collect();
+    assert_eq!(world.ok("bob", &["approve", &code])["answer"], "approved");
+}
+
+#[test]
+fn a_new_name_reaches_the_guardians_and_a_namesake_is_shown_as_new() {
+    let mut world = World::founded(1);
+    let rename = |world: &World, phone: &str, name: &str| {
+        let settings = world.home(phone).join("phone.toml");
+        let before = fs::read_to_string(&settings).unwrap();
+        fs::write(settings, before.replacen(&format!("{phone:?}"), &format!("{name:?}"), 1))
+            .unwrap();
+    };
+    world.kill(OWNER).unwrap();
+    rename(&world, OWNER, "Robin");
+    world.start(OWNER).unwrap();
+    world.until("bob", &["status"], |now| now["held"][0]["owner"] == "Robin").unwrap();
+
+    world.add_phone("other").unwrap();
+    rename(&world, "other", "cy");
+    world.ok(OWNER, &["admit", &world.accept(OWNER, "other", "guardian").unwrap().0]);
+    world.ok(OWNER, &["guardians", "change", "--add", "cy", "--remove", "cy"]);
+    let asked = world.until("bob", &["requests"], |now| now["requests"][0].is_object()).unwrap();
+    let phone = text(&world.ok("other", &["card"])["phone"]);
+    assert_eq!(asked["requests"][0]["joining"][0]["phone"], *phone);
+    let shown = String::from_utf8(world.plain("bob", &["requests"], b"").stdout).unwrap();
+    assert!(shown.contains(&format!("NEW           guardian on phone {phone:.12}")), "{shown}");
+}
+
+#[test]
+fn a_recovery_revokes_the_seats_of_the_old_phone() {
+    let mut world = World::founded(2);
+    world.add_phone("zoe").unwrap();
+    world.ok("zoe", &["create"]);
+    for guardian in [OWNER, "bob", "cy", "di", "ed"] {
+        world.ok("zoe", &["admit", &world.accept("zoe", guardian, "guardian").unwrap().0]);
+    }
+    world.ok("zoe", &["found"]);
+    world.start("zoe").unwrap();
+    world.until(OWNER, &["status", "zoe"], |now| now["phase"] == "active").unwrap();
+    world.ok(OWNER, &["wait"]);
+    world.kill(OWNER).unwrap();
+
+    let request = world.ask_to_recover("new", "bob").unwrap();
+    GUARDIANS[..3].iter().for_each(|guardian| drop(world.approve(guardian, &request).unwrap()));
+    world.ok("new", &["recover", "--wait"]);
+    let is_revoked = |now: &Value| member(now, OWNER)["trouble"] == "revoked";
+    for viewer in ["zoe", "bob"] {
+        world.until(viewer, &["status", "zoe"], is_revoked).unwrap();
+    }
+    world.ok(OWNER, &["sync"]);
+    assert_eq!(world.ok(OWNER, &["status", "zoe"])["phase"], "removed");
+}
