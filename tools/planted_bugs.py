@@ -71,11 +71,11 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R4: a receipt or closing counts in the epochs before its own.
     "count-later-receipts": [
-        Edit("journal/settle.rs", "for number in from..self", "for number in 0..self"),
+        Edit("journal/settle.rs", "(mut next, end) = (from,", "(mut next, end) = (0,"),
         Edit(
             "journal/settle.rs",
             "covers[index].join(held)) { return Ok(());",
-            "covers[index].join(held)) { continue;",
+            "covers[index].join(held)) { next = number + 1; continue;",
         ),
     ],
     # R10: leavers lose their access at the commit.

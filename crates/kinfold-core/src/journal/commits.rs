@@ -231,7 +231,9 @@ impl Journal {
         let Some(proposal) = beginning.proposal() else { return Ok(()) };
 
         rows.put(&self.key(Table::Epoch).number(old.number), &old)?;
-        self.save_covers(rows, old.number, &covers)?;
+        if [self.epoch.removal, self.epoch.dealt].contains(&number) {
+            self.save_covers(rows, old.number, &covers)?;
+        }
         for (_, seat) in old.seats().filter(|(_, seat)| self.epoch.seat(seat.key).is_none()) {
             rows.put(&self.key(Table::Seated).bytes(&seat.key.0), &())?;
             rows.put(&self.key(Table::Departed).bytes(&seat.phone().0), &())?;

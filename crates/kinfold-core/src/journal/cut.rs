@@ -9,12 +9,12 @@ pub(crate) struct Place {
     pub seq: u64,
 }
 
-/// The highest position in each branch, or 0.
+/// The highest position in each branch, or 0. It never ends in 0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cut(Vec<u64>);
 
-/// A cut as a row holds it. It is either the cut itself, which never ends in 0, or else a list
-/// that does: a number of steps by which logs were retired, and each branch and position at which
+/// A cut as a row holds it. It is either the cut itself, or else a list that ends
+/// in 0: a number of steps by which logs were retired, and each branch and position at which
 /// the cut differs from what those steps give.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Folded(pub(super) Cut);
@@ -22,19 +22,44 @@ pub(crate) struct Folded(pub(super) Cut);
 impl Cut {
     /// The cut that has `places`, if each is in one of that many `branches`.
     pub(super) fn of(places: &[Place], branches: usize) -> Option<Self> {
-        let mut cut = Self::default();
+        let mut seqs = vec![0; branches];
         for place in places {
-            cut.raise(Some(*place).filter(|place| place.branch < branches)?);
+            let seq = seqs.get_mut(place.branch)?;
+            *seq = place.seq.max(*seq);
         }
-        Some(cut)
+        Some(Self::trimmed(seqs))
     }
 
-    /// This cut as its difference from `retired`, which is what that many `steps` give.
+    fn trimmed(mut seqs: Vec<u64>) -> Self {
+        seqs.truncate(seqs.iter().rposition(|seq| *seq > 0).map_or(0, |last| last + 1));
+        Self(seqs)
+    }
+
+    /// The shortest form of this cut. `retired` is what that many `steps` give.
     pub(super) fn fold(&self, steps: usize, retired: &Self) -> Folded {
-        let branches = 0..self.0.len().max(retired.0.len());
-        let differing = branches.filter(|branch| self.get(*branch) != retired.get(*branch));
-        let pairs = differing.flat_map(|branch| [branch as u64, self.get(branch)]);
-        Folded(Self([steps as u64].into_iter().chain(pairs).chain([0]).collect()))
+        let mut list = self.difference(steps, retired);
+        // The chunks that start a bulk log follow nothing that is retired.
+        if list.len() > 2 * self.0.iter().filter(|seq| **seq > 0).count() + 2 {
+            list = self.difference(0, &Self::default());
+        }
+        Folded(if list.len() < self.0.len() { Self(list) } else { self.clone() })
+    }
+
+    fn difference(&self, steps: usize, retired: &Self) -> Vec<u64> {
+        /// Nearly all positions are equal, so this many are compared at once.
+        const STRIDE: usize = 16;
+        let mut list = vec![steps as u64];
+        for first in (0..self.0.len().max(retired.0.len())).step_by(STRIDE) {
+            let [ours, theirs] = [self, retired].map(|cut| cut.0.get(first..first + STRIDE));
+            if ours.is_none() || ours != theirs {
+                for branch in (first..first + STRIDE).filter(|at| self.get(*at) != retired.get(*at))
+                {
+                    list.extend([branch as u64, self.get(branch)]);
+                }
+            }
+        }
+        list.push(0);
+        list
     }
 
     pub fn get(&self, branch: usize) -> u64 {
@@ -61,15 +86,17 @@ impl Cut {
 
     /// Adds all of `other`, and says whether anything was new.
     pub fn join(&mut self, other: &Self) -> bool {
-        other.places().fold(false, |new, place| self.raise(place) | new)
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        let mut new = false;
+        for (seq, theirs) in self.0.iter_mut().zip(&other.0) {
+            (new, *seq) = (new | (theirs > seq), *theirs.max(seq));
+        }
+        new
     }
 
     /// Keeps only what `other` has too.
     pub fn meet(&mut self, other: &Self) {
-        for (branch, seq) in self.0.iter_mut().enumerate() {
-            *seq = other.get(branch).min(*seq);
-        }
-        while self.0.pop_if(|seq| *seq == 0).is_some() {}
+        *self = Self::trimmed(self.0.iter().zip(&other.0).map(|(a, b)| *a.min(b)).collect());
     }
 
     pub fn places(&self) -> impl Iterator<Item = Place> {
@@ -79,19 +106,18 @@ impl Cut {
 }
 
 impl Folded {
-    pub(super) fn len(&self) -> usize {
-        self.0.0.len()
-    }
-
-    /// The cut, unless it names more `steps` or `branches` than there are.
-    pub(super) fn unfold(&self, steps: &[Place], branches: usize) -> Option<Cut> {
+    /// The cut, unless it names more `steps` or `branches` than there are. `retired` is what all
+    /// the steps give.
+    pub(super) fn unfold(&self, steps: &[Place], retired: &Cut, branches: usize) -> Option<Cut> {
         let [count, pairs @ .., 0] = &self.0.0[..] else { return Some(self.0.clone()) };
-        let Cut(mut seqs) = Cut::of(steps.get(..usize::try_from(*count).ok()?)?, branches)?;
+        let Cut(mut seqs) = match usize::try_from(*count).ok()? {
+            count if count == steps.len() => retired.clone(),
+            count => Cut::of(steps.get(..count)?, branches)?,
+        };
         seqs.resize(branches, 0);
         for pair in pairs.chunks(2) {
             *seqs.get_mut(usize::try_from(pair[0]).ok()?)? = *pair.get(1)?;
         }
-        while seqs.pop_if(|seq| *seq == 0).is_some() {}
-        Some(Cut(seqs))
+        Some(Cut::trimmed(seqs))
     }
 }

@@ -121,9 +121,7 @@ impl Journal {
 
     /// `cut` for a row, in a size that does not grow with the retired logs.
     pub(super) fn fold(&self, cut: &Cut) -> Folded {
-        let over_retired = cut.fold(self.retired.steps.len(), &self.retired.cut);
-        let forms = [Folded(cut.clone()), over_retired, cut.fold(0, &Cut::default())];
-        forms.into_iter().min_by_key(Folded::len).unwrap_or_default()
+        cut.fold(self.retired.steps.len(), &self.retired.cut)
     }
 
     pub(super) fn unfold(&self, folded: &Folded) -> Result<Cut> {
@@ -134,6 +132,6 @@ impl Journal {
 
 impl Retired {
     fn unfold(&self, folded: &Folded, branches: usize) -> Result<Cut> {
-        folded.unfold(&self.steps, branches).ok_or_else(unreadable)
+        folded.unfold(&self.steps, &self.cut, branches).ok_or_else(unreadable)
     }
 }

@@ -1,5 +1,6 @@
 //! From receipts and closings to the settled facts (R4, R5) and to take-overs (R10).
 
+use super::retired::Gone;
 use super::{Cut, Folded, Journal, News, Place};
 use crate::chain::Beginning;
 use crate::ids::encode;
@@ -21,11 +22,22 @@ impl Journal {
         guardian: SeatKey,
         held: &Cut,
     ) -> Result<()> {
-        for number in from..self.epoch.number {
+        let table = self.key(Table::Covers);
+        let (mut next, end) = (from, table.clone().end());
+        while next < self.epoch.number
+            && let Some((key, folded)) =
+                rows.scan::<Vec<Folded>>(&table.clone().number(next), &end, 1)?.pop()
+        {
+            let number =
+                u64::from_be_bytes(key.after(&table).try_into().map_err(|_| unreadable())?);
             let epoch = self.epoch_at(rows, number)?;
-            let folded: Vec<Folded> = rows.need(&self.key(Table::Covers).number(number))?;
-            let mut covers =
-                folded.iter().map(|cut| self.unfold(cut)).collect::<Result<Vec<_>>>()?;
+            let (gone, branches) = (Gone::by(&epoch), &self.root.branches);
+            if held.places().all(|place| gone.has(branches[place.branch].tip.log.seat)) {
+                // From here on, nothing in it can be acknowledged.
+                break;
+            }
+            let covers = folded.iter().map(|cut| self.unfold(cut));
+            let mut covers = covers.collect::<Result<Vec<_>>>()?;
             if covers.len() != epoch.circle.guardians.len() {
                 return Err(unreadable());
             }
@@ -34,6 +46,7 @@ impl Journal {
             }
             self.save_covers(rows, number, &covers)?;
             self.settle(rows, self.acknowledged(&epoch, &covers))?;
+            next = number + 1;
         }
         if from <= self.epoch.number
             && let Some(index) = self.epoch.circle.guardian(guardian)
@@ -45,7 +58,8 @@ impl Journal {
         Ok(())
     }
 
-    /// Stores what each guardian of past epoch `number` covers.
+    /// Stores what each guardian of past epoch `number` covers. Only an epoch that ended with a
+    /// removal or a guardian change needs that. Whatever another acknowledges, the next does too.
     pub(super) fn save_covers(&self, rows: &mut Rows, number: u64, covers: &[Cut]) -> Result<()> {
         let folded = Vec::from_iter(covers.iter().map(|cut| self.fold(cut)));
         rows.put(&self.key(Table::Covers).number(number), &folded)

@@ -1,4 +1,4 @@
-//! A start and an idle wake cost the same however long the journal is.
+//! A start, a wake, an epoch and the vault cost the same however long the journal is.
 
 use kinfold_core::*;
 
@@ -17,6 +17,13 @@ fn rotate_and_save(world: &mut World, rounds: usize) {
     world.only(&[]);
 }
 
+fn vault_bytes(world: &World, phone: usize) -> usize {
+    match world.peers[phone].disk.vault().load() {
+        Ok(VaultContents::Current(blob)) => blob.len(),
+        _ => panic!("the phone has no vault"),
+    }
+}
+
 #[test]
 fn an_idle_wake_reads_no_row_of_the_history() {
     let mut world = World::new(1);
@@ -33,16 +40,73 @@ fn an_idle_wake_reads_no_row_of_the_history() {
 
 #[test]
 fn rotations_leave_only_the_last_closing_in_the_vault() {
-    let vault_bytes = |rounds| {
+    let after = |rounds| {
         let mut world = World::new(1);
         world.put(OWNER, "note", b"value");
         world.run();
         rotate_and_save(&mut world, rounds);
-        match world.peers[GUARDIAN].disk.vault().load() {
-            Ok(VaultContents::Current(blob)) => blob.len(),
-            _ => panic!("the guardian has no vault"),
-        }
+        vault_bytes(&world, GUARDIAN)
     };
-    let added_bytes = vault_bytes(5) - vault_bytes(0);
+    let added_bytes = after(5) - after(0);
     assert!(added_bytes < 256, "{added_bytes}");
+}
+
+/// Gives the owner's device a new key `count` times. Each seat writes in both lanes.
+fn replace_keys(world: &mut World, count: usize) {
+    for _ in 0..count {
+        let replacement = world.propose(OWNER, Operation::ReplaceKey);
+        world.run();
+        let saves = [1, 70_000].map(|length| world.put(OWNER, "note", &bytes(1, length)));
+        world.run();
+        assert!(world.done(OWNER, replacement) && saves.iter().all(|it| world.acked(OWNER, *it)));
+    }
+}
+
+#[test]
+fn an_epoch_and_the_vault_do_not_grow_with_replaced_keys() {
+    let mut world = World::new(1);
+    let [young, old] = [2, 20].map(|replacements| {
+        world.only(&ROSTER);
+        replace_keys(&mut world, replacements);
+        rotate_and_save(&mut world, 1);
+        let before = world.counters(GUARDIAN);
+        world.only(&ROSTER);
+        rotate_and_save(&mut world, 4);
+        let after = world.counters(GUARDIAN);
+        let vaults = [GUARDIAN, OWNER].map(|phone| vault_bytes(&world, phone) as u64);
+        let [held, received] =
+            [after.held_bytes - before.held_bytes, after.bytes_received - before.bytes_received];
+        [held, received, vaults[0], vaults[1]]
+    });
+    // A device's vault also lists its latest operations.
+    for (index, slack) in [young[0] / 20, young[1] / 20, 16, 1200].into_iter().enumerate() {
+        assert!(old[index] <= young[index] + slack, "{young:?} and then {old:?}");
+    }
+}
+
+#[test]
+fn a_device_that_slept_through_a_base_does_not_send_the_retired_logs_again() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 1_000_000));
+    world.run();
+    world.only(&[OWNER, 2, 3, 4]);
+    replace_keys(&mut world, 2);
+    let save = world.put(SECOND, "letter", &bytes(2, 100_000));
+    let before = world.counters(SECOND).bytes_sent;
+    world.wake(&[SECOND, 2, 3, 4, SECOND]);
+    assert!(world.acked(SECOND, save));
+    assert!(world.counters(SECOND).bytes_sent - before < 300_000);
+}
+
+#[test]
+fn a_guardian_whose_folder_is_wiped_fetches_the_retired_logs_again() {
+    let mut world = World::new(1);
+    world.put(OWNER, "diary", b"mine");
+    replace_keys(&mut world, 3);
+    rotate_and_save(&mut world, 1);
+    world.peers[GUARDIAN].disk.wipe();
+    world.restart(GUARDIAN);
+    assert_eq!(world.view(GUARDIAN).err(), Some(Error::Busy(Busy::CatchingUp)));
+    world.only(&ROSTER);
+    world.assert_equal(&ROSTER);
 }

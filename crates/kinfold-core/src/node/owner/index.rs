@@ -95,10 +95,11 @@ impl Node {
         let (mut writes, mut orphans) = (Vec::new(), Vec::new());
         for write in newest {
             let seat = journal.root.branches[write.place.branch].tip.log.seat;
-            let left = journal.tenure(&mut self.rows, seat)?.and_then(|tenure| tenure.left);
-            if journal.root.settled.has(write.place) || (scope == Scope::Latest && left.is_none()) {
+            let live = scope == Scope::Latest && journal.epoch.has_device(seat);
+            if live || journal.root.settled.has(write.place) {
                 writes.push(write);
             } else {
+                let left = journal.tenure(&mut self.rows, seat)?.and_then(|tenure| tenure.left);
                 writes.extend(self.settled_write(journal, key, &write)?);
                 orphans.extend(left.filter(|_| scope == Scope::Latest).map(|left| (left, write)));
             }
@@ -109,17 +110,8 @@ impl Node {
         Ok((current, orphans.into_iter().map(|(_, write)| write).collect()))
     }
 
-    /// Each write with its ancestors, by how many those are and then by hash, most first.
-    fn ordered(&mut self, journal: &Journal, writes: Vec<Write>) -> Result<Vec<(Cut, Write)>> {
-        let mut ordered = Vec::new();
-        for write in writes {
-            ordered.push((journal.closure(&mut self.rows, write.place)?.ancestors, write));
-        }
-        ordered.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
-        Ok(ordered)
-    }
-
-    /// Splits writes of one key into the current and the replaced, each in order.
+    /// Splits writes of one key into the current and the replaced. The current are ordered by how
+    /// many ancestors they have and then by hash, most first.
     pub(super) fn rank(
         &mut self,
         journal: &Journal,
@@ -128,11 +120,20 @@ impl Node {
         if writes.len() < 2 {
             return Ok((writes, Vec::new()));
         }
-        let ranked = self.ordered(journal, writes)?;
-        let replaced = |write: &Write| {
-            ranked.iter().any(|(cut, by)| by.place != write.place && cut.has(write.place))
-        };
-        Ok(ranked.iter().map(|(_, write)| write.clone()).partition(|write| !replaced(write)))
+        let (mut current, mut replaced) = (Vec::<(Cut, Write)>::new(), Vec::new());
+        // The last branches are the likeliest to replace the rest, whose ancestors are then not read.
+        for write in writes.into_iter().rev() {
+            if current.iter().any(|(cut, _)| cut.has(write.place)) {
+                replaced.push(write);
+                continue;
+            }
+            let cut = journal.closure(&mut self.rows, write.place)?.ancestors;
+            let below = current.extract_if(.., |(_, other)| cut.has(other.place));
+            replaced.extend(below.map(|(_, other)| other));
+            current.push((cut, write));
+        }
+        current.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
+        Ok((current.into_iter().map(|(_, write)| write).collect(), replaced))
     }
 }
 

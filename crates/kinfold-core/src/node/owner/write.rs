@@ -193,7 +193,13 @@ impl Node {
         let Some(key) = key.filter(|_| heads.len() < journal.root.branches.len()) else {
             return Ok(heads);
         };
-        for write in self.newest(journal, key)? {
+        let mut writes = self.newest(journal, key)?;
+        if writes.iter().any(|write| journal.is_retired(write.place)) {
+            // Naming a write takes a row to be read, and an old key has one in many retired logs.
+            let below = journal.find_held(&mut self.rows, &heads)?.ancestors;
+            writes.retain(|write| !below.has(write.place));
+        }
+        for write in writes {
             let log = journal.root.branches[write.place.branch].tip.log;
             let live = journal.epoch.has_device(log.seat);
             let write = if live { Some(write) } else { self.settled_write(journal, key, &write)? };

@@ -185,6 +185,12 @@ mod wide {
 
     #[test]
     #[ignore = "takes minutes"]
+    fn three_recoveries_with_no_fact_but_the_bases() {
+        assert_eq!(check(story(&[Recover, Recover, Recover], &[])), Ok(()));
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
     fn a_guardian_change_with_closings_passed_over() {
         assert_eq!(check(Story { skips: true, ..story(&[Replace(1), Recover], &[FIRST]) }), Ok(()));
     }
