@@ -1,0 +1,77 @@
+//! Ten years of one identity on the production core, with one line of CSV for each year.
+//!
+//! `cargo bench -p kinfold-core --bench ten_years [-- YEARS [NEWCOMERS]]`. A machine's speed drifts,
+//! so the last line is a second identity's first year, which took turns with the last year day by
+//! day. `tools/plot_years.py` draws the lines.
+
+#![allow(clippy::unwrap_used)]
+
+#[path = "../tests/node/life.rs"]
+mod life;
+#[allow(dead_code)]
+#[path = "../tests/node/world.rs"]
+mod world;
+
+use kinfold_core::limits::Limits;
+
+use self::life::{Costs, Figures, Life, Workload};
+
+fn main() {
+    let mut numbers = std::env::args().filter_map(|argument| argument.parse().ok());
+    let years = numbers.next().unwrap_or(10);
+    let workload = Workload {
+        live_bytes: 50_000_000,
+        large_bytes: 1_000_000,
+        small_bytes: 500,
+        saves_a_wake: 10,
+        wakes_a_day: 4,
+        newcomers: numbers.next().unwrap_or(1),
+        quota_bytes: Limits::phone().journal_bytes_max,
+    };
+    let (mut life, mut young) = (Life::new(workload), Life::new(workload));
+    for year in 1..=years {
+        for _ in 0..365 {
+            life.live_a_day();
+            if year == years {
+                young.live_a_day();
+            }
+        }
+        print_line(year, life.take_figures(), year == 1);
+    }
+    print_line(1, young.take_figures(), false);
+    let (operations, values) = (life.operations(), life.recover_and_compare());
+    eprintln!("After {operations} operations, a recovery restored all {values} live values.");
+}
+
+fn print_line(year: u64, figures: Figures, with_header: bool) {
+    let (names, values): (Vec<_>, Vec<_>) = columns(&figures).into_iter().unzip();
+    if with_header {
+        println!("year,{}", names.join(","));
+    }
+    println!("{year},{}", Vec::from_iter(values.iter().map(u64::to_string)).join(","));
+}
+
+fn columns(figures: &Figures) -> Vec<(String, u64)> {
+    let Figures { epochs, epoch_bytes, disk_bytes, recovery_bytes, recovery_ms, .. } = *figures;
+    let whole = [
+        ("epochs", epochs),
+        ("epoch_bytes", epoch_bytes),
+        ("disk_bytes", disk_bytes),
+        ("recovery_bytes", recovery_bytes),
+        ("recovery_ms", recovery_ms),
+        ("median_overwrite_us", figures.overwrite_us.median()),
+    ];
+    let mut columns = Vec::from(whole.map(|(name, value)| (name.to_owned(), value)));
+    for (role, costs) in [("guardian", &figures.guardian), ("device", &figures.device)] {
+        let Costs { wake_bytes, wake_us, vault_bytes } = costs;
+        let of_role = [
+            ("median_wake_bytes", wake_bytes.median()),
+            ("mean_wake_bytes", wake_bytes.mean()),
+            ("median_wake_us", wake_us.median()),
+            ("mean_wake_us", wake_us.mean()),
+            ("vault_bytes", vault_bytes.max()),
+        ];
+        columns.extend(of_role.map(|(name, value)| (format!("{role}_{name}"), value)));
+    }
+    columns
+}
