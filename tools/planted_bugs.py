@@ -11,6 +11,8 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -145,6 +147,19 @@ BUGS: dict[str, list[Edit]] = {
             "for (peer, cause) in lacks.into_iter().filter(|it| it.1 != Cause::Metered) {",
         )
     ],
+    # A home that was copied while its device was removed shows the values of that time.
+    "old-home-shows-old-values": [
+        Edit(
+            "node/status.rs",
+            "_ if record.recall == Recall::Stale &&",
+            "_ if !record.retired && record.recall == Recall::Stale &&",
+        ),
+        Edit("node/owner/read.rs", "record.behind || record.is_stale()", "record.behind"),
+    ],
+    # `status` shows whatever epoch and roster the data folder has.
+    "old-folder-shows-old-roster": [
+        Edit("node/status.rs", "record.is_stale() || journal.root.chain < record.chain", "false")
+    ],
     "wait-ignores-orphans": [Edit("node/status.rs", "orphaned_saves,", "orphaned_saves: 0,")],
     "recoverable-for-ever": [Edit("node/health.rs", "age <= PROOF_AGE_S_MAX", "age < u64::MAX")],
     # Steady time follows the wall clock when that is set forward.
@@ -214,15 +229,28 @@ def build_with(copy: Path, edits: list[Edit]) -> Path:
     return program
 
 
-def first_failure(program: Path, kind: str, seeds: str) -> str | None:
-    """Runs seeds until one fails, and returns the simulator's line about it."""
+@contextmanager
+def failures(program: Path, kind: str, seeds: str) -> Iterator[Iterator[str]]:
+    """Runs seeds, and gives the simulator's line about each that fails."""
     command = [str(program), "fleet", "hostile", "--kind", kind, "--seeds", seeds]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
     ) as simulator:
-        failure = next((line for line in simulator.stdout or [] if line.startswith("seed ")), None)
-        simulator.kill()
-    return failure
+        try:
+            yield (line.strip() for line in simulator.stdout or [] if line.startswith("seed "))
+        finally:
+            simulator.kill()
+
+
+def catch(planted: Path, sound: Path, kind: str, seeds: str) -> str | None:
+    """The first failure whose seed passes without the bug."""
+    with failures(planted, kind, seeds) as lines:
+        for line in lines:
+            with failures(sound, kind, line.split()[1].rstrip(":")) as unplanted:
+                if not (other := next(unplanted, None)):
+                    return line
+            print(f"this fails without any planted bug too: {other[:140]}", file=sys.stderr)
+    return None
 
 
 def main() -> int:
@@ -247,11 +275,9 @@ def main() -> int:
         sound = build(copy, copy / "sound")
         for name, edits in chosen.items():
             kind = KINDS.get(name, "honest")
-            failure = first_failure(build_with(copy, edits), kind, args.seeds)
-            if failure and first_failure(sound, kind, failure.split()[1].rstrip(":")):
-                sys.exit(f"this fails without any planted bug too: {failure}")
+            failure = catch(build_with(copy, edits), sound, kind, args.seeds)
             missed += failure is None
-            print(f"{name}: {(failure or 'NOT CAUGHT').strip()[:140]}", flush=True)
+            print(f"{name}: {(failure or 'NOT CAUGHT')[:140]}", flush=True)
     return 1 if missed else 0
 
 
