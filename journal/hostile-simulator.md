@@ -259,7 +259,9 @@ silent offer's turn to the journal's other deferred offers, of which the one tha
 Two tests of it passed without the cure. In the first, no other journal waited, so no line formed. In the second, that journal's
 retries filled the line with copies of its own offer, which kept the dead ones out.
 
-### Seed 5,076,769 is not fixed
+### Seed 5,076,769
+
+0.5.0 left this open. [vote-grounds.md](vote-grounds.md) has the cure.
 
 On `f5cc6be`, 100,000 seeds from 4,000,000 were clean, with 5,000 of each other kind. On `31a3ab8` the same from 5,000,000 had one failure, which 0.4.0 has too.
 Seeds 0 to 99,999 were clean there, and all 16 planted bugs were caught. On `205a098`, 10,000 each of `honest` and `disks` were clean.

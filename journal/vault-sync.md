@@ -34,7 +34,8 @@ In the chosen design the blob is on disk before it gets its name.
 
 Where a file system keeps no birth time, the change time of the folder's lock file stands in. A
 `chmod` of that file then costs the phone its seats, which is the safe side. What goes unseen there
-is the vault's file alone, deleted and copied back onto the same inode.
+is the vault's file alone, deleted and copied back onto the same inode. That side proved not to be
+safe, and [stale-vaults.md](stale-vaults.md) has what replaced it.
 
 ## Cheaper ways that were refused
 
