@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import tempfile
 import unittest
 from collections.abc import Awaitable, Callable
@@ -143,6 +144,33 @@ class AppVault(OnePhone):
         self.assertEqual(again.key(), self.owner.key())
         self.assertEqual(await again.read((await again.get(NOTE, Scope.LATEST))[0]), b"kept")
         self.assertFalse((self.folder / "Ada" / "vault").exists())
+
+    async def test_a_vault_key_takes_over_and_notices_a_restored_home(self) -> None:
+        await self.owner.put(NOTE, b"kept")
+        await self.owner.shutdown()
+        home, backup = self.folder / "Ada", self.folder / "backup"
+
+        async def reopen(key: bytes | None, vault: kinfold.Vault | None = None) -> Phone:
+            options = kinfold.PhoneOptions(home=str(home), name="Ada", relays=[], vault_key=key)
+            return await kinfold.open_phone(options, vault)
+
+        key = os.urandom(32)
+        moved = await reopen(key, self.vault)
+        self.assertEqual(await moved.value(NOTE, Scope.LATEST), b"kept")
+        await moved.shutdown()
+        self.assertEqual(self.vault.stored and self.vault.stored.blob, b"")
+        for wrong, why in ((key[1:], "32 bytes"), (bytes(32), "another key"), (None, "sealed")):
+            with self.assertRaisesRegex(Exception, why):
+                await reopen(wrong)
+
+        shutil.copytree(home, backup)
+        shutil.rmtree(home)
+        backup.rename(home)
+        restored = await reopen(key)
+        self.assertEqual((await restored.status(self.journal)).phase, Phase.SEAT_LOST)
+        [entry] = await restored.list_stale()
+        self.assertEqual(await restored.read_stale(entry.versions[0], 0), b"kept")
+        await restored.shutdown()
 
     async def test_a_phone_resumes_after_its_vault_fails(self) -> None:
         for failure in (kinfold.VaultError.Locked(), RuntimeError("undeclared")):
