@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import tempfile
+import time
 import unittest
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -86,6 +87,28 @@ class Data(OnePhone):
         self.assertEqual(
             [[e.key.name for e in page] for page in (first, rest)], [["a", "b"], ["d"]]
         )
+
+    async def test_an_edit_replaces_only_the_versions_that_it_names(self) -> None:
+        first = await self.owner.put_if(NOTE, b"first", [])
+        upload = await self.owner.begin_put_if(NOTE, [first])
+        await self.owner.put_if(NOTE, b"second", [first])
+        for late in (
+            self.owner.put_if(NOTE, b"late", [first]),
+            self.owner.delete_if(NOTE, [first]),
+            upload.finish(),
+        ):
+            with self.assertRaises(KinfoldError.Conflict):
+                await late
+        [version] = await self.owner.get(NOTE, Scope.LATEST)
+        self.assertEqual((await self.owner.read(version), version.device_name), (b"second", "Ada"))
+        self.assertAlmostEqual(version.saved_s or 0, time.time(), delta=3600)
+
+    async def test_a_history_is_paged_to_its_first_value(self) -> None:
+        saves = await self.owner.put_many([kinfold.Item(key=NOTE, value=b"v")] * 100)
+        [entry] = await self.owner.list(Scope.HISTORY)
+        self.assertTrue(entry.more)
+        rest = await self.owner.history(NOTE, after=entry.versions[-1].save)
+        self.assertEqual([version.save for version in entry.versions + rest], saves[::-1])
 
     async def test_an_upload_shows_only_when_finished_and_finishes_once(self) -> None:
         upload = await self.owner.begin_put(PHOTO)
@@ -233,6 +256,28 @@ class WithGuardians(OnePhone):
         await take_turns(self.phones, removed)
         with self.assertRaises(KinfoldError.Refused):
             await tablet.put(NOTE, b"too late")
+
+    async def test_a_removed_phone_shows_its_orphans_until_it_abandons_its_identity(self) -> None:
+        tablet = await self.open("Ada's tablet")
+        acceptance = await tablet.accept((await self.owner.invite(Role.DEVICE)).text)
+        await self.owner.admit(acceptance.text)
+        self.phones.append(tablet)
+        await self.finish(await self.owner.propose(Operation.ADD_DEVICE(tablet.key())))
+
+        async def is_in(phase: Phase) -> bool:
+            return (await tablet.status(self.journal)).phase == phase
+
+        await take_turns(self.phones, lambda: is_in(Phase.ACTIVE))
+        self.phones.pop()
+        await self.finish(await self.owner.propose(Operation.REMOVE_DEVICE(tablet.key())))
+        save = await tablet.put(NOTE, b"too late")
+        await take_turns([tablet], lambda: is_in(Phase.REMOVED))
+        self.assertEqual((await tablet.status(self.journal)).orphaned_saves, 1)
+        self.assertEqual([orphan.save for orphan in await tablet.orphans()], [save])
+        with self.assertRaisesRegex(KinfoldError.Refused, "abandon"):
+            await tablet.create_identity()
+        await tablet.abandon_identity()
+        await tablet.create_identity()
 
     async def test_a_guardian_sees_the_owners_objection_and_declines(self) -> None:
         thief, guardian = await self.open("thief"), self.guardians[0]
