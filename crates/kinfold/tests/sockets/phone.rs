@@ -132,14 +132,19 @@ async fn a_streamed_value_fails_with_the_cause_of_a_flush_that_failed() {
     let (ann, locked) = lockable_phone(&cluster).await;
     ann.create_identity().await.unwrap();
     let mut upload = ann.begin_put(&"film".into()).await.unwrap();
+    let mut other = ann.begin_put(&"other".into()).await.unwrap();
+    other.write(&vec![2; 9 << 20]).await.unwrap();
 
+    // Only the flush that finishes a value needs the vault.
     locked.store(true, SeqCst);
-    let written = upload.write(&vec![1; 9 << 20]).await;
-    assert!(ann.card().await.is_err());
+    upload.write(&vec![1; 9 << 20]).await.unwrap();
+    assert!(matches!(upload.finish().await, Err(Error::Disk(_))));
     locked.store(false, SeqCst);
     eventually("the phone to reopen", async || ann.card().await.ok()).await;
-    assert!(matches!(written.and(upload.finish().await), Err(Error::Disk(_))));
-    assert_eq!(ann.get(&"film".into(), Scope::Latest).await, Ok(Vec::new()));
+    assert!(matches!(other.finish().await, Err(Error::Refused(_))));
+    // The data was synced before the vault failed, so the value is there, and whole.
+    assert!(value(&ann, "film").await == vec![1; 9 << 20]);
+    assert_eq!(ann.get(&"other".into(), Scope::Latest).await, Ok(Vec::new()));
 }
 
 #[tokio::test]

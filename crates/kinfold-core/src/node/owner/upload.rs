@@ -90,6 +90,7 @@ impl Node {
                 self.rows.delete_range(&row, &row.clone().next())?;
                 self.write_chunk(&mut spans, &chunk)?;
             }
+            self.rows.has_dropped = true;
         }
         cut_into_chunks(&mut upload.buffer, bytes, |chunk| self.write_chunk(&mut spans, chunk))?;
         self.write_chunk(&mut spans, &upload.buffer)?;
@@ -107,6 +108,7 @@ impl Node {
         for rows in gone {
             if self.rows.first_bytes(&rows, &rows.clone().end())?.is_some() {
                 self.rows.delete_range(&rows, &rows.clone().end())?;
+                self.rows.has_dropped = true;
             }
         }
         Ok(())
