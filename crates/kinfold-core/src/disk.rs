@@ -6,6 +6,9 @@ pub type Row = (Vec<u8>, Vec<u8>);
 /// Keys from a first to a last.
 pub type KeyRange = std::ops::RangeInclusive<Vec<u8>>;
 
+/// Is shown a key and its value, and says whether it wants the next.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
+
 /// An ordered map of bytes with atomic, durable commits.
 ///
 /// Reads see uncommitted writes. Dropping a store discards them. A read returns what was written
@@ -18,6 +21,28 @@ pub trait Store: Send {
 
     /// The first `count` rows with `from <= key < to`, in order.
     fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError>;
+
+    /// Shows `visit` the rows with `from <= key < to`, in order, until it returns false.
+    fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
+        let mut from = from.to_vec();
+        while let Some((key, value)) = self.scan(&from, to, 1)?.pop()
+            && visit(&key, &value)
+        {
+            from = key;
+            from.push(0);
+        }
+        Ok(())
+    }
+
+    /// Whether every row can be read without waiting for the disk.
+    fn is_resident(&self) -> bool {
+        false
+    }
+
+    /// The memory that dropping it would free.
+    fn memory_bytes(&self) -> usize {
+        0
+    }
 
     /// Sets the value of `key`.
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError>;

@@ -22,20 +22,23 @@ pub mod memory;
 mod node;
 mod packed;
 mod proposal;
+mod relay;
 mod rendezvous;
 mod roster;
 mod rows;
 #[cfg(test)]
 mod snapshots;
 mod statement;
+mod sync;
 pub mod tap;
 mod text;
+mod timers;
 mod token;
 mod wire;
 
 pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};
-pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents};
+pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
 pub use looks::{same_code, same_name};
@@ -44,6 +47,7 @@ pub use node::fuzzing;
 #[cfg(feature = "liar")]
 pub use node::liar;
 pub use node::{Node, Upload};
+pub use relay::{Bin, Blocking, Depot, Mailboxes, RelayNode, StoreDepot, TEND_MS, Visit};
 pub use rendezvous::mailboxes;
 pub use token::{Acceptance, Card, Invitation, RecoveryLink, Request};
 pub use wire::WIRE_VERSION;

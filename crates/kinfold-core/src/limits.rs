@@ -4,8 +4,6 @@ use serde::{Deserialize, Serialize};
 
 /// The largest frame. A peer that sends more is disconnected.
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
-/// The longest that a busy gateway keeps a new connection waiting, once it has said so.
-pub const HELD_MS_MAX: u64 = 50_000;
 /// A frame takes no further messages once it is this large.
 pub const FRAME_BYTES_FULL: usize = 64 << 10;
 /// The largest statement, commit or run of facts.
@@ -49,19 +47,27 @@ pub const BRANCHES_MAX: usize = 2 * SOURCES_MAX * GENERATION_BRANCHES_MAX;
 pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
 /// The most heads in one message or statement.
 pub const HEADS_MAX: usize = BRANCHES_MAX;
-/// The most heads that a node remembers a peer to have offered. It compares again for the rest.
-pub const OFFERED_HEADS_MAX: usize = 16;
+/// The most heads that a phone remembers to lack of one journal.
+pub const LACKING_HEADS_MAX: usize = 16;
+/// The most statements that one question names.
+pub const ITEMS_MAX: usize = 8192;
 /// The most journals open on one link. A further one is answered `busy`.
 pub const LINK_CHANNELS_MAX: usize = 2048;
-/// Messages that wait for one link. Past it, news is skipped and the journal compared later.
-pub const LINK_QUEUE_BYTES_FULL: usize = 512 << 10;
-/// What a link may have unconfirmed until its path has shown that it carries more.
-pub const LINK_WINDOW_BYTES_FIRST: usize = 1 << 20;
-/// News of up to this size is pushed to peers unasked. They pull anything larger.
+/// What a link may have unconfirmed of small things, which need no credit. Past it, questions are
+/// answered `busy`, and news waits.
+pub const LINK_SMALL_BYTES_MAX: usize = 512 << 10;
+/// The same while the node's gate is full. A sender asks for a confirmation at this much.
+pub const LINK_SMALL_BYTES_MIN: usize = 32 << 10;
+/// The credit that a receiver gives until the path has shown what it carries.
+pub const CREDIT_BYTES_FIRST: usize = 1 << 20;
+/// Up to this many facts of the main lane are small, and pass all backlog.
+pub const SMALL_FACTS_MAX: u64 = 64;
+/// News of up to this size is pushed to peers unasked. They ask for anything larger.
 pub const PUSH_BYTES_MAX: usize = 96 << 10;
-/// The most receipts of one journal that wait in memory for the facts that they name.
-/// Over all journals there are at most two for each transfer, each under 1 KiB.
-pub const PARKED_RECEIPTS_MAX: usize = 64;
+/// The most receipts from one link that wait in memory for the facts that they name, and the most
+/// heads in each. Further ones are asked for again.
+pub const PARKED_RECEIPTS_MAX: usize = 256;
+pub(crate) const PARKED_HEADS_MAX: usize = 16;
 /// The most values of one key's history in a listing. The entry says if the key has more.
 pub const LISTED_VERSIONS_MAX: usize = 64;
 /// A status counts no more orphans than this.

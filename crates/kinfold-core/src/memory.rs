@@ -63,6 +63,12 @@ impl MemoryDisk {
         snapshot
     }
 
+    /// How many rows it has, committed or not, and the bytes of their keys and values.
+    pub fn size(&self) -> (usize, usize) {
+        let rows = &self.lock().now.rows;
+        (rows.len(), rows.iter().map(|(key, cell)| key.len() + cell.value.len()).sum())
+    }
+
     /// Rises whenever what is durable changes.
     pub fn version(&self) -> u64 {
         self.lock().version

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::crypto::DataKey;
 use crate::ids::{decode, encode_into};
-use crate::{DiskError, Error, KeyRange, Result, Store};
+use crate::{DiskError, Error, KeyRange, Result, Store, Visitor};
 
 /// The version of this layout.
 pub(crate) const STORE_VERSION: u32 = 3;
@@ -53,14 +53,12 @@ pub(crate) enum Table {
     Older = 16,
     /// On a device, by phone: an acceptance that has no seat yet.
     Admitted = 17,
-    /// On a relay, by branch and last position: a pruned run that was taken back.
+    /// Written by 0.5.0's relays, and never read.
     Refill = 18,
     /// By phone: a phone that has left the roster. Whoever proposes a seat chooses this key freely.
     Departed = 19,
     /// Written by 0.1.0, and never read.
     Spent = 20,
-    /// Number 0, on a relay, by phone and journal: the journal names that phone, or once did.
-    Seats = 21,
     /// Number 0, on a device: since when each guardian has left its challenges unanswered.
     Unanswered = 22,
     /// By seat key: a guardian that has closed one epoch for two proposals.
@@ -238,6 +236,19 @@ impl Rows {
         .collect()
     }
 
+    /// Shows `visit` the rows in a range as they are stored, until it returns false.
+    pub fn visit(&mut self, from: &RowKey, to: &RowKey, visit: &mut Visitor) -> Result<()> {
+        Ok(self.store.visit(&from.0, &to.0, visit)?)
+    }
+
+    pub fn is_resident(&self) -> bool {
+        self.store.is_resident()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.store.memory_bytes()
+    }
+
     /// The first row in a range, as it is stored.
     pub fn first_bytes(&mut self, from: &RowKey, to: &RowKey) -> Result<Option<(RowKey, Vec<u8>)>> {
         Ok(self.store.scan(&from.0, &to.0, 1)?.pop().map(|(key, bytes)| (RowKey(key), bytes)))
@@ -259,17 +270,12 @@ impl Rows {
         self.put_bytes(key, &cipher)
     }
 
-    /// Reads rows from `from` on, `at_once` at a time, so that the store checks them. Returns where
+    /// Reads rows from `from` on, so that the store checks them. Returns where
     /// to go on, if `bytes_max` ran out before the end.
-    pub fn read_through(
-        &mut self,
-        mut from: Vec<u8>,
-        bytes_max: u64,
-        at_once: usize,
-    ) -> Result<Option<Vec<u8>>> {
+    pub fn read_through(&mut self, mut from: Vec<u8>, bytes_max: u64) -> Result<Option<Vec<u8>>> {
         let mut bytes = 0;
         while bytes < bytes_max {
-            let rows = self.store.scan(&from, &[u8::MAX], at_once)?;
+            let rows = self.store.scan(&from, &[u8::MAX], 1)?;
             bytes += rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();
             let Some((last, _)) = rows.into_iter().next_back() else { return Ok(None) };
             from = RowKey(last).next().0;
@@ -329,6 +335,17 @@ impl Rows {
 
     pub fn take_growth(&mut self, number: u64) -> Growth {
         self.growth.remove(&number).unwrap_or_default()
+    }
+
+    /// Reads all rows under a journal's local number, and says what they take.
+    pub fn measure(&mut self, number: u64) -> Result<Size> {
+        let mut all = Growth::default();
+        self.visit(&RowKey::journal(number), &RowKey::journal(number + 1), &mut |key, value| {
+            all.share(key).into_iter().for_each(|it| *it += (key.len() + value.len()) as i64);
+            true
+        })?;
+        self.take_growth(number);
+        Ok(all.apply(Size::default()))
     }
 
     /// The growth of all journals together.

@@ -19,7 +19,7 @@ use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
 use crate::statement::{Body, Closing, Item, Section, Stance, Statement};
 use crate::token::Accepted;
-use crate::wire::{Awaits, Header, Message, Seating, Shelves, Summary, WIRE_VERSION};
+use crate::wire::{Ask, Awaits, Chunks, Detail, Done, Header, Mark, Message, Seating, Tips};
 use crate::{
     Acceptance, Card, Contact, FactId, Hash, Head, IdentityId, Invitation, JournalId, Lane, LogId,
     PeerKey, RecoveryLink, Request, Role, SeatKey,
@@ -38,31 +38,30 @@ const HEAD: Head = Head {
 
 #[test]
 fn messages() {
-    let header =
-        Header { version: WIRE_VERSION, received_bytes: 300, answered: true, awaits: Awaits::No };
-    let items = vec![Item { slot: closing().slot(), version: 5, id: 6 }];
+    let header = Header { awaits: Awaits::Soon, received_bytes: 300, credit_kib: 1024 }.encode();
     let holding = || crate::journal::Holding { heads: vec![HEAD], latest_base: 2 };
+    let ask = |tips, claim| {
+        let (chunks, shelves, tags) = (Chunks::Ancestors, Some(Section(2)), vec![[6; 4]]);
+        let detail = Some(Detail { chain: 3, salt: [5; 4], tips, chunks, shelves, tags });
+        Message::Ask(Box::new(Ask { holds: [4; 8], is_live: true, claim, detail }))
+    };
+    let marks = vec![Mark { log: HEAD.log, seq: HEAD.seq, tag: [7; 4] }];
     let messages = [
-        Message::Open { chain: 3, holds: [4; 8], claim: Some(Box::new(request())) },
-        Message::Denied,
-        Message::Commits { first: 3, beginnings: Vec::new() },
-        Message::Summary(Summary {
-            chain: 3,
-            tips: holding(),
-            recent: items.clone(),
-            shelved: 7,
-            reply: true,
-        }),
-        Message::Shelves(Shelves { chain: 3, before: Section(2), items, shelved: 7, reply: true }),
+        Message::Run(run()),
         Message::Statement(statement(Body::SeatLost)),
-        Message::Have(vec![HEAD]),
-        Message::Pull { have: holding(), exact: true, chunks: crate::wire::Chunks::None },
-        Message::Facts { runs: vec![run()], done: true },
+        Message::For(JOURNAL),
+        Message::ForKnown([1; 4]),
+        ask(Tips::Marked { marks, latest_base: 2 }, None),
+        ask(Tips::Exact(holding()), Some(request())),
+        Message::Holds([4; 8]),
+        Message::Has(holding()),
+        Message::Done(Done { chain: 3, holds: [4; 8], shelved: Some([7; 8]), lacks: vec![0] }),
+        Message::Denied { chain: 3 },
         Message::Busy { retry_ms: 300 },
-        Message::Full,
-        Message::Refill { top: HEAD, first: 2 },
-        Message::Refilled(vec![run()]),
-        Message::Seek,
+        Message::Changed([4; 8]),
+        Message::Missed,
+        Message::Full { is_final: true },
+        Message::Seek(JOURNAL),
         Message::Found {
             seatings: vec![Seating { journal: JOURNAL, seat: AUTHOR, change: Some((3, PROPOSAL)) }],
             next: Some(JOURNAL),

@@ -210,6 +210,11 @@ impl Statement {
         Slot::new(self.epoch, kind, self.author, detail)
     }
 
+    /// Whether it says that a seat is gone, which anyone may pass on.
+    pub fn is_about_a_lost_seat(&self) -> bool {
+        matches!(self.body, Body::SeatLost | Body::Unready(_) | Body::Revoked)
+    }
+
     pub fn closing(&self) -> Option<&Closing> {
         match &self.body {
             Body::Closing(closing) => Some(closing),

@@ -2,10 +2,13 @@
 
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
+use crate::journal::Journal;
 use crate::proposal::{Motion, ProposalId};
+use crate::rows::Rows;
 use crate::statement::{Body, Statement};
-use crate::wire::{Addressed, Header, Message};
-use crate::{Hash, Head, JournalId, LogId, Node, Result, SeatKey};
+use crate::statement::{Kind, Section};
+use crate::wire::{Header, Message, short_name};
+use crate::{FactId, Hash, Head, JournalId, LogId, Node, Result, SeatKey, Store};
 
 /// A statement that binds a guardian (R13).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,16 +36,15 @@ pub enum Word {
 
 /// The votes, receipts and closings of `journal` in a frame, those inside commits included.
 pub fn said(frame: &[u8], journal: JournalId) -> Vec<Said> {
-    let closings = |beginning| match beginning {
-        Beginning::Commit(commit) => commit.closings,
-        Beginning::Genesis(_) => Vec::new(),
-    };
-    let statements = |(_, message)| match message {
+    let statements = |message| match message {
         Message::Statement(statement) => vec![statement],
-        Message::Commits { beginnings, .. } => beginnings.into_iter().flat_map(closings).collect(),
+        Message::Commit(_, beginning) => match *beginning {
+            Beginning::Commit(commit) => commit.closings,
+            Beginning::Genesis(_) => Vec::new(),
+        },
         _ => Vec::new(),
     };
-    messages(frame).filter(|(id, _)| *id == journal).flat_map(statements).filter_map(read).collect()
+    messages(frame, journal).flat_map(statements).filter_map(read).collect()
 }
 
 /// What the first fact of a run names.
@@ -57,11 +59,8 @@ pub struct Lineage {
 
 /// The lineage of each run of `journal` in a frame.
 pub fn lineages(frame: &[u8], journal: JournalId) -> Vec<Lineage> {
-    let runs = |(_, message)| match message {
-        Message::Facts { runs, .. } | Message::Refilled(runs) => runs,
-        _ => Vec::new(),
-    };
-    let runs = messages(frame).filter(|(id, _)| *id == journal).flat_map(runs);
+    let run = |message| if let Message::Run(run) = message { Some(run) } else { None };
+    let runs = messages(frame, journal).filter_map(run);
     runs.map(|run| Lineage {
         place: (run.log, run.first),
         parents: run.parents,
@@ -72,12 +71,26 @@ pub fn lineages(frame: &[u8], journal: JournalId) -> Vec<Lineage> {
 
 /// Whether a frame says what its sender holds of `journal`.
 pub fn has_summary(frame: &[u8], journal: JournalId) -> bool {
-    messages(frame).any(|(id, message)| id == journal && matches!(message, Message::Summary(_)))
+    messages(frame, journal).any(|message| matches!(message, Message::Has(_) | Message::Done(_)))
 }
 
 /// The closings of `epoch` that `node` has stored, whether or not they have left it.
 pub fn stored_closings(node: &mut Node, journal: JournalId, epoch: u64) -> Result<Vec<Said>> {
     Ok(node.closings(journal, epoch)?.into_iter().filter_map(read).collect())
+}
+
+/// The facts of `journal` in a phone's store or a relay's bin, and how many closings of `epoch`.
+pub fn stored(
+    store: Box<dyn Store>,
+    journal: JournalId,
+    epoch: u64,
+) -> Result<(Vec<FactId>, usize)> {
+    let rows = &mut Rows::new(store);
+    let journal = Journal::load(rows, journal)?;
+    Ok((
+        journal.fact_ids(rows)?,
+        journal.statements(rows, Section::of(epoch), Kind::Closing)?.len(),
+    ))
 }
 
 /// The name of the phone whose recovery ended the seat of `log`, if it was a recovery that did.
@@ -95,34 +108,47 @@ pub fn seat_end(node: &mut Node, journal: JournalId, log: LogId) -> Result<Optio
 
 /// A frame's messages on one line, without their contents.
 pub fn describe(frame: &[u8]) -> String {
-    let describe = |(id, message): Addressed| match message {
-        Message::Open { chain, holds, .. } => {
-            format!("{id:.4} open {chain} {}", hex::encode(holds))
-        }
-        Message::Commits { first, beginnings } => format!("commits {first}+{}", beginnings.len()),
-        Message::Summary(summary) => format!("summary of {}", summary.recent.len()),
-        Message::Shelves(shelves) => format!("shelves of {}", shelves.items.len()),
+    let describe = |message| match message {
+        Message::For(id) => format!("{id:.4}:"),
+        Message::ForKnown(name) => format!("{:.4}:", hex::encode(name)),
+        Message::Run(run) => format!("run {:?} {}..={}", run.log, run.first, run.last()),
         Message::Statement(statement) => {
             let Statement { author, epoch, version, .. } = statement;
             format!("{:?} {author:.4} e{epoch} v{version}", statement.slot().kind)
         }
-        Message::Have(heads) => format!("have {}", heads.len()),
-        Message::Pull { exact, .. } => format!("pull{}", if exact { " exactly" } else { "" }),
-        Message::Facts { runs, done } => {
-            format!("{} runs{}", runs.len(), if done { ", the last" } else { "" })
+        Message::Commit(number, _) => format!("commit {number}"),
+        Message::Ask(ask) => match ask.detail {
+            None => format!("check {}", hex::encode(ask.holds)),
+            Some(it) => format!(
+                "ask {} {} {:?} {:?}",
+                hex::encode(ask.holds),
+                it.chain,
+                it.chunks,
+                it.shelves
+            ),
+        },
+        Message::Holds(digest) => format!("holds {}", hex::encode(digest)),
+        Message::Changed(digest) => format!("changed {}", hex::encode(digest)),
+        Message::Has(has) => format!("has {:?}", Vec::from_iter(has.heads.iter().map(|it| it.seq))),
+        Message::Done(it) => {
+            format!("done {} {}, lacks {}", hex::encode(it.holds), it.chain, it.lacks.len())
         }
-        Message::Refilled(runs) => format!("{} runs to refill", runs.len()),
         other => format!("{other:?}"),
     };
-    messages(frame).map(describe).collect::<Vec<_>>().join("; ")
+    let messages = Header::split(frame).map(|(_, messages)| messages).unwrap_or_default();
+    messages.into_iter().map(describe).collect::<Vec<_>>().join("; ")
 }
 
-fn messages(frame: &[u8]) -> impl Iterator<Item = Addressed> {
-    let mut rest = postcard::take_from_bytes::<Header>(frame).map_or(&[][..], |(_, rest)| rest);
-    std::iter::from_fn(move || {
-        let message;
-        (message, rest) = postcard::take_from_bytes(rest).ok()?;
-        Some(message)
+fn messages(frame: &[u8], journal: JournalId) -> impl Iterator<Item = Message> {
+    let messages = Header::split(frame).map(|(_, messages)| messages).unwrap_or_default();
+    let mut is_about_it = false;
+    messages.into_iter().filter(move |message| {
+        match message {
+            Message::For(id) => is_about_it = *id == journal,
+            Message::ForKnown(name) => is_about_it = *name == short_name(journal),
+            _ => {}
+        }
+        is_about_it
     })
 }
 

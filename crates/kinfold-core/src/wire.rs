@@ -1,97 +1,127 @@
 //! The sync protocol's frames and messages. Phones and relays speak the same ones.
+//!
+//! A phone *asks* a peer about a journal, and says what it holds. The peer sends what the phone
+//! lacks, and ends with exactly one of `Holds`, `Done`, `Denied` and `Busy`. The phone then *gives*
+//! what the peer lacks. While the link lasts, both push small news unasked.
 
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Beginning;
 use crate::fact::Run;
+use crate::ids::encode_into;
 use crate::journal::Holding;
-use crate::limits::HEADS_MAX;
+use crate::limits::{HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
-use crate::statement::{Item, Section, Statement};
-use crate::{Head, JournalId, Request, SeatKey};
+use crate::statement::{Section, Statement};
+use crate::{JournalId, LogId, Request, SeatKey};
 
 /// The version of this format. It starts every frame.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
-/// The start of a frame. Addressed messages follow it to the frame's end.
-#[derive(Debug, Serialize, Deserialize)]
+/// The start of a frame. Messages follow it to the frame's end.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Header {
-    pub version: u8,
-    /// The bytes of all frames that the sender has handled on this link.
-    pub received_bytes: u64,
-    /// Whether the sender's answers to all those frames are in this one or an earlier one.
-    pub answered: bool,
-    /// Whether the sender wants a frame back.
+    /// Whether the sender wants to hear that the frame was handled.
     pub awaits: Awaits,
+    /// The low bits of the bytes of all frames that the sender has handled on this link.
+    pub received_bytes: u32,
+    /// How much backlog the sender takes beyond those bytes.
+    pub credit_kib: u16,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Awaits {
+    #[default]
     No,
-    Now,
     /// Nothing waits for it, so it may come with the receiver's next frame.
     Soon,
+    Now,
 }
 
-pub(crate) type Addressed = (JournalId, Message);
+/// The start of the hash of all that a replica holds of a journal.
+pub(crate) type Digest = [u8; 8];
+
+/// Names a fact or statement in four bytes. Each question has a new salt, so that nobody can make
+/// two things share a tag.
+pub(crate) type Tag = [u8; 4];
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Follows a journal, or compares it again. Equal replicas say nothing more.
-    Open {
-        chain: u64,
-        holds: [u8; 8],
-        claim: Option<Box<Request>>,
-    },
-    /// The peer may not read this journal, as far as the sender knows.
-    Denied,
-    /// The genesis and commits from number `first` on. Answered by `Open`.
-    Commits {
-        first: u64,
-        beginnings: Vec<Beginning>,
-    },
-    Summary(Summary),
-    /// The inventory of some older sections, newest first until the sums agree.
-    Shelves(Shelves),
+    /// [`Journal::write_runs`](crate::journal::Journal::write_runs) writes this one from stored bytes.
+    Run(Run),
     Statement(Statement),
-    /// The sender holds these heads.
-    Have(Vec<Head>),
-    /// Asks for the facts beyond `have`. Unless `exact`, a log with an unknown head is skipped.
-    Pull {
-        have: Holding,
-        exact: bool,
-        chunks: Chunks,
+    /// The genesis or commit that begins this epoch.
+    Commit(u64, Box<Beginning>),
+    /// The messages that follow in this frame are about this journal.
+    For(JournalId),
+    /// The same, by the start of an id that either side has named on this link.
+    ForKnown([u8; 4]),
+    Ask(Box<Ask>),
+    /// Ends an answer: what the sender holds, if the asker holds the same or wanted only this.
+    Holds(Digest),
+    /// The sender's facts, if the answer may not bring them all or the asker has others. All the
+    /// statements of the answer have come before it.
+    Has(Holding),
+    Done(Done),
+    /// Ends an answer: the asker may not read this journal, as far as these commits show.
+    Denied {
+        chain: u64,
     },
-    /// `done` ends the answer to a `Pull`.
-    Facts {
-        runs: Vec<Run>,
-        done: bool,
-    },
-    /// Open the journal again after this long. Under the default journal id it ends the link.
+    /// Ends an answer: ask again after this long. Before any journal is named, it ends the link.
     Busy {
         retry_ms: u32,
     },
-    /// The sender's quota for this journal is used up.
-    Full,
-    /// A relay asks for facts that it pruned: from position `first`, on the way to `top`.
-    Refill {
-        top: Head,
-        first: u64,
+    /// The sender has news that it did not push, and now holds this.
+    Changed(Digest),
+    /// The sender could not store something for want of what comes before it.
+    Missed,
+    /// The sender had no room for something. If `is_final`, it has none for what follows either.
+    Full {
+        is_final: bool,
     },
-    /// Some of those facts, or none.
-    Refilled(Vec<Run>),
-    /// Asks which seats name the sender's key, in the journals from the addressed one on.
-    Seek,
+    /// Asks which seats name the sender's key, in the journals from this one on.
+    Seek(JournalId),
     /// Some of those seats, and where to go on.
     Found {
         seatings: Vec<Seating>,
         next: Option<JournalId>,
     },
-    /// The sender's word that it does not have the key of one of them.
+    /// A word about a seat, from a phone that may not read the journal.
     Disown(Statement),
 }
 
-/// Which facts of the bulk lane a pull asks for.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub holds: Digest,
+    /// Whether the asker wants news pushed. Otherwise it hears only `Changed`, and late.
+    pub is_live: bool,
+    /// The asker's own request to recover, which lets it read the commits.
+    pub claim: Option<Request>,
+    /// Without it, the asker wants only the digest.
+    pub detail: Option<Detail>,
+}
+
+/// What an asker holds, in a size that does not depend on its history.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Detail {
+    pub chain: u64,
+    pub salt: [u8; 4],
+    pub tips: Tips,
+    pub chunks: Chunks,
+    /// If set, `tags` are of the page of shelves before this section, and not of recent statements.
+    pub shelves: Option<Section>,
+    pub tags: Vec<Tag>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Tips {
+    /// A tip that the peer does not know is taken to be ahead of its whole log.
+    Marked { marks: Vec<Mark>, latest_base: u64 },
+    /// Logs may have forked, so only the heads that the peer knows count.
+    Exact(Holding),
+}
+
+/// Which facts of the bulk lane an asker wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Chunks {
     None,
@@ -102,6 +132,25 @@ pub(crate) enum Chunks {
     Closed,
 }
 
+/// A head with a tag in place of its hash.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub log: LogId,
+    pub seq: u64,
+    pub tag: Tag,
+}
+
+/// Ends an answer: the sender has sent all that it can of what the asker lacked.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Done {
+    pub chain: u64,
+    pub holds: Digest,
+    /// The sum of its shelves, unless the asker may read only the commits.
+    pub shelved: Option<[u8; 8]>,
+    /// The places in the asker's tags of the statements that the sender lacks.
+    pub lacks: Vec<u16>,
+}
+
 /// A seat in a roster, or in the guardian change that is proposed in an epoch.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Seating {
@@ -110,39 +159,77 @@ pub(crate) struct Seating {
     pub change: Option<(u64, ProposalId)>,
 }
 
-/// What a replica holds, in a size that does not depend on its history.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    pub chain: u64,
-    pub tips: Holding,
-    pub recent: Vec<Item>,
-    pub shelved: u64,
-    /// Whether the receiver should send its own.
-    pub reply: bool,
-}
+impl Header {
+    pub const BYTES: usize = 8;
 
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Shelves {
-    pub chain: u64,
-    /// The first section after those listed.
-    pub before: Section,
-    pub items: Vec<Item>,
-    pub shelved: u64,
-    pub reply: bool,
+    pub fn encode(self) -> [u8; Self::BYTES] {
+        let ([a, b, c, d], [e, f]) =
+            (self.received_bytes.to_le_bytes(), self.credit_kib.to_le_bytes());
+        [WIRE_VERSION, self.awaits as u8, a, b, c, d, e, f]
+    }
+
+    /// The start of a link's first frame, about journal `id`.
+    #[cfg(any(test, feature = "liar"))]
+    pub fn begin(id: JournalId) -> Vec<u8> {
+        let mut frame =
+            Self { awaits: Awaits::No, received_bytes: 0, credit_kib: 0 }.encode().to_vec();
+        Message::For(id).write(&mut frame);
+        frame
+    }
+
+    /// A frame's header and messages, unless it is of another version or malformed.
+    pub fn split(frame: &[u8]) -> Option<(Self, Vec<Message>)> {
+        let (&[WIRE_VERSION, awaits, a, b, c, d, e, f], mut rest) = frame.split_first_chunk()?
+        else {
+            return None;
+        };
+        let header = Self {
+            awaits: *[Awaits::No, Awaits::Soon, Awaits::Now].get(usize::from(awaits))?,
+            received_bytes: u32::from_le_bytes([a, b, c, d]),
+            credit_kib: u16::from_le_bytes([e, f]),
+        };
+        let mut messages = Vec::new();
+        while !rest.is_empty() {
+            let message: Message;
+            (message, rest) = postcard::take_from_bytes(rest).ok()?;
+            messages.push(message.is_well_formed().then_some(message)?);
+        }
+        Some((header, messages))
+    }
 }
 
 impl Message {
-    pub fn is_well_formed(&self) -> bool {
+    /// The first byte of [`Self::Run`].
+    pub const RUN: u8 = 0;
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        encode_into(out, self);
+    }
+
+    /// Whether it is a part of a journal.
+    pub fn is_goods(&self) -> bool {
+        matches!(self, Self::Run(_) | Self::Statement(_) | Self::Commit(..))
+    }
+
+    fn is_well_formed(&self) -> bool {
         match self {
-            Self::Summary(summary) => {
-                summary.tips.heads.len() <= HEADS_MAX && summary.recent.is_sorted()
-            }
-            Self::Shelves(shelves) => shelves.items.is_sorted(),
-            Self::Have(heads) | Self::Pull { have: Holding { heads, .. }, .. } => {
-                heads.len() <= 2 * HEADS_MAX
-            }
-            Self::Facts { runs, .. } | Self::Refilled(runs) => runs.iter().all(Run::is_well_formed),
+            Self::Run(run) => run.is_well_formed(),
+            Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
+            Self::Done(done) => done.lacks.len() <= ITEMS_MAX,
+            Self::Ask(ask) => ask.detail.as_ref().is_none_or(|detail| {
+                detail.tags.len() <= ITEMS_MAX
+                    && match &detail.tips {
+                        Tips::Marked { marks, .. } => marks.len() <= HEADS_MAX,
+                        Tips::Exact(holding) => holding.heads.len() <= 2 * HEADS_MAX,
+                    }
+            }),
             _ => true,
         }
     }
+}
+
+/// The start of a journal's id, as [`Message::ForKnown`] has it.
+pub(crate) fn short_name(id: JournalId) -> [u8; 4] {
+    let [a, b, c, d, ..] = id.0;
+    [a, b, c, d]
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::journal::News;
 use crate::limits::Limits;
 use crate::{FactId, Hash, JournalId, Key, OperationId, OperationState, PeerKey};
 
@@ -111,12 +112,6 @@ pub enum Output {
     Dial(Contact),
     /// Send one frame.
     Send(LinkId, Vec<u8>),
-    /// The frame just sent is urgent: hold it back for no other, and if the link's gateway is
-    /// behind, replace the link by one that goes straight to its peer.
-    Urge(LinkId),
-    /// No mailbox of some journal can be reached. If this one was dialled through a gateway, also
-    /// dial it straight, and call `link_up` if that works.
-    Bypass(PeerKey),
     /// Close the link after its frames. The node has forgotten it.
     Close(LinkId),
     /// On a relay: this phone is not connected, and an agreement or recovery waits for it.
@@ -189,4 +184,29 @@ pub struct Counters {
     pub links: u64,
     pub channels: u64,
     pub held_bytes: u64,
+}
+
+impl Counters {
+    pub(crate) fn count(&mut self, news: &News) {
+        match news {
+            News::Epoch { number, .. } => self.commits_applied += u64::from(*number > 0),
+            News::Statement(_) => self.statements_stored += 1,
+            News::Facts(_, ids) => self.facts_stored += ids.len() as u64,
+            News::Settled | News::Halted => {}
+        }
+    }
+
+    /// Adds what one link has counted.
+    pub(crate) fn add(&mut self, link: Self) {
+        self.facts_stored += link.facts_stored;
+        self.statements_stored += link.statements_stored;
+        self.commits_applied += link.commits_applied;
+        self.refused += link.refused;
+        self.busy_sent += link.busy_sent;
+        self.full_sent += link.full_sent;
+        self.frames_sent += link.frames_sent;
+        self.frames_received += link.frames_received;
+        self.bytes_sent += link.bytes_sent;
+        self.bytes_received += link.bytes_received;
+    }
 }

@@ -3,12 +3,14 @@
 mod contact;
 mod data;
 mod driver;
+mod endpoint;
 mod people;
 mod space;
 mod wake;
 
 pub use data::*;
 pub use driver::*;
+pub use endpoint::Endpoint;
 pub use people::*;
 pub use space::*;
 pub use wake::*;

@@ -62,8 +62,8 @@ struct Local2 {
 #[derive(Deserialize)]
 struct Mailbox2 {
     pruned: Cut,
-    gaps: Vec<Place>,
-    refilled: bool,
+    _gaps: Vec<Place>,
+    _refilled: bool,
     /// Each member's phone, what it holds, and when it was last seen.
     members: Vec<(PeerKey, Cut, u64)>,
 }
@@ -177,9 +177,14 @@ impl From<Local2> for Local {
 }
 
 impl From<Mailbox2> for Mailbox {
-    fn from(Mailbox2 { pruned, gaps, refilled, members }: Mailbox2) -> Self {
+    fn from(Mailbox2 { pruned, members, .. }: Mailbox2) -> Self {
         let member = |(phone, holds, seen_s)| Member { phone, holds, seen_s };
-        Self { pruned, gaps, refilled, members: members.into_iter().map(member).collect() }
+        Self {
+            pruned,
+            members: members.into_iter().map(member).collect(),
+            asked_s: None,
+            tail: None,
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Cut, Folded, Journal, Place};
 use crate::fact::{FactBody, Run};
 use crate::rows::{RowKey, Rows, Table, missing};
-use crate::{FactId, Head, Result};
+use crate::{FactId, Head, LogId, Result};
 
 /// An unforked stretch of one log. Its tip is all the replay state that its facts need.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,12 +85,34 @@ impl Journal {
             let place = Place { seq: head.seq, ..tip };
             if branch.tip.log == head.log
                 && (branch.start + 1..=tip.seq).contains(&head.seq)
-                && self.head_at(rows, place)? == *head
+                && (self.has_forgotten(place) || self.head_at(rows, place)? == *head)
             {
                 return Ok(Some(place));
             }
         }
         Ok(None)
+    }
+
+    /// Those of `heads` that are not held.
+    pub fn not_held(&self, rows: &mut Rows, heads: &[Head]) -> Result<Vec<Head>> {
+        let mut lacking = Vec::new();
+        for head in heads {
+            lacking.extend(self.find(rows, head)?.is_none().then_some(*head));
+        }
+        Ok(lacking)
+    }
+
+    /// The highest position that is held in any branch of `log`, or 0.
+    pub fn highest(&self, log: LogId) -> u64 {
+        let tips = self.root.branches.iter().map(|branch| branch.tip);
+        tips.filter(|tip| tip.log == log).map(|tip| tip.seq).max().unwrap_or(0)
+    }
+
+    /// All facts held.
+    pub fn whole_cut(&self) -> Cut {
+        let mut cut = Cut::default();
+        self.branches().for_each(|(tip, _)| _ = cut.raise(tip));
+        cut
     }
 
     /// `heads` and all their ancestors, if they are all held.
@@ -129,7 +151,9 @@ impl Journal {
         let mut lineage = if place.seq >= branch.lineage_from {
             branch.lineage.clone()
         } else {
-            let SegmentIndex { ancestors, based, .. } = self.segment_index(rows, place)?;
+            let seq = place.seq.max(self.root.mailbox.pruned.get(place.branch));
+            let SegmentIndex { ancestors, based, .. } =
+                self.segment_index(rows, Place { seq, ..place })?;
             Lineage { ancestors: self.unfold(&ancestors)?, based }
         };
         lineage.ancestors.raise(place);
@@ -139,6 +163,20 @@ impl Journal {
     /// How many facts are in `cut`.
     pub fn count(&self, cut: &Cut) -> u64 {
         cut.places().map(|place| place.seq - self.root.branches[place.branch].start).sum()
+    }
+
+    /// The hash of every fact, but for those that a relay has forgotten.
+    pub fn fact_ids(&self, rows: &mut Rows) -> Result<Vec<FactId>> {
+        let mut ids = Vec::new();
+        for (tip, branch) in self.branches() {
+            let mut seq = branch.start.max(self.root.mailbox.pruned.get(tip.branch)) + 1;
+            while seq <= tip.seq {
+                let index = self.segment_index(rows, Place { seq, ..tip })?;
+                seq = index.first + index.ids.len() as u64;
+                ids.extend(index.ids);
+            }
+        }
+        Ok(ids)
     }
 
     pub fn fact_count(&self) -> u64 {

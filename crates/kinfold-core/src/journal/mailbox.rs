@@ -1,166 +1,179 @@
-//! What only a relay does with a journal: letting go of bodies that every member holds, and
-//! taking them back for a member that lacks them again.
+//! What only a relay does with a journal: forgetting the facts that every member holds, and
+//! starting again for a member that lacks them after all.
 //!
-//! The hashes of pruned facts stay, so the relay still checks every receipt and new fact.
+//! Of the forgotten facts in a branch, only the hash and the ancestors of the last one stay. A head
+//! below that one is taken on trust, which is safe because phones check everything themselves.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cut, Journal, Place, Verdict};
-use crate::fact::{FactBody, Run};
-use crate::limits::{GRACE_S, STATEMENT_BYTES_MAX};
-use crate::rows::{RowKey, Rows, Table};
-use crate::{Head, PeerKey, Result};
+use super::{Cut, Journal, Kept, Place, Verdict};
+use crate::fact::FactBody;
+use crate::limits::GRACE_S;
+use crate::rows::{RowKey, Rows, Table, missing};
+use crate::statement::Kind;
+use crate::{Lane, LogId, PeerKey, Result};
+
+/// Times are noted to within this, so that a member who only asks costs one write a day.
+const DAY_S: u64 = 24 * 3600;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Mailbox {
-    /// The segments up to here have no bodies.
+    /// The facts up to here are forgotten.
     pub pruned: Cut,
-    /// For some branches, the first pruned fact that a member lacks and the relay has not.
-    pub gaps: Vec<Place>,
-    /// Whether any run was taken back.
-    pub(super) refilled: bool,
     pub(super) members: Vec<Member>,
+    /// When a member last asked for the journal.
+    pub(super) asked_s: Option<u64>,
+    /// After starting again: the prefix of the facts that came after the forgotten ones. They wait
+    /// there until members have given those back.
+    pub(super) tail: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Member {
     pub(super) phone: PeerKey,
     pub(super) holds: Cut,
-    /// To within a day.
     pub(super) seen_s: u64,
 }
 
-impl Mailbox {
-    pub fn is_held_by(&self, phone: PeerKey, place: Place) -> bool {
-        self.members.iter().any(|member| member.phone == phone && member.holds.has(place))
-    }
-}
-
 impl Journal {
+    pub fn note_asked(&mut self, wall_s: u64) {
+        if self.root.mailbox.asked_s.is_none_or(|asked_s| asked_s.abs_diff(wall_s) > DAY_S) {
+            (self.root.mailbox.asked_s, self.dirty) = (Some(wall_s), true);
+        }
+    }
+
+    /// For how long no member has asked. If none ever has, that counts from the first look.
+    pub fn unasked_s(&mut self, wall_s: u64) -> u64 {
+        self.dirty |= self.root.mailbox.asked_s.is_none();
+        wall_s.saturating_sub(*self.root.mailbox.asked_s.get_or_insert(wall_s))
+    }
+
     /// Notes what a member has said that it holds.
-    pub fn note_member(&mut self, phone: PeerKey, holds: Cut, now_s: u64) {
+    pub fn note_member(&mut self, phone: PeerKey, holds: Cut, wall_s: u64) {
+        self.list_members(wall_s);
+        if let Some(member) = self.root.mailbox.members.iter_mut().find(|it| it.phone == phone)
+            && (member.holds != holds || member.seen_s.abs_diff(wall_s) > DAY_S)
+        {
+            (member.holds, member.seen_s, self.dirty) = (holds, wall_s, true);
+        }
+    }
+
+    /// Forgets the settled facts that every member holds. One that has been silent for 30 days does
+    /// not count.
+    pub fn forget_held(&mut self, rows: &mut Rows, wall_s: u64) -> Result<()> {
+        self.list_members(wall_s);
+        let (mailbox, mut floor) = (&self.root.mailbox, self.root.settled.clone());
+        let awake = mailbox.members.iter().filter(|it| wall_s <= it.seen_s.saturating_add(GRACE_S));
+        awake.for_each(|member| floor.meet(&member.holds));
+        // An open agreement may be about to seat a phone that holds nothing.
+        if mailbox.pruned.covers(&floor) || !self.poll(rows)?.proposals.is_empty() {
+            return Ok(());
+        }
+        // All members hold the same and have said so, so what is still in the tail has no use.
+        if let Some(tail) = self.root.mailbox.tail.take() {
+            rows.drop_journal(tail)?;
+        }
+        floor.places().try_for_each(|floor| self.forget_up_to(rows, floor))
+    }
+
+    /// Whether the hash of the fact at `place` is forgotten.
+    pub fn has_forgotten(&self, place: Place) -> bool {
+        place.seq < self.root.mailbox.pruned.get(place.branch)
+    }
+
+    pub fn has_forgotten_any(&self) -> bool {
+        self.root.mailbox.pruned.places().next().is_some()
+    }
+
+    /// Whether a member with these facts and these tips lacks forgotten facts, or has a fork there.
+    pub fn has_forgotten_for(&self, holds: &Cut, tips: &[(LogId, u64)], bulk: bool) -> bool {
+        self.root.mailbox.pruned.places().any(|last| {
+            let branch = &self.root.branches[last.branch];
+            let is_below = |(log, seq): &(LogId, u64)| {
+                *log == branch.tip.log && (branch.start + 1..last.seq).contains(seq)
+            };
+            (bulk || branch.tip.log.lane == Lane::Main)
+                && (!holds.has(last) || tips.iter().any(is_below))
+        })
+    }
+
+    /// Becomes a mailbox that has the commits and the open agreement, but no facts, so that members
+    /// refill it as they would a wiped one.
+    pub fn start_again(&mut self, rows: &mut Rows) -> Result<()> {
+        let (old, mut new) = (self.root.number, Self::empty(self.id));
+        for number in 0..self.root.chain {
+            let beginning = self.beginning(rows, number)?;
+            if new.offer_beginning(rows, number, &beginning, || old + 1)? != Verdict::Stored {
+                return Err(missing());
+            }
+            new.news.clear();
+        }
+        for item in self.root.recent.iter().filter(|item| item.slot.kind != Kind::Receipt) {
+            let statement = rows.need(&self.slot_key(item.slot))?;
+            new.keep_statement(rows, &statement)?;
+        }
+        for last in self.root.mailbox.pruned.places() {
+            let first = self.segment_key(Place { seq: 0, ..last });
+            rows.delete_range(&first, &self.segment_key(last).next())?;
+        }
+        if let Some(tail) = self.root.mailbox.tail {
+            rows.drop_journal(tail)?;
+        }
+        rows.delete_range(&RowKey::journal(old), &self.key(Table::Statement))?;
+        rows.take_growth(old);
+        new.news.clear();
+        new.root.mailbox =
+            Mailbox { asked_s: self.root.mailbox.asked_s, tail: Some(old), ..Mailbox::default() };
+        *self = new;
+        Ok(())
+    }
+
+    /// Takes back as much of the tail as follows from what is held. Says whether that was anything.
+    pub fn take_back_tail(&mut self, rows: &mut Rows) -> Result<bool> {
+        let (Some(tail), before) = (self.root.mailbox.tail, self.digest()) else {
+            return Ok(false);
+        };
+        self.replay_runs(rows, tail, &mut { u64::MAX })?;
+        let segments = RowKey::new(tail, Table::Segment);
+        if rows.first_bytes(&segments, &segments.clone().end())?.is_none() {
+            self.replay(rows, tail, || tail + 1, Kept::ALL, &mut { u64::MAX })?;
+            self.root.mailbox.tail = None;
+        }
+        Ok(self.digest() != before)
+    }
+
+    /// Brings the members in line with the roster. A new one holds nothing until it says more.
+    fn list_members(&mut self, wall_s: u64) {
         let (members, epoch) = (&mut self.root.mailbox.members, &self.epoch);
-        let seats = epoch.seats().map(|(_, seat)| seat).chain(&epoch.leavers);
-        let phones: Vec<PeerKey> = seats.map(|seat| seat.phone()).collect();
-        members.retain(|member| phones.contains(&member.phone));
-        for phone in phones {
+        members.retain(|member| epoch.seats().any(|(_, seat)| seat.phone() == member.phone));
+        for phone in epoch.seats().map(|(_, seat)| seat.phone()) {
             if members.iter().all(|member| member.phone != phone) {
-                members.push(Member { phone, holds: Cut::default(), seen_s: now_s });
+                members.push(Member { phone, holds: Cut::default(), seen_s: wall_s });
                 self.dirty = true;
             }
         }
-        if let Some(member) = members.iter_mut().find(|member| member.phone == phone)
-            && (member.holds != holds || member.seen_s.abs_diff(now_s) > GRACE_S / 30)
-        {
-            (member.holds, member.seen_s, self.dirty) = (holds, now_s, true);
-        }
     }
 
-    /// Drops the bodies of the settled facts that every member holds. A member that has been
-    /// silent for 30 days does not count.
-    pub fn prune(&mut self, rows: &mut Rows, now_s: u64) -> Result<()> {
-        let mut floor = self.root.settled.clone();
-        for (_, seat) in self.epoch.seats() {
-            match self.root.mailbox.members.iter().find(|member| member.phone == seat.phone()) {
-                Some(member) if member.seen_s.saturating_add(GRACE_S) < now_s => {}
-                Some(member) => floor.meet(&member.holds),
-                None => return Ok(()),
-            }
-        }
-        for Place { branch, seq: floor } in floor.places() {
-            let first = |journal: &Self| {
-                journal.root.mailbox.pruned.get(branch).max(journal.root.branches[branch].start) + 1
-            };
-            while let seq = first(self)
-                && seq <= floor
-                && let mut segment = self.segment(rows, Place { branch, seq })?
-                && let last = (Place { branch, seq: segment.run.last() })
-                && last.seq <= floor
-            {
-                self.root.bytes -= body_bytes(&segment.run);
-                segment.run.bodies.fill(FactBody::Held(Vec::new()));
-                rows.put(&self.segment_key(last), &segment)?;
-                self.dirty |= self.root.mailbox.pruned.raise(last);
-            }
-            self.drop_refills(rows, branch, 0, floor)?;
-            self.root.mailbox.gaps.retain(|gap| gap.branch != branch || gap.seq > floor);
+    /// Forgets the runs that end at `floor` or before it.
+    fn forget_up_to(&mut self, rows: &mut Rows, floor: Place) -> Result<()> {
+        let start = self.root.branches[floor.branch].start;
+        while let before = self.root.mailbox.pruned.get(floor.branch)
+            && let seq = before.max(start) + 1
+            && seq <= floor.seq
+            && let mut segment = self.segment(rows, Place { seq, ..floor })?
+            && let last = (Place { seq: segment.run.last(), ..floor })
+            && last.seq <= floor.seq
+        {
+            self.root.bytes = self.root.bytes.saturating_sub(segment.run.weight_bytes());
+            let (index, run) = (&mut segment.index, &mut segment.run);
+            index.ids.drain(..index.ids.len() - 1);
+            run.skip(0, run.previous);
+            (index.first, run.first, run.bodies) =
+                (last.seq, last.seq, vec![FactBody::Held(Vec::new())]);
+            rows.delete(&self.segment_key(Place { seq: before, ..floor }))?;
+            rows.put(&self.segment_key(last), &segment)?;
+            self.dirty |= self.root.mailbox.pruned.raise(last);
         }
         Ok(())
     }
-
-    /// Stores a run for a gap, if it is one that this relay once held.
-    pub fn offer_refill(&mut self, rows: &mut Rows, run: &Run) -> Result<Verdict> {
-        let ids = run.ids(self.id);
-        let head = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
-        let Some(last) = self.find(rows, &head)? else { return Ok(Verdict::Refused) };
-        let fills = |gap: &Place| self.below(last, gap.seq) == Some(*gap) && gap.seq >= run.first;
-        let Some(index) = self.root.mailbox.gaps.iter().position(fills) else {
-            return Ok(Verdict::Known);
-        };
-        let author = self.tenure(rows, run.log.seat)?;
-        if !author.is_some_and(|author| run.signature.verify(&author.key.0, &head.digest(self.id)))
-            || run.weight_bytes() > STATEMENT_BYTES_MAX as u64
-            || !self.may_lack_bodies(rows, run)?
-        {
-            return Ok(Verdict::Refused);
-        }
-        // The run may go on past a fork into another branch. It is kept under the gap's.
-        let gap = self.root.mailbox.gaps.swap_remove(index);
-        let end = (gap.seq..=last.seq)
-            .rfind(|seq| self.below(last, *seq) == Some(Place { seq: *seq, ..gap }));
-        let end = Place { seq: end.unwrap_or(gap.seq), ..gap };
-        self.drop_refills(rows, gap.branch, run.first, end.seq)?;
-        rows.put(&self.refill_key(end), run)?;
-        self.root.bytes += body_bytes(run);
-        let (mailbox, next) = (&mut self.root.mailbox, Place { seq: end.seq + 1, ..gap });
-        mailbox.gaps.extend(mailbox.pruned.has(next).then_some(next));
-        (mailbox.refilled, self.dirty) = (true, true);
-        Ok(Verdict::Stored)
-    }
-
-    /// A run that includes the pruned fact at `place`, with the last place of that branch in it.
-    /// If there is none, the place becomes a gap.
-    pub(super) fn refill(&mut self, rows: &mut Rows, place: Place) -> Result<Option<(Run, Place)>> {
-        let table = self.key(Table::Refill).index(place.branch);
-        if let Some((key, run)) =
-            rows.scan::<Run>(&self.refill_key(place), &table.clone().end(), 1)?.pop()
-            && run.first <= place.seq
-            && let Ok(seq) = key.after(&table).try_into().map(u64::from_be_bytes)
-        {
-            return Ok(Some((run, Place { seq, ..place })));
-        }
-        let gaps = &mut self.root.mailbox.gaps;
-        if !gaps.iter().any(|gap| gap.branch == place.branch && gap.seq <= place.seq) {
-            gaps.retain(|gap| gap.branch != place.branch);
-            gaps.push(place);
-            self.dirty = true;
-        }
-        Ok(None)
-    }
-
-    fn drop_refills(
-        &mut self,
-        rows: &mut Rows,
-        branch: usize,
-        first: u64,
-        last: u64,
-    ) -> Result<()> {
-        let [from, to] = [first, last + 1].map(|seq| self.refill_key(Place { branch, seq }));
-        while self.root.mailbox.refilled
-            && let Some((key, run)) = rows.scan::<Run>(&from, &to, 1)?.pop()
-        {
-            rows.delete(&key)?;
-            self.root.bytes -= body_bytes(&run);
-            self.dirty = true;
-        }
-        Ok(())
-    }
-
-    fn refill_key(&self, last: Place) -> RowKey {
-        self.key(Table::Refill).index(last.branch).number(last.seq)
-    }
-}
-
-fn body_bytes(run: &Run) -> u64 {
-    run.bodies.iter().map(|body| body.bytes().len() as u64).sum()
 }

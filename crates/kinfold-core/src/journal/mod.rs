@@ -15,6 +15,7 @@ mod rebuild;
 mod retired;
 mod room;
 mod runs;
+mod serving;
 mod settle;
 mod size;
 mod statements;
@@ -36,6 +37,7 @@ use crate::fact::Run;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Item, Statement};
+use crate::wire::Digest;
 use crate::{DiskError, FactId, Hash, JournalId, Result};
 
 pub(crate) struct Journal {
@@ -130,6 +132,21 @@ pub(crate) enum Verdict {
     Refused,
 }
 
+impl News {
+    /// Whether it is a step of an open agreement.
+    pub fn is_step(&self) -> bool {
+        matches!(self, Self::Statement(statement) if statement.slot().kind.is_agreement())
+    }
+
+    /// Whether it may change who can read the journal.
+    pub fn may_change_access(&self) -> bool {
+        let is_public = |statement: &Statement| statement.slot().kind.is_public();
+        self.is_step()
+            || matches!(self, Self::Epoch { .. })
+            || matches!(self, Self::Statement(it) if is_public(it))
+    }
+}
+
 impl Root {
     /// Every cut in it. Its row holds them [folded](Folded).
     fn cuts_mut(&mut self) -> impl Iterator<Item = &mut Cut> {
@@ -186,6 +203,11 @@ impl Journal {
     pub fn holds(&self) -> Hash {
         let recent = self.root.recent.iter().fold(0u64, |sum, item| sum.wrapping_add(item.id));
         Hash::of("kinfold 1 holds", &(self.epoch.state, self.tips(), recent, self.root.shelved))
+    }
+
+    /// The start of [`holds`](Self::holds), by which peers compare.
+    pub fn digest(&self) -> Digest {
+        self.holds().short().to_le_bytes()
     }
 
     /// A digest of the roster and the settled facts.

@@ -86,7 +86,7 @@ impl Journal {
         Ok(*work > 0)
     }
 
-    fn replay_runs(&mut self, rows: &mut Rows, old: u64, work: &mut u64) -> Result<()> {
+    pub(super) fn replay_runs(&mut self, rows: &mut Rows, old: u64, work: &mut u64) -> Result<()> {
         let table = RowKey::new(old, Table::Segment);
         let (mut cursors, mut from) = (Vec::new(), table.clone());
         while let Some((key, ())) = rows.scan(&from, &table.clone().end(), 1)?.pop() {

@@ -1,13 +1,13 @@
-//! Taking runs of facts in, and choosing the next run for a peer.
+//! Taking runs of facts in.
 
 use super::logs::{Lineage, SegmentIndex};
 use super::room::Offer;
-use super::{Admission, Branch, Cut, Journal, News, Place, Segment, Verdict};
+use super::{Admission, Branch, Journal, News, Place, Segment, Verdict};
 use crate::fact::{Base, Run};
 use crate::limits::STATEMENT_BYTES_MAX;
 use crate::rows::Rows;
 use crate::statement::Statement;
-use crate::{FactId, Head, Lane, Result};
+use crate::{FactId, Head, Result};
 
 /// If the lineages in a summary could take more positions than this, only the branch that grew
 /// last keeps its own there. They would otherwise grow with the square of the branches.
@@ -48,6 +48,10 @@ impl Journal {
             run.skip(held, previous);
         }
 
+        // A relay cannot tell where a log forked among the facts that it has forgotten.
+        if after.is_some_and(|after| self.has_forgotten(after)) {
+            return Ok(Verdict::NeedsFacts);
+        }
         let Some(lineage) = self.lineage_of(rows, &run, after)? else {
             return Ok(Verdict::NeedsFacts);
         };
@@ -143,57 +147,6 @@ impl Journal {
         self.news.push(News::Facts(segment.run, segment.index.ids));
         self.credit_arrived(rows, first, last)?;
         Ok(last)
-    }
-
-    /// The next run that a peer holding `theirs` can store, main lane first. Adds it to `theirs`.
-    /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set.
-    pub fn next_run(
-        &mut self,
-        rows: &mut Rows,
-        theirs: &mut Cut,
-        chunks: Option<&Cut>,
-    ) -> Result<Option<Run>> {
-        let lacking = self.branches().filter(|(tip, _)| !theirs.has(*tip));
-        let mut lacking: Vec<_> = lacking.map(|(tip, b)| (b.tip.log.lane, b.start, tip)).collect();
-        lacking.retain(|(lane, _, Place { branch, .. })| {
-            *lane == Lane::Main || chunks.is_none_or(|cut| cut.get(*branch) > theirs.get(*branch))
-        });
-        // What a removed device left unsettled goes last: a peer that is full stops at it.
-        lacking.sort_by_key(|(lane, start, tip)| {
-            let next = Place { seq: theirs.get(tip.branch).max(*start) + 1, ..*tip };
-            let live = self.epoch.has_device(self.root.branches[tip.branch].tip.log.seat);
-            (!live && !self.root.settled.has(next), *lane)
-        });
-        for (_, start, tip) in lacking {
-            let seq = theirs.get(tip.branch).max(start) + 1;
-            let Segment { index, mut run } = self.run_from(rows, Place { seq, ..tip })?;
-            let place = Place { seq, ..tip };
-            let fits = theirs.covers(&self.unfold(&index.ancestors)?);
-            if self.root.mailbox.pruned.has(place) {
-                let Some((run, last)) = self.refill(rows, place)?.filter(|_| fits) else {
-                    continue;
-                };
-                theirs.raise(last);
-                return Ok(Some(run));
-            }
-            if !fits {
-                continue;
-            }
-            // Neighbours travel under the signature of the last one.
-            let mut weight_bytes = run.weight_bytes();
-            while run.last() < tip.seq && run.has_room(weight_bytes, 1) {
-                let next = self.run_from(rows, Place { seq: run.last() + 1, ..tip })?.run;
-                weight_bytes += next.weight_bytes();
-                if next.names_others() || !run.has_room(weight_bytes, next.bodies.len()) {
-                    break;
-                }
-                run.bodies.extend(next.bodies);
-                run.signature = next.signature;
-            }
-            theirs.raise(Place { seq: run.last(), ..tip });
-            return Ok(Some(run));
-        }
-        Ok(None)
     }
 
     /// The heads of `closings` that a base must name, given the bases among its ancestors (R11).

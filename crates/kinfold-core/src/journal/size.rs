@@ -1,6 +1,7 @@
 //! What a journal's rows take in the store, to the byte (R16).
 
 use super::{Branch, Journal, Place};
+use crate::Result;
 use crate::rows::{Rows, Size};
 
 impl Journal {
@@ -20,10 +21,10 @@ impl Journal {
         self.set_size(rows.take_growth(self.root.number).apply(self.counted()));
     }
 
-    /// Counts toward the chain a row that a relay keeps for this journal outside its prefix.
-    pub fn charge(&mut self, bytes: i64) {
-        self.root.chain_bytes = self.root.chain_bytes.saturating_add_signed(bytes);
-        self.dirty = true;
+    /// Reads all its rows to count them afresh, and saves the result.
+    pub fn recount(&mut self, rows: &mut Rows) -> Result<()> {
+        self.set_size(rows.measure(self.root.number)?);
+        self.save(rows)
     }
 
     /// About the memory that grows with its logs: each branch, and its position in each cut.

@@ -26,9 +26,9 @@ const VAULT_VERSION: u32 = 3;
 /// On how many days a phone with a stale vault asks for the seats that it has forgotten.
 const SEARCH_DAYS: u8 = 30;
 
-/// The vault in memory. A relay has an empty one that is never stored.
+/// The vault in memory.
 pub(super) struct Keeper {
-    vault: Option<Box<dyn Vault>>,
+    vault: Box<dyn Vault>,
     unbound: Unbound,
     bound: Bound,
     /// `bound` as the vault holds it.
@@ -101,7 +101,7 @@ pub(super) enum OldRepair {
 }
 
 impl Keeper {
-    pub fn new(vault: Option<Box<dyn Vault>>, rng: &mut Rng) -> Self {
+    fn new(vault: Box<dyn Vault>, rng: &mut Rng) -> Self {
         let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
         let (seats, repair, search) = (BTreeMap::new(), OldRepair::Never, Search::default());
         let unbound = Unbound { phone, local, seats, repair, search, clock: None };
@@ -113,7 +113,7 @@ impl Keeper {
         let (mut blob, copied) = match vault.load()? {
             VaultContents::Current(blob) => (Zeroizing::new(blob), false),
             VaultContents::Copied(blob) => (Zeroizing::new(blob), true),
-            VaultContents::Empty => return Ok((Self::new(Some(vault), rng), true)),
+            VaultContents::Empty => return Ok((Self::new(vault, rng), true)),
         };
         let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
         let (version, rest) = take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
@@ -121,7 +121,7 @@ impl Keeper {
             1 | 2 => {
                 let (unbound, bound) = contents_2::read(version, rest).ok_or_else(unreadable)?;
                 let stored = encode(&bound);
-                Self::with(Some(vault), unbound, bound, stored)
+                Self::with(vault, unbound, bound, stored)
             }
             0 => return Err(Error::Invalid("the vault is sealed: open it with its key".into())),
             VAULT_VERSION => {
@@ -131,7 +131,7 @@ impl Keeper {
                 // What is left of the blob is `bound` as it is stored, which spares a second copy.
                 blob[..start].zeroize();
                 blob.drain(..start);
-                Self::with(Some(vault), unbound, bound, std::mem::take(&mut *blob))
+                Self::with(vault, unbound, bound, std::mem::take(&mut *blob))
             }
             _ => {
                 let why = format!("vault format {version} needs a newer Kinfold");
@@ -239,18 +239,13 @@ impl Keeper {
     /// because a second try might count the reboot for more.
     pub fn set_time(&mut self, now: Time) {
         let clock = self.unbound.clock;
-        self.unbound_changed |=
-            !self.is_relay() && clock.is_none_or(|it| !it.is_same_boot(now.boot));
+        self.unbound_changed |= clock.is_none_or(|it| !it.is_same_boot(now.boot));
         self.unbound.clock = Some(clock.map_or(Clock::start(now), |clock| clock.at(now)));
     }
 
     /// Has the clock stored, if a reboot would lose much of a wait that is running.
     pub fn keep_clock(&mut self) {
-        self.clock_changed |= !self.is_relay() && self.clock().is_well_past(self.clock_stored);
-    }
-
-    pub fn is_relay(&self) -> bool {
-        self.vault.is_none()
+        self.clock_changed |= self.clock().is_well_past(self.clock_stored);
     }
 
     pub fn old_repair(&self) -> OldRepair {
@@ -337,12 +332,7 @@ impl Keeper {
         &mut self.bound.own
     }
 
-    fn with(
-        vault: Option<Box<dyn Vault>>,
-        unbound: Unbound,
-        bound: Bound,
-        stored: Vec<u8>,
-    ) -> Self {
+    fn with(vault: Box<dyn Vault>, unbound: Unbound, bound: Bound, stored: Vec<u8>) -> Self {
         Self {
             clock_stored: unbound.clock.unwrap_or_default(),
             vault,
@@ -374,14 +364,13 @@ impl Keeper {
 
     fn store_vault(&mut self) -> Result<()> {
         (self.clock_stored, self.clock_changed) = (self.clock(), false);
-        let Some(vault) = &mut self.vault else { return Ok(()) };
         let start = (VAULT_VERSION, &self.unbound);
         // A vector that grew would leave copies of the secrets behind.
         let start_bytes = postcard::experimental::serialized_size(&start).unwrap_or(0);
         let mut blob = Erased(Vec::with_capacity(start_bytes + self.stored.len()));
         encode_into(&mut blob.0, &start);
         blob.0.extend_from_slice(&self.stored);
-        Ok(vault.store(&blob.0)?)
+        Ok(self.vault.store(&blob.0)?)
     }
 }
 

@@ -22,7 +22,7 @@ impl Node {
         }
         self.follow_roster(journal)?;
         self.notice_forgotten_seat(journal)?;
-        self.plan(journal)?;
+        self.net.stirred.insert(journal.id);
         if self.own_journal() == Some(journal.id) {
             self.gather_keys(journal)?;
             self.index_hearsay(journal)?;

@@ -1,4 +1,4 @@
-//! A phone or relay: its journals, its vault and its links, driven by calls and frames.
+//! A phone: its journals, its vault and its links, driven by calls and frames.
 
 mod binding;
 mod cards;
@@ -17,7 +17,6 @@ mod questions;
 mod record;
 mod repair;
 mod revocations;
-mod room;
 mod seats;
 mod shares;
 mod status;
@@ -36,11 +35,9 @@ use self::timers::{Timer, Timers};
 use crate::crypto::{DataKey, Rng};
 use crate::journal::Journal;
 use crate::rows::{Dirty, RowKey, Rows, Table};
+use crate::sync::Quota;
 use crate::{Config, Counters, Error, Event, JournalId, LinkId, Output, Result, Time};
 
-/// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
-/// It does nothing else during a sync, so this must be long against a slow disk's.
-const RELAY_COMMIT_MS: u64 = 1_000;
 /// A phone syncs other phones' facts and statements with its next real change, when it shows them,
 /// at the end of its wake, or after this long.
 const HEARSAY_COMMIT_MS: u64 = 10_000;
@@ -48,7 +45,7 @@ const HEARSAY_COMMIT_MS: u64 = 10_000;
 const CACHE_PLACE_BYTES: usize = 6 << 10;
 const DAY_S: u64 = 24 * 3600;
 
-/// One phone or relay.
+/// One phone.
 ///
 /// Make any number of calls, then [`flush`](Self::flush). A call's result may be shown only once
 /// that has returned, because only then is it durable. After any [`Error::Disk`], drop the node
@@ -122,22 +119,17 @@ impl Node {
             } else if let Some(timer) = self.timers.pop(self.now.monotonic_ms) {
                 commit |= timer == Timer::Commit;
                 self.fire(timer)?;
-            } else if self.can_resume() {
-                self.resume()?;
-            } else {
+            } else if !self.step_sync()? {
                 break;
             }
         }
-        self.write_frames()?;
+        self.write_frames();
         let waits =
             self.rows.dirty < Dirty::Yes && !self.keeper.is_changed() && !self.is_wake_over();
-        if commit || !(waits || self.is_relay()) {
+        if commit || !waits {
             self.commit()?;
         } else if self.rows.dirty > Dirty::No || !self.unsaved.is_empty() {
-            self.arm(
-                Timer::Commit,
-                if self.is_relay() { RELAY_COMMIT_MS } else { HEARSAY_COMMIT_MS },
-            );
+            self.arm(Timer::Commit, HEARSAY_COMMIT_MS);
         }
         Ok(self.events.drain(..).map(Output::Event).chain(self.outputs.drain(..)).collect())
     }
@@ -152,8 +144,7 @@ impl Node {
     pub fn next_timer(&self) -> Option<u64> {
         let work = !self.due.is_empty()
             || !self.outputs.is_empty()
-            || self.can_write_frames()
-            || self.can_resume()
+            || self.net.has_work()
             || self.has_upkeep();
         if work { Some(self.now.monotonic_ms) } else { self.timers.next() }
     }
@@ -164,8 +155,8 @@ impl Node {
         Counters { links, channels, held_bytes: self.totals.bytes, ..self.counters }
     }
 
-    fn is_relay(&self) -> bool {
-        self.keeper.is_relay()
+    fn quota(&self) -> Quota<'_> {
+        Quota::of_phone(&self.config.limits, self.totals.bytes)
     }
 
     /// Runs `work` on a journal, and passes on whatever that stored.
@@ -244,18 +235,11 @@ impl Node {
     fn fire(&mut self, timer: Timer) -> Result<()> {
         match timer {
             Timer::Commit => {}
-            Timer::Scrub => self.scrub_as_relay()?,
             Timer::Search => self.search(),
-            Timer::Pace => self.keep_pace(),
             Timer::Due(id) => drop(self.due.insert(id)),
             Timer::Dial(peer) => self.redial(peer),
-            Timer::Send(link) => self.wake_link(link),
-            Timer::Stall(link) => self.check_link(link),
-            Timer::Pull(id) => self.with(id, Self::check_pull)?,
-            Timer::Missed(id) => self.forget_missed(id),
-            Timer::Refill(id) => self.with(id, |node, journal| node.ask_refill(journal))?,
-            Timer::Reopen(id, link) => self.with(id, |node, journal| node.reopen(journal, link))?,
-            Timer::Offer(id, link) => self.with(id, |node, journal| node.reoffer(journal, link))?,
+            Timer::Link(link) => self.check_link(link),
+            Timer::Ask(id) => drop(self.net.stirred.insert(id)),
         }
         Ok(())
     }
@@ -265,7 +249,7 @@ impl Node {
     }
 
     fn emit(&mut self, event: Event) {
-        if !self.is_relay() && self.events.last() != Some(&event) {
+        if self.events.last() != Some(&event) {
             self.events.push(event);
         }
     }

@@ -62,23 +62,6 @@ impl Node {
         Ok(node)
     }
 
-    /// Opens a relay. It never dials, and holds no keys.
-    pub fn open_relay(
-        store: Box<dyn Store>,
-        config: Config,
-        seed: [u8; 32],
-        now: Time,
-        repair: bool,
-    ) -> Result<Self> {
-        let mut rng = Rng::new(seed);
-        let keeper = Keeper::new(None, &mut rng);
-        let mut node = Self::new(store, keeper, config, rng, now);
-        node.open_store(repair)?;
-        node.commit()?;
-        node.arm_relay_scrub();
-        Ok(node)
-    }
-
     fn new(store: Box<dyn Store>, mut keeper: Keeper, config: Config, rng: Rng, now: Time) -> Self {
         keeper.set_time(now);
         Self {
@@ -130,9 +113,8 @@ impl Node {
         self.totals = Totals { scrubbed_s: self.now.wall_s, ..Totals::default() };
         let is_old = version == Some(2);
         if repair || (is_old && self.keeper.old_repair() == OldRepair::Begun) {
-            // Today's code cannot read 0.5.0's summaries, and a relay's lists span all journals.
-            self.begin_repairs(lost.as_deref().filter(|_| !is_old && !self.is_relay()))?;
-            self.index_all_seats()?;
+            // Today's code cannot read 0.5.0's summaries.
+            self.begin_repairs(lost.as_deref().filter(|_| !is_old))?;
         } else if is_old {
             self.migrate_from_2()?;
         } else if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {

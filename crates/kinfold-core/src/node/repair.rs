@@ -63,10 +63,6 @@ impl Node {
         let emptied = self.journals().into_iter().filter(|id| !known.contains(id));
         repairs.extend(emptied.map(|journal| Repair { journal, old: None }));
         self.totals.repairs = repairs;
-        if self.is_relay() {
-            self.repair(u64::MAX)?;
-            self.save_summaries()?;
-        }
         self.rows.put(&key, &self.totals)
     }
 

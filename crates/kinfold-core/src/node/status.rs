@@ -118,18 +118,7 @@ impl Node {
 
     /// The hash of every fact held. It takes memory in proportion, and is meant for audits.
     pub fn fact_ids(&mut self, journal: JournalId) -> Result<Vec<FactId>> {
-        self.with(journal, |node, journal| {
-            let mut ids = Vec::new();
-            for (tip, branch) in journal.branches() {
-                let mut seq = branch.start + 1;
-                while seq <= tip.seq {
-                    let index = journal.segment_index(&mut node.rows, Place { seq, ..tip })?;
-                    seq = index.first + index.ids.len() as u64;
-                    ids.extend(index.ids);
-                }
-            }
-            Ok(ids)
-        })
+        self.with(journal, |node, journal| journal.fact_ids(&mut node.rows))
     }
 
     /// The genesis and every commit, for checking offline.

@@ -5,13 +5,10 @@ use super::timers::Timer;
 use super::{DAY_S, HEARSAY_COMMIT_MS, Node};
 use crate::Result;
 
-/// A node reads all of its store in this long. That leaves days to spare, of the 30 that it promises.
+/// A phone reads all of its store in this long. That leaves days to spare, of the 30 that it promises.
 const SCRUB_PASS_S: u64 = 25 * DAY_S;
 /// A phone's step takes about a millisecond, or some tens on slow flash.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
-/// A relay scrubs once a minute, and then does nothing else for up to about 50 ms.
-const RELAY_SCRUB_BYTES_MAX: u64 = 32 << 20;
-const RELAY_SCRUB_MS: u64 = 60_000;
 /// The totals leave out a device's index, which is smaller than its journal and than this.
 const INDEX_BYTES_MAX: u64 = 64 << 20;
 /// A wake waits this long at most for its scrub and tidying. The next goes on with what is left.
@@ -30,10 +27,8 @@ impl Node {
     /// Reads about `bytes` of the store, from where the last scrub stopped, and says whether it
     /// reached the end. Damage is an error, after which a repair refetches what was hit.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
-        // Rows can be large. A relay is short of time, and a phone of memory.
-        let at_once = if self.is_relay() { 8 } else { 1 };
         let from = std::mem::take(&mut self.totals.scrub_from);
-        let rest = self.rows.read_through(from, bytes, at_once)?;
+        let rest = self.rows.read_through(from, bytes)?;
         let owed_s =
             self.unscrubbed_s().saturating_sub(scale(SCRUB_PASS_S, bytes, self.pass_bytes()));
         self.totals.scrubbed_s = self.now.wall_s.saturating_sub(owed_s);
@@ -80,15 +75,6 @@ impl Node {
         self.commit()?;
         self.totals.is_untidy = !self.rows.tidy()?;
         Ok(())
-    }
-
-    pub(super) fn scrub_as_relay(&mut self) -> Result<()> {
-        self.arm_relay_scrub();
-        self.scrub_owed(RELAY_SCRUB_BYTES_MAX).map(drop)
-    }
-
-    pub(super) fn arm_relay_scrub(&mut self) {
-        self.arm(Timer::Scrub, RELAY_SCRUB_MS);
     }
 
     /// Reads what the time since the last scrub calls for, up to `bytes_max`. Says if more is owed.

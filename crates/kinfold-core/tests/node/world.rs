@@ -18,6 +18,7 @@ pub struct Peer {
     pub disk: MemoryDisk,
     pub config: Config,
     pub node: Option<Node>,
+    pub relay: Option<RelayNode>,
     pub key: PeerKey,
     pub online: bool,
     /// How far its wall clock has been set ahead.
@@ -31,10 +32,6 @@ pub struct Peer {
     pub failures: Vec<DiskError>,
     /// Whether it stays closed after a disk error, until it is restarted.
     pub backs_off: bool,
-    /// How many of its frames were urgent.
-    pub urged: usize,
-    /// The relays that it asked to reach without a gateway.
-    pub bypassed: Vec<PeerKey>,
 }
 
 /// A link, a receiver, and a frame or else the link's end.
@@ -63,6 +60,23 @@ pub struct World {
     /// A node whose frames are being held back, and those frames.
     held: Option<(usize, Vec<Carried>)>,
     serial: u64,
+}
+
+impl Peer {
+    fn end(&mut self) -> Option<&mut dyn Endpoint> {
+        match &mut self.relay {
+            Some(relay) => Some(relay),
+            None => Some(self.node.as_mut()?),
+        }
+    }
+
+    fn next_timer(&self) -> Option<u64> {
+        self.relay.as_ref().map_or_else(|| self.node.as_ref()?.next_timer(), RelayNode::next_timer)
+    }
+
+    fn close(&mut self) {
+        (self.node, self.relay) = (None, None);
+    }
 }
 
 impl World {
@@ -95,6 +109,7 @@ impl World {
                 disk,
                 config,
                 node: None,
+                relay: None,
                 key,
                 online,
                 clock_s: 0,
@@ -103,8 +118,6 @@ impl World {
                 events: Vec::new(),
                 failures: Vec::new(),
                 backs_off: false,
-                urged: 0,
-                bypassed: Vec::new(),
             }
         });
         let mut world = Self {
@@ -166,17 +179,17 @@ impl World {
     pub fn restart(&mut self, index: usize) {
         self.cut(index);
         let mut repair = matches!(self.peers[index].failures.last(), Some(DiskError::Damaged(_)));
-        self.peers[index].node = None;
+        self.peers[index].close();
         for _ in 0..4 {
             self.serial += 1;
             let (seed, now) = (Hash::of("seed", &self.serial).0, self.time(index));
             let peer = &mut self.peers[index];
             let (store, config) = (peer.disk.store(), peer.config.clone());
-            let opened = match index < PHONES {
-                true => Node::open_phone(store, peer.disk.vault(), config, seed, now, repair),
-                false => Node::open_relay(store, config, seed, now, repair),
-            };
-            match opened {
+            if index >= PHONES {
+                peer.relay = RelayNode::open(store, config.limits, now).ok();
+                return;
+            }
+            match Node::open_phone(store, peer.disk.vault(), config, seed, now, repair) {
                 Ok(mut node) => {
                     peer.key = node.card().map_or(peer.key, |card| card.contact.key);
                     node.set_online(peer.online);
@@ -195,22 +208,23 @@ impl World {
         index: usize,
         call: impl FnOnce(&mut Node) -> Result<T>,
     ) -> Result<T> {
-        let now = self.time(index);
-        let Some(node) = self.peers[index].node.as_mut() else {
-            return Err(DiskError::Full.into());
-        };
-        node.set_time(now);
-        let result = call(node);
+        self.drive(index, |peer| call(peer.node.as_mut().unwrap()))
+    }
+
+    fn drive<T>(&mut self, index: usize, call: impl FnOnce(&mut Peer) -> Result<T>) -> Result<T> {
+        let (now, peer) = (self.time(index), &mut self.peers[index]);
+        peer.end().ok_or(DiskError::Full)?.set_time(now);
+        let result = call(peer);
         let outputs = match &result {
             Err(Error::Disk(error)) => Err(error.clone().into()),
-            _ => node.flush(),
+            _ => peer.end().unwrap().flush(),
         };
         match outputs {
             Ok(outputs) => outputs.into_iter().for_each(|output| self.output(index, output)),
             Err(Error::Disk(error)) => {
                 self.peers[index].failures.push(error.clone());
                 self.cut(index);
-                self.peers[index].node = None;
+                self.peers[index].close();
                 if !self.peers[index].backs_off {
                     self.restart(index);
                 }
@@ -226,7 +240,7 @@ impl World {
         if !online {
             self.cut(index);
         }
-        self.poke(index, |node| node.set_online(online));
+        self.poke(index, |peer| peer.node.iter_mut().for_each(|node| node.set_online(online)));
     }
 
     /// Takes a phone offline without its peers noticing.
@@ -294,11 +308,8 @@ impl World {
                 self.deliver(link, to, frame);
                 continue;
             }
-            let timers = self
-                .peers
-                .iter()
-                .enumerate()
-                .filter_map(|(i, p)| Some((p.node.as_ref()?.next_timer()?, i)));
+            let timers =
+                self.peers.iter().enumerate().filter_map(|(i, p)| Some((p.next_timer()?, i)));
             let timer = timers.min().filter(|(at_ms, _)| *at_ms <= end_ms);
             let until_ms = timer.map_or(end_ms, |(at_ms, _)| at_ms);
             if let Some((at_ms, carried)) = self.delayed.pop_front_if(|next| next.0 <= until_ms) {
@@ -318,7 +329,7 @@ impl World {
 
     fn next_carried(&mut self) -> Option<Carried> {
         let Some(rng) = &mut self.disorder else { return self.wire.pop_front() };
-        let mut timers = self.peers.iter().filter_map(|peer| peer.node.as_ref()?.next_timer());
+        let mut timers = self.peers.iter().filter_map(Peer::next_timer);
         if timers.any(|at_ms| at_ms <= self.now_ms) {
             return None;
         }
@@ -408,12 +419,15 @@ impl World {
     }
 
     pub fn counters(&self, index: usize) -> Counters {
-        self.peers[index].node.as_ref().unwrap().counters()
+        let peer = &self.peers[index];
+        peer.relay
+            .as_ref()
+            .map_or_else(|| peer.node.as_ref().unwrap().counters(), RelayNode::counters)
     }
 
-    fn poke(&mut self, index: usize, call: impl FnOnce(&mut Node)) {
-        let _ = self.call(index, |node| {
-            call(node);
+    fn poke(&mut self, index: usize, call: impl FnOnce(&mut Peer)) {
+        let _ = self.drive(index, |peer| {
+            call(peer);
             Ok(())
         });
     }
@@ -433,7 +447,9 @@ impl World {
     }
 
     fn deliver(&mut self, link: u64, to: usize, frame: Option<Vec<u8>>) {
-        let Some(frame) = frame else { return self.poke(to, |node| node.link_down(LinkId(link))) };
+        let Some(frame) = frame else {
+            return self.poke(to, |peer| peer.end().unwrap().link_down(LinkId(link)));
+        };
         let Some(&(a, b)) = self.links.get(&link) else { return };
         if let Some((_, held)) = self.held.as_mut().filter(|(from, _)| *from == a + b - to) {
             return held.push((link, to, Some(frame)));
@@ -445,7 +461,7 @@ impl World {
             }
             left => left.map(|left| left - 1),
         };
-        let _ = self.call(to, |node| node.handle_frame(LinkId(link), &frame));
+        let _ = self.drive(to, |peer| peer.end().unwrap().handle_frame(LinkId(link), &frame));
         self.frames.push((a + b - to, to, frame));
     }
 
@@ -473,14 +489,12 @@ impl World {
             Output::Event(event) => self.peers[from].events.push(event),
             Output::Send(LinkId(link), frame) => self.carry(from, link, Some(frame)),
             Output::Close(LinkId(link)) => self.carry(from, link, None),
-            Output::Urge(_) => self.peers[from].urged += 1,
-            Output::Bypass(relay) => self.peers[from].bypassed.push(relay),
             Output::UrgentMail(_) => {}
             Output::Dial(contact) => {
                 let found = self
                     .peers
-                    .iter()
-                    .position(|p| p.key == contact.key && p.online && p.node.is_some());
+                    .iter_mut()
+                    .position(|p| p.key == contact.key && p.online && p.end().is_some());
                 let Some(to) = found else {
                     return self.peers[from]
                         .node
@@ -491,7 +505,7 @@ impl World {
                 self.links.insert(self.serial, (from, to));
                 for (end, peer) in [(from, contact.key), (to, self.peers[from].key)] {
                     let now = self.time(end);
-                    let node = self.peers[end].node.as_mut().unwrap();
+                    let node = self.peers[end].end().unwrap();
                     node.set_time(now);
                     node.link_up(LinkId(self.serial), peer);
                 }

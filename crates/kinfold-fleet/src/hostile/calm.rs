@@ -163,8 +163,8 @@ fn quiet(trial: &mut Trial<'_>) -> Result<()> {
     trial.run_for(WAKE_US, 0)?;
     // For each host, because one that reopens its disk counts from nothing again.
     let busy = |trial: &Trial<'_>| -> Vec<u64> {
-        let nodes = hosts(trial).into_iter().map(|host| trial.world.node(host));
-        nodes.map(|node| node.map_or(0, |node| node.counters().busy_sent)).collect()
+        let nodes = hosts(trial).into_iter().map(|host| trial.world.counters(host));
+        nodes.map(|counters| counters.map_or(0, |counters| counters.busy_sent)).collect()
     };
     let (before, busy_before) = (trial.frames, busy(trial));
     trial.run_for(WAKE_US, 0)?;

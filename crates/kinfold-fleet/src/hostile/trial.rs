@@ -142,7 +142,7 @@ impl<'a> Trial<'a> {
             self.steps += 1;
             ensure!(self.steps < STEPS_MAX, "the hosts never stop sending");
             let is_relay = self.plan.relay_hosts().contains(&host);
-            if let Some(counters) = self.world.node(host).map(Node::counters) {
+            if let Some(counters) = self.world.counters(host) {
                 let name = || self.world.name(host).to_owned();
                 self.bounded.stepped(is_relay, &counters).with_context(name)?;
             }
@@ -154,10 +154,11 @@ impl<'a> Trial<'a> {
                 break;
             }
         }
-        // One that cannot start may be halfway through a repair, which has only dropped rows.
-        let mut relays = self.plan.relay_hosts().filter(|relay| self.world.node(*relay).is_some());
-        relays.try_for_each(|relay| {
-            Bounded::counted(self.world.disk(relay)).context(self.name(relay))
+        self.plan.relay_hosts().try_for_each(|relay| match self.world.counters(relay) {
+            Some(counters) => {
+                Bounded::counted(self.world.disk(relay), &counters).context(self.name(relay))
+            }
+            None => Ok(()),
         })
     }
 

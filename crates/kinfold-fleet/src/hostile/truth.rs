@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::tap::{self, Said};
-use kinfold_core::{Config, FactId, JournalId, Node, Result, Scope, Status, Time, Version};
+use kinfold_core::{
+    Bin, Config, Depot, FactId, JournalId, Node, Result, Scope, Status, StoreDepot, Time, Version,
+};
 
 /// The facts of `journal` that are durable on `disk`.
 pub(super) fn facts(disk: &MemoryDisk, journal: JournalId) -> BTreeSet<FactId> {
@@ -31,14 +33,17 @@ pub(super) struct Holdings {
     pub(super) closings: usize,
 }
 
-/// Reads the data folder alone, as a relay would, so it serves for any host.
+/// Reads the data folder alone, as a phone's and then as a relay's.
 pub(super) fn holdings(disk: &MemoryDisk, journal: JournalId, epoch: u64) -> Holdings {
-    let read = |node: &mut Node| {
-        let facts = node.fact_ids(journal)?.into_iter().collect();
-        Ok(Holdings { facts, closings: tap::stored_closings(node, journal, epoch)?.len() })
-    };
-    let held = open_as_relay(disk).and_then(|mut node| read(&mut node));
-    held.unwrap_or(Holdings { facts: BTreeSet::new(), closings: 0 })
+    let copy = disk.snapshot().without_rot().to_disk();
+    let bin = StoreDepot::new(copy.store()).and_then(|depot| depot.open(Bin::Mailbox(journal)));
+    let stores = [Some(copy.store()), bin.ok()].into_iter().flatten();
+    let mut held = Holdings { facts: BTreeSet::new(), closings: 0 };
+    for (facts, closings) in stores.filter_map(|store| tap::stored(store, journal, epoch).ok()) {
+        held.facts.extend(facts);
+        held.closings += closings;
+    }
+    held
 }
 
 /// The values of `key` in `scope` that are durable on `disk`.
@@ -46,11 +51,10 @@ pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Versio
     read(disk, |node| node.get(&key.into(), scope)).unwrap_or_default()
 }
 
-/// The bytes that a relay on `disk` would say that it holds, and those that it does.
-pub(super) fn relay_bytes(disk: &MemoryDisk) -> Result<(u64, u64)> {
-    let (snapshot, relay) = (disk.snapshot().without_rot(), open_as_relay(disk)?);
-    let stored = snapshot.rows().map(|(key, value)| (key.len() + value.len()) as u64).sum();
-    Ok((relay.counters().held_bytes, stored))
+/// The bytes of the rows on a relay's `disk`, with those that it has not synced.
+pub(super) fn relay_bytes(disk: &MemoryDisk) -> u64 {
+    let (rows, bytes) = disk.size();
+    (bytes - rows * StoreDepot::PREFIX_BYTES) as u64
 }
 
 /// Makes a call on a node that is opened on a copy of `disk`.
@@ -59,9 +63,4 @@ pub(super) fn read<T>(disk: &MemoryDisk, read: impl FnOnce(&mut Node) -> Result<
         (disk.snapshot().without_rot().to_disk(), Config::default(), Time::default());
     let node = Node::open_phone(copy.store(), copy.vault(), config, [0; 32], now, false);
     node.and_then(|mut node| read(&mut node)).ok()
-}
-
-fn open_as_relay(disk: &MemoryDisk) -> Result<Node> {
-    let store = disk.snapshot().without_rot().to_disk().store();
-    Node::open_relay(store, Config::default(), [0; 32], Time::default(), false)
 }

@@ -7,7 +7,8 @@ use anyhow::{Context, ensure};
 use kinfold::limits::Limits;
 use kinfold::memory::MemoryDisk;
 use kinfold::{
-    Config, Contact, Hash, Holders, LinkId, Node, Output, PeerKey, Phase, Role, Time, VaultContents,
+    Config, Contact, Hash, Holders, LinkId, Node, Output, PeerKey, Phase, RelayNode, Role, Time,
+    VaultContents,
 };
 
 use super::clock;
@@ -34,7 +35,7 @@ struct Nursery {
     /// A phone's link has the number of its place in this list.
     phones: Vec<(Place, MemoryDisk, Node)>,
     numbers: BTreeMap<Place, usize>,
-    relay: Node,
+    relay: RelayNode,
     now: Time,
 }
 
@@ -75,8 +76,7 @@ impl Nursery {
         let places = people.iter().flat_map(|person| DEVICES.map(|seat| person.seat(seat)));
         let phones: Vec<_> = places.map(open).collect::<anyhow::Result<_>>()?;
         let numbers = phones.iter().map(|(place, ..)| *place).zip(0..).collect();
-        let config = Config { limits: Limits::relay(), ..Config::default() };
-        let relay = Node::open_relay(MemoryDisk::default().store(), config, seed.0, now, false)?;
+        let relay = RelayNode::open(MemoryDisk::default().store(), Limits::relay(), now)?;
         Ok(Self { layout: layout.clone(), phones, numbers, relay, now })
     }
 

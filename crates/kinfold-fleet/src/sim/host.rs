@@ -1,7 +1,7 @@
 //! One simulated phone or relay: its disk, and its node while it is awake.
 
 use kinfold_core::memory::{MemoryDisk, Snapshot};
-use kinfold_core::{Boot, Node, PeerKey, Time};
+use kinfold_core::{Boot, Endpoint, Node, PeerKey, RelayNode, Time};
 
 use super::agenda::{MILLISECOND_US, SECOND_US};
 use super::network::Arrival;
@@ -22,6 +22,7 @@ pub(super) struct Host {
     pub(super) disk: MemoryDisk,
     pub(super) backup: Option<Snapshot>,
     pub(super) node: Option<Box<Node>>,
+    pub(super) relay: Option<Box<RelayNode>>,
     pub(super) actor: Actor,
     /// A phone is in a window, or a relay is up.
     pub(super) online: bool,
@@ -41,6 +42,14 @@ pub(super) struct Host {
 }
 
 impl Host {
+    /// Its phone or its relay, while that is open.
+    pub(super) fn end(&mut self) -> Option<&mut dyn Endpoint> {
+        match &mut self.relay {
+            Some(relay) => Some(&mut **relay),
+            None => Some(&mut **self.node.as_mut()?),
+        }
+    }
+
     pub(super) fn time(&self, now_us: u64) -> Time {
         let wall_s = (START_WALL_S + (now_us / SECOND_US) as i64).saturating_add(self.clock_s);
         let monotonic_ms = now_us / MILLISECOND_US;

@@ -7,7 +7,10 @@ use anyhow::bail;
 use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{Config, Contact, DiskError, Error, Hash, Node, Output, PeerKey, Result};
+use kinfold_core::{
+    Config, Contact, Counters, DiskError, Endpoint, Error, FactId, Hash, JournalId, Node, Output,
+    PeerKey, RelayNode, Result,
+};
 
 use super::agenda::{MILLISECOND_US, SECOND_US};
 use super::host::{Host, HostId};
@@ -214,10 +217,32 @@ impl<W: Weather> World<W> {
         id: HostId,
         call: impl FnOnce(&mut Node) -> Result<T>,
     ) -> Option<Result<T>> {
+        self.drive(id, |host| host.node.as_deref_mut().map(call)).flatten()
+    }
+
+    /// The facts of `journal` that a host holds now, durable or not.
+    pub(crate) fn fact_ids(
+        &mut self,
+        id: HostId,
+        journal: JournalId,
+    ) -> Option<Result<Vec<FactId>>> {
+        match &self.hosts[id].relay {
+            Some(relay) => Some(relay.fact_ids(journal)),
+            None if self.hosts[id].relay_key.is_some() => None,
+            None => self.call(id, |node| node.fact_ids(journal)),
+        }
+    }
+
+    fn drive<T>(
+        &mut self,
+        id: HostId,
+        call: impl FnOnce(&mut Host) -> Option<Result<T>>,
+    ) -> Option<Option<Result<T>>> {
         if self.hosts[id].lost || self.hosts[id].paused.is_some() {
             return None;
         }
-        let result = self.with_node(id, |node, _| Ok(crate::actor::outcome(call(node))?))?;
+        let result =
+            self.with_host(id, |host| Ok(call(host).map(crate::actor::outcome).transpose()?))?;
         let flushed = self.turn(id);
         self.deliver_letters();
         flushed.then_some(result)
@@ -227,12 +252,13 @@ impl<W: Weather> World<W> {
     pub(crate) fn drop_in(&mut self, key: PeerKey, id: HostId, frames: &[Vec<u8>]) {
         let link = self.network.spare_link();
         if self.hosts[id].online {
-            self.call(id, |node| {
-                node.link_up(link, key);
-                frames.iter().try_for_each(|frame| node.handle_frame(link, frame))?;
-                node.link_down(link);
+            let talk = |end: &mut dyn Endpoint| {
+                end.link_up(link, key);
+                frames.iter().try_for_each(|frame| end.handle_frame(link, frame))?;
+                end.link_down(link);
                 Ok(())
-            });
+            };
+            self.drive(id, |host| host.end().map(talk));
         }
     }
 
@@ -324,6 +350,12 @@ impl<W: Weather> World<W> {
         self.hosts[id].node.as_deref()
     }
 
+    /// The counts of a phone or relay that is open.
+    pub(crate) fn counters(&self, id: HostId) -> Option<Counters> {
+        let host = &self.hosts[id];
+        host.relay.as_deref().map(RelayNode::counters).or_else(|| self.node(id).map(Node::counters))
+    }
+
     pub(crate) fn is_lost(&self, id: HostId) -> bool {
         self.hosts[id].lost
     }
@@ -375,7 +407,7 @@ impl<W: Weather> World<W> {
     fn kill(&mut self, id: HostId) {
         self.network.detach(id, true);
         let host = &mut self.hosts[id];
-        (host.node, host.turn_us, host.paused) = (None, None, None);
+        (host.node, host.relay, host.turn_us, host.paused) = (None, None, None, None);
         if host.relay_key.is_none() {
             host.actor.restarted();
         }
@@ -397,13 +429,15 @@ impl<W: Weather> World<W> {
         {
             self.weather.deliver(from, id, frame);
         }
-        let handled = self.with_node(id, |node, _| {
-            match arrival {
-                Arrival::LinkUp(link, peer) => node.link_up(link, peer),
-                Arrival::LinkDown(link) => node.link_down(link),
-                Arrival::DialFailed(peer) => node.dial_failed(peer),
-                Arrival::Frame(link, frame) => node.handle_frame(link, &frame)?,
-                Arrival::Turn => {}
+        let handled = self.with_host(id, |host| {
+            match (arrival, host.end()) {
+                (Arrival::LinkUp(link, peer), Some(end)) => end.link_up(link, peer),
+                (Arrival::LinkDown(link), Some(end)) => end.link_down(link),
+                (Arrival::Frame(link, frame), Some(end)) => end.handle_frame(link, &frame)?,
+                (Arrival::DialFailed(peer), _) => {
+                    host.node.iter_mut().for_each(|it| it.dial_failed(peer))
+                }
+                _ => {}
             }
             Ok(())
         });
@@ -429,7 +463,7 @@ impl<W: Weather> World<W> {
             if let Some(Err(error)) = closed {
                 self.fail(id, error);
             }
-        } else if let Some(timer_ms) = host.node.as_ref().and_then(|node| node.next_timer()) {
+        } else if let Some(timer_ms) = host.end().and_then(|end| end.next_timer()) {
             let soonest_us = self.now_us() + MILLISECOND_US;
             self.turn_by(id, timer_ms.saturating_mul(MILLISECOND_US).max(soonest_us));
         }
@@ -437,10 +471,12 @@ impl<W: Weather> World<W> {
     }
 
     fn flush(&mut self, id: HostId) -> bool {
-        let flushed = self.with_node(id, |node, actor| {
-            if !actor.has_work() {
-                return Ok((Default::default(), node.flush()?));
-            }
+        let flushed = self.with_host(id, |host| {
+            let (Some(node), true) = (&mut host.node, host.actor.has_work()) else {
+                let outputs = host.end().map(|end| end.flush()).transpose()?;
+                return Ok((Default::default(), outputs.unwrap_or_default()));
+            };
+            let actor = &mut host.actor;
             let mut ahead = actor.clone();
             let results = (ahead.act(node)?, node.flush()?);
             *actor = ahead;
@@ -463,49 +499,46 @@ impl<W: Weather> World<W> {
                 Output::Dial(contact) => self.network.dial(id, &contact, &mut self.weather),
                 Output::Send(link, frame) => self.network.send(id, link, frame, &mut self.weather),
                 Output::Close(link) => self.network.close(id, link),
-                Output::UrgentMail(_) | Output::Urge(_) | Output::Bypass(_) => {}
+                Output::UrgentMail(_) => {}
             }
         }
         true
     }
 
     /// Runs `work` on a host's node, which is opened if need be, and dropped if the work fails.
-    fn with_node<T>(
-        &mut self,
-        id: HostId,
-        work: impl FnOnce(&mut Node, &mut Actor) -> Result<T>,
-    ) -> Option<T> {
-        let node = self.hosts[id].node.take().map_or_else(|| self.open(id), Ok);
+    fn with_host<T>(&mut self, id: HostId, work: impl FnOnce(&mut Host) -> Result<T>) -> Option<T> {
+        let opened = if self.hosts[id].end().is_none() { self.open(id) } else { Ok(()) };
         let (now_us, host) = (self.now_us(), &mut self.hosts[id]);
-        let result = node.and_then(|mut node| {
-            node.set_time(host.time(now_us));
-            work(host.node.insert(node), &mut host.actor)
-        });
+        let now = host.time(now_us);
+        host.end().into_iter().for_each(|end| end.set_time(now));
+        let result = opened.and_then(|()| work(host));
         self.weather.watch(id, &host.disk);
         result.map_err(|error| self.fail(id, error)).ok()
     }
 
-    fn open(&mut self, id: HostId) -> Result<Box<Node>> {
+    fn open(&mut self, id: HostId) -> Result<()> {
         let host = &mut self.hosts[id];
-        let (seed, now) = (self.rng.bytes(), host.time(self.network.now_us()));
-        let (store, name, address) = (host.disk.store(), host.name.clone(), Some(address(id)));
-        let mut config = Config { name, address, ..self.settings.phone.clone() };
-        let (mut node, key) = if let Some(key) = host.relay_key {
-            config.limits = self.settings.relay_limits.clone();
-            (Node::open_relay(store, config, seed, now, host.repair)?, key)
+        let (store, now) = (host.disk.store(), host.time(self.network.now_us()));
+        let key = if let Some(key) = host.relay_key {
+            host.relay =
+                Some(Box::new(RelayNode::open(store, self.settings.relay_limits.clone(), now)?));
+            key
         } else {
-            let node = Node::open_phone(store, host.disk.vault(), config, seed, now, host.repair)?;
-            let key = node.card()?.contact.key;
-            (node, key)
+            let (name, address) = (host.name.clone(), Some(address(id)));
+            let (config, seed) =
+                (Config { name, address, ..self.settings.phone.clone() }, self.rng.bytes());
+            let mut node =
+                Node::open_phone(store, host.disk.vault(), config, seed, now, host.repair)?;
+            node.set_metered(host.metered);
+            node.set_hurry(host.syncing);
+            node.set_online(host.online);
+            host.node.insert(Box::new(node)).card()?.contact.key
         };
         host.repair = false;
-        node.set_metered(host.metered);
-        node.set_hurry(host.syncing);
         if host.online {
-            node.set_online(true);
             self.network.attach(id, key);
         }
-        Ok(Box::new(node))
+        Ok(())
     }
 
     fn fail(&mut self, id: HostId, error: Error) {

@@ -7,8 +7,8 @@ use crate::ids::encode;
 use crate::limits::{EPOCH_PROPOSALS_MAX, Limits, SEAT_BRANCHES_MAX};
 use crate::proposal::{Compaction, Span};
 use crate::statement::Stance;
-use crate::wire::{Awaits, Header, Message, WIRE_VERSION};
-use crate::{Config, LinkId, Node, Time, agreement::Vote};
+use crate::wire::{Header, Message};
+use crate::{LinkId, RelayNode, Time, agreement::Vote};
 
 #[test]
 fn naming_a_requests_key_as_a_phone_does_not_use_it_up() {
@@ -156,10 +156,11 @@ fn a_second_closing_that_comes_after_the_commit_still_shows_the_liar() {
 
 #[test]
 fn a_disowning_for_a_journal_that_nobody_opened_sets_no_timer() {
-    let (people, config) = (People::new(1), Config::default());
+    let people = People::new(1);
     let store = MemoryDisk::default().store();
-    let mut relay = Node::open_relay(store, config, [0; 32], Time::default(), false).unwrap();
+    let mut relay = RelayNode::open(store, Limits::relay(), Time::default()).unwrap();
     relay.link_up(LinkId(0), seat(&secret(9)).phone());
+    relay.flush().unwrap();
     let timer = relay.next_timer();
     let message = Message::Disown(people.say(0, 0, 0, Body::SeatLost));
     relay.handle_frame(LinkId(0), &frame(&people, message)).unwrap();
@@ -287,16 +288,13 @@ fn large_proposals_of_a_made_up_identity_stay_within_a_relays_bound() {
     let people = People::new(1);
     let (disk, epoch) = (MemoryDisk::default(), people.genesis.begin().unwrap());
     let limits = Limits { chain_bytes_max: 1 << 20, ..Limits::relay() };
-    let (config, now) = (Config { limits, ..Config::default() }, Time::default());
-    let mut relay = Node::open_relay(disk.store(), config, [0; 32], now, false).unwrap();
+    let mut relay = RelayNode::open(disk.store(), limits, Time::default()).unwrap();
     let device = &people.genesis.devices[0];
     relay.link_up(LinkId(0), device.phone());
     let mut send = |message: Message| {
         relay.handle_frame(LinkId(0), &frame(&people, message)).unwrap();
     };
-    send(Message::Open { chain: 1, holds: [0; 8], claim: None });
-    let beginnings = vec![Beginning::Genesis(people.genesis.clone())];
-    send(Message::Commits { first: 0, beginnings });
+    send(Message::Commit(0, Box::new(Beginning::Genesis(people.genesis.clone()))));
     for nonce in 0..12 {
         let Genesis { circle, mut deal, .. } = people.genesis.clone();
         deal.wrapped = vec![0; 300_000];
@@ -372,9 +370,7 @@ fn compaction(heads: Vec<Head>) -> Change {
 }
 
 fn frame(people: &People, message: Message) -> Vec<u8> {
-    let header =
-        Header { version: WIRE_VERSION, received_bytes: 0, answered: false, awaits: Awaits::No };
-    encode(&(header, people.id, message))
+    [Header::begin(people.id), encode(&message)].concat()
 }
 
 fn secret(byte: u8) -> SigningSecret {

@@ -159,7 +159,7 @@ proptest! {
 
         // What one replica serves, in its own split, is all that another needs.
         let (mut served, mut theirs) = (people.replica(), super::super::Cut::default());
-        while let Some(run) = shuffled.journal.next_run(&mut shuffled.rows, &mut theirs, None).unwrap() {
+        for run in super::runs_for(&shuffled.journal, &mut shuffled.rows, &mut theirs) {
             prop_assert_eq!(served.run(&run), Verdict::Stored);
         }
         prop_assert_eq!(served.journal.tips(), plain.journal.tips());

@@ -142,7 +142,7 @@ fn a_journal_takes_more_logs_than_a_closing_could_name_and_a_new_replica_takes_t
     assert_eq!(old.journal.tips().len(), 1);
 
     let (mut new, mut theirs) = (stage.replica(stage.last()), Cut::default());
-    while let Some(run) = old.journal.next_run(&mut old.rows, &mut theirs, None).unwrap() {
+    for run in super::runs_for(&old.journal, &mut old.rows, &mut theirs) {
         let terms = Admission { from_source: false, ..Admission::UNLIMITED };
         assert_eq!(new.take(&run, terms), Verdict::Stored);
     }
@@ -177,7 +177,7 @@ fn a_replica_with_a_full_quota_takes_what_is_below_a_base_that_a_closing_names()
     let stage = Stage::new(&[Operation::Recover, Operation::Rotate]);
     let (mut old, mut new, mut theirs) = (aged(&stage, 1), stage.replica(2), Cut::default());
     assert_eq!(new.hear(&stage.closing(0, 1, old.journal.closing_heads())), Verdict::Stored);
-    while let Some(run) = old.journal.next_run(&mut old.rows, &mut theirs, None).unwrap() {
+    for run in super::runs_for(&old.journal, &mut old.rows, &mut theirs) {
         let full = Admission { room_bytes: 0, disk_bytes: 0, ..Admission::UNLIMITED };
         assert_eq!(new.take(&run, Admission { from_source: false, ..full }), Verdict::Full);
         assert_eq!(new.take(&run, full), Verdict::Stored);

@@ -165,7 +165,7 @@ impl Replica {
         let (mut theirs, tips) = (Cut::default(), self.journal.tips());
         let shared = from.journal.branches().filter(|(_, b)| tips.binary_search(&b.tip).is_ok());
         shared.for_each(|(tip, _)| _ = theirs.raise(tip));
-        while let Some(run) = from.journal.next_run(&mut from.rows, &mut theirs, None).unwrap() {
+        for run in super::runs_for(&from.journal, &mut from.rows, &mut theirs) {
             self.run(&run);
         }
     }

@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use crate::chain::Beginning;
 use crate::crypto::SigningSecret;
 use crate::fact::Run;
-use crate::ids::encode;
 use crate::statement::{Body, Statement};
-use crate::wire::{Addressed, Header, Message};
+use crate::wire::{Header, Message, short_name};
 use crate::{Hash, Head, JournalId, Node, SeatKey};
 
 #[derive(Default)]
@@ -42,10 +41,8 @@ impl Forger {
     pub fn forge(&self, frame: &[u8], received_bytes: u64) -> Vec<u8> {
         rewrite(frame, received_bytes, |id, message| match message {
             Message::Statement(statement) => self.sign_statement(id, statement),
-            Message::Facts { runs, .. } => runs.iter_mut().for_each(|run| self.sign_run(id, run)),
-            Message::Commits { beginnings, .. } => {
-                beginnings.iter_mut().for_each(|beginning| self.sign_beginning(id, beginning));
-            }
+            Message::Run(run) => self.sign_run(id, run),
+            Message::Commit(_, beginning) => self.sign_beginning(id, beginning),
             _ => {}
         })
     }
@@ -95,13 +92,20 @@ pub(super) fn rewrite(
     received_bytes: u64,
     mut change: impl FnMut(JournalId, &mut Message),
 ) -> Vec<u8> {
-    let Ok((header, mut rest)) = postcard::take_from_bytes::<Header>(frame) else {
+    let Some((header, mut rest)) = frame.split_first_chunk::<{ Header::BYTES }>() else {
         return frame.to_vec();
     };
-    let mut rewritten = encode(&Header { received_bytes, ..header });
-    while let Ok(((id, mut message), after)) = postcard::take_from_bytes::<Addressed>(rest) {
-        change(id, &mut message);
-        rewritten.extend(encode(&(id, message)));
+    let Some((header, _)) = Header::split(header) else { return frame.to_vec() };
+    let mut rewritten =
+        Header { received_bytes: received_bytes as u32, ..header }.encode().to_vec();
+    let journal = super::story().journal;
+    while let Ok((mut message, after)) = postcard::take_from_bytes::<Message>(rest) {
+        // A scene may begin after the frame that named the journal in full.
+        if matches!(message, Message::ForKnown(name) if name == short_name(journal)) {
+            message = Message::For(journal);
+        }
+        change(journal, &mut message);
+        message.write(&mut rewritten);
         rest = after;
     }
     [&rewritten, rest].concat()

@@ -9,8 +9,8 @@ use super::forger::Forger;
 use crate::limits::{CHUNK_BYTES, Limits};
 use crate::memory::{MemoryDisk, Snapshot};
 use crate::{
-    Chain, Config, Contact, Holders, IdentityId, JournalId, LinkId, Node, Operation,
-    OperationState, Output, PeerKey, Result, Role, Time,
+    Chain, Config, Contact, Endpoint, Holders, IdentityId, JournalId, LinkId, Node, Operation,
+    OperationState, Output, PeerKey, RelayNode, Result, Role, Time,
 };
 
 const OWNER: usize = 0;
@@ -47,6 +47,7 @@ pub(super) struct Scene {
 struct Stage {
     story: Story,
     nodes: Vec<(Node, MemoryDisk, PeerKey)>,
+    relay: (RelayNode, MemoryDisk),
     now: Time,
 }
 
@@ -65,14 +66,17 @@ impl Story {
 }
 
 impl Scene {
-    /// Opens this scene's node on `disk`.
+    /// Opens this scene's phone on `disk`.
     pub fn open(&self, disk: &MemoryDisk, repair: bool) -> Result<Node> {
-        open(self.node, disk, self.now, repair, None)
+        self.open_within(disk, repair, Limits::phone())
     }
 
-    /// The same with other limits than the story's.
-    pub fn open_within(&self, disk: &MemoryDisk, limits: Limits) -> Result<Node> {
-        open(self.node, disk, self.now, false, Some(limits))
+    /// The same with other limits than the story's. A relay's scene has no phone.
+    pub fn open_within(&self, disk: &MemoryDisk, repair: bool, limits: Limits) -> Result<Node> {
+        if !self.has_vault() {
+            return Err(crate::Error::Refused("this scene is the relay's".into()));
+        }
+        open(self.node, disk, self.now, repair, limits)
     }
 
     pub fn has_vault(&self) -> bool {
@@ -83,13 +87,15 @@ impl Scene {
 impl Stage {
     fn new() -> Result<Self> {
         let now = Time::at(1_800_000_000);
-        let nodes = (0..=RELAY).map(|index| {
+        let nodes = (0..RELAY).map(|index| {
             let disk = MemoryDisk::default();
-            let node = open(index, &disk, now, false, None)?;
-            let key = if index == RELAY { RELAY_KEY } else { node.card()?.contact.key };
+            let node = open(index, &disk, now, false, Limits::phone())?;
+            let key = node.card()?.contact.key;
             Ok((node, disk, key))
         });
-        Ok(Self { story: Story::default(), nodes: nodes.collect::<Result<_>>()?, now })
+        let disk = MemoryDisk::default();
+        let relay = (RelayNode::open(disk.store(), Limits::relay(), now)?, disk);
+        Ok(Self { story: Story::default(), nodes: nodes.collect::<Result<_>>()?, relay, now })
     }
 
     fn found(&mut self) -> Result<()> {
@@ -190,14 +196,18 @@ impl Stage {
         // Each end of each link, with the node at the far end and the scene that records this one.
         let mut ends: BTreeMap<(usize, LinkId), (usize, usize)> = BTreeMap::new();
         self.now = self.now.after_sleep(60);
-        awake.iter().for_each(|index| self.node(*index).set_online(true));
+        let phones = awake.iter().filter(|index| **index != RELAY);
+        phones.clone().for_each(|index| self.node(*index).set_online(true));
         let until_ms = self.now.monotonic_ms + 2_000;
         while self.now.monotonic_ms < until_ms {
             let (now, mut quiet) = (self.now, true);
             for from in awake.iter().copied() {
-                self.node(from).set_time(now);
-                let outputs = self.node(from).flush()?;
-                self.story.forger.steal(&self.nodes[from].0);
+                self.end(from).set_time(now);
+                let outputs = self.end(from).flush()?;
+                self.nodes
+                    .get(from)
+                    .into_iter()
+                    .for_each(|(node, ..)| self.story.forger.steal(node));
                 quiet &= outputs.is_empty();
                 for output in outputs {
                     match output {
@@ -209,26 +219,27 @@ impl Stage {
                         }
                         Output::Send(link, frame) => {
                             let to = ends[&(from, link)].0;
-                            self.node(to).handle_frame(link, &frame)?;
+                            self.end(to).handle_frame(link, &frame)?;
                             self.story.scenes[ends[&(to, link)].1].frames.push(frame);
                         }
-                        Output::Close(link) => self.node(ends[&(from, link)].0).link_down(link),
+                        Output::Close(link) => self.end(ends[&(from, link)].0).link_down(link),
                         _ => {}
                     }
                 }
             }
             self.now.monotonic_ms += if quiet { 200 } else { 1 };
         }
-        ends.into_keys().for_each(|(index, link)| self.node(index).link_down(link));
-        awake.iter().for_each(|index| self.node(*index).set_online(false));
+        ends.into_keys().for_each(|(index, link)| self.end(index).link_down(link));
+        phones.for_each(|index| self.node(*index).set_online(false));
         Ok(())
     }
 
     fn connect(&mut self, from: usize, to: usize) -> [((usize, LinkId), (usize, usize)); 2] {
         let link = LinkId(self.story.scenes.len() as u64);
         [(from, to), (to, from)].map(|(node, other)| {
-            let (peer, disk) = (self.key(other), self.nodes[node].1.snapshot());
-            self.node(node).link_up(link, peer);
+            let disk = self.nodes.get(node).map_or(&self.relay.1, |(_, disk, _)| disk);
+            let (peer, disk) = (self.key(other), disk.snapshot());
+            self.end(node).link_up(link, peer);
             self.story.scenes.push(Scene { node, now: self.now, disk, peer, frames: Vec::new() });
             ((node, link), (other, self.story.scenes.len() - 1))
         })
@@ -244,27 +255,21 @@ impl Stage {
     }
 
     fn key(&self, index: usize) -> PeerKey {
-        self.nodes[index].2
+        self.nodes.get(index).map_or(RELAY_KEY, |(.., key)| *key)
+    }
+
+    fn end(&mut self, index: usize) -> &mut dyn Endpoint {
+        if index == RELAY { &mut self.relay.0 } else { self.node(index) }
     }
 }
 
-fn open(
-    index: usize,
-    disk: &MemoryDisk,
-    now: Time,
-    repair: bool,
-    limits: Option<Limits>,
-) -> Result<Node> {
+fn open(index: usize, disk: &MemoryDisk, now: Time, repair: bool, limits: Limits) -> Result<Node> {
     let seed = crate::Hash::of("kinfold story", &(index, now.monotonic_ms)).0;
-    if index == RELAY {
-        let config = Config { limits: limits.unwrap_or_else(Limits::relay), ..Config::default() };
-        return Node::open_relay(disk.store(), config, seed, now, repair);
-    }
     let config = Config {
         name: format!("phone {index}"),
         address: Some(format!("phone{index}.test:1")),
         relays: vec![Contact { key: RELAY_KEY, address: Some("relay.test:1".into()) }],
-        limits: limits.unwrap_or_default(),
+        limits,
         ..Config::default()
     };
     Node::open_phone(disk.store(), disk.vault(), config, seed, now, repair)

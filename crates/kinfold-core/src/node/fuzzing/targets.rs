@@ -11,8 +11,9 @@ use crate::ids::{decode, encode};
 use crate::limits::{CHUNK_BYTES, Limits, VALUE_BYTES_MAX};
 use crate::memory::MemoryDisk;
 use crate::{
-    Acceptance, Card, Chain, Contact, Counters, DiskError, Error, Invitation, Lane, LinkId, Node,
-    Operation, Output, RecoveryLink, Request, Result, Scope, Time, VaultContents, text,
+    Acceptance, Card, Chain, Contact, Counters, DiskError, Endpoint, Error, Invitation, Lane,
+    LinkId, Node, Operation, Output, PeerKey, RecoveryLink, RelayNode, Request, Result, Scope,
+    Time, VaultContents, text,
 };
 
 /// Marks the end of a frame in an input. A length would not survive a fuzzer's insertions.
@@ -127,7 +128,9 @@ pub const ROWS: Target = Target {
 /// Plays a scene on a phone or relay with `limits`, which a file may set. It must not panic.
 pub fn play_within(limits: Limits, scene: u64) {
     let scene = &story().scenes[(scene % story().scenes.len() as u64) as usize];
-    if let Ok(mut node) = scene.open_within(&scene.disk.to_disk(), limits) {
+    if !scene.has_vault() {
+        drop(talk_to_relay(scene, &scene.disk.to_disk(), limits, &scene.frames.join(FRAME_END)));
+    } else if let Ok(mut node) = scene.open_within(&scene.disk.to_disk(), false, limits) {
         drop(talk(scene, &mut node, &scene.frames.join(FRAME_END)));
     }
 }
@@ -148,6 +151,9 @@ pub(super) fn pick_scene(input: &[u8]) -> Option<(&'static Scene, &[u8])> {
 
 pub(super) fn receive(scene: &Scene, frames: &[u8]) -> Result<Counters> {
     let disk = scene.disk.to_disk();
+    if !scene.has_vault() {
+        return talk_to_relay(scene, &disk, Limits::relay(), frames);
+    }
     let mut node = scene.open(&disk, false)?;
     talk(scene, &mut node, frames)?;
     let counters = node.counters();
@@ -158,6 +164,10 @@ pub(super) fn receive(scene: &Scene, frames: &[u8]) -> Result<Counters> {
 
 /// Opens a node as a runtime would, with a repair if it needs one, and plays the scene.
 fn restart(scene: &Scene, disk: &MemoryDisk) -> Result<()> {
+    if !scene.has_vault() {
+        return talk_to_relay(scene, disk, Limits::relay(), &scene.frames.join(FRAME_END))
+            .map(drop);
+    }
     let play = |repair| talk(scene, &mut scene.open(disk, repair)?, &scene.frames.join(FRAME_END));
     match play(false) {
         Err(Error::Disk(DiskError::Damaged(_))) => play(true),
@@ -165,23 +175,47 @@ fn restart(scene: &Scene, disk: &MemoryDisk) -> Result<()> {
     }
 }
 
-pub(super) fn talk(scene: &Scene, node: &mut Node, mut frames: &[u8]) -> Result<()> {
+pub(super) fn talk(scene: &Scene, node: &mut Node, frames: &[u8]) -> Result<()> {
+    node.set_online(true);
+    // A phone whose relay cannot be reached turns to its peers.
+    replay(scene, node, frames, Node::dial_failed)?;
+    read_everything(node)
+}
+
+fn talk_to_relay(
+    scene: &Scene,
+    disk: &MemoryDisk,
+    limits: Limits,
+    frames: &[u8],
+) -> Result<Counters> {
+    let mut relay = RelayNode::open(disk.store(), limits.clone(), scene.now)?;
+    replay(scene, &mut relay, frames, |_, _| {})?;
+    let counters = relay.counters();
+    relay.close()?;
+    RelayNode::open(disk.store(), limits, scene.now)?.fact_ids(story().journal)?;
+    Ok(counters)
+}
+
+fn replay<E: Endpoint>(
+    scene: &Scene,
+    node: &mut E,
+    mut frames: &[u8],
+    dial: fn(&mut E, PeerKey),
+) -> Result<()> {
     let (mut now, mut sent_bytes) = (scene.now, 0);
-    let mut flush = |node: &mut Node| -> Result<u64> {
+    let mut flush = |node: &mut E| -> Result<u64> {
         now = Time { monotonic_ms: now.monotonic_ms + 60, ..now };
         node.set_time(now);
         for output in node.flush()? {
             match output {
                 Output::Send(_, frame) => sent_bytes += frame.len() as u64,
-                Output::Dial(contact) => node.dial_failed(contact.key),
+                Output::Dial(contact) => dial(node, contact.key),
                 _ => {}
             }
         }
         Ok(sent_bytes)
     };
-    node.set_online(true);
     node.link_up(LINK, scene.peer);
-    // A phone whose relay cannot be reached turns to its peers.
     flush(node)?;
     while !frames.is_empty() {
         let end = frames.windows(FRAME_END.len()).position(|window| window == FRAME_END);
@@ -190,8 +224,7 @@ pub(super) fn talk(scene: &Scene, node: &mut Node, mut frames: &[u8]) -> Result<
         node.handle_frame(LINK, &frame)?;
         frames = rest.get(FRAME_END.len()..).unwrap_or_default();
     }
-    (0..3).try_for_each(|_| flush(node).map(drop))?;
-    read_everything(node)
+    (0..3).try_for_each(|_| flush(node).map(drop))
 }
 
 /// Writes two chunks and then `body`, which may name them.

@@ -91,8 +91,7 @@ impl Node {
             // The seats that it holds for others end with this one.
             self.due.extend(self.journals());
         }
-        self.review_access(journal)?;
-        self.plan(journal)
+        self.review_access(journal)
     }
 
     /// Whether all of the new guardians hold the data, or a quorum has for 30 days.

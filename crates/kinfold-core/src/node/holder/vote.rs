@@ -49,7 +49,7 @@ impl Node {
         }
         match decision {
             // What arrives after its closing counts only once the commit exists, wakes from now.
-            Some(_) if self.awaits_pull(journal.id) => Ok(()),
+            Some(_) if self.awaits_fetch(journal.id) => Ok(()),
             Some(proposal) => self.close_epoch(journal, &journal.epoch.clone(), proposal),
             None => Ok(()),
         }
@@ -117,7 +117,7 @@ impl Node {
         if journal.take_over(&mut self.rows, epoch.number)?.is_none() {
             // Once the commit exists, nobody waits for this closing.
             let is_awaited = epoch.number == journal.epoch.number;
-            return if is_awaited { self.pull_closed(journal) } else { Ok(()) };
+            return if is_awaited { self.fetch_closed(journal) } else { Ok(()) };
         }
         let deal = self.deal_at(journal, epoch.dealt)?;
         let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(()) };
@@ -140,7 +140,8 @@ impl Node {
         poll: &Poll,
         approved: &mut Vec<ProposalId>,
     ) -> Result<()> {
-        let (eligible, unasked) = (poll.eligible(journal), self.may_approve_unasked(journal));
+        let (eligible, unasked) =
+            (poll.eligible(journal), self.quota().may_approve_unasked(journal, &self.rows));
         if eligible.iter().any(|id| id.recovery) {
             return Ok(());
         }

@@ -123,7 +123,7 @@ impl Guardian {
         if self.vote.as_ref().is_none_or(|vote| vote.epoch <= number) {
             self.vote = Some(Statement::new(pen.seat, number, 0, said.clone()));
         } else {
-            return Ok(Message::Have(Vec::new()));
+            return Ok(Message::Missed);
         }
         let round = pen.pick([1, 2, u64::MAX]);
         let ballot = Some(Ballot { round, proposal: false_proposal(pen) });

@@ -10,12 +10,11 @@ use self::guardian::Guardian;
 use self::thief::Thief;
 use super::Node;
 use crate::crypto::{Rng, SigningSecret};
-use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::FRAME_BYTES_FULL;
 use crate::roster::Seat;
 use crate::statement::{Body, Statement};
-use crate::wire::{Awaits, Header, Message, WIRE_VERSION};
+use crate::wire::{Header, Message};
 use crate::{Card, Contact, FactId, Head, JournalId, Lane, LogId, PeerKey, Result, Role, SeatKey};
 
 /// A stolen device, or a guardian that has turned.
@@ -88,12 +87,11 @@ impl Liar {
 
 impl Lie {
     fn new(journal: &Journal, (kind, messages): Told) -> Self {
-        let open = Message::Open { chain: journal.root.chain, holds: [0; 8], claim: None };
         let mut frames: Vec<Vec<u8>> = Vec::new();
-        for message in [open].into_iter().chain(messages) {
-            let mut frame =
-                frames.pop_if(|frame| frame.len() < FRAME_BYTES_FULL).unwrap_or_else(header);
-            frame.extend(encode(&(journal.id, message)));
+        for message in messages {
+            let open = frames.pop_if(|frame| frame.len() < FRAME_BYTES_FULL);
+            let mut frame = open.unwrap_or_else(|| Header::begin(journal.id));
+            message.write(&mut frame);
             frames.push(frame);
         }
         Self { kind, frames }
@@ -153,13 +151,4 @@ impl Pen {
         let card = crate::cards::SeatCard::Clear(Card { name: "nobody".into(), contact });
         (Seat { key: SeatKey(secret.public()), seal: secret.seal_key(), card }, secret)
     }
-}
-
-fn header() -> Vec<u8> {
-    encode(&Header {
-        version: WIRE_VERSION,
-        received_bytes: 0,
-        answered: false,
-        awaits: Awaits::No,
-    })
 }

@@ -32,7 +32,7 @@ impl Thief {
         let Some(seat) = &self.seats.get(index).cloned() else {
             return Ok(("lie_nothing", Vec::new()));
         };
-        let facts = |run| Message::Facts { runs: vec![run], done: false };
+        let facts = Message::Run;
         Ok(match pen.rng.below(8) {
             0 | 1 => {
                 let count = pen.pick([1, 1, 3, 40]);
@@ -51,7 +51,8 @@ impl Thief {
                 let (nonce, mut facts) = (Hash(pen.rng.bytes()), journal.tips());
                 facts.splice(..0, pen.false_heads(journal, 2));
                 facts.truncate(CHALLENGE_FACTS_MAX);
-                let offer = Message::Have(pen.false_heads(journal, HEADS_MAX));
+                let heads = pen.false_heads(journal, HEADS_MAX);
+                let offer = Message::Has(crate::journal::Holding { heads, latest_base: 0 });
                 ("lie_challenge", vec![pen.say(0, Body::Challenge { nonce, facts }), offer])
             }
             _ => {

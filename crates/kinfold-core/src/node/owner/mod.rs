@@ -87,7 +87,7 @@ impl Node {
             return Ok(());
         }
         let Some(closings) = journal.take_over(&mut self.rows, epoch)? else {
-            return self.pull_closed(journal);
+            return self.fetch_closed(journal);
         };
         let named: Vec<_> =
             closings.iter().filter_map(Statement::closing).flat_map(|c| c.heads.clone()).collect();

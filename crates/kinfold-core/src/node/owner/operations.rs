@@ -32,7 +32,7 @@ impl Node {
                 return Err(Error::Busy(Busy::Overloaded));
             }
             if !matches!(operation, Operation::Compact | Operation::SetHolders(_))
-                && !node.may_approve_unasked(journal)
+                && !node.quota().may_approve_unasked(journal, &node.rows)
             {
                 let why = "the identity's commits have used their room: a guardian change, even to \
                            the same guardians, allows a few more operations";
@@ -271,7 +271,8 @@ impl Node {
         // The epoch's last proposal must not wait for people, or no removal could follow it. A
         // rotation ends the epoch, and the operation is proposed in the next.
         let needs_yes = matches!(intent, Intent::Deal(_) | Intent::Compact);
-        if needs_yes && proposals_left == 1 && self.may_approve_unasked(journal) {
+        if needs_yes && proposals_left == 1 && self.quota().may_approve_unasked(journal, &self.rows)
+        {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
             return self.say_proposal(
                 journal,

@@ -19,9 +19,6 @@ const CONTACTS_MAX: usize = 32;
 impl Node {
     /// The key with which this phone authenticates its links.
     pub fn peer_secret(&self) -> Result<&SigningSecret> {
-        if self.is_relay() {
-            return Err(Error::Refused("a relay's key is not in its node".into()));
-        }
         Ok(self.keeper.phone())
     }
 
@@ -134,10 +131,7 @@ impl Node {
 
     fn add_record(&mut self, id: JournalId, record: Record) -> Result<&mut Record> {
         let (records, most) = (self.keeper.records(), self.config.limits.journals_max);
-        if self.is_relay()
-            || (!records.contains_key(&id)
-                && records.values().filter(|r| !r.retired).count() >= most)
-        {
+        if !records.contains_key(&id) && records.values().filter(|r| !r.retired).count() >= most {
             return Err(Error::Refused(format!(
                 "this phone already holds its limit of {most} journals"
             )));

@@ -1,22 +1,14 @@
-//! Which chunks cross a metered link.
-//!
-//! A large value waits only while nothing else waits for it. Two things can. A small fact is stored
-//! only with its ancestors (R1), and a base, or a write that replaces a large value, has chunks
-//! among them. And a guardian closes an epoch only when it holds what the closings before it name
-//! (R10), which a device needs for its base too (R11).
+//! Which chunks a phone asks for on a metered link. [`crate::sync`] has the sender's side.
 
-use super::Access;
-use crate::journal::{Cut, Journal};
-use crate::limits::OFFERED_HEADS_MAX;
+use crate::journal::Journal;
+use crate::limits::LACKING_HEADS_MAX;
 use crate::node::Node;
-use crate::node::timers::Timer;
-use crate::statement::{Kind, Section, Statement};
 use crate::wire::Chunks;
-use crate::{Cause, Head, Lane, Phase, Result, Role};
+use crate::{Cause, Lane, Phase, Result, Role};
 
 impl Node {
-    /// The chunks to ask for in a pull. A first copy of a journal would need nearly all of them.
-    pub(super) fn chunks_to_pull(&self, journal: &Journal) -> Result<Chunks> {
+    /// A first copy of a journal would need nearly all of them, so it gets none.
+    pub(super) fn chunks_to_ask(&self, journal: &Journal) -> Result<Chunks> {
         Ok(match self.net.metered {
             false => Chunks::All,
             true if self.is_counted_on(journal)? => Chunks::Ancestors,
@@ -24,65 +16,28 @@ impl Node {
         })
     }
 
-    /// The chunks that a peer which holds `theirs` gets, or `None` for all.
-    pub(super) fn chunks_to_serve(
-        &mut self,
-        journal: &Journal,
-        theirs: &Cut,
-        asked: Chunks,
-    ) -> Result<Option<Cut>> {
-        match asked {
-            Chunks::None => return Ok(Some(Cut::default())),
-            Chunks::All if !self.net.metered => return Ok(None),
-            Chunks::All | Chunks::Ancestors | Chunks::Closed => {}
-        }
-        let mut heads: Vec<Head> = journal.tips();
-        heads.retain(|tip| tip.log.lane == Lane::Main);
-        if let Some(closed) =
-            journal.epoch.number.checked_sub(1).filter(|_| asked == Chunks::Closed)
+    /// Asks for what the last epoch's closings name, if either side's metered link has kept it back.
+    /// Each peer is asked once in an epoch, and again when it has more.
+    pub(in crate::node) fn fetch_closed(&mut self, journal: &Journal) -> Result<()> {
+        let is_counted_on = self.is_counted_on(journal)?;
+        let Some(topic) = self.net.topics.get_mut(&journal.id).filter(|_| is_counted_on) else {
+            return Ok(());
+        };
+        for channel in
+            topic.channels.iter_mut().filter(|it| !it.is_at_work() && it.theirs.is_some())
         {
-            let closings =
-                journal.statements(&mut self.rows, Section::of(closed), Kind::Closing)?;
-            heads.extend(closings.iter().filter_map(Statement::closing).flat_map(|c| &c.heads));
-        }
-        let needed = journal.find_held(&mut self.rows, &heads)?.ancestors;
-        // A quorum holds what is settled, so a metered phone need not be the one to fill a mailbox.
-        let is_due = asked != Chunks::All
-            || needed.places().any(|place| {
-                journal.root.branches[place.branch].tip.log.lane == Lane::Bulk
-                    && !theirs.has(place)
-                    && !journal.root.settled.has(place)
-            });
-        Ok(Some(if is_due { needed } else { Cut::default() }))
-    }
-
-    /// Pulls what the last epoch's closings name, if either side's metered link has kept it back.
-    /// Each peer is asked once in an epoch, and again when it offers more.
-    pub(in crate::node) fn pull_closed(&mut self, journal: &Journal) -> Result<()> {
-        let epoch = Some(journal.epoch.number);
-        let Some(topic) = self.net.topics.get(&journal.id).filter(|topic| topic.pull.is_none())
-        else {
-            return Ok(());
-        };
-        let kept_back = |peer| {
             let mut lacking = topic.evidence.lacking.iter();
-            lacking.any(|(head, holder, _)| *holder == peer && head.log.lane == Lane::Bulk)
-        };
-        let channel = topic.channels.iter().find(|c| {
-            (c.access, c.paused, c.declined) == (Access::Full, false, false)
-                && c.pulled_closed != epoch
-                && self.net.links.get(&c.link).is_some_and(|link| kept_back(link.peer))
-        });
-        let Some(link) = channel.map(|channel| channel.link) else { return Ok(()) };
-        if !self.is_counted_on(journal)? {
-            return Ok(());
+            let asked = Some((journal.epoch.number, channel.theirs));
+            if lacking.any(|(head, holder, _)| {
+                *holder == channel.reader.peer && head.log.lane == Lane::Bulk
+            }) && std::mem::replace(&mut channel.effort.closed, asked) != asked
+            {
+                channel.effort.wants_closed = true;
+                channel.expect(0, false);
+                self.net.stirred.insert(journal.id);
+            }
         }
-        if !self.may_pull(link, false) {
-            self.arm(Timer::Due(journal.id), super::BUSY_MS);
-            return Ok(());
-        }
-        self.net.channel(journal.id, link).into_iter().for_each(|c| c.pulled_closed = epoch);
-        self.start_pull(journal, link, true, Chunks::Closed)
+        Ok(())
     }
 
     /// On a device: remembers which large values it has left unfetched, so that reads can say so
@@ -100,7 +55,7 @@ impl Node {
         }
         heads.sort_unstable_by_key(|head| (head.log, std::cmp::Reverse(head.seq)));
         heads.dedup_by_key(|head| head.log);
-        heads.truncate(OFFERED_HEADS_MAX);
+        heads.truncate(LACKING_HEADS_MAX);
         if heads != journal.root.local.waiting {
             (journal.root.local.waiting, journal.dirty) = (heads, true);
         }

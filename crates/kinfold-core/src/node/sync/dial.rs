@@ -1,11 +1,15 @@
 //! Whom a phone dials: each journal's mailboxes, and its phones when those cannot be reached.
 
+use std::sync::Arc;
+
 use super::Net;
 use super::evidence::PeerEvidence;
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::{Timer, Timers};
 use crate::proposal::{Change, Motion};
+use crate::sync::{BUSY_MS, Gate};
+use crate::wire::Awaits;
 use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result};
 
 /// The first wait after a failed dial. It doubles with each failure, and half of it is random.
@@ -21,8 +25,6 @@ pub(super) struct Peer {
     dialling: bool,
     /// Dials that failed since a link last worked.
     failures: u32,
-    /// Since the last dial, a bypass has been asked for, or would be of no use.
-    bypassed: bool,
     pub evidence: PeerEvidence,
 }
 
@@ -35,11 +37,12 @@ impl Peer {
 impl Node {
     /// Starts a wake, or ends it and forgets every link and dial.
     pub fn set_online(&mut self, online: bool) {
-        if self.is_relay() || online == self.net.online {
+        if online == self.net.online {
             return;
         }
-        self.net =
-            Net { online, metered: self.net.metered, hurry: self.net.hurry, ..Net::default() };
+        let (metered, hurry) = (self.net.metered, self.net.hurry);
+        let gate = Arc::new(Gate::new(self.config.limits.window_bytes));
+        self.net = Net { online, metered, hurry, gate, ..Net::default() };
         self.timers = Timers::default();
         self.outputs.clear();
         self.set_upkeep(online);
@@ -59,7 +62,7 @@ impl Node {
         let before = std::mem::replace(&mut self.config.relays, relays);
         let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
         let changed = |peer| lists(&before, peer) != lists(&self.config.relays, peer);
-        let links = self.net.links.iter().filter(|(_, link)| changed(link.peer));
+        let links = self.net.links.iter().filter(|(_, link)| changed(link.session.peer));
         for link in links.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.close_link(link);
         }
@@ -78,7 +81,7 @@ impl Node {
         let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
         let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
         if relay && failures == 1 {
-            self.due.extend(self.wanting(peer));
+            self.net.stirred.extend(self.net.topics.keys());
         }
         let wait_ms = wait_ms / 2 + self.rng.below(wait_ms / 2);
         self.arm(Timer::Dial(peer), wait_ms);
@@ -86,7 +89,7 @@ impl Node {
     }
 
     /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
-    pub(in crate::node) fn plan(&mut self, journal: &Journal) -> Result<()> {
+    pub(super) fn plan(&mut self, journal: &Journal) -> Result<()> {
         let id = journal.id;
         if !self.net.online || !self.follows(id) {
             self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.wanted.clear());
@@ -108,10 +111,10 @@ impl Node {
         }
         let topic = &self.net.topics[&id];
         let mut wanted = topic.mailboxes.clone();
-        let full: Vec<LinkId> = topic.channels.iter().filter(|c| c.full).map(|c| c.link).collect();
+        let is_unfit = |link| topic.channels.iter().any(|it| it.link == link && it.is_unfit);
         let failed = |key| {
             self.net.peers.get(key).is_none_or(|peer| match peer.links.last() {
-                Some(link) => full.contains(link),
+                Some(link) => is_unfit(*link),
                 None => peer.failures > 0,
             })
         };
@@ -121,9 +124,12 @@ impl Node {
             Direct::Always => true,
             Direct::Never => false,
         };
-        self.resume_agreement(journal);
-        if is_stranded {
-            wanted.iter().for_each(|mailbox| self.bypass_gateways(*mailbox));
+        // Any relay can hand over a newer list, in which the journal has other mailboxes.
+        if is_stranded
+            && !self.config.spare_relays.is_empty()
+            && let Some(relay) = self.next_listed(id, &wanted)
+        {
+            self.dial_once(relay);
         }
         if direct {
             for Contact { key, address } in self.phones(journal)? {
@@ -137,16 +143,10 @@ impl Node {
             }
         }
         for key in &wanted {
-            let links = self.net.peers.get(key).map(|peer| peer.links.clone()).unwrap_or_default();
-            if links.is_empty() && !self.timers.is_armed(Timer::Dial(*key)) {
-                self.dial(*key);
-            } else if let Some(link) = links.last()
-                && self.net.channel(id, *link).is_none()
-            {
-                match self.join(journal, *link)? {
-                    true => self.reopen(journal, *link)?,
-                    false => self.arm(Timer::Due(id), super::BUSY_MS),
-                }
+            match self.net.peers.get(key).and_then(|peer| peer.links.last().copied()) {
+                Some(link) => self.open_channel(journal, link)?,
+                None if self.timers.is_armed(Timer::Dial(*key)) => {}
+                None => self.dial(*key),
             }
         }
         self.net.topics.entry(id).or_default().wanted = wanted;
@@ -156,10 +156,7 @@ impl Node {
     /// Compares the journal again with every peer, because this phone's own part in it changed.
     pub(in crate::node) fn reopen_all(&mut self, journal: &Journal) -> Result<()> {
         self.review_access(journal)?;
-        let links = self.net.topics.get(&journal.id).into_iter().flat_map(|topic| &topic.channels);
-        for link in links.map(|channel| channel.link).collect::<Vec<_>>() {
-            self.arm(Timer::Reopen(journal.id, link), 0);
-        }
+        self.net.doubt_all(journal.id);
         self.due.insert(journal.id);
         Ok(())
     }
@@ -172,14 +169,34 @@ impl Node {
     }
 
     pub(super) fn connected(&mut self, link: LinkId, peer: PeerKey) {
-        if !self.is_relay() {
-            let state = self.net.peers.entry(peer).or_default();
-            state.dialling = false;
-            state.links.push(link);
-            self.seek(link, JournalId::default());
-            self.run_errands();
-            self.due.extend(self.wanting(peer));
+        let wanting = self.wanting(peer);
+        let state = self.net.peers.entry(peer).or_default();
+        state.links.push(link);
+        // Whatever a relay has for a phone that only called, such as a list, comes before its answer.
+        if std::mem::take(&mut state.dialling)
+            && wanting.is_empty()
+            && let Some(state) = self.net.links.get_mut(&link)
+        {
+            state.session.await_confirmation(Awaits::Now, self.now.monotonic_ms);
         }
+        self.seek(link, JournalId::default());
+        self.run_errands();
+        self.net.stirred.extend(wanting);
+    }
+
+    /// Makes sure that the peer on `link` is asked about the journal in this wake.
+    fn open_channel(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
+        if !self.join(journal, link)? {
+            self.arm(Timer::Due(journal.id), BUSY_MS.into());
+        } else if let Some(channel) =
+            self.net.channel(journal.id, link).filter(|it| it.is_unasked())
+        {
+            channel.expect(0, false);
+            if channel.is_mailbox && self.own_journal() == Some(journal.id) {
+                self.give_pending(journal, link)?;
+            }
+        }
+        Ok(())
     }
 
     /// `worked` says whether the peer sent anything on the link.
@@ -193,18 +210,19 @@ impl Node {
         } else if state.links.is_empty() {
             self.dial_failed(peer);
         }
-        self.due.extend(wanting);
+        self.net.stirred.extend(wanting);
     }
 
     /// Ends a link whose peer said `busy`, and dials again no sooner than it asked.
     pub(super) fn back_off(&mut self, link: LinkId, retry_ms: u64) {
-        let Some(peer) = self.net.links.get(&link).map(|link| link.peer) else { return };
+        let Some(peer) = self.net.links.get(&link).map(|link| link.session.peer) else { return };
         self.close_link(link);
         if let Some(state) = self.net.peers.get_mut(&peer) {
-            // It was reached, so no gateway is at fault.
-            (state.bypassed, state.evidence.fault) = (true, Some(Cause::Busy));
+            state.evidence.fault = Some(Cause::Busy);
             self.timers.cancel(Timer::Dial(peer));
-            self.arm(Timer::Dial(peer), retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX));
+            let wait_ms = retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX);
+            let wait_ms = wait_ms + self.rng.below(2 * wait_ms);
+            self.arm(Timer::Dial(peer), wait_ms);
         }
     }
 
@@ -249,25 +267,11 @@ impl Node {
             && peer.links.is_empty()
             && !std::mem::replace(&mut peer.dialling, true)
         {
-            peer.bypassed = false;
             self.outputs.push(Output::Dial(Contact { key, address: peer.address.clone() }));
         }
     }
 
-    /// The fault may lie between the relays, where this phone need not go.
-    fn bypass_gateways(&mut self, mailbox: PeerKey) {
-        if let Some(peer) = self.net.peers.get_mut(&mailbox)
-            && peer.links.is_empty()
-            && !std::mem::replace(&mut peer.bypassed, true)
-        {
-            self.outputs.push(Output::Bypass(mailbox));
-        }
-    }
-
     pub(super) fn wanting(&self, peer: PeerKey) -> Vec<JournalId> {
-        if self.is_relay() {
-            return Vec::new();
-        }
         let topics = self.net.topics.iter().filter(|(_, topic)| topic.wanted.contains(&peer));
         topics.map(|(id, _)| *id).collect()
     }

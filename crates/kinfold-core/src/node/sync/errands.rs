@@ -54,12 +54,14 @@ impl Node {
     pub(super) fn run_errands(&mut self) {
         for mut errand in std::mem::take(&mut self.net.errands.open) {
             errand.peers.retain(|peer| {
-                let link = self.net.links.iter().find(|(_, link)| link.peer == peer.key);
+                let link = self.net.links.iter().find(|(_, link)| link.session.peer == peer.key);
                 let link = link.map(|(id, _)| *id);
                 match link {
-                    Some(link) => {
-                        self.send(link, errand.journal, &Message::Disown(errand.statement.clone()))
-                    }
+                    Some(link) => self.send_confirmed(
+                        link,
+                        Some(errand.journal),
+                        &Message::Disown(errand.statement.clone()),
+                    ),
                     None => self.dial_once(peer.clone()),
                 }
                 link.is_none()

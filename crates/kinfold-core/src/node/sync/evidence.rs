@@ -1,34 +1,18 @@
 //! What peers have shown since a wake began, and how that becomes [`Findings`].
 
+use super::Topic;
+use super::channel::{Channel, State};
 use super::outcome::{Findings, Standing, judge};
-use super::{Access, Channel, Topic};
-use crate::limits::OFFERED_HEADS_MAX;
+use crate::journal::Journal;
+use crate::limits::LACKING_HEADS_MAX;
 use crate::node::Node;
-use crate::node::timers::Timer;
-use crate::{Cause, Contact, Head, JournalId, LinkId, Outcome, PeerKey};
-
-/// What a wake has seen of one journal on one link.
-#[derive(Default)]
-pub(super) struct ChannelEvidence {
-    pub comparison: Comparison,
-    /// Why the peer last declined.
-    pub declined: Option<Cause>,
-    /// Why the peer will not hold what this phone does, unless it pulls after all.
-    pub unsent: Option<Cause>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Comparison {
-    #[default]
-    Unasked,
-    Asked,
-    Answered,
-}
+use crate::sync::Access;
+use crate::{Cause, Contact, Head, JournalId, LinkId, Outcome, PeerKey, Result};
 
 /// What a wake has seen of one journal.
 #[derive(Default)]
 pub(super) struct TopicEvidence {
-    /// Heads that this phone lacks and no pull is bringing, with who holds each and why it waits.
+    /// Heads that this phone is known to lack, with who holds each and why it waits.
     pub lacking: Vec<(Head, PeerKey, Cause)>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
@@ -53,19 +37,14 @@ impl Node {
     /// Forgets what peers have shown so far, and asks each of them again. Going online does the
     /// same, so this is for a wake that begins while the phone is online already.
     pub fn begin_wake(&mut self) {
-        self.net.wake_began_ms = self.now.monotonic_ms;
-        let mut channels = Vec::new();
-        for (id, topic) in &mut self.net.topics {
+        self.net.wake_began_ms = Some(self.now.monotonic_ms);
+        for id in Vec::from_iter(self.net.topics.keys().copied()) {
+            let topic = self.net.topics.entry(id).or_default();
             topic.evidence = TopicEvidence::default();
-            for channel in &mut topic.channels {
-                channel.evidence.comparison = Comparison::Unasked;
-                channels.push((*id, channel.link));
-            }
-        }
-        for (id, link) in channels {
-            if self.follows(id) {
-                self.reopen_soon(id, link, 0);
-            }
+            let asked =
+                topic.channels.iter_mut().filter(|channel| !matches!(channel.state, State::New));
+            asked.for_each(Channel::ask_afresh);
+            self.net.stirred.insert(id);
         }
         self.dial_afresh();
     }
@@ -82,38 +61,53 @@ impl Node {
         self.net.peers.get_mut(&peer).into_iter().for_each(|it| it.evidence.fault = Some(cause));
     }
 
-    /// Notes that the peer on `link` holds `heads`, which this phone lacks and will not get for now.
-    pub(super) fn note_lacking(&mut self, id: JournalId, link: LinkId, heads: &[Head], why: Cause) {
-        if let Some(peer) = self.net.links.get(&link).map(|link| link.peer)
-            && !self.is_relay()
-            && let Some(topic) = self.net.topics.get_mut(&id)
-        {
-            let lacking = &mut topic.evidence.lacking;
-            lacking.splice(..0, heads.iter().map(|head| (*head, peer, why)));
-            lacking.truncate(OFFERED_HEADS_MAX);
+    /// Notes that of the heads that the peer on `link` holds, this phone lacks these.
+    pub(super) fn note_lacking(&mut self, id: JournalId, link: LinkId, heads: Vec<Head>) {
+        if let Some((state, topic)) = self.net.links.get(&link).zip(self.net.topics.get_mut(&id)) {
+            let (lacking, peer) = (&mut topic.evidence.lacking, state.session.peer);
+            lacking.retain(|(_, holder, _)| *holder != peer);
+            lacking.splice(..0, heads.into_iter().map(|head| (head, peer, Cause::OutOfTime)));
+            lacking.truncate(LACKING_HEADS_MAX);
         }
     }
 
-    /// Notes that the peer on `link` offers `heads`, which take the place of its earlier ones.
-    pub(super) fn note_offered(&mut self, id: JournalId, link: LinkId, heads: &[Head]) {
-        if let Some((state, topic)) = self.net.links.get(&link).zip(self.net.topics.get_mut(&id)) {
-            let is_stale =
-                |old: &Head| heads.iter().any(|new| new.log == old.log && new.seq >= old.seq);
-            topic.evidence.lacking.retain(|(old, peer, _)| *peer != state.peer || !is_stale(old));
+    /// Notes why those heads are not coming for now. Returns whether there are any.
+    pub(super) fn blame_lacking(
+        &mut self,
+        id: JournalId,
+        link: LinkId,
+        why: impl Fn(&Head) -> Cause,
+    ) -> bool {
+        let peer = self.net.links.get(&link).map(|state| state.session.peer);
+        let lacking =
+            self.net.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.evidence.lacking);
+        let blamed = lacking.filter(|(_, holder, _)| Some(*holder) == peer);
+        blamed.map(|(head, _, cause)| *cause = why(head)).count() > 0
+    }
+
+    pub(super) fn drop_held_lacking(&mut self, journal: &Journal) -> Result<()> {
+        if let Some(topic) = self.net.topics.get_mut(&journal.id) {
+            let heads = Vec::from_iter(topic.evidence.lacking.iter().map(|(head, ..)| *head));
+            let heads = journal.not_held(&mut self.rows, &heads)?;
+            topic.evidence.lacking.retain(|(head, ..)| heads.contains(head));
         }
+        Ok(())
     }
 
     /// Keeps what a link that is about to be forgotten has shown.
     pub(super) fn note_parting(&mut self, link: LinkId) {
-        let Some(state) = self.net.links.get(&link).filter(|_| !self.is_relay()) else { return };
-        let (peer, journals) = (state.peer, state.journals.clone());
-        let has_answered = state.has_answered_since(self.net.wake_began_ms);
+        let Some(state) = self.net.links.get(&link) else { return };
+        let (peer, journals) = (state.session.peer, state.journals.clone());
+        let has_answered = state.frame_ms.is_some() && state.frame_ms >= self.net.wake_began_ms;
         let mut was_cut = false;
         for id in journals {
             let Some(topic) = self.net.topics.get(&id) else { continue };
             let Some(channel) = topic.channels.iter().find(|c| c.link == link) else { continue };
-            let (standing, offered) = (self.standing(id, topic, channel), channel.offered.clone());
-            self.note_lacking(id, link, &offered, Cause::Unreachable);
+            let standing = self.standing(id, topic, channel);
+            let was_coming = channel.is_fetching() || channel.trouble == Some(Cause::Busy);
+            if was_coming && self.blame_lacking(id, link, |_| Cause::Unreachable) {
+                self.await_lost(id);
+            }
             was_cut |= standing == Some(Standing::Working);
             if standing == Some(Standing::Level) {
                 self.net.topics.entry(id).or_default().evidence.parted = Some(peer);
@@ -133,12 +127,7 @@ impl Node {
         let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));
         let mut lacks: Vec<_> = lacking.iter().map(|(_, peer, why)| (Some(*peer), *why)).collect();
         for channel in &topic.channels {
-            let Some(link) = self.net.links.get(&channel.link) else { continue };
-            let Some(standing) = self.standing(id, topic, channel) else { continue };
-            peers.push((link.peer, standing));
-            if let Standing::Failed(cause) = standing {
-                lacks.extend((!channel.offered.is_empty()).then_some((Some(link.peer), cause)));
-            }
+            peers.extend(self.standing(id, topic, channel).map(|it| (channel.reader.peer, it)));
         }
         for peer in &topic.wanted {
             if peers.iter().all(|(met, _)| met != peer) {
@@ -152,7 +141,8 @@ impl Node {
                 || topic.mailboxes.contains(peer)
         });
         lacks.extend(is_full.then_some((None, Cause::Full)));
-        lacks.extend(self.due.contains(&id).then_some((None, Cause::OutOfTime)));
+        let has_work = self.due.contains(&id) || self.net.stirred.contains(&id);
+        lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
         let is_behind = self.keeper.record(id).is_ok_and(|record| record.behind);
         if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| *it == Standing::Level) {
             lacks.push((None, Cause::Missing));
@@ -162,27 +152,20 @@ impl Node {
 
     /// `None` for a peer that may not write the journal, and so says nothing about it.
     fn standing(&self, id: JournalId, topic: &Topic, channel: &Channel) -> Option<Standing> {
-        let (link, evidence) = (self.net.links.get(&channel.link)?, &channel.evidence);
-        if channel.access < Access::Full && !topic.wanted.contains(&link.peer) {
+        let (link, peer) = (self.net.links.get(&channel.link)?, channel.reader.peer);
+        if channel.reader.access < Access::Full && !topic.wanted.contains(&peer) {
             return None;
         }
-        if !link.has_answered_since(0) {
-            return Some(self.standing_unmet(link.peer));
+        if link.frame_ms.is_none() {
+            return Some(self.standing_unmet(peer));
         }
-        let is_working = channel.asking > 0
-            || !link.is_idle()
-            || self.pulled_link(id) == Some(channel.link)
-            || self.awaits_channel(id, topic, channel);
-        // A device leaves what is settled to its guardians.
-        let unsent = evidence.unsent.filter(|cause| !topic.is_settled || *cause == Cause::Full);
-        Some(match evidence.declined.filter(|_| channel.declined) {
-            Some(Cause::Denied) if is_working => Standing::Working,
+        Some(match channel.trouble {
+            _ if channel.is_at_work() => Standing::Working,
+            Some(Cause::Busy) => Standing::Failed(Cause::Busy),
+            _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
+            _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied) if self.is_only_invited(id) => Standing::Level,
-            Some(cause) => Standing::Failed(cause),
-            None if is_working => Standing::Working,
-            None if channel.deferred && !channel.offered.is_empty() => Standing::Working,
-            None if evidence.comparison < Comparison::Answered => Standing::Failed(Cause::Denied),
-            None => unsent.map_or(Standing::Level, Standing::Failed),
+            trouble => trouble.map_or(Standing::Level, Standing::Failed),
         })
     }
 
@@ -202,12 +185,6 @@ impl Node {
             }
             cause => Standing::Failed(cause),
         }
-    }
-
-    /// Whether the channel is to be compared again, or waits for its peer to pull.
-    pub(super) fn awaits_channel(&self, id: JournalId, topic: &Topic, channel: &Channel) -> bool {
-        self.timers.is_armed(Timer::Reopen(id, channel.link))
-            || (!topic.is_settled && self.timers.is_armed(Timer::Offer(id, channel.link)))
     }
 
     /// Until the owner uses its acceptance, there is nothing for an invited phone to fetch.

@@ -81,10 +81,16 @@ impl Node {
         mailboxes(&id.0, spares, spares.len()).into_iter().find(is_new).cloned()
     }
 
+    /// The listed relay to ask for a newer list, while the mailboxes in `tried` cannot be reached.
+    pub(super) fn next_listed(&self, id: JournalId, tried: &[PeerKey]) -> Option<Contact> {
+        let ranked = mailboxes(&id.0, &self.config.relays, MAILBOXES_MAX + self.config.mailboxes);
+        ranked.into_iter().find(|it| !tried.contains(&it.key) && !self.has_failed(it.key)).cloned()
+    }
+
     /// Whether the app or its operator has named `peer` as a relay.
     pub(super) fn is_own_relay(&self, peer: PeerKey) -> bool {
         let mut relays = self.config.relays.iter().chain(&self.config.spare_relays);
-        !self.is_relay() && relays.any(|relay| relay.key == peer)
+        relays.any(|relay| relay.key == peer)
     }
 
     /// Whether `peer` is a relay for journal `id`, if only on the word of a token.

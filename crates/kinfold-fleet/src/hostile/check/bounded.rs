@@ -15,8 +15,6 @@ const RESERVE_QUOTAS: u64 = HOLDERS_MAX as u64 + 2;
 const OVERSHOOT_BYTES: u64 = 16 << 10;
 /// The same for a liar: a closing with the most heads, each of which is awaited in a row.
 const LIE_BYTES: u64 = 256 * HEADS_MAX as u64;
-/// A relay's own rows, which belong to no journal.
-const NODE_ROWS_BYTES: u64 = 128;
 
 /// The limits of phones and of relays.
 pub(in crate::hostile) struct Bounded {
@@ -40,10 +38,10 @@ impl Bounded {
     }
 
     /// A relay counts every byte that is on its disk, so the bound on its count bounds the disk.
-    pub(in crate::hostile) fn counted(disk: &MemoryDisk) -> Result<()> {
-        let (counted, stored) = truth::relay_bytes(disk)?;
+    pub(in crate::hostile) fn counted(disk: &MemoryDisk, counters: &Counters) -> Result<()> {
+        let (counted, stored) = (counters.held_bytes, truth::relay_bytes(disk));
         ensure!(
-            (counted..=counted + NODE_ROWS_BYTES).contains(&stored),
+            counted == stored,
             "promise 5: it counts {counted} bytes, and its disk holds {stored}"
         );
         Ok(())

@@ -98,7 +98,7 @@ impl Wake {
             if unsent.is_empty() || world.life(*peer) != heard.life {
                 return Ok(true);
             }
-            let Some(facts) = world.call(*peer, |node| node.fact_ids(journal)) else {
+            let Some(facts) = world.fact_ids(*peer, journal) else {
                 return Ok(true);
             };
             unsent.retain(|fact| !facts.iter().flatten().any(|held| held == *fact));

@@ -18,7 +18,7 @@ use crate::journal::Starter;
 use crate::journal::tests::*;
 use crate::limits::{Limits, SOURCES_MAX};
 use crate::memory::Snapshot;
-use crate::{Config, LinkId, Node, Time};
+use crate::sync::{Quota, is_source};
 
 const TAKES_OVER: Broken = "a replica has room for all that the closings name";
 const RECOVERS: Broken = "a replica has room for a recovery's base and its first save";
@@ -150,7 +150,7 @@ struct Sources {
     theft: Theft,
     stage: Stage,
     /// A phone with a link to each sender. It only gives the terms.
-    node: Node,
+    limits: Limits,
     serial: u32,
     /// By epoch and by its place among the sources: what one may hold, for each order of the junk.
     holdings: BTreeMap<(usize, usize), Vec<Vec<Run>>>,
@@ -192,23 +192,9 @@ impl Model for Sources {
 
 impl Sources {
     fn new(theft: Theft) -> Self {
-        let (stage, disk) = (Stage::new(theft.script), MemoryDisk::default());
-        let relay = Contact { key: PeerKey([7; 32]), address: None };
+        let stage = Stage::new(theft.script);
         let limits = Limits { journal_bytes_max: QUOTA_BYTES, ..Limits::phone() };
-        let config = Config { limits, relays: vec![relay.clone()], ..Config::default() };
-        let node =
-            Node::open_phone(disk.store(), disk.vault(), config, [0; 32], Time::default(), false);
-        let (mut node, Epoch { devices, circle, .. }) = (node.unwrap(), &stage.epochs[0]);
-        node.set_online(true);
-        for (sender, peer) in [
-            (Sender::Device, devices[0].seat.phone()),
-            (Sender::Friend, circle.friends[0].phone()),
-            (Sender::Guardian, circle.guardians[0].phone()),
-            (Sender::Relay, relay.key),
-        ] {
-            node.link_up(LinkId(sender as u64), peer);
-        }
-        Self { theft, stage, node, serial: 0, holdings: BTreeMap::new() }
+        Self { theft, stage, limits, serial: 0, holdings: BTreeMap::new() }
     }
 
     /// The logs that the thief writes in, of all seats that it has had by `epoch`.
@@ -229,7 +215,15 @@ impl Sources {
 
     fn offer(&self, replica: &mut Replica, run: &Run, sender: Sender) -> bool {
         replica.journal.tally(&mut replica.rows);
-        let terms = self.node.admission(&replica.journal, LinkId(sender as u64));
+        let Epoch { devices, circle, .. } = &self.stage.epochs[0];
+        let from_source = match sender {
+            Sender::Device => is_source(&replica.journal, devices[0].seat.phone()),
+            Sender::Friend => is_source(&replica.journal, circle.friends[0].phone()),
+            Sender::Guardian => is_source(&replica.journal, circle.guardians[0].phone()),
+            Sender::Relay => true,
+        };
+        let terms = Quota::of_phone(&self.limits, 0).fact_terms(&replica.journal, &replica.rows);
+        let terms = Admission { from_source, ..terms };
         let verdict = replica.take(run, (self.theft.trap)(terms));
         assert!(matches!(verdict, Verdict::Stored | Verdict::Full), "{verdict:?}");
         verdict == Verdict::Stored

@@ -10,11 +10,13 @@
 //! | Second step | Bases, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
 //! | The bound | Facts that closings name | The rest. On a phone, each recovery adds a quarter. | Commits and statements |
 
-use super::Node;
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::journal::{Admission, Journal};
-use crate::limits::{GENERATION_OPERATIONS_MIN, HOLDERS_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::{
+    GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
+};
+use crate::rows::Rows;
 use crate::statement::{Body, Statement};
 
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
@@ -24,13 +26,30 @@ const RELAY_QUOTAS: u64 = SOURCES_MAX as u64 + 1;
 /// The smallest row for a head that a closing names and a replica lacks.
 const WAITING_ROW_BYTES_MIN: u64 = 159;
 
-impl Node {
+/// A node's limits, and how much of its disk is used.
+#[derive(Clone, Copy)]
+pub(crate) struct Quota<'a> {
+    limits: &'a Limits,
+    /// The bytes of all journals, but for the [growth](Rows::growth_bytes) that is not counted yet.
+    held_bytes: u64,
+    is_relay: bool,
+}
+
+impl<'a> Quota<'a> {
+    pub fn of_phone(limits: &'a Limits, held_bytes: u64) -> Self {
+        Self { limits, held_bytes, is_relay: false }
+    }
+
+    pub fn of_relay(limits: &'a Limits, held_bytes: u64) -> Self {
+        Self { limits, held_bytes, is_relay: true }
+    }
+
     /// The terms on which the journal takes facts from a device.
-    pub(super) fn fact_terms(&self, journal: &Journal) -> Admission {
-        let (limits, total_room_bytes) = (&self.config.limits, self.total_room_bytes());
+    pub fn fact_terms(&self, journal: &Journal, rows: &Rows) -> Admission {
+        let (limits, total_room_bytes) = (self.limits, self.total_room_bytes(rows));
         let quota_bytes = limits.journal_bytes_max;
         let left = |weight_bytes: u64, row_bytes: u64| {
-            let rows_left = row_bytes.saturating_sub(journal.size(&self.rows).fact_bytes);
+            let rows_left = row_bytes.saturating_sub(journal.size(rows).fact_bytes);
             weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
         };
         // Holders allow a little more than devices write, so that deletes always fit.
@@ -46,13 +65,13 @@ impl Node {
             .saturating_add(base_bytes);
         let all =
             |bytes: u64| bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64);
-        let disk_bytes =
-            self.total_left(limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
+        let disk_bytes = self
+            .total_left(rows, limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
         // Whoever makes up an identity can recover it at will, so on a relay that earns no more.
         let most_bytes =
             quota_bytes.saturating_mul(RELAY_QUOTAS).saturating_add(STATEMENT_BYTES_MAX as u64);
         let disk_bytes =
-            if self.is_relay() { disk_bytes.min(left(u64::MAX, most_bytes)) } else { disk_bytes };
+            if self.is_relay { disk_bytes.min(left(u64::MAX, most_bytes)) } else { disk_bytes };
         Admission {
             room_bytes: left(weight_bytes, quota_bytes.saturating_mul(ROW_QUOTAS))
                 .min(total_room_bytes),
@@ -66,59 +85,54 @@ impl Node {
         }
     }
 
-    pub(super) fn total_room_bytes(&self) -> u64 {
-        self.total_left(self.config.limits.total_bytes_max)
+    pub fn total_room_bytes(&self, rows: &Rows) -> u64 {
+        self.total_left(rows, self.limits.total_bytes_max)
     }
 
     /// Whether the journal can take a commit, or a statement that an agreement may need.
-    pub(super) fn has_room_for_commit(&self, journal: &Journal) -> bool {
+    pub fn has_room_for_commit(&self, journal: &Journal, rows: &Rows) -> bool {
         // A phone chose its journals, while anyone can found one on a relay.
-        if self.is_relay() && journal.root.chain == 0 {
-            return self.total_room_bytes() > 0;
+        if self.is_relay && journal.root.chain == 0 {
+            return self.total_room_bytes(rows) > 0;
         }
         // A thief can fill three quarters, and one recovery may need the fourth. So on a phone each
         // leaves another for the next. Whoever makes up an identity can recover it at will.
-        let recoveries = if self.is_relay() { 0 } else { journal.root.room.recoveries };
-        self.total_left(self.config.limits.reserved_bytes_max()) > 0
-            && self.is_chain_under(journal, 4 + recoveries)
+        let recoveries = if self.is_relay { 0 } else { journal.root.room.recoveries };
+        self.total_left(rows, self.limits.reserved_bytes_max()) > 0
+            && self.is_chain_under(journal, rows, 4 + recoveries)
     }
 
-    pub(super) fn has_room_for_statement(
-        &mut self,
+    pub fn has_room_for_statement(
+        &self,
         journal: &Journal,
+        rows: &mut Rows,
         statement: &Statement,
     ) -> Result<bool> {
-        // One of its own that a phone has forgotten must be checked: it proves a stale vault (R15).
-        if self.keeper.records().get(&journal.id).is_some_and(|record| record.forgot(statement)) {
-            return Ok(true);
-        }
-        Ok(self.has_room_for_commit(journal)
-            && (self.is_chain_under(journal, 3)
+        Ok(self.has_room_for_commit(journal, rows)
+            && (self.is_chain_under(journal, rows, 3)
                 || match &statement.body {
-                    Body::Proposal(proposal) => {
-                        journal.poll(&mut self.rows)?.approvals(proposal.id()) > 0
-                    }
+                    Body::Proposal(proposal) => journal.poll(rows)?.approvals(proposal.id()) > 0,
                     _ => !journal.is_shelved(statement.slot().section),
                 }))
     }
 
     /// Whether a proposal that needs no yes may still be approved. A generation takes a yes to
     /// begin, so each may have a few beyond the first step, and an owner can clear up.
-    pub(super) fn may_approve_unasked(&self, journal: &Journal) -> bool {
+    pub fn may_approve_unasked(&self, journal: &Journal, rows: &Rows) -> bool {
         let young = journal.epoch.number - journal.epoch.generation < GENERATION_OPERATIONS_MIN;
-        self.is_chain_under(journal, if young { 3 } else { 2 })
+        self.is_chain_under(journal, rows, if young { 3 } else { 2 })
     }
 
-    fn is_chain_under(&self, journal: &Journal, quarters: u64) -> bool {
+    fn is_chain_under(&self, journal: &Journal, rows: &Rows, quarters: u64) -> bool {
         // A new replica takes all commits before any fact, so each head in their closings waits in
         // a row that the guardians never had. It must still get to the end of their chain.
-        let waiting = if self.is_relay() { 0 } else { journal.root.waiting };
+        let waiting = if self.is_relay { 0 } else { journal.root.waiting };
         let waiting_bytes = waiting.saturating_mul(WAITING_ROW_BYTES_MIN);
-        journal.size(&self.rows).chain_bytes.saturating_sub(waiting_bytes)
-            < (self.config.limits.chain_bytes_max / 4).saturating_mul(quarters)
+        journal.size(rows).chain_bytes.saturating_sub(waiting_bytes)
+            < (self.limits.chain_bytes_max / 4).saturating_mul(quarters)
     }
 
-    fn total_left(&self, most_bytes: u64) -> u64 {
-        most_bytes.saturating_sub(self.totals.bytes.saturating_add_signed(self.rows.growth_bytes()))
+    fn total_left(&self, rows: &Rows, most_bytes: u64) -> u64 {
+        most_bytes.saturating_sub(self.held_bytes.saturating_add_signed(rows.growth_bytes()))
     }
 }

@@ -1,0 +1,161 @@
+//! Choosing the runs that a peer lacks, and writing them out as they are stored.
+//!
+//! A returning guardian takes thousands of facts, so their bodies are copied once and never decoded.
+
+use postcard::take_from_bytes;
+use serde::Deserialize;
+
+use super::{Cut, Folded, Journal, Place};
+use crate::fact::{Base, FACT_OVERHEAD_BYTES};
+use crate::ids::encode_into;
+use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_FULL};
+use crate::rows::{Rows, Table, missing};
+use crate::wire::Message;
+use crate::{FactId, Head, Lane, LogId, Result};
+
+/// The encoded sizes of a [`FactId`] and of a signature.
+const ID_BYTES: usize = 33;
+const SIGNATURE_BYTES: usize = 65;
+
+/// The parts of a stored [`Segment`](super::Segment), still encoded.
+struct Stored<'a> {
+    first: u64,
+    ids: &'a [u8],
+    ancestors: &'a [u8],
+    /// The run up to its bodies.
+    start: &'a [u8],
+    names_others: bool,
+    count: usize,
+    bodies: &'a [u8],
+    signature: &'a [u8],
+}
+
+/// A [`FactBody`](crate::fact::FactBody) of either kind.
+#[derive(Deserialize)]
+struct Body<'a>(u8, &'a [u8]);
+
+impl Journal {
+    /// Appends runs that a peer holding `theirs` can store, main lane first, and adds them to
+    /// `theirs`. Stops once `out` has `end` bytes, and says whether nothing is left to send.
+    /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set.
+    pub fn write_runs(
+        &self,
+        rows: &mut Rows,
+        theirs: &mut Cut,
+        chunks: Option<&Cut>,
+        out: &mut Vec<u8>,
+        end: usize,
+    ) -> Result<bool> {
+        let mut lacking = Vec::new();
+        'runs: loop {
+            lacking.clear();
+            for (tip, branch) in self.branches().filter(|(tip, _)| !theirs.has(*tip)) {
+                let next = Place { seq: theirs.get(tip.branch).max(branch.start) + 1, ..tip };
+                let LogId { seat, lane, .. } = branch.tip.log;
+                // What a removed device left unsettled goes last: a peer that is full stops at it.
+                let is_orphan = !self.epoch.has_device(seat) && !self.root.settled.has(next);
+                let is_wanted = lane == Lane::Main || chunks.is_none_or(|cut| cut.has(next));
+                if is_wanted && !self.root.mailbox.pruned.has(next) {
+                    lacking.push((is_orphan, lane, next));
+                }
+            }
+            if !lacking.is_empty() && out.len() >= end {
+                return Ok(false);
+            }
+            lacking.sort_by_key(|(is_orphan, lane, _)| (*is_orphan, *lane));
+            for (.., next) in &lacking {
+                if let Some(last) = self.write_run(rows, theirs, *next, out)? {
+                    theirs.raise(last);
+                    continue 'runs;
+                }
+            }
+            return Ok(true);
+        }
+    }
+
+    /// Appends the run that begins at `next`, unless `theirs` lacks an ancestor of it. Neighbours
+    /// travel under the signature of the last one. Returns the place of its last fact.
+    fn write_run(
+        &self,
+        rows: &mut Rows,
+        theirs: &Cut,
+        next: Place,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<Place>> {
+        let tip = self.root.branches[next.branch].tip;
+        let (mut count_at, mut count, mut signature) = (None, 0, [0; SIGNATURE_BYTES]);
+        let mut add = |stored: Stored| -> Result<bool> {
+            let (seq, mut bodies) = (next.seq + count as u64, stored.bodies);
+            let skipped = seq.checked_sub(stored.first).map(|skipped| skipped as usize);
+            let skipped = skipped.filter(|it| *it < stored.count && (count == 0 || *it == 0));
+            let skipped = skipped.ok_or_else(missing)?;
+            if let Some(start) = count_at {
+                let facts = count + stored.count;
+                let weight =
+                    out.len() - start + bodies.len() + facts * FACT_OVERHEAD_BYTES as usize;
+                if stored.names_others || facts > RUN_FACTS_FULL || weight >= RUN_BYTES_FULL {
+                    return Ok(false);
+                }
+            } else {
+                if !theirs.covers(&self.unfold(&decode::<Folded>(stored.ancestors)?.0)?) {
+                    return Ok(false);
+                }
+                out.push(Message::RUN);
+                if skipped == 0 {
+                    out.extend_from_slice(stored.start);
+                } else {
+                    let previous: FactId = decode(&stored.ids[(skipped - 1) * ID_BYTES..])?.0;
+                    encode_into(out, &(tip.log, seq, previous, [0u8; 2]));
+                    for _ in 0..skipped {
+                        let (Body(_kind, _bytes), rest) = decode(bodies)?;
+                        bodies = rest;
+                    }
+                }
+                count_at = Some(out.len());
+                out.extend_from_slice(&[0; 2]);
+            }
+            out.extend_from_slice(bodies);
+            signature.copy_from_slice(stored.signature);
+            count += stored.count - skipped;
+            Ok(next.seq + (count as u64) <= tip.seq)
+        };
+        let (to, mut goes_on) = (self.key(Table::Segment).index(next.branch).end(), Ok(true));
+        rows.visit(&self.segment_key(next), &to, &mut |_, row| {
+            goes_on = Stored::split(row).and_then(&mut add);
+            goes_on == Ok(true)
+        })?;
+        if goes_on? || next.seq + count as u64 > tip.seq + 1 {
+            return Err(missing());
+        }
+        let Some(at) = count_at else { return Ok(None) };
+        // The count is known only now, so it always takes two bytes.
+        out[at..at + 2].copy_from_slice(&[count as u8 | 0x80, (count >> 7) as u8]);
+        out.extend_from_slice(&signature);
+        Ok(Some(Place { seq: next.seq + count as u64 - 1, ..next }))
+    }
+}
+
+impl<'a> Stored<'a> {
+    fn split(row: &'a [u8]) -> Result<Self> {
+        let ((first, count), rest) = decode::<(u64, usize)>(row)?;
+        let (ids, ancestors) =
+            rest.split_at_checked(count.saturating_mul(ID_BYTES)).ok_or_else(missing)?;
+        // The positions of the ancestors, and then the latest base.
+        let (positions, mut start) = decode::<usize>(ancestors)?;
+        for _ in 0..=positions {
+            start = decode::<u64>(start)?.1;
+        }
+        let ((_, _, _, parents, base), after) =
+            decode::<(LogId, u64, &[u8], Vec<Head>, Option<Base>)>(start)?;
+        let (bodies_count, rest) = decode::<usize>(after)?;
+        let (bodies, signature) = rest.split_last_chunk::<SIGNATURE_BYTES>().ok_or_else(missing)?;
+        let (start, names_others) =
+            (&start[..start.len() - after.len()], !parents.is_empty() || base.is_some());
+        let stored = Self { first, ids, ancestors, start, names_others, count, bodies, signature };
+        (bodies_count == count && count < 1 << 14).then_some(stored).ok_or_else(missing)
+    }
+}
+
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    take_from_bytes(bytes).map_err(|_| missing())
+}

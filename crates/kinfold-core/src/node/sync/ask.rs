@@ -1,0 +1,251 @@
+//! Asking peers about a journal, and acting on their answers.
+
+use super::channel::{Channel, Question, State};
+use crate::journal::{Holding, Journal};
+use crate::node::Node;
+use crate::node::timers::Timer;
+use crate::statement::Section;
+use crate::sync::{Access, BEAT_MS, UNHURRIED_MS, describe, shelves_start};
+use crate::wire::{Ask, Awaits, Chunks, Digest, Done, Message};
+use crate::{Cause, Hash, LinkId, Result};
+
+/// A journal's turn passes on once the peer that has it has done nothing useful for this long.
+const TURN_STALL_MS: u64 = 3_000;
+/// The same while another link is bringing facts, since all links share one path.
+const TURN_QUEUED_MS: u64 = 30_000;
+/// How long a phone lets another's news come from its source before it asks, and how soon it tries
+/// a crowded link again.
+const SOON_MS: u64 = 100;
+/// The wait after `busy` doubles this many times.
+const BUSY_DOUBLINGS_MAX: u32 = 4;
+/// The longest wait that a peer can ask for.
+const BUSY_MS_MAX: u64 = 30_000;
+
+impl Node {
+    /// Asks each peer whose comparison is due, and notes when the next one is.
+    pub(super) fn ask_due(&mut self, journal: &Journal) -> Result<()> {
+        let (id, now_ms, hurry) = (journal.id, self.now.monotonic_ms, self.net.hurry);
+        let (digest, follows) = (journal.digest(), self.follows(id));
+        self.timers.cancel(Timer::Ask(id));
+        for link in self.net.links_of(id) {
+            let turn_ms = self.turn_free_ms(id);
+            let Some((channel, state)) = self.net.ends(id, link) else { continue };
+            if std::mem::take(&mut channel.owes_change) {
+                state.session.send(id, &Message::Changed(digest));
+            }
+            channel.note_own(digest);
+            channel.due.take_if(|_| !follows);
+            let Some(due) = channel.due.filter(|_| !channel.is_at_work()) else { continue };
+            let is_new = matches!(channel.state, State::New);
+            let at_ms = [
+                if due.is_lazy && hurry { 0 } else { due.at_ms },
+                channel.rests_until_ms,
+                if state.session.is_crowded() { now_ms + SOON_MS } else { 0 },
+                if is_new { 0 } else { turn_ms },
+            ];
+            match at_ms.into_iter().max().filter(|at_ms| *at_ms > now_ms) {
+                Some(at_ms) => self.timers.arm(Timer::Ask(id), at_ms),
+                None => self.ask(journal, link, is_new && turn_ms > now_ms)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The peer holds `digest`, and has sent nothing else.
+    pub(super) fn on_holds(&mut self, journal: &Journal, link: LinkId, digest: Digest) {
+        let Some(asked) = self.end_question(journal.id, link) else { return };
+        let was_fetching = matches!(asked, State::Fetching(_));
+        let Some(channel) = self.net.channel(journal.id, link) else { return };
+        // It answers a whole question so only if it held what this phone did then.
+        let is_level = was_fetching || digest == journal.digest();
+        (channel.theirs, channel.trouble) = (Some(digest), None);
+        if is_level {
+            channel.effort = Default::default();
+            self.note_lacking(journal.id, link, Vec::new());
+            self.mark_fetched(journal.id);
+        } else {
+            channel.expect(0, false);
+        }
+    }
+
+    /// The peer has news that it did not push.
+    pub(super) fn on_changed(&mut self, journal: &Journal, link: LinkId, digest: Digest) {
+        let now_ms = self.now.monotonic_ms;
+        let Some(channel) = self.net.channel(journal.id, link) else { return };
+        channel.theirs = Some(digest);
+        if !channel.is_mailbox {
+            channel.expect(now_ms + SOON_MS, true);
+        } else if channel.is_live || channel.trouble.is_some() {
+            channel.expect(now_ms, false);
+        } else {
+            // The live mailbox may be holding the same news back, for up to this long.
+            channel.expect(now_ms + UNHURRIED_MS + BEAT_MS, true);
+        }
+    }
+
+    /// The peer has sent its statements, and names its facts.
+    pub(super) fn on_has(&mut self, journal: &Journal, link: LinkId, has: Holding) -> Result<()> {
+        if self.net.channel(journal.id, link).and_then(Channel::question).is_none() {
+            return Ok(());
+        }
+        let lacking = journal.not_held(&mut self.rows, &has.heads)?;
+        self.note_lacking(journal.id, link, lacking);
+        self.mark_fetched(journal.id);
+        if let Some(question) = self.net.channel(journal.id, link).and_then(Channel::question) {
+            question.has = Some(has);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_done(&mut self, journal: &Journal, link: LinkId, done: &Done) -> Result<()> {
+        let id = journal.id;
+        let Some(State::Fetching(question)) = self.end_question(id, link) else { return Ok(()) };
+        let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
+        let lacking = journal.not_held(&mut self.rows, has)?;
+        let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
+        self.note_lacking(id, link, lacking);
+        self.blame_lacking(id, link, |head| match question.chunks {
+            // A small fact may follow from chunks.
+            Chunks::None if !question.is_full => Cause::Metered,
+            _ if question.leaves_out(head) => Cause::Metered,
+            _ if question.is_full => Cause::Full,
+            _ => Cause::Missing,
+        });
+        self.mark_fetched(id);
+        let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
+        (channel.theirs, channel.trouble) = (Some(done.holds), None);
+        channel.effort.refusals = 0;
+        if done.holds == journal.digest() {
+            return Ok(());
+        }
+        let wants = lacks_wanted || question.has_missed || done.chain > journal.root.chain;
+        if wants && !question.is_full && (question.has_stored || !question.is_exact) {
+            channel.effort.is_exact = !question.has_stored;
+            channel.effort.wants_closed = question.chunks == Chunks::Closed;
+            channel.effort.shelves = question.shelves;
+            channel.expect(0, false);
+            return Ok(());
+        }
+        if !self.give(journal, link, &question, done)? || question.shelves.is_some() {
+            self.turn_to_shelves(journal, link, &question, done);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_denied(&mut self, journal: &Journal, link: LinkId, chain: u64) -> Result<()> {
+        let is_requester = self.keeper.own().request_for(journal.id).is_some();
+        self.end_question(journal.id, link);
+        self.note_lacking(journal.id, link, Vec::new());
+        let Some(channel) = self.net.channel(journal.id, link) else { return Ok(()) };
+        (channel.theirs, channel.trouble) = (None, Some(Cause::Denied));
+        // A requester whose mailbox lacks the journal can learn its fate only from the guardians.
+        channel.is_unfit |= is_requester;
+        self.give_commits(journal, link, chain)
+    }
+
+    /// The peer is busy, or this phone's own gate is shut.
+    pub(super) fn on_busy(&mut self, journal: &Journal, link: LinkId, retry_ms: u32) {
+        let (id, now_ms) = (journal.id, self.now.monotonic_ms);
+        self.end_question(id, link);
+        self.stop_giving(id, link);
+        self.blame_lacking(id, link, |_| Cause::Busy);
+        let Some((channel, state)) = self.net.ends(id, link) else { return };
+        let doublings = channel.effort.refusals.min(BUSY_DOUBLINGS_MAX);
+        let wait_ms = (u64::from(retry_ms) << doublings).clamp(SOON_MS, BUSY_MS_MAX);
+        // All journals of a link return together, in one frame.
+        if state.retry_ms < now_ms + wait_ms / 2 {
+            state.retry_ms = now_ms + wait_ms + self.rng.below(wait_ms);
+        }
+        (channel.rests_until_ms, channel.trouble) = (state.retry_ms, Some(Cause::Busy));
+        (channel.effort.refusals, channel.effort.gave) = (channel.effort.refusals + 1, None);
+        channel.doubt();
+    }
+
+    /// When the journal's turn is free, or may be taken from a peer that has stalled.
+    fn turn_free_ms(&self, id: crate::JournalId) -> u64 {
+        let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
+        let links =
+            channels.filter(|it| it.has_turn()).filter_map(|it| self.net.links.get(&it.link));
+        let free_ms = |useful_ms: u64| {
+            let flows_ms = self.net.fetched_ms.min(useful_ms + TURN_QUEUED_MS - TURN_STALL_MS);
+            useful_ms.max(flows_ms) + TURN_STALL_MS
+        };
+        links.map(|link| free_ms(link.useful_ms)).max().unwrap_or(0)
+    }
+
+    fn ask(&mut self, journal: &Journal, link: LinkId, is_check: bool) -> Result<()> {
+        let (id, now_ms, chunks) =
+            (journal.id, self.now.monotonic_ms, self.chunks_to_ask(journal)?);
+        let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
+        let mut sources = channels.filter(|it| it.link != link && it.is_mailbox && it.is_live);
+        let has_source = sources.any(|source| source.trouble.is_none());
+        let claim = self.keeper.own().request_for(id).cloned();
+        let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
+        let is_new = matches!(channel.state, State::New);
+        channel.is_live |= !has_source;
+        (channel.due, channel.state, channel.is_outdated) = (None, State::Checking, false);
+        let mut detail = None;
+        if !(is_check || (is_new && !channel.is_live)) {
+            let (is_exact, shelves) = (channel.effort.is_exact, channel.effort.shelves.take());
+            let chunks = if std::mem::take(&mut channel.effort.wants_closed) {
+                Chunks::Closed
+            } else {
+                chunks
+            };
+            let (salt, rows) = (self.rng.bytes(), &mut self.rows);
+            let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
+            (detail, channel.effort.is_exact) = (Some(described), false);
+            channel.state = State::Fetching(Box::new(Question {
+                facts: journal.whole_cut(),
+                items,
+                shelves,
+                is_exact,
+                chunks,
+                has: None,
+                has_stored: false,
+                has_missed: false,
+                is_full: false,
+            }));
+        }
+        if state.asked == 0 {
+            state.useful_ms = now_ms;
+        }
+        state.asked += 1;
+        let ask = Ask { holds: journal.digest(), is_live: channel.is_live, claim, detail };
+        state.session.send(id, &Message::Ask(Box::new(ask)));
+        state.session.await_confirmation(Awaits::Now, now_ms);
+        Ok(())
+    }
+
+    /// Ends the question that `link` was asked, if any, and returns it.
+    fn end_question(&mut self, id: crate::JournalId, link: LinkId) -> Option<State> {
+        let (channel, state) = self.net.ends(id, link).filter(|(it, _)| it.is_asking())?;
+        (state.asked, state.useful_ms) = (state.asked - 1, self.now.monotonic_ms);
+        state.session.parked.retain(|(of, _)| *of != id);
+        if channel.has_turn() {
+            self.due.insert(id);
+        }
+        Some(std::mem::replace(&mut channel.state, State::Idle))
+    }
+
+    /// Goes through the older epochs' statements, newest first, until the sums agree.
+    fn turn_to_shelves(&mut self, journal: &Journal, link: LinkId, asked: &Question, done: &Done) {
+        let Some(channel) = self.net.channel(journal.id, link) else { return };
+        let (ours, effort) = (journal.root.shelved.to_le_bytes(), &mut channel.effort);
+        let both = Hash::of("kinfold 1 shelves", &(ours, done.shelved, journal.tips()));
+        if done.shelved.is_none_or(|theirs| theirs == ours)
+            || done.chain != journal.root.chain
+            || channel.reader.access < Access::Full
+            || effort.shelved == Some(both)
+        {
+            return;
+        }
+        let before = asked.shelves.map_or(journal.first_recent(), shelves_start);
+        if before > Section::of(0) {
+            effort.shelves = Some(before);
+            channel.expect(0, false);
+        } else {
+            effort.shelved = Some(both);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Where one journal stands with one peer.
+
+use crate::journal::{Cut, Holding};
+use crate::statement::{Item, Section};
+use crate::sync::Reader;
+use crate::wire::{Chunks, Digest};
+use crate::{Cause, Hash, Head, Lane, LinkId};
+
+/// One journal on one link.
+pub(super) struct Channel {
+    pub link: LinkId,
+    /// What the peer may read here.
+    pub reader: Reader,
+    pub is_mailbox: bool,
+    /// Whether this phone has asked the peer to push its news.
+    pub is_live: bool,
+    pub state: State,
+    /// When to compare again, if there is cause to.
+    pub due: Option<Due>,
+    /// Until when the peer is left alone, whatever is due.
+    pub rests_until_ms: u64,
+    /// What the peer last said that it holds.
+    pub theirs: Option<Digest>,
+    /// Why the last comparison ended short of level.
+    pub trouble: Option<Cause>,
+    /// The peer cannot serve as a mailbox: it has no room, denied a request or forged a run.
+    pub is_unfit: bool,
+    /// The peer is a phone that has yet to be told of news from elsewhere.
+    pub owes_change: bool,
+    /// Its last question was asked before this wake began.
+    pub is_outdated: bool,
+    pub effort: Effort,
+}
+
+pub(super) enum State {
+    /// The peer has not been asked in this wake.
+    New,
+    /// It has been asked for its digest.
+    Checking,
+    /// It has been asked for what this phone lacks.
+    Fetching(Box<Question>),
+    /// It is being sent a backlog.
+    Giving,
+    /// Nothing is under way. With nothing due and no trouble, the two are level.
+    Idle,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Due {
+    pub at_ms: u64,
+    /// It waits only in the hope that the peer hears the news from elsewhere, so a hurry ends it.
+    pub is_lazy: bool,
+}
+
+/// What this phone held when it asked, and what has come of that so far.
+pub(super) struct Question {
+    pub facts: Cut,
+    pub items: Vec<Item>,
+    pub shelves: Option<Section>,
+    pub is_exact: bool,
+    pub chunks: Chunks,
+    /// The peer's facts, if it has named them.
+    pub has: Option<Holding>,
+    pub has_stored: bool,
+    pub has_missed: bool,
+    pub is_full: bool,
+}
+
+/// What has been tried since the two last held the same, so that nothing is tried for ever.
+#[derive(Default)]
+pub(super) struct Effort {
+    /// The next question names whole heads, since logs may have forked.
+    pub is_exact: bool,
+    /// The next question is for the chunks that closings name. The last one was, in this epoch and
+    /// while the peer held this.
+    pub wants_closed: bool,
+    pub closed: Option<(u64, Option<Digest>)>,
+    /// The next question is about the page of shelves before this section.
+    pub shelves: Option<Section>,
+    /// What both held when the shelves were last gone through to the end.
+    pub shelved: Option<Hash>,
+    /// What both held when this phone last gave.
+    pub gave: Option<(Digest, Digest)>,
+    /// The facts that both held when this phone began to wait for another to give.
+    pub waited: Option<Hash>,
+    /// How often in a row the peer has been busy.
+    pub refusals: u32,
+}
+
+impl Question {
+    /// Whether `head` is of a lane that this phone did not ask for in full.
+    pub fn leaves_out(&self, head: &Head) -> bool {
+        self.chunks != Chunks::All && head.log.lane == Lane::Bulk
+    }
+}
+
+impl Channel {
+    pub fn new(link: LinkId, reader: Reader, is_mailbox: bool) -> Self {
+        Self {
+            link,
+            reader,
+            is_mailbox,
+            is_live: !is_mailbox,
+            state: State::New,
+            due: None,
+            rests_until_ms: 0,
+            theirs: None,
+            trouble: None,
+            is_unfit: false,
+            owes_change: false,
+            is_outdated: false,
+            effort: Effort::default(),
+        }
+    }
+
+    /// Compares again at `at_ms` or sooner, unless the two turn out to hold the same by then.
+    pub fn expect(&mut self, at_ms: u64, is_lazy: bool) {
+        let due = self.due.get_or_insert(Due { at_ms, is_lazy });
+        *due = Due { at_ms: due.at_ms.min(at_ms), is_lazy: due.is_lazy && is_lazy };
+    }
+
+    /// Compares again as soon as it can, whatever the peer has said so far.
+    pub fn doubt(&mut self) {
+        self.theirs = None;
+        self.expect(0, false);
+    }
+
+    /// The same for a new wake, in which no answer to an earlier question counts.
+    pub fn ask_afresh(&mut self) {
+        self.is_outdated = self.is_asking();
+        self.effort = Effort::default();
+        self.doubt();
+    }
+
+    /// Notes that this phone holds `digest`. If the peer does too, nothing is left to do.
+    pub fn note_own(&mut self, digest: Digest) {
+        if self.theirs == Some(digest) && matches!(self.state, State::Idle) && !self.is_outdated {
+            (self.due, self.trouble, self.rests_until_ms) = (None, None, 0);
+            self.effort = Effort::default();
+        }
+    }
+
+    /// Whether it has the journal's turn. A journal moves to or from one peer at a time, so that
+    /// nothing is fetched twice and one mailbox has a large save in half the time.
+    pub fn has_turn(&self) -> bool {
+        matches!(self.state, State::Fetching(_) | State::Giving)
+    }
+
+    /// Whether the peer has not been asked in this wake, and nothing says that it will be.
+    pub fn is_unasked(&self) -> bool {
+        matches!(self.state, State::New) && self.due.is_none()
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        matches!(self.state, State::Fetching(_))
+    }
+
+    pub fn is_asking(&self) -> bool {
+        matches!(self.state, State::Checking | State::Fetching(_))
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        self.is_asking() || self.has_turn()
+    }
+
+    pub fn question(&mut self) -> Option<&mut Question> {
+        match &mut self.state {
+            State::Fetching(question) => Some(question),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Giving a peer what its answer showed that it lacks.
+
+use super::channel::{Question, State};
+use crate::journal::{Cut, Journal, Place};
+use crate::node::Node;
+use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send};
+use crate::wire::{Awaits, Chunks, Done};
+use crate::{Cause, Hash, JournalId, Lane, LinkId, Result};
+
+impl Node {
+    /// Sends a mailbox this device's saves that no guardian is known to hold, before it asks. So an
+    /// upload costs no round trip of its own.
+    pub(super) fn give_pending(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
+        let mut theirs = Cut::default();
+        for (tip, branch) in journal.branches() {
+            let vouched = journal.root.covers.iter().chain([&journal.root.settled]);
+            let seq = vouched.map(|cut| cut.get(tip.branch)).max().unwrap_or(0);
+            let is_own = self.has_written(journal.id, branch.tip.log);
+            theirs.raise(if is_own { Place { seq, ..tip } } else { tip });
+        }
+        let pending = (!theirs.covers(&journal.whole_cut())).then(|| {
+            Transfer::new(journal.root.chain, Vec::new(), Some(theirs), Some(Cut::default()))
+        });
+        if let Some(mut pending) = pending.filter(|it| it.is_small(journal))
+            && let Some(state) = self.net.links.get_mut(&link).filter(|it| !it.session.is_crowded())
+        {
+            pending.write_page(journal, &mut self.rows, state.session.writer(journal.id))?;
+        }
+        Ok(())
+    }
+
+    /// Gives what the peer lacked of what this phone held when it asked, now or after a wait.
+    /// Returns whether there is any such thing that is worth sending.
+    pub(super) fn give(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        asked: &Question,
+        done: &Done,
+    ) -> Result<bool> {
+        let (id, now_ms) = (journal.id, self.now.monotonic_ms);
+        let Some(channel) = self.net.channel(id, link) else { return Ok(false) };
+        if done.shelved.is_none() || channel.reader.access < Access::Full {
+            return self.give_commits(journal, link, done.chain).map(|()| false);
+        }
+        let mut slots = Vec::new();
+        for item in done.lacks.iter().filter_map(|index| asked.items.get(usize::from(*index))) {
+            slots.extend(
+                (journal.item(&mut self.rows, item.slot)? == Some(*item)).then_some(item.slot),
+            );
+        }
+        let (mut theirs, mut chunks, mut lacking, mut is_withheld) =
+            (None, None, Vec::new(), false);
+        if let Some(has) = &asked.has {
+            let held = journal.held_by(&mut self.rows, has, false)?;
+            chunks = chunks_to_send(journal, &mut self.rows, &held, Chunks::All, self.net.metered)?;
+            for last in asked.facts.places().filter(|last| !held.has(*last)) {
+                let Some(log) = journal.root.branches.get(last.branch).map(|it| it.tip.log) else {
+                    continue;
+                };
+                let next = Place { seq: held.get(last.branch) + 1, ..last };
+                if log.lane == Lane::Main || chunks.as_ref().is_none_or(|cut| cut.has(next)) {
+                    lacking.push(log);
+                } else {
+                    // A quorum holds what is settled.
+                    is_withheld |= !journal.root.settled.has(last);
+                }
+            }
+            theirs = Some(held).filter(|_| !lacking.is_empty());
+        }
+        let (has_facts, is_own) =
+            (theirs.is_some(), lacking.iter().any(|log| self.has_written(id, *log)));
+        let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
+
+        let Some((channel, state)) = self.net.ends(id, link) else { return Ok(false) };
+        let both = (journal.digest(), done.holds);
+        let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
+        if !has_any || channel.effort.gave == Some(both) {
+            let cause = if channel.is_unfit { Cause::Full } else { Cause::Denied };
+            channel.trouble = match (has_facts, !is_withheld) {
+                (true, _) => Some(cause),
+                (false, false) => Some(Cause::Metered),
+                (false, true) => (has_any && channel.is_unfit).then_some(cause),
+            };
+            return Ok(false);
+        }
+        let transfer = Transfer::new(done.chain, slots, theirs, chunks);
+        // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
+        // author. So the others give only once they have seen that nothing moves.
+        let is_prompt = channel.is_mailbox && (is_own || transfer.is_small(journal));
+        let has_waited = channel.effort.waited.replace(facts) == Some(facts);
+        if !is_prompt && (!has_waited || state.session.is_sending(id)) {
+            let wait_ms = if channel.is_mailbox { UNHURRIED_MS } else { BEAT_MS };
+            channel.rests_until_ms = now_ms + wait_ms + self.rng.below(wait_ms / 2);
+            channel.effort.shelves = asked.shelves;
+            channel.expect(0, false);
+            return Ok(true);
+        }
+        channel.effort.gave = Some(both);
+        self.start_giving(journal, link, transfer).map(|()| true)
+    }
+
+    /// Gives the commits from `chain` on, which may be what lets the peer know this phone.
+    pub(super) fn give_commits(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        chain: u64,
+    ) -> Result<()> {
+        let both = (journal.root.chain.to_le_bytes(), chain.to_le_bytes());
+        if let Some(channel) = self.net.channel(journal.id, link)
+            && chain < journal.root.chain
+            && channel.reader.access > Access::None
+            && channel.effort.gave.replace(both) != Some(both)
+        {
+            self.start_giving(journal, link, Transfer::new(chain, Vec::new(), None, None))?;
+        }
+        Ok(())
+    }
+
+    /// Ends the giving on `link`. The next answer shows what came of it.
+    pub(super) fn stop_giving(&mut self, id: JournalId, link: LinkId) {
+        if let Some((channel, state)) = self.net.ends(id, link)
+            && matches!(channel.state, State::Giving)
+        {
+            state.session.stop_giving(id);
+            channel.state = State::Idle;
+            channel.doubt();
+            self.net.stirred.insert(id);
+        }
+    }
+
+    fn start_giving(&mut self, journal: &Journal, link: LinkId, transfer: Transfer) -> Result<()> {
+        let (id, now_ms) = (journal.id, self.now.monotonic_ms);
+        let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
+        (channel.state, state.useful_ms) = (State::Giving, now_ms);
+        let write =
+            |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut self.rows, out);
+        let is_done = state.session.start_transfer(id, transfer, write)?;
+        state.session.await_confirmation(Awaits::Soon, now_ms);
+        if is_done {
+            self.stop_giving(id, link);
+        }
+        Ok(())
+    }
+
+    fn has_written(&self, id: JournalId, log: crate::LogId) -> bool {
+        self.keeper.record(id).is_ok_and(|it| it.device.written.iter().any(|head| head.log == log))
+    }
+}

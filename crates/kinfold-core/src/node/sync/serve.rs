@@ -1,0 +1,183 @@
+//! Answering other phones, and taking what any peer sends.
+
+use super::channel::{Channel, State};
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::node::timers::Timer;
+use crate::rows::Dirty;
+use crate::statement::Statement;
+use crate::sync::{Access, BEAT_MS, Intake, PhoneTerms, Quota, Transfer, Turn, answer, on_beat};
+use crate::wire::{Ask, Message};
+use crate::{Lane, LinkId, Result};
+
+impl Node {
+    /// A phone that is asked also learns from that whether it should ask in turn.
+    pub(super) fn on_ask(&mut self, journal: &Journal, link: LinkId, ask: &Ask) -> Result<()> {
+        let (id, is_metered, access_max) =
+            (journal.id, self.net.metered, self.access_max(journal.id));
+        let takes_backlog = !self.net.gate.is_behind(self.now.monotonic_ms);
+        let wake_began_ms = self.net.wake_began_ms;
+        let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
+        channel.reader.claim(journal, &mut self.rows, ask.claim.as_ref())?;
+        let access = channel.reader.access.min(access_max);
+        channel.owes_change = false;
+        if !channel.is_asking() {
+            state.session.parked.retain(|(of, _)| *of != id);
+        }
+        let (session, counters) = (&mut state.session, &mut self.counters);
+        answer(
+            (journal, &mut self.rows),
+            (ask, access),
+            (is_metered, takes_backlog),
+            session,
+            counters,
+        )?;
+        if access == Access::Full && channel.theirs.replace(ask.holds) != Some(ask.holds) {
+            channel.expect(0, false);
+        }
+        if access == Access::Full && ask.holds == journal.digest() {
+            // What it asked before the wake began is no evidence of this wake.
+            if matches!(channel.state, State::New) && wake_began_ms < Some(state.since_ms) {
+                channel.state = State::Idle;
+            }
+            self.mark_fetched(id);
+        }
+        Ok(())
+    }
+
+    /// The peer has no room, so it gets no more.
+    pub(super) fn on_full(&mut self, journal: &Journal, link: LinkId, is_final: bool) {
+        let id = journal.id;
+        let Some((channel, state)) = self.net.ends(id, link) else { return };
+        // What it dropped may have been a push, which only a comparison shows.
+        if !std::mem::replace(&mut channel.is_unfit, true) || !channel.is_at_work() {
+            channel.doubt();
+        }
+        if is_final {
+            for mut transfer in state.session.stop_transfers(id) {
+                transfer.write_end(journal, state.session.writer(id));
+            }
+            self.stop_giving(id, link);
+        }
+    }
+
+    pub(super) fn take_goods(
+        &mut self,
+        journal: &mut Journal,
+        link: LinkId,
+        goods: impl Iterator<Item = Message>,
+    ) -> Result<()> {
+        let (id, now_ms, dirty) = (journal.id, self.now.monotonic_ms, self.rows.dirty);
+        let Some(peer) = self.net.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
+        let (record, access_max) = (self.keeper.record(id)?, self.access_max(id));
+        // A thief can write an invitation to a holder, and name a relay of its own there.
+        let is_from_relay = self.is_own_relay(peer)
+            || (self.own_journal() == Some(id) && self.is_relay_of(id, peer));
+        let quota = Quota::of_phone(&self.config.limits, self.totals.bytes);
+        let access = self.net.channel(id, link).map_or(Access::None, |it| it.reader.access);
+        let Some(state) = self.net.links.get_mut(&link) else { return Ok(()) };
+        let intake = Intake {
+            journal,
+            rows: &mut self.rows,
+            quota,
+            peer,
+            access: access.min(access_max),
+            parked: &mut state.session.parked,
+            allocate: &mut || self.totals.allocate(),
+            phone: Some(PhoneTerms {
+                identity: record.identity,
+                access_max,
+                is_from_relay,
+                is_behind: record.behind,
+                forgot: &|statement: &Statement| record.forgot(statement),
+            }),
+        };
+        let taken = intake.take(goods)?;
+        let is_parked = state.session.parked.iter().any(|(of, _)| *of == id);
+        self.counters.refused += taken.refused;
+        if taken.has_stored {
+            state.useful_ms = now_ms;
+        }
+        if taken.is_short_of_room {
+            self.counters.full_sent += 1;
+            state.session.send(id, &Message::Full { is_final: taken.is_full });
+            self.net.topics.entry(id).or_default().evidence.is_full = true;
+        }
+        if let Some(channel) = self.net.channel(id, link) {
+            channel.is_unfit |= taken.is_forged;
+            // A mailbox that is the first to bring facts should push them from now on.
+            channel.is_live |= taken.has_stored_facts;
+            if let Some(question) = channel.question() {
+                question.has_stored |= taken.has_stored;
+                question.has_missed |= taken.has_missed;
+                question.is_full |= taken.is_short_of_room;
+                self.net.fetched_ms =
+                    if taken.has_stored_facts { now_ms } else { self.net.fetched_ms };
+            } else if (taken.has_missed || is_parked) && channel.reader.access == Access::Full {
+                channel.doubt();
+            } else if taken.has_missed {
+                self.net
+                    .links
+                    .get_mut(&link)
+                    .into_iter()
+                    .for_each(|it| it.session.send(id, &Message::Missed));
+            }
+        }
+        if taken.proves_stale {
+            self.lose_seats(id)?;
+        }
+        if taken.has_stored_facts {
+            self.drop_held_lacking(journal)?;
+        }
+        self.delay_sync(journal, dirty);
+        Ok(())
+    }
+
+    /// Writes pages of backlog for `link`, as far as its credit and the gate allow.
+    pub(super) fn send_backlog(&mut self, link: LinkId) -> Result<()> {
+        let now_ms = self.now.monotonic_ms;
+        while let Some(state) = self.net.links.get_mut(&link)
+            && let Some(turn) = state.session.next_turn(now_ms, &mut self.counters)
+        {
+            state.used_ms = now_ms;
+            match turn {
+                Turn::Page(id) => self.with(id, |node, journal| node.send_page(journal, link))?,
+                Turn::Refused(_, transfer) if transfer.is_answer() => {}
+                Turn::Refused(id, _) => self.with(id, |node, journal| {
+                    node.on_busy(journal, link, crate::sync::BUSY_MS);
+                    Ok(())
+                })?,
+            }
+        }
+        Ok(())
+    }
+
+    fn send_page(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
+        let (id, now_ms, access_max) =
+            (journal.id, self.now.monotonic_ms, self.access_max(journal.id));
+        let access = |channel: &mut Channel| channel.reader.access.min(access_max);
+        let access = self.net.channel(id, link).map_or(Access::None, access);
+        let Some(state) = self.net.links.get_mut(&link) else { return Ok(()) };
+        let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
+            transfer.limit_to(access);
+            transfer.write_page(journal, &mut self.rows, out)
+        };
+        let ended = state.session.continue_transfer(now_ms, write)?;
+        state.useful_ms = now_ms;
+        if ended.is_some_and(|transfer| !transfer.is_answer()) {
+            self.stop_giving(id, link);
+        }
+        Ok(())
+    }
+
+    /// What peers send binds nobody until a receipt or a view names it, and that syncs it. So it
+    /// waits, but only until the next beat while much more is on its way.
+    fn delay_sync(&mut self, journal: &Journal, before: Dirty) {
+        if before < Dirty::Yes && self.rows.dirty > before && !journal.root.halted {
+            self.rows.dirty = Dirty::Hearsay;
+        }
+        if [Lane::Main, Lane::Bulk].iter().any(|lane| self.net.expects(journal, *lane)) {
+            self.timers.arm(Timer::Commit, on_beat(self.now.monotonic_ms + BEAT_MS));
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! What a phone's duties wait for: a first answer, the end of a fetch, or a moment more.
+
+use super::Net;
+use super::channel::{Channel, State};
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::node::timers::Timer;
+use crate::sync::{BEAT_MS, on_beat};
+use crate::wire::Chunks;
+use crate::{Cause, JournalId, Lane};
+
+/// How long a phone goes on waiting for what a lost peer had.
+const LOST_MS: u64 = 30_000;
+/// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
+const CLOSING_PATIENCE_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub(super) struct Waits {
+    /// Whether a peer has sent the statements that this phone lacked, in this wake.
+    has_fetched: bool,
+    has_drained: bool,
+    /// Until when the facts of a peer that has gone are awaited.
+    lost_until_ms: u64,
+    /// When a closing stops waiting for a fetch, and for each lane a receipt.
+    closing_ms: Option<u64>,
+    receipt_ms: [Option<u64>; 2],
+}
+
+impl Net {
+    pub fn has_fetched(&self, id: JournalId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
+    }
+
+    /// Whether it has fetched, and still has a channel on which news would leave.
+    pub fn is_in_touch(&self, id: JournalId) -> bool {
+        let declines = |it: &Channel| matches!(it.trouble, Some(Cause::Denied | Cause::Busy));
+        self.has_fetched(id) && !self.channels_of(id).all(declines)
+    }
+
+    /// Whether a peer has sent all that it has of this journal, and none is known to have more.
+    pub fn has_drained(&self, id: JournalId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.waits.has_drained)
+    }
+
+    /// Whether a fetch is under way that has more facts of `lane` to bring.
+    pub fn expects(&self, journal: &Journal, lane: Lane) -> bool {
+        self.channels_of(journal.id).any(|channel| match &channel.state {
+            State::Fetching(question) if question.chunks == Chunks::All || lane == Lane::Main => {
+                let mut heads = question.has.iter().flat_map(|has| &has.heads);
+                heads.any(|head| head.log.lane == lane && journal.highest(head.log) < head.seq)
+            }
+            _ => false,
+        })
+    }
+}
+
+impl Node {
+    /// Whether a closing should wait a moment more, to cover the facts that are being fetched.
+    pub(in crate::node) fn awaits_fetch(&mut self, id: JournalId) -> bool {
+        let now_ms = self.now.monotonic_ms;
+        let Some(topic) = self.net.topics.get_mut(&id) else { return false };
+        let due_ms = topic.waits.closing_ms.take().unwrap_or(now_ms + CLOSING_PATIENCE_MS);
+        let waits = now_ms < due_ms && topic.channels.iter().any(Channel::is_fetching);
+        if waits {
+            topic.waits.closing_ms = Some(due_ms);
+            self.timers.arm(Timer::Due(id), due_ms);
+        }
+        waits
+    }
+
+    /// Whether a receipt should wait for more facts. Each one costs two syncs here, and a check by
+    /// every replica. All journals wait for the same beat, so that they share those syncs.
+    pub(in crate::node) fn delays_receipt(&mut self, journal: &Journal, lane: Lane) -> bool {
+        let (expects, now_ms) = (self.net.expects(journal, lane), self.now.monotonic_ms);
+        let Some(topic) = self.net.topics.get_mut(&journal.id) else { return false };
+        let due_ms = &mut topic.waits.receipt_ms[lane as usize];
+        if due_ms.take_if(|due_ms| !expects || *due_ms <= now_ms).is_some() || !expects {
+            return false;
+        }
+        self.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(on_beat(now_ms + BEAT_MS)));
+        true
+    }
+
+    pub(super) fn mark_fetched(&mut self, id: JournalId) {
+        if let Some(topic) = self.net.topics.get_mut(&id)
+            && !std::mem::replace(&mut topic.waits.has_fetched, true)
+        {
+            self.due.insert(id);
+        }
+    }
+
+    /// Waits a while for what a peer that has gone was known to have, as a new wake would not.
+    pub(super) fn await_lost(&mut self, id: JournalId) {
+        let until_ms = self.now.monotonic_ms + LOST_MS;
+        self.net.topics.get_mut(&id).into_iter().for_each(|it| it.waits.lost_until_ms = until_ms);
+    }
+
+    pub(super) fn review_drained(&mut self, id: JournalId) {
+        let now_ms = self.now.monotonic_ms;
+        let Some(topic) = self.net.topics.get_mut(&id) else { return };
+        let mut causes = topic.evidence.lacking.iter().map(|(.., cause)| *cause);
+        let is_lost = causes.clone().any(|cause| cause == Cause::Unreachable);
+        let awaits_lost = is_lost && now_ms < topic.waits.lost_until_ms;
+        let may_bring = |it: &Channel| it.is_asking() || it.due.is_some_and(|due| !due.is_lazy);
+        let has_drained = topic.waits.has_fetched
+            && !awaits_lost
+            && !causes.any(|cause| [Cause::Busy, Cause::OutOfTime].contains(&cause))
+            && !topic.channels.iter().any(|it| {
+                it.is_fetching() || (!topic.waits.has_drained && it.is_mailbox && may_bring(it))
+            });
+        if awaits_lost {
+            self.timers.arm(Timer::Ask(id), topic.waits.lost_until_ms);
+        }
+        if has_drained && !topic.waits.has_drained {
+            self.due.insert(id);
+        }
+        topic.waits.has_drained = has_drained;
+    }
+}

@@ -1,0 +1,157 @@
+//! What a relay asks of a disk: a small store for each mailbox.
+
+use std::sync::{Arc, Mutex};
+
+use super::lock;
+use crate::{DiskError, JournalId, KeyRange, PeerKey, Row, Store};
+
+/// One set of rows in a [`Depot`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Bin {
+    /// A journal.
+    Mailbox(JournalId),
+    /// The journals that name a phone (R15).
+    Seats(PeerKey),
+}
+
+/// A relay's disk. Any number of threads use it, but only one has a given bin open at a time.
+///
+/// A bin's [`Store::commit`] is atomic, and does not wait for the disk: what was committed is durable
+/// after the next [`sync`](Self::sync). A bin that fails with [`DiskError::Damaged`] is forgotten.
+pub trait Depot: Send + Sync {
+    /// The rows of `bin`. One that has none takes no room. This may wait for the disk.
+    fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError>;
+
+    /// Drops all rows of a bin that is not open, even if they are damaged.
+    fn forget(&self, bin: Bin) -> Result<(), DiskError>;
+
+    /// Makes all commits so far survive a power loss.
+    fn sync(&self) -> Result<(), DiskError>;
+
+    /// The first mailbox after `id`, in an order of the depot's choice.
+    fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError>;
+
+    /// The keys and values of all rows, committed or not.
+    fn held_bytes(&self) -> u64;
+}
+
+/// A depot in one [`Store`], for simulators. Each key starts with its bin.
+#[derive(Clone)]
+pub struct StoreDepot(Arc<Mutex<Shared>>);
+
+struct Shared {
+    store: Box<dyn Store>,
+    held_bytes: u64,
+}
+
+struct Prefixed {
+    depot: StoreDepot,
+    prefix: Vec<u8>,
+}
+
+impl StoreDepot {
+    /// What each key has in front of it, which [`Depot::held_bytes`] does not count.
+    pub const PREFIX_BYTES: usize = 33;
+
+    /// Reads the whole store, and empties it if any of it is damaged.
+    pub fn new(store: Box<dyn Store>) -> Result<Self, DiskError> {
+        let mut shared = Shared { store, held_bytes: 0 };
+        shared.recount()?;
+        Ok(Self(Arc::new(Mutex::new(shared))))
+    }
+}
+
+impl Depot for StoreDepot {
+    fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
+        Ok(Box::new(Prefixed { depot: self.clone(), prefix: prefix(bin) }))
+    }
+
+    fn forget(&self, bin: Bin) -> Result<(), DiskError> {
+        let mut shared = lock(&self.0);
+        shared.store.delete(&prefix(bin), &[prefix(bin), vec![u8::MAX]].concat())?;
+        shared.recount()
+    }
+
+    fn sync(&self) -> Result<(), DiskError> {
+        lock(&self.0).store.commit()
+    }
+
+    fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
+        let from = id.map_or(Vec::new(), |id| [prefix(Bin::Mailbox(id)), vec![u8::MAX]].concat());
+        let first = lock(&self.0).store.scan(&from, &[1], 1)?.pop();
+        Ok(first.and_then(|(key, _)| Some(JournalId(*key.get(1..)?.first_chunk()?))))
+    }
+
+    fn held_bytes(&self) -> u64 {
+        lock(&self.0).held_bytes
+    }
+}
+
+impl Shared {
+    fn recount(&mut self) -> Result<(), DiskError> {
+        self.held_bytes = match self.measure(&[], &[u8::MAX]) {
+            Err(DiskError::Damaged(_)) => self.store.delete(&[], &[u8::MAX]).map(|()| 0)?,
+            measured => measured?,
+        };
+        Ok(())
+    }
+
+    fn measure(&mut self, from: &[u8], to: &[u8]) -> Result<u64, DiskError> {
+        let mut bytes = 0;
+        self.store.visit(from, to, &mut |key, value| {
+            bytes += (key.len() + value.len()).saturating_sub(StoreDepot::PREFIX_BYTES) as u64;
+            true
+        })?;
+        Ok(bytes)
+    }
+}
+
+impl Prefixed {
+    fn key(&self, key: &[u8]) -> Vec<u8> {
+        [&self.prefix, key].concat()
+    }
+}
+
+impl Store for Prefixed {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        lock(&self.depot.0).store.get(&self.key(key))
+    }
+
+    fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
+        let mut rows = lock(&self.depot.0).store.scan(&self.key(from), &self.key(to), count)?;
+        rows.iter_mut().for_each(|(key, _)| drop(key.drain(..self.prefix.len())));
+        Ok(rows)
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        let (mut shared, whole_key) = (lock(&self.depot.0), self.key(key));
+        let before = shared.store.get(&whole_key)?.map_or(0, |old| key.len() + old.len());
+        shared.store.put(&whole_key, value)?;
+        shared.held_bytes = shared.held_bytes + (key.len() + value.len()) as u64 - before as u64;
+        Ok(())
+    }
+
+    fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
+        let (mut shared, from, to) = (lock(&self.depot.0), self.key(from), self.key(to));
+        let bytes = shared.measure(&from, &to)?;
+        shared.store.delete(&from, &to)?;
+        shared.held_bytes -= bytes;
+        Ok(())
+    }
+
+    /// [`Mailboxes::tend`](super::Mailboxes::tend) saves every mailbox before it syncs.
+    fn commit(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
+        Ok(None)
+    }
+}
+
+fn prefix(bin: Bin) -> Vec<u8> {
+    match bin {
+        Bin::Mailbox(id) => [&[0][..], &id.0].concat(),
+        Bin::Seats(phone) => [&[1][..], &phone.0].concat(),
+    }
+}

@@ -1,0 +1,133 @@
+//! The news that mailboxes have for one link, until its visit sends it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::task::Waker;
+
+use super::lock;
+use crate::JournalId;
+use crate::limits::LINK_SMALL_BYTES_MAX;
+use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
+use crate::wire::{Digest, Message};
+
+/// Past this many pushes, or half of what a link may have unconfirmed, news becomes `Changed`.
+const PUSHES_MAX: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Inbox(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    pushes: Vec<(JournalId, Arc<Push>, Access)>,
+    push_bytes: usize,
+    /// The journals with news that is not pushed, each with its digest and when that is due.
+    changed: BTreeMap<JournalId, (Digest, u64)>,
+    /// When the pushes are due, and the first of the digests.
+    pushes_ms: Option<u64>,
+    changed_ms: Option<u64>,
+    idle_since_ms: Option<u64>,
+    is_evicted: bool,
+    waker: Option<Waker>,
+}
+
+impl Inbox {
+    /// `waker` is woken whenever something is due sooner than was known.
+    pub fn new(waker: Option<Waker>) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State { waker, ..State::default() })))
+    }
+
+    /// Posts news to push, at once or after a while.
+    pub fn push(&self, id: JournalId, news: (&Arc<Push>, Digest), access: Access, at_ms: u64) {
+        let ((push, digest), mut state) = (news, lock(&self.0));
+        let bytes = push.bytes(access).len();
+        let fits = state.pushes.len() < PUSHES_MAX && state.push_bytes < LINK_SMALL_BYTES_MAX / 2;
+        if fits && bytes > 0 {
+            // Every receipt costs the phone a signature's check, and says all that the last did.
+            if push.receipt.is_some() {
+                state.pushes.retain(|(of, old, _)| (*of, old.receipt) != (id, push.receipt));
+            }
+            state.pushes.push((id, push.clone(), access));
+            state.push_bytes += bytes;
+            let before = state.due_ms();
+            state.pushes_ms = Some(state.pushes_ms.map_or(at_ms, |due_ms| due_ms.min(at_ms)));
+            state.wake_if_sooner(before);
+        }
+        if !fits || push.overflows || state.changed.contains_key(&id) {
+            state.change(id, digest, at_ms);
+        }
+    }
+
+    /// Posts only that there is news.
+    pub fn change(&self, id: JournalId, digest: Digest, at_ms: u64) {
+        lock(&self.0).change(id, digest, at_ms);
+    }
+
+    /// Drops a `Changed` that an answer is about to overtake.
+    pub fn forget_change(&self, id: JournalId) {
+        lock(&self.0).changed.remove(&id);
+    }
+
+    /// Sends what is due. Pushes that are in no hurry leave with any other frame too.
+    pub fn deliver(&self, session: &mut Session, now_ms: u64) {
+        let mut state = lock(&self.0);
+        // The peer's next confirmation makes room, and brings the visit back here.
+        if session.is_crowded() {
+            let later_ms = on_beat(now_ms + UNHURRIED_MS);
+            state.pushes_ms = state.pushes_ms.map(|at_ms| at_ms.max(later_ms));
+            state.changed_ms = state.changed_ms.map(|at_ms| at_ms.max(later_ms));
+            return;
+        }
+        let is_due = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| at_ms <= now_ms);
+        let changes = is_due(state.changed_ms);
+        if changes || is_due(state.pushes_ms) {
+            (state.pushes_ms, state.push_bytes) = (None, 0);
+            for (id, push, access) in state.pushes.drain(..) {
+                session.writer(id).extend_from_slice(push.bytes(access));
+            }
+        }
+        if changes {
+            for (id, (digest, _)) in state.changed.extract_if(.., |_, it| it.1 <= now_ms) {
+                session.send(id, &Message::Changed(digest));
+            }
+            state.changed_ms = state.changed.values().map(|(_, at_ms)| *at_ms).min();
+        }
+    }
+
+    pub fn due_ms(&self) -> Option<u64> {
+        lock(&self.0).due_ms()
+    }
+
+    /// Notes since when the link has had nothing to do, if so, and says whether it has to end.
+    pub fn report(&self, idle_since_ms: Option<u64>) -> bool {
+        let mut state = lock(&self.0);
+        state.idle_since_ms = idle_since_ms;
+        state.is_evicted
+    }
+
+    pub fn evict_if_idle(&self, now_ms: u64) -> bool {
+        let mut state = lock(&self.0);
+        let before = state.due_ms();
+        state.is_evicted = state.idle_since_ms.is_some_and(|it| it + SPARE_AFTER_MS <= now_ms);
+        state.wake_if_sooner(before);
+        state.is_evicted
+    }
+}
+
+impl State {
+    fn change(&mut self, id: JournalId, digest: Digest, at_ms: u64) {
+        let (before, known) = (self.due_ms(), self.changed.entry(id).or_insert((digest, at_ms)));
+        *known = (digest, known.1.min(at_ms));
+        self.changed_ms = Some(self.changed_ms.map_or(at_ms, |due_ms| due_ms.min(at_ms)));
+        self.wake_if_sooner(before);
+    }
+
+    fn due_ms(&self) -> Option<u64> {
+        [self.pushes_ms, self.changed_ms, self.is_evicted.then_some(0)].into_iter().flatten().min()
+    }
+
+    fn wake_if_sooner(&self, before_ms: Option<u64>) {
+        if self.due_ms() != before_ms {
+            self.waker.iter().for_each(Waker::wake_by_ref);
+        }
+    }
+}

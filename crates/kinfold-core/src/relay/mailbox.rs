@@ -1,0 +1,329 @@
+//! One journal on a relay: its replica, and the links that listen to it.
+
+use std::sync::Arc;
+
+use super::cache::Cache;
+use super::{Bin, Inbox, Mailboxes};
+use crate::journal::{Journal, News};
+use crate::rows::{Dirty, Rows};
+use crate::sync::{
+    Access, Intake, Push, Quota, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones,
+    on_beat,
+};
+use crate::wire::{Ask, Message};
+use crate::{Counters, JournalId, PeerKey, Result, Role, Time};
+
+/// A mailbox is committed at once when its rows in memory have grown by this much.
+const UNSAVED_BYTES_MAX: u64 = 1 << 20;
+
+pub(super) struct Mailbox {
+    id: JournalId,
+    replica: Option<Box<Replica>>,
+    listeners: Vec<Listener>,
+    /// Whether the cache has it in its line of loaded ones.
+    is_in_line: bool,
+}
+
+pub(super) struct Replica {
+    pub journal: Journal,
+    pub rows: Rows,
+    memory_bytes: usize,
+    /// Its size when it was last saved, if it has changed since.
+    saved_bytes: Option<u64>,
+    uses: u32,
+}
+
+struct Listener {
+    inbox: Arc<Inbox>,
+    reader: Reader,
+    is_live: bool,
+}
+
+/// The link that a mailbox is serving.
+pub(super) struct Caller<'a> {
+    pub relay: &'a Mailboxes,
+    pub now: Time,
+    pub inbox: &'a Arc<Inbox>,
+    pub session: &'a mut Session,
+    pub counters: &'a mut Counters,
+    /// Gets the phones that an agreement waits for, and that are not connected.
+    pub urgent: &'a mut Vec<PeerKey>,
+}
+
+impl Mailbox {
+    pub fn new(id: JournalId) -> Self {
+        Self { id, replica: None, listeners: Vec::new(), is_in_line: false }
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.replica.is_some()
+    }
+
+    /// Whether any row can be read without the disk.
+    pub fn is_resident(&self) -> bool {
+        self.replica.as_ref().is_some_and(|replica| replica.rows.is_resident())
+    }
+
+    pub fn has_listeners(&self) -> bool {
+        !self.listeners.is_empty()
+    }
+
+    /// Runs `work` on the replica, which is read from the disk if need be.
+    pub fn with<T>(
+        &mut self,
+        relay: &Mailboxes,
+        work: impl FnOnce(&mut Self, &mut Replica) -> Result<T>,
+    ) -> Result<T> {
+        let mut replica = match self.replica.take() {
+            Some(replica) => replica,
+            None => {
+                let mut rows = Rows::new(relay.depot.open(Bin::Mailbox(self.id))?);
+                let journal = Journal::load(&mut rows, self.id)?;
+                if !std::mem::replace(&mut self.is_in_line, true) {
+                    relay.cache.note_loaded(self.id);
+                }
+                Box::new(Replica { journal, rows, memory_bytes: 0, saved_bytes: None, uses: 0 })
+            }
+        };
+        let bytes_before = replica.journal.total_bytes();
+        let result = work(self, &mut replica);
+        let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
+        journal.tally(rows);
+        *uses += 1;
+        if saved_bytes.is_none() && (journal.dirty || rows.dirty > Dirty::No) {
+            *saved_bytes = Some(bytes_before);
+            relay.cache.note_unsaved(self.id);
+        }
+        let is_large = saved_bytes.is_some_and(|it| it + UNSAVED_BYTES_MAX < journal.total_bytes());
+        if is_large && result.is_ok() {
+            self.save(&relay.cache)?;
+        }
+        self.weigh(&relay.cache);
+        result
+    }
+
+    /// Takes the messages of one frame.
+    pub fn handle(&mut self, caller: &mut Caller, messages: Vec<Message>) -> Result<()> {
+        self.with(caller.relay, |mailbox, replica| {
+            let mut messages = messages.into_iter().peekable();
+            while let Some(message) = messages.next() {
+                match message {
+                    Message::Ask(ask) => mailbox.answer(replica, caller, &ask)?,
+                    Message::Full { is_final: false } => {}
+                    Message::Full { is_final: true } => {
+                        for mut transfer in caller.session.stop_transfers(mailbox.id) {
+                            transfer.write_end(&replica.journal, caller.session.writer(mailbox.id));
+                        }
+                    }
+                    first => {
+                        let rest = std::iter::from_fn(|| messages.next_if(Message::is_goods));
+                        mailbox.take(replica, caller, [first].into_iter().chain(rest))?;
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Writes the next page of the backlog of `caller`, unless it has since lost its access.
+    pub fn send_page(&mut self, caller: &mut Caller) -> Result<()> {
+        self.with(caller.relay, |mailbox, Replica { journal, rows, .. }| {
+            let access = mailbox.listener(journal, rows, caller)?.reader.access;
+            let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
+                transfer.limit_to(access);
+                transfer.write_page(journal, rows, out)
+            };
+            caller.session.continue_transfer(caller.now.monotonic_ms, write).map(drop)
+        })
+    }
+
+    pub fn leave(&mut self, inbox: &Arc<Inbox>) {
+        self.listeners.retain(|listener| !Arc::ptr_eq(&listener.inbox, inbox));
+    }
+
+    pub fn save(&mut self, cache: &Cache) -> Result<()> {
+        if let Some(replica) = &mut self.replica
+            && replica.saved_bytes.take().is_some()
+        {
+            replica.journal.save(&mut replica.rows)?;
+            replica.rows.commit()?;
+            self.weigh(cache);
+        }
+        Ok(())
+    }
+
+    /// Returns whether it is gone from memory. If not, it will be the next time, unless it is used.
+    pub fn unload_unless_used(&mut self, cache: &Cache) -> Result<bool> {
+        if self.replica.as_mut().is_some_and(|replica| std::mem::take(&mut replica.uses) > 2) {
+            return Ok(false);
+        }
+        self.save(cache)?;
+        self.drop_replica(cache);
+        self.is_in_line = false;
+        Ok(true)
+    }
+
+    /// Drops all its rows, and has its listeners compare again.
+    pub fn forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        if let Some(Replica { journal, .. }) = self.replica.as_deref() {
+            relay.unlist(self.id, journal.epoch.seats().map(|(_, seat)| seat.phone()))?;
+        }
+        self.drop_replica(&relay.cache);
+        relay.depot.forget(Bin::Mailbox(self.id))?;
+        relay.cache.note_unsynced();
+        for listener in &mut self.listeners {
+            listener.reader.access = Access::None;
+        }
+        self.tell_all(&Journal::empty(self.id), now);
+        Ok(())
+    }
+
+    fn answer(&mut self, replica: &mut Replica, caller: &mut Caller, ask: &Ask) -> Result<()> {
+        let (Replica { journal, rows, .. }, relay, now) = (replica, caller.relay, caller.now);
+        let listener = self.listener(journal, rows, caller)?;
+        listener.is_live = ask.is_live;
+        listener.reader.claim(journal, rows, ask.claim.as_ref())?;
+        let access = listener.reader.access;
+        caller.inbox.forget_change(self.id);
+        caller.session.parked.retain(|(id, _)| *id != self.id);
+        if access == Access::Full
+            && relay.serve_member(journal, rows, caller.session.peer, ask, now)?
+        {
+            self.tell_all(journal, now);
+        }
+        // A mailbox that takes no more statements may be out of date, so its readers must go round it.
+        if journal.root.chain > 0 && !quota(relay).has_room_for_commit(journal, rows) {
+            caller.counters.full_sent += 1;
+            caller.session.send(self.id, &Message::Full { is_final: false });
+        }
+        let takes_backlog = !relay.gate.is_behind(now.monotonic_ms);
+        answer(
+            (journal, rows),
+            (ask, access),
+            (false, takes_backlog),
+            caller.session,
+            caller.counters,
+        )
+    }
+
+    fn take(
+        &mut self,
+        Replica { journal, rows, .. }: &mut Replica,
+        caller: &mut Caller,
+        goods: impl Iterator<Item = Message>,
+    ) -> Result<()> {
+        let (relay, now) = (caller.relay, caller.now);
+        let access = self.listener(journal, rows, caller)?.reader.access;
+        let intake = Intake {
+            journal,
+            rows,
+            quota: quota(relay),
+            peer: caller.session.peer,
+            access,
+            parked: &mut caller.session.parked,
+            allocate: &mut || 1,
+            phone: None,
+        };
+        let taken = intake.take(goods)?;
+        caller.counters.refused += taken.refused;
+        if taken.is_full && relay.may_find_room(now) {
+            caller.session.send_busy(self.id, caller.counters);
+        } else if taken.is_short_of_room {
+            caller.counters.full_sent += 1;
+            caller.session.send(self.id, &Message::Full { is_final: taken.is_full });
+        } else if taken.has_missed || caller.session.parked.iter().any(|(id, _)| *id == self.id) {
+            caller.session.send(self.id, &Message::Missed);
+        }
+        self.announce(journal, rows, caller)?;
+        if taken.has_stored_facts && journal.take_back_tail(rows)? {
+            self.tell_all(journal, now);
+        }
+        Ok(())
+    }
+
+    /// Passes on what the journal has newly stored, to all but `caller`.
+    fn announce(
+        &mut self,
+        journal: &mut Journal,
+        rows: &mut Rows,
+        caller: &mut Caller,
+    ) -> Result<()> {
+        let news = std::mem::take(&mut journal.news);
+        if news.is_empty() {
+            return Ok(());
+        }
+        for news in &news {
+            caller.counters.count(news);
+            caller.relay.list(self.id, named_phones(journal, rows, news)?)?;
+        }
+        if news.iter().any(News::is_step) {
+            let is_away =
+                |phone: &PeerKey| self.listeners.iter().all(|it| it.reader.peer != *phone);
+            let seats = journal.epoch.seats().filter(|(role, _)| *role != Role::Friend);
+            caller.urgent.extend(seats.map(|(_, seat)| seat.phone()).filter(is_away));
+        }
+        let (digest, now_ms) = (journal.digest(), caller.now.monotonic_ms);
+        let may_change_access = news.iter().any(News::may_change_access);
+        if self.listeners.len() == 1 && !may_change_access {
+            return Ok(());
+        }
+        // A closing may have made a commit, which its sender does not have.
+        let has_committed = news.iter().any(|news| matches!(news, News::Epoch { .. }));
+        let push = Arc::new(Push::new(journal, rows, news)?);
+        for Listener { inbox, reader, is_live } in &mut self.listeners {
+            let has_risen = may_change_access && reader.review(journal, rows)?;
+            let is_caller = Arc::ptr_eq(inbox, caller.inbox);
+            let seat = journal.epoch.seats().find(|(_, seat)| seat.phone() == reader.peer);
+            let waits = !*is_live || seat.is_some_and(|(role, _)| push.can_wait(role));
+            let at_ms = if waits { on_beat(now_ms + UNHURRIED_MS) } else { now_ms };
+            match reader.access {
+                Access::None => {}
+                _ if has_risen || (is_caller && has_committed) => {
+                    inbox.change(self.id, digest, now_ms);
+                }
+                _ if is_caller => {}
+                access if *is_live => inbox.push(self.id, (&push, digest), access, at_ms),
+                Access::Commits if push.bytes(Access::Commits).is_empty() => {}
+                _ => inbox.change(self.id, digest, at_ms),
+            }
+        }
+        Ok(())
+    }
+
+    /// Has every listener compare again.
+    fn tell_all(&self, journal: &Journal, now: Time) {
+        for listener in &self.listeners {
+            listener.inbox.change(self.id, journal.digest(), now.monotonic_ms);
+        }
+    }
+
+    fn listener(
+        &mut self,
+        journal: &Journal,
+        rows: &mut Rows,
+        caller: &Caller,
+    ) -> Result<&mut Listener> {
+        let known = self.listeners.iter().position(|it| Arc::ptr_eq(&it.inbox, caller.inbox));
+        if known.is_none() {
+            let reader = Reader::new(journal, rows, caller.session.peer)?;
+            self.listeners.push(Listener { inbox: caller.inbox.clone(), reader, is_live: false });
+        }
+        let last = self.listeners.len() - 1;
+        Ok(&mut self.listeners[known.unwrap_or(last)])
+    }
+
+    fn weigh(&mut self, cache: &Cache) {
+        if let Some(replica) = &mut self.replica {
+            let bytes = replica.rows.memory_bytes() + replica.journal.branch_memory_bytes();
+            cache.charge(std::mem::replace(&mut replica.memory_bytes, bytes), bytes);
+        }
+    }
+
+    fn drop_replica(&mut self, cache: &Cache) {
+        cache.charge(self.replica.take().map_or(0, |replica| replica.memory_bytes), 0);
+    }
+}
+
+fn quota(relay: &Mailboxes) -> Quota<'_> {
+    Quota::of_relay(&relay.limits, relay.depot.held_bytes())
+}

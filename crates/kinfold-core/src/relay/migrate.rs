@@ -1,0 +1,69 @@
+//! Moving the mailboxes of a 0.5.0 relay, which had one store for all, into a depot.
+
+use super::{Bin, Mailboxes};
+use crate::journal::Journal;
+use crate::rows::{RowKey, Rows, Table};
+use crate::{DiskError, Error, JournalId, Result, Store};
+
+/// The layout of 0.5.0's rows.
+const ROWS_VERSION: u32 = 2;
+/// A bin is committed each time that this much has been copied.
+const STEP_BYTES: usize = 4 << 20;
+
+impl Mailboxes {
+    /// Copies every mailbox of `old`, and makes that durable. A damaged one is left to be refilled.
+    /// Call it before the first visit. If it is cut short, call it again.
+    pub fn migrate_from_2(&self, old: Box<dyn Store>) -> Result<()> {
+        let mut old = Rows::new(old);
+        if old.get::<u32>(&RowKey::new(0, Table::Version))?.is_some_and(|it| it != ROWS_VERSION) {
+            let why = "this relay's data is older than 0.5.0, so open it once with 0.5.0";
+            return Err(Error::Invalid(why.into()));
+        }
+        let roots = RowKey::new(0, Table::Root);
+        let (mut from, to) = (roots.clone(), roots.clone().end());
+        while let Some((key, number)) = old.scan::<u64>(&from, &to, 1)?.pop() {
+            if let Ok(id) = key.after(&roots).try_into().map(JournalId) {
+                match self.copy(&mut old, id, [key.clone(), RowKey::journal(number)]) {
+                    Err(Error::Disk(DiskError::Damaged(_))) => {
+                        self.depot.forget(Bin::Mailbox(id))?
+                    }
+                    result => result?,
+                }
+            }
+            from = key.end();
+        }
+        Ok(self.depot.sync()?)
+    }
+
+    fn copy(&self, old: &mut Rows, id: JournalId, prefixes: [RowKey; 2]) -> Result<()> {
+        self.depot.forget(Bin::Mailbox(id))?;
+        let (mut rows, mut bytes) = (Rows::new(self.depot.open(Bin::Mailbox(id))?), 0);
+        for mut from in prefixes {
+            let to = from.clone().end();
+            while let Some((key, value)) = old.first_bytes(&from, &to)? {
+                rows.put_bytes(&key, &value)?;
+                bytes += value.len();
+                if bytes > STEP_BYTES {
+                    rows.commit()?;
+                    bytes = 0;
+                }
+                from = key.next();
+            }
+            rows.take_growth(from.journal_number());
+        }
+        let mut journal = Journal::migrate_from_2(&mut rows, id)?;
+        // It kept the hashes of what it pruned, and copies of the runs that it took back.
+        let refills = journal.key(Table::Refill);
+        rows.delete_range(&refills, &refills.clone().end())?;
+        for last in journal.root.mailbox.pruned.places() {
+            let first = journal.key(Table::Segment).index(last.branch);
+            rows.delete_range(&first, &first.clone().number(last.seq))?;
+        }
+        journal.recount(&mut rows)?;
+        rows.commit()?;
+        let seats = journal.epoch.seats().map(|(_, seat)| seat.phone());
+        let proposals = journal.poll(&mut rows)?.proposals.into_values();
+        let proposed = proposals.flat_map(|it| crate::sync::newcomer_phones(&journal.epoch, &it));
+        self.list(id, seats.chain(proposed).collect())
+    }
+}

@@ -1,0 +1,161 @@
+//! A relay's mailboxes, which any number of threads share.
+//!
+//! Each link is a [`Visit`], and each journal has a lock of its own. So a visit that waits for the
+//! disk holds up only those who want the same journal. A mailbox is a cache: it counts toward no
+//! promise, it may be forgotten, and phones refill it.
+
+mod cache;
+mod depot;
+mod inbox;
+mod mailbox;
+mod migrate;
+mod node;
+mod seats;
+mod sweep;
+mod visit;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+pub use self::depot::{Bin, Depot, StoreDepot};
+use self::inbox::Inbox;
+use self::mailbox::Mailbox;
+pub use self::node::RelayNode;
+pub use self::visit::{Blocking, Visit};
+use crate::limits::Limits;
+use crate::sync::Gate;
+use crate::{Counters, JournalId, Result, Time};
+
+/// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
+pub const TEND_MS: u64 = 1_000;
+/// How many links it looks at, in turn, to find an idle one.
+const SWEEP_LINKS: usize = 32;
+
+/// All mailboxes of one relay.
+///
+/// After an [`Error::Disk`](crate::Error::Disk), drop it with its visits and open it again.
+pub struct Mailboxes {
+    limits: Limits,
+    depot: Box<dyn Depot>,
+    gate: Arc<Gate>,
+    cache: cache::Cache,
+    seats: seats::Locks,
+    sweep: Mutex<sweep::Sweep>,
+    visits: Mutex<Visits>,
+    channels: AtomicUsize,
+    counters: Mutex<Counters>,
+}
+
+#[derive(Default)]
+struct Visits {
+    inboxes: BTreeMap<u64, Arc<Inbox>>,
+    /// The last number given, and where the next search for an idle link starts.
+    numbered: u64,
+    searched: u64,
+}
+
+impl Mailboxes {
+    /// `cache_bytes` bounds the rows that the mailboxes in memory keep there.
+    pub fn new(depot: Box<dyn Depot>, limits: Limits, cache_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            gate: Arc::new(Gate::new(limits.window_bytes)),
+            cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
+            limits,
+            depot,
+            seats: Default::default(),
+            sweep: Default::default(),
+            visits: Default::default(),
+            channels: Default::default(),
+            counters: Default::default(),
+        })
+    }
+
+    /// Makes all that was stored durable, and forgets some of what may go. Call it every
+    /// [`TEND_MS`], on a thread that may wait for the disk.
+    pub fn tend(&self, now: Time) -> Result<()> {
+        self.sweep(now)?;
+        if self.cache.save_all()? {
+            self.depot.sync()?;
+            lock(&self.counters).store_commits += 1;
+        }
+        Ok(())
+    }
+
+    /// Whether [`tend`](Self::tend) has anything urgent to do.
+    pub fn wants_tending(&self) -> bool {
+        self.cache.is_unsaved() || lock(&self.sweep).is_wanted
+    }
+
+    /// Says how long a frame waited before the work on it began. While all frames wait, backlogs
+    /// are answered `busy`.
+    pub fn note_wait(&self, now: Time, waited_ms: u64) {
+        self.gate.note_wait(now.monotonic_ms, waited_ms);
+    }
+
+    /// Counts since the relay was opened.
+    pub fn counters(&self) -> Counters {
+        let (links, channels) = (lock(&self.visits).inboxes.len(), self.channels.load(Relaxed));
+        let (links, channels, held_bytes) =
+            (links as u64, channels as u64, self.depot.held_bytes());
+        Counters { links, channels, held_bytes, ..*lock(&self.counters) }
+    }
+
+    /// The backlog that has been sent and not confirmed.
+    pub fn backlog_bytes(&self) -> usize {
+        self.gate.bytes()
+    }
+
+    /// Forgets a mailbox. Members that still use it refill it.
+    pub fn forget(&self, id: JournalId, now: Time) -> Result<()> {
+        let mailbox = self.cache.mailbox(id);
+        let forgotten = lock(&mailbox).forget(self, now);
+        self.cache.release(id, mailbox);
+        forgotten
+    }
+
+    /// Gives a new link its number, unless there are too many and none is idle.
+    fn enter(&self, inbox: &Arc<Inbox>, now_ms: u64) -> Option<u64> {
+        let mut visits = lock(&self.visits);
+        if visits.inboxes.len() >= self.limits.links_max && !visits.make_room(now_ms) {
+            return None;
+        }
+        visits.numbered += 1;
+        let number = visits.numbered;
+        visits.inboxes.insert(number, inbox.clone());
+        Some(number)
+    }
+
+    /// Counts one more channel, unless there are too many. Then an idle link ends, for the next try.
+    fn take_channel(&self, now_ms: u64) -> bool {
+        let next = |count| (count < self.limits.channels_max).then_some(count + 1);
+        let is_taken = self.channels.fetch_update(Relaxed, Relaxed, next).is_ok();
+        if !is_taken {
+            lock(&self.visits).make_room(now_ms);
+        }
+        is_taken
+    }
+}
+
+impl Visits {
+    /// Ends one link that has long had nothing to do, if it finds one. Otherwise the peers that came
+    /// first, and those that vanished, would keep the rest out for good.
+    fn make_room(&mut self, now_ms: u64) -> bool {
+        let inboxes =
+            self.inboxes.range(self.searched..).chain(self.inboxes.range(..self.searched));
+        let mut spare = None;
+        for (number, inbox) in inboxes.take(SWEEP_LINKS) {
+            self.searched = number + 1;
+            if inbox.evict_if_idle(now_ms) {
+                spare = Some(*number);
+                break;
+            }
+        }
+        spare.and_then(|number| self.inboxes.remove(&number)).is_some()
+    }
+}
+
+/// A panic ends the relay, so what a poisoned lock guards is only read on the way out.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,132 @@
+//! A whole relay on one thread, driven as a [`Node`](crate::Node) is. Simulators use it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::task::{Wake, Waker};
+
+use super::mailbox::Replica;
+use super::{Blocking, Mailboxes, StoreDepot, TEND_MS, Visit, lock};
+use crate::limits::Limits;
+use crate::timers::Timers;
+use crate::{Counters, FactId, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
+
+/// [`Mailboxes`] in one [`Store`], with a [`Visit`] for each link.
+///
+/// After an [`Error::Disk`](crate::Error::Disk), drop it and open it again.
+pub struct RelayNode {
+    mailboxes: Arc<Mailboxes>,
+    visits: BTreeMap<LinkId, Visit>,
+    /// The links whose visits have something to do.
+    ready: Arc<Mutex<BTreeSet<LinkId>>>,
+    /// By link, or with `None` for tending the mailboxes.
+    timers: Timers<Option<LinkId>>,
+    now: Time,
+}
+
+struct Alarm {
+    link: LinkId,
+    ready: Arc<Mutex<BTreeSet<LinkId>>>,
+}
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        lock(&self.ready).insert(self.link);
+    }
+}
+
+impl RelayNode {
+    /// Opens a relay. It never dials, and holds no keys.
+    pub fn open(store: Box<dyn Store>, limits: Limits, now: Time) -> Result<Self> {
+        let mailboxes = Mailboxes::new(Box::new(StoreDepot::new(store)?), limits, usize::MAX);
+        let (visits, ready, timers) = Default::default();
+        Ok(Self { mailboxes, visits, ready, timers, now })
+    }
+
+    /// What all its links share.
+    pub fn mailboxes(&self) -> &Mailboxes {
+        &self.mailboxes
+    }
+
+    /// Sets the clocks. Call it before each batch of calls.
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// Takes a link, once its peer has proved `peer`.
+    pub fn link_up(&mut self, link: LinkId, peer: PeerKey) {
+        let waker = Waker::from(Arc::new(Alarm { link, ready: self.ready.clone() }));
+        waker.wake_by_ref();
+        self.visits.insert(link, Visit::new(&self.mailboxes, peer, Some(waker), self.now));
+    }
+
+    /// Forgets a link that has ended.
+    pub fn link_down(&mut self, link: LinkId) {
+        self.visits.remove(&link);
+        self.timers.cancel(Some(link));
+    }
+
+    /// Takes one frame. A malformed one ends the link.
+    pub fn handle_frame(&mut self, link: LinkId, frame: &[u8]) -> Result<()> {
+        let Some(visit) = self.visits.get_mut(&link) else { return Ok(()) };
+        lock(&self.ready).insert(link);
+        visit.receive(frame, self.now);
+        Self::work(visit, self.now)
+    }
+
+    /// Does all that is due, and returns what may leave.
+    pub fn flush(&mut self) -> Result<Vec<Output>> {
+        let (mut outputs, now) = (Vec::new(), self.now);
+        while let Some(timer) = self.timers.pop(now.monotonic_ms) {
+            match timer {
+                Some(link) => drop(lock(&self.ready).insert(link)),
+                None => self.mailboxes.tend(now)?,
+            }
+        }
+        while let Some(link) = { lock(&self.ready).pop_first() } {
+            let Some(visit) = self.visits.get_mut(&link) else { continue };
+            Self::work(visit, now)?;
+            outputs.extend(visit.take_frames(now).into_iter().map(|it| Output::Send(link, it)));
+            outputs.extend(visit.take_urgent().into_iter().map(Output::UrgentMail));
+            self.timers.cancel(Some(link));
+            if visit.is_over() {
+                self.visits.remove(&link);
+                outputs.push(Output::Close(link));
+            } else if let Some(at_ms) = visit.next_timer() {
+                self.timers.arm(Some(link), at_ms);
+            }
+        }
+        if self.mailboxes.wants_tending() {
+            self.timers.arm(None, now.monotonic_ms + TEND_MS);
+        }
+        Ok(outputs)
+    }
+
+    /// The monotonic time at which to flush again.
+    pub fn next_timer(&self) -> Option<u64> {
+        if lock(&self.ready).is_empty() { self.timers.next() } else { Some(self.now.monotonic_ms) }
+    }
+
+    /// The facts that it holds of journal `id`.
+    pub fn fact_ids(&self, id: JournalId) -> Result<Vec<FactId>> {
+        let read = |replica: &mut Replica| replica.journal.fact_ids(&mut replica.rows);
+        Ok(self.mailboxes.look_into(id, self.now, |_, replica| read(replica))?.unwrap_or_default())
+    }
+
+    /// Counts since it was opened.
+    pub fn counters(&self) -> Counters {
+        self.mailboxes.counters()
+    }
+
+    /// Makes everything durable, for a clean shutdown.
+    pub fn close(self) -> Result<()> {
+        self.mailboxes.tend(self.now)
+    }
+
+    /// It works in the two steps that a real relay takes, on its two kinds of thread.
+    fn work(visit: &mut Visit, now: Time) -> Result<()> {
+        if !visit.work(now, Blocking::Avoided)? {
+            visit.work(now, Blocking::Allowed)?;
+        }
+        Ok(())
+    }
+}

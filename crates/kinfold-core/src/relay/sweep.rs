@@ -1,0 +1,133 @@
+//! What a relay forgets, and when (R16).
+//!
+//! | The disk is | It forgets |
+//! | --- | --- |
+//! | Any | A mailbox that no member has asked for in 90 days |
+//! | Half full | Also the facts that every member holds |
+//! | Seven eighths full | Also a mailbox that no member has asked for in 7 days |
+
+use super::mailbox::Replica;
+use super::{Mailbox, Mailboxes, lock};
+use crate::journal::Journal;
+use crate::rows::Rows;
+use crate::wire::{Ask, Chunks};
+use crate::{DiskError, Error, JournalId, PeerKey, Result, Time};
+
+const DAY_S: u64 = 24 * 3600;
+const UNASKED_S_MAX: u64 = 90 * DAY_S;
+const UNASKED_S_CRAMPED: u64 = 7 * DAY_S;
+/// How many mailboxes one tending looks at when the disk is nearly full. Otherwise it looks at one.
+const CRAMPED_MAILBOXES: usize = 1024;
+/// After a whole round that left the disk nearly full, the next begins this much later.
+const REST_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    /// The last mailbox that it looked at.
+    last: Option<JournalId>,
+    /// Whether the disk has been nearly full since this round began.
+    is_whole_round: bool,
+    rests_until_ms: u64,
+    /// A phone has been told to come back when there is room.
+    pub is_wanted: bool,
+}
+
+impl Mailboxes {
+    /// Notes what a member holds, and lets go of what all do. If this one lacks what was let go,
+    /// the mailbox starts again, and this returns true.
+    pub(super) fn serve_member(
+        &self,
+        journal: &mut Journal,
+        rows: &mut Rows,
+        member: PeerKey,
+        ask: &Ask,
+        now: Time,
+    ) -> Result<bool> {
+        journal.note_asked(now.wall_s);
+        if !self.is_over(4) && !journal.has_forgotten_any() {
+            return Ok(false);
+        }
+        let holds = match &ask.detail {
+            _ if ask.holds == journal.digest() => journal.whole_cut(),
+            None => return Ok(false),
+            Some(detail) => {
+                let holds = detail.held(journal, rows)?.0;
+                if journal.has_forgotten_for(
+                    &holds,
+                    &detail.positions(),
+                    detail.chunks != Chunks::None,
+                ) {
+                    journal.start_again(rows)?;
+                    return Ok(true);
+                }
+                holds
+            }
+        };
+        journal.note_member(member, holds, now.wall_s);
+        self.trim(journal, rows, now).map(|()| false)
+    }
+
+    /// Whether the disk is full, and the sweep may still find something to forget. It will look.
+    pub(super) fn may_find_room(&self, now: Time) -> bool {
+        let mut sweep = lock(&self.sweep);
+        let may = self.is_over(7) && sweep.rests_until_ms <= now.monotonic_ms;
+        sweep.is_wanted |= may;
+        may
+    }
+
+    pub(super) fn sweep(&self, now: Time) -> Result<()> {
+        for _ in 0..CRAMPED_MAILBOXES {
+            let Sweep { last, rests_until_ms, .. } = *lock(&self.sweep);
+            let is_cramped = self.is_over(7) && rests_until_ms <= now.monotonic_ms;
+            let next = self.depot.next_mailbox(last)?;
+            if let Some(id) = next {
+                self.sweep_one(id, now)?;
+            }
+            let mut sweep = lock(&self.sweep);
+            if next.is_none() && std::mem::replace(&mut sweep.is_whole_round, true) && is_cramped {
+                sweep.rests_until_ms = now.monotonic_ms + REST_MS;
+            }
+            sweep.last = next;
+            if !is_cramped {
+                (sweep.is_whole_round, sweep.is_wanted) = (false, false);
+                break;
+            }
+        }
+        self.cache.shrink()
+    }
+
+    /// Runs `work` on a mailbox that no link need have open. One that is damaged is forgotten.
+    pub(super) fn look_into<T>(
+        &self,
+        id: JournalId,
+        now: Time,
+        work: impl FnOnce(&mut Mailbox, &mut Replica) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let shared = self.cache.mailbox(id);
+        let mut mailbox = lock(&shared);
+        let result = match mailbox.with(self, work) {
+            Err(Error::Disk(DiskError::Damaged(_))) => mailbox.forget(self, now).map(|()| None),
+            result => result.map(Some),
+        };
+        drop(mailbox);
+        self.cache.release(id, shared);
+        result
+    }
+
+    fn sweep_one(&self, id: JournalId, now: Time) -> Result<()> {
+        let unasked_s_max = if self.is_over(7) { UNASKED_S_CRAMPED } else { UNASKED_S_MAX };
+        let is_unasked = self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
+            self.trim(journal, rows, now)?;
+            Ok(!mailbox.has_listeners() && journal.unasked_s(now.wall_s) > unasked_s_max)
+        })?;
+        if is_unasked == Some(true) { self.forget(id, now) } else { Ok(()) }
+    }
+
+    fn trim(&self, journal: &mut Journal, rows: &mut Rows, now: Time) -> Result<()> {
+        if self.is_over(4) { journal.forget_held(rows, now.wall_s) } else { Ok(()) }
+    }
+
+    fn is_over(&self, eighths: u64) -> bool {
+        self.depot.held_bytes() > self.limits.total_bytes_max / 8 * eighths
+    }
+}

@@ -1,0 +1,43 @@
+//! Which chunks cross a metered link.
+//!
+//! A large value waits only while nothing else waits for it. Two things can. A small fact is stored
+//! only with its ancestors (R1), and a base, or a write that replaces a large value, has chunks
+//! among them. And a guardian closes an epoch only when it holds what the closings before it name
+//! (R10), which a device needs for its base too (R11).
+
+use crate::journal::{Cut, Journal};
+use crate::rows::Rows;
+use crate::statement::{Kind, Section, Statement};
+use crate::wire::Chunks;
+use crate::{Head, Lane, Result};
+
+/// The chunks for a peer that holds `theirs` and has `asked` for these, or `None` for all.
+/// `is_metered` is about the sender's own link.
+pub(crate) fn chunks_to_send(
+    journal: &Journal,
+    rows: &mut Rows,
+    theirs: &Cut,
+    asked: Chunks,
+    is_metered: bool,
+) -> Result<Option<Cut>> {
+    match asked {
+        Chunks::None => return Ok(Some(Cut::default())),
+        Chunks::All if !is_metered => return Ok(None),
+        Chunks::All | Chunks::Ancestors | Chunks::Closed => {}
+    }
+    let mut heads: Vec<Head> = journal.tips();
+    heads.retain(|tip| tip.log.lane == Lane::Main);
+    if let Some(closed) = journal.epoch.number.checked_sub(1).filter(|_| asked == Chunks::Closed) {
+        let closings = journal.statements(rows, Section::of(closed), Kind::Closing)?;
+        heads.extend(closings.iter().filter_map(Statement::closing).flat_map(|c| &c.heads));
+    }
+    let needed = journal.find_held(rows, &heads)?.ancestors;
+    // A quorum holds what is settled, so a metered phone need not be the one to fill a mailbox.
+    let is_due = asked != Chunks::All
+        || needed.places().any(|place| {
+            journal.root.branches[place.branch].tip.log.lane == Lane::Bulk
+                && !theirs.has(place)
+                && !journal.root.settled.has(place)
+        });
+    Ok(Some(if is_due { needed } else { Cut::default() }))
+}

@@ -1,0 +1,152 @@
+//! Saying what a replica holds, and working out from that what it lacks.
+
+use super::transfer::Answer;
+use super::{Access, Session, Transfer, chunks_to_send};
+use crate::journal::{Cut, Holding, Journal, Place};
+use crate::limits::{ITEMS_MAX, SMALL_FACTS_MAX};
+use crate::rows::Rows;
+use crate::statement::{Item, Section};
+use crate::wire::{Ask, Chunks, Detail, Mark, Message, Tag, Tips};
+use crate::{Counters, Head, Lane, Result};
+
+/// How many older epochs are compared in one round trip.
+const SHELVES_AT_ONCE: u64 = 64;
+
+/// What this replica holds, for a question, and the statements that its tags stand for.
+pub(crate) fn describe(
+    journal: &Journal,
+    rows: &mut Rows,
+    salt: [u8; 4],
+    (is_exact, chunks): (bool, Chunks),
+    shelves: Option<Section>,
+) -> Result<(Detail, Vec<Item>)> {
+    let tips = if is_exact {
+        Tips::Exact(journal.exact_holding(rows)?)
+    } else {
+        let Holding { heads, latest_base } = journal.holding();
+        let mark = |head: Head| Mark { log: head.log, seq: head.seq, tag: tag_fact(salt, &head) };
+        Tips::Marked { marks: heads.into_iter().map(mark).collect(), latest_base }
+    };
+    let items = items(journal, rows, shelves)?;
+    let tags = items.iter().map(|item| tag_item(salt, item)).collect();
+    Ok((Detail { chain: journal.root.chain, salt, tips, chunks, shelves, tags }, items))
+}
+
+/// Answers `ask`, or begins to. `is_metered` is about this node's own link, and
+/// `takes_backlog` says whether the asker may go on to give one.
+pub(crate) fn answer(
+    (journal, rows): (&Journal, &mut Rows),
+    (ask, access): (&Ask, Access),
+    (is_metered, takes_backlog): (bool, bool),
+    session: &mut Session,
+    counters: &mut Counters,
+) -> Result<()> {
+    let (id, holds) = (journal.id, journal.digest());
+    let detail = match &ask.detail {
+        _ if access == Access::None => {
+            session.send(id, &Message::Denied { chain: journal.root.chain });
+            return Ok(());
+        }
+        Some(detail) if ask.holds != holds => detail,
+        _ => {
+            session.send(id, &Message::Holds(holds));
+            return Ok(());
+        }
+    };
+    if session.is_crowded() || (!takes_backlog && detail.offers_backlog(journal)) {
+        session.send_busy(id, counters);
+        return Ok(());
+    }
+    let is_member = access == Access::Full;
+    let mut ours = items(journal, rows, detail.shelves.filter(|_| is_member))?;
+    ours.retain(|item| is_member || item.slot.kind.is_public());
+    let mut our_tags = Vec::from_iter(ours.iter().map(|item| tag_item(detail.salt, item)));
+    let mut their_tags = detail.tags.clone();
+    their_tags.sort_unstable();
+    let new = ours.iter().zip(&our_tags).filter(|(_, tag)| their_tags.binary_search(tag).is_err());
+    let slots = new.map(|(item, _)| item.slot).collect();
+    our_tags.sort_unstable();
+    let unknown = (0..).zip(&detail.tags).filter(|(_, tag)| our_tags.binary_search(tag).is_err());
+    let lacks = unknown.map(|(index, _)| index).filter(|_| is_member).collect();
+
+    let (mut facts, mut chunks, mut tells) = (None, None, false);
+    if is_member {
+        let (theirs, is_known) = detail.held(journal, rows)?;
+        chunks = chunks_to_send(journal, rows, &theirs, detail.chunks, is_metered)?;
+        (facts, tells) = (Some(theirs), !is_known);
+    }
+    let transfer = Transfer::new(detail.chain, slots, facts, chunks).answering(Answer {
+        lacks,
+        tells,
+        has_told: false,
+    });
+    session.start_transfer(id, transfer, |it, out| it.write_page(journal, rows, out)).map(drop)
+}
+
+/// The first section of the page of shelves that ends before `before`.
+pub(crate) fn shelves_start(before: Section) -> Section {
+    Section(before.0.saturating_sub(SHELVES_AT_ONCE)).max(Section::of(0))
+}
+
+impl Detail {
+    /// The facts of `journal` that the asker holds, and whether it is known to hold no others.
+    pub fn held(&self, journal: &Journal, rows: &mut Rows) -> Result<(Cut, bool)> {
+        let (marks, latest_base) = match &self.tips {
+            Tips::Exact(holding) => return Ok((journal.held_by(rows, holding, true)?, false)),
+            Tips::Marked { marks, latest_base } => (marks, *latest_base),
+        };
+        let (mut heads, mut is_known) = (Vec::with_capacity(marks.len()), true);
+        for Mark { log, seq, tag } in marks {
+            let mut found = None;
+            for (tip, branch) in journal.branches().filter(|(_, it)| it.tip.log == *log) {
+                let place = Place { seq: *seq, ..tip };
+                if (branch.start + 1..=tip.seq).contains(seq) && !journal.has_forgotten(place) {
+                    let head = journal.head_at(rows, place)?;
+                    found = found.or((tag_fact(self.salt, &head) == *tag).then_some(head));
+                }
+            }
+            is_known &= found.is_some();
+            heads.push(found.unwrap_or(Head { log: *log, seq: *seq, fact: Default::default() }));
+        }
+        Ok((journal.held_by(rows, &Holding { heads, latest_base }, false)?, is_known))
+    }
+
+    /// The log and position of each of the asker's tips.
+    pub fn positions(&self) -> Vec<(crate::LogId, u64)> {
+        match &self.tips {
+            Tips::Marked { marks, .. } => marks.iter().map(|it| (it.log, it.seq)).collect(),
+            Tips::Exact(holding) => holding.heads.iter().map(|it| (it.log, it.seq)).collect(),
+        }
+    }
+
+    /// Whether the asker has more new facts than a small transfer takes.
+    fn offers_backlog(&self, journal: &Journal) -> bool {
+        self.positions().into_iter().any(|(log, seq)| {
+            let small = if log.lane == Lane::Main { SMALL_FACTS_MAX } else { 0 };
+            seq.saturating_sub(journal.highest(log)) > small
+        })
+    }
+}
+
+/// The recent statements, or those of the page of shelves before `shelves`.
+fn items(journal: &Journal, rows: &mut Rows, shelves: Option<Section>) -> Result<Vec<Item>> {
+    let Some(before) = shelves else { return Ok(journal.root.recent.clone()) };
+    let mut items = Vec::new();
+    for section in shelves_start(before).0..before.min(journal.first_recent()).0 {
+        items.extend(journal.items(rows, Section(section))?);
+    }
+    items.truncate(ITEMS_MAX);
+    Ok(items)
+}
+
+/// Multiply-shift hashing: two ids share a tag for about one salt in two billion.
+fn tag_item(salt: [u8; 4], item: &Item) -> Tag {
+    let salt = u64::from(u32::from_le_bytes(salt));
+    let factor = salt.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1;
+    ((item.id.wrapping_mul(factor) >> 32) as u32).to_le_bytes()
+}
+
+fn tag_fact(salt: [u8; 4], head: &Head) -> Tag {
+    let [a, b, c, d, ..] = *blake3::keyed_hash(&head.fact.0, &salt).as_bytes();
+    [a, b, c, d]
+}

@@ -1,0 +1,110 @@
+//! The one gate, by which a node takes on only the backlog that it will soon finish (R16).
+//!
+//! A count of peers cannot say what is too much, because nodes and links differ a thousandfold in
+//! speed. So the gate goes by the bytes that peers have not confirmed, and by how long work waits.
+//! Small answers, saves, votes and receipts never pass through it.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+/// A node is behind if, for a whole period, all its work has waited for longer than this.
+const BEHIND_MS: u64 = 100;
+const PERIOD_MS: u64 = 200;
+/// While others are being refused, a peer has this long before it counts as a newcomer again.
+const TURN_MS: u64 = 3_000;
+
+/// All links of a node share one, on any number of threads. A race only blurs a bound by one page.
+#[derive(Default)]
+pub(crate) struct Gate {
+    bytes_max: usize,
+    /// Backlog that has been sent and not confirmed.
+    bytes: AtomicUsize,
+    /// Until when somebody who was refused is expected back.
+    contested_until_ms: AtomicU64,
+    /// Since when all work has waited, and when it last did.
+    waiting_since_ms: AtomicU64,
+    waited_ms: AtomicU64,
+}
+
+impl Gate {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { bytes_max, ..Self::default() }
+    }
+
+    /// Notes how long a frame waited for the node.
+    pub fn note_wait(&self, now_ms: u64, waited_ms: u64) {
+        if waited_ms <= BEHIND_MS {
+            if self.waited_ms.load(Relaxed) != 0 {
+                self.waited_ms.store(0, Relaxed);
+            }
+        } else if self.waited_ms.swap(now_ms, Relaxed) + PERIOD_MS < now_ms {
+            self.waiting_since_ms.store(now_ms, Relaxed);
+        }
+    }
+
+    /// Whether the node's processors or its disk cannot keep up.
+    pub fn is_behind(&self, now_ms: u64) -> bool {
+        let waited_ms = self.waited_ms.load(Relaxed);
+        now_ms <= waited_ms + PERIOD_MS
+            && self.waiting_since_ms.load(Relaxed) + PERIOD_MS <= waited_ms
+    }
+
+    /// Whether a peer may be sent a page. Newcomers stop at half of the bytes, which leaves the rest
+    /// to those who were let in at `admitted_ms`: a few peers finish, rather than all being slow.
+    pub fn admits(&self, now_ms: u64, admitted_ms: &mut Option<u64>) -> bool {
+        let is_contested = now_ms < self.contested_until_ms.load(Relaxed);
+        admitted_ms.take_if(|since_ms| is_contested && *since_ms + TURN_MS <= now_ms);
+        if admitted_ms.is_some() {
+            return !self.is_full();
+        }
+        let admits = 2 * self.bytes() < self.bytes_max && !self.is_behind(now_ms);
+        *admitted_ms = admits.then_some(now_ms);
+        admits
+    }
+
+    /// Notes that a peer was answered `busy`.
+    pub fn note_refusal(&self, now_ms: u64) {
+        self.contested_until_ms.store(now_ms + TURN_MS, Relaxed);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes() >= self.bytes_max
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Changes one link's share from `before` to `after`.
+    pub fn charge(&self, before: usize, after: usize) {
+        if before != after {
+            self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn newcomers_stop_at_half_and_a_long_turn_ends_only_if_somebody_waits() {
+        let (gate, mut first, mut second) = (Gate::new(100), None, None);
+        assert!(gate.admits(0, &mut first));
+        gate.charge(0, 60);
+        assert!(!gate.admits(0, &mut second) && gate.admits(60_000, &mut first));
+        gate.note_refusal(60_000);
+        assert!(!gate.admits(60_001, &mut first));
+        gate.charge(60, 0);
+        assert!(gate.admits(60_002, &mut second));
+    }
+
+    #[test]
+    fn it_is_behind_only_while_no_work_is_prompt() {
+        let gate = Gate::new(100);
+        (1_000..2_000).for_each(|now_ms| gate.note_wait(now_ms, 900 * (now_ms % 2)));
+        assert!(!gate.is_behind(2_000));
+        (2_000..2_300).for_each(|now_ms| gate.note_wait(now_ms, 900));
+        assert!(gate.is_behind(2_300) && !gate.admits(2_300, &mut None));
+        assert!(!gate.is_behind(2_600));
+    }
+}

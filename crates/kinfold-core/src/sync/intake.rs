@@ -1,0 +1,214 @@
+//! Taking commits, statements and facts from a peer.
+
+use std::collections::BTreeSet;
+
+use super::access::is_member;
+use super::{Access, Quota};
+use crate::chain::Beginning;
+use crate::fact::Run;
+use crate::journal::{Admission, Journal, Verdict};
+use crate::limits::{PARKED_HEADS_MAX, PARKED_RECEIPTS_MAX};
+use crate::rows::Rows;
+use crate::statement::{Body, Kind, Statement};
+use crate::wire::Message;
+use crate::{Head, IdentityId, JournalId, PeerKey, Result};
+
+/// The terms on which one journal takes what one peer sends.
+pub(crate) struct Intake<'a> {
+    pub journal: &'a mut Journal,
+    pub rows: &'a mut Rows,
+    pub quota: Quota<'a>,
+    pub peer: PeerKey,
+    pub access: Access,
+    /// The link's receipts that wait for the facts that they name.
+    pub parked: &'a mut Vec<(JournalId, Statement)>,
+    /// Gives a new journal the prefix of its rows.
+    pub allocate: &'a mut dyn FnMut() -> u64,
+    pub phone: Option<PhoneTerms<'a>>,
+}
+
+/// What a phone knows of a journal besides what it holds.
+#[derive(Clone, Copy)]
+pub(crate) struct PhoneTerms<'a> {
+    pub identity: Option<IdentityId>,
+    /// The most access that it gives to anyone.
+    pub access_max: Access,
+    /// Whether the peer is a relay, which took its facts within bounds of its own.
+    pub is_from_relay: bool,
+    /// Whether it is catching up, and has to take back all that it held (R14).
+    pub is_behind: bool,
+    /// Whether a statement is one of its own that it has forgotten. That must be checked even with
+    /// no room for it, since it proves a stale vault (R15).
+    pub forgot: &'a dyn Fn(&Statement) -> bool,
+}
+
+/// What came of it.
+#[derive(Default)]
+pub(crate) struct Taken {
+    pub has_stored: bool,
+    pub has_stored_facts: bool,
+    /// Something was dropped for want of what comes before it.
+    pub has_missed: bool,
+    /// Something was dropped for want of room.
+    pub is_short_of_room: bool,
+    /// So would all that follows be.
+    pub is_full: bool,
+    /// A run was forged.
+    pub is_forged: bool,
+    /// A forgotten statement of the phone's own was genuine, but could not be stored.
+    pub proves_stale: bool,
+    pub refused: u64,
+}
+
+impl Intake<'_> {
+    pub fn take(mut self, goods: impl IntoIterator<Item = Message>) -> Result<Taken> {
+        let mut taken = Taken::default();
+        for message in goods {
+            let verdict = match message {
+                Message::Commit(number, beginning) => self.take_commit(number, &beginning)?,
+                Message::Statement(statement) if self.access.may_send(&statement) => {
+                    self.take_statement(statement, &mut taken)?
+                }
+                Message::Disown(statement) if statement.is_about_a_lost_seat() => {
+                    self.take_statement(statement, &mut taken)?
+                }
+                Message::Run(_) if taken.is_full => continue,
+                Message::Run(run) if self.access == Access::Full => {
+                    let verdict = self.take_run(run)?;
+                    taken.has_stored_facts |= verdict == Verdict::Stored;
+                    taken.is_forged |= verdict == Verdict::Refused;
+                    // Later runs may still be ones that the reserve is for.
+                    let (root, epoch) = (&self.journal.root, &self.journal.epoch);
+                    let hopes = root.waiting > 0 || self.journal.based() < epoch.removal;
+                    if verdict == Verdict::Full && hopes {
+                        taken.is_short_of_room = true;
+                        continue;
+                    }
+                    verdict
+                }
+                // A commit that is still to come may seat the peer.
+                _ => {
+                    taken.has_missed = true;
+                    Verdict::Refused
+                }
+            };
+            match verdict {
+                Verdict::Stored => taken.has_stored = true,
+                Verdict::Known => {}
+                Verdict::NeedsFacts | Verdict::NeedsCommits => taken.has_missed = true,
+                Verdict::Full => (taken.is_short_of_room, taken.is_full) = (true, true),
+                Verdict::Refused => taken.refused += 1,
+            }
+        }
+        if taken.has_stored_facts {
+            self.unpark()?;
+        }
+        Ok(taken)
+    }
+
+    fn take_commit(&mut self, number: u64, beginning: &Beginning) -> Result<Verdict> {
+        let verdict = match beginning {
+            Beginning::Genesis(genesis)
+                if self
+                    .phone
+                    .and_then(|it| it.identity)
+                    .is_some_and(|identity| identity != genesis.identity()) =>
+            {
+                Verdict::Refused
+            }
+            _ if number == self.journal.root.chain
+                && !self.quota.has_room_for_commit(self.journal, self.rows) =>
+            {
+                Verdict::Full
+            }
+            _ => self.journal.offer_beginning(self.rows, number, beginning, &mut *self.allocate)?,
+        };
+        if verdict == Verdict::Stored && is_member(self.journal, self.peer) {
+            self.access = self.phone.map_or(Access::Full, |phone| phone.access_max);
+        }
+        Ok(verdict)
+    }
+
+    fn take_statement(&mut self, statement: Statement, taken: &mut Taken) -> Result<Verdict> {
+        let forgot = self.phone.is_some_and(|phone| (phone.forgot)(&statement));
+        let (journal, rows) = (&mut *self.journal, &mut *self.rows);
+        if !forgot && !self.quota.has_room_for_statement(journal, rows, &statement)? {
+            return Ok(Verdict::Full);
+        }
+        let verdict = journal.offer_statement(rows, &statement)?;
+        if verdict == Verdict::Stored
+            && statement.slot().kind.is_agreement()
+            && self.quota.has_room_for_commit(journal, rows)
+        {
+            journal.try_commit(rows)?;
+        }
+        taken.proves_stale |= forgot && verdict == Verdict::NeedsFacts;
+        Ok(if verdict == Verdict::NeedsFacts && self.park(statement) {
+            Verdict::Known
+        } else {
+            verdict
+        })
+    }
+
+    fn take_run(&mut self, run: Run) -> Result<Verdict> {
+        let terms = self.quota.fact_terms(self.journal, self.rows);
+        let terms = Admission {
+            from_source: self.phone.is_some_and(|it| it.is_from_relay)
+                || is_source(self.journal, self.peer),
+            owed: self.phone.is_some_and(|it| it.is_behind) || self.is_vouched_for(&run),
+            ..terms
+        };
+        let ids = run.ids(self.journal.id);
+        self.journal.offer_run(self.rows, run, ids, terms)
+    }
+
+    /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that
+    /// came first would keep an acknowledged one out.
+    fn is_vouched_for(&self, run: &Run) -> bool {
+        let names = |head: &Head| head.log == run.log && head.seq >= run.first;
+        let vouching = self.parked.iter().filter(|(id, receipt)| {
+            *id == self.journal.id && receipt_heads(receipt).iter().any(names)
+        });
+        let authors = BTreeSet::from_iter(vouching.map(|(_, receipt)| receipt.author));
+        authors.len() >= self.journal.epoch.quorum().max(1)
+    }
+
+    /// Keeps a genuine receipt until its facts arrive, if there is room.
+    fn park(&mut self, receipt: Statement) -> bool {
+        let (id, slot) = (self.journal.id, receipt.slot());
+        self.parked
+            .retain(|(of, old)| (*of, old.author) != (id, receipt.author) || old.slot() != slot);
+        let fits = slot.kind == Kind::Receipt
+            && receipt_heads(&receipt).len() <= PARKED_HEADS_MAX
+            && self.parked.len() < PARKED_RECEIPTS_MAX;
+        self.parked.extend(fits.then_some((id, receipt)));
+        fits
+    }
+
+    fn unpark(&mut self) -> Result<()> {
+        let mut index = 0;
+        while let Some((id, receipt)) = self.parked.get(index) {
+            let is_due = *id == self.journal.id
+                && receipt_heads(receipt).iter().all(|it| it.seq <= self.journal.highest(it.log));
+            if is_due && self.journal.keep_statement(self.rows, receipt)? != Verdict::NeedsFacts {
+                self.parked.remove(index);
+            } else {
+                index += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether `phone` is a guardian, which holds all that it names. A friend could pour in a thief's forks.
+pub(crate) fn is_source(journal: &Journal, phone: PeerKey) -> bool {
+    let mut guardians = journal.epoch.circle.guardians.iter().chain(&journal.epoch.leavers);
+    guardians.any(|seat| seat.phone() == phone)
+}
+
+fn receipt_heads(statement: &Statement) -> &[Head] {
+    match &statement.body {
+        Body::Receipt { heads, .. } => heads,
+        _ => &[],
+    }
+}

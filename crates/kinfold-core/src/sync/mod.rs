@@ -1,0 +1,45 @@
+//! What phones and relays share of keeping journals equal. Nothing here decides whom to talk to.
+//!
+//! Load is shared out in three ways. A receiver gives each sender *credit* for backlog. Small things
+//! have *priority*: they need no credit and pass all backlog. And one [`Gate`] bounds the backlog
+//! that a node has on its way to all peers together.
+
+mod access;
+mod chunks;
+mod compare;
+mod gate;
+mod intake;
+mod push;
+mod quota;
+mod seatings;
+mod session;
+mod transfer;
+
+pub(crate) use self::access::{Access, Reader};
+pub(crate) use self::chunks::chunks_to_send;
+pub(crate) use self::compare::{answer, describe, shelves_start};
+pub(crate) use self::gate::Gate;
+#[cfg(test)]
+pub(crate) use self::intake::is_source;
+pub(crate) use self::intake::{Intake, PhoneTerms};
+pub(crate) use self::push::Push;
+pub(crate) use self::quota::Quota;
+pub(crate) use self::seatings::{
+    PAGE_JOURNALS, SEATINGS_MAX, disowning, named_phones, newcomer_phones, seatings_of,
+};
+pub(crate) use self::session::{Batch, Session, Turn};
+pub(crate) use self::transfer::Transfer;
+
+/// Work that is in no hurry is done on a beat of this length, so that it shares a wake-up.
+pub(crate) const BEAT_MS: u64 = 250;
+/// How long news waits if nobody's save waits for it.
+pub(crate) const UNHURRIED_MS: u64 = 1_000;
+/// The least time that `busy` asks a peer to wait. The peer adds jitter, and doubles it each time.
+pub(crate) const BUSY_MS: u32 = 500;
+/// At its limit, a node gives a link's place to another peer once it has been idle for this long.
+pub(crate) const SPARE_AFTER_MS: u64 = 5_000;
+
+/// The last beat that is not after `at_ms`.
+pub(crate) fn on_beat(at_ms: u64) -> u64 {
+    at_ms - at_ms % BEAT_MS
+}

@@ -1,0 +1,430 @@
+//! One link's frames, credit and transfers. It holds no journal.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::{BUSY_MS, Gate, Transfer, on_beat};
+use crate::limits::{
+    CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
+    LINK_SMALL_BYTES_MIN, Limits,
+};
+use crate::statement::Statement;
+use crate::wire::{Awaits, Header, Message, short_name};
+use crate::{Counters, JournalId, PeerKey};
+
+/// A link is closed once its peer has owed an answer for this long and made no progress.
+const STALL_MS: u64 = 30_000;
+/// How long a confirmation that nothing waits for is kept for a frame that leaves anyway.
+const CONFIRM_MS: u64 = 2_000;
+/// A sender asks for a confirmation each time that it has sent this much.
+const CONFIRM_BYTES: u64 = 256 << 10;
+/// A transfer goes to the back of its link's line after this many pages.
+const TURN_PAGES: u32 = 4;
+/// Credit is twice what arrived in a period of this length.
+const CREDIT_PERIOD_MS: u64 = 500;
+
+/// The messages of one frame that are about one journal, or about none.
+pub(crate) type Batch = (Option<JournalId>, Vec<Message>);
+
+/// All offsets count the bytes of frames since the link began.
+pub(crate) struct Session {
+    pub peer: PeerKey,
+    /// Receipts from the peer that wait for the facts that they name.
+    pub parked: Vec<(JournalId, Statement)>,
+    /// When the peer last confirmed or sent anything, or else began to owe a confirmation.
+    pub heard_ms: u64,
+    gate: Arc<Gate>,
+    named: BTreeMap<[u8; 4], JournalId>,
+    sending: Sending,
+    receiving: Receiving,
+    line: VecDeque<Waiting>,
+    admitted_ms: Option<u64>,
+}
+
+#[derive(Default)]
+struct Sending {
+    /// The frame that is being written, the journal that it last named, and what it awaits.
+    open: Vec<u8>,
+    journal: Option<JournalId>,
+    awaits: Awaits,
+    sealed: Vec<Vec<u8>>,
+    sent: u64,
+    confirmed: u64,
+    /// The ends of the last frame that awaits a confirmation, and of the last that does so at once.
+    awaited: u64,
+    urged: u64,
+    /// The end of the last page of backlog, and how much up to there the gate counts.
+    backlog: u64,
+    charged_bytes: usize,
+    /// The peer's credit, and the most of it that this node uses.
+    credit_bytes: usize,
+    credit_bytes_max: usize,
+}
+
+#[derive(Default)]
+struct Receiving {
+    arrived: u64,
+    handled: u64,
+    confirm_ms: Option<u64>,
+    credit_bytes: usize,
+    credit_bytes_max: usize,
+    /// When the period began, and what had arrived by then.
+    period: (u64, u64),
+}
+
+struct Waiting {
+    id: JournalId,
+    transfer: Transfer,
+    pages: u32,
+}
+
+/// What to do next about the backlog.
+pub(crate) enum Turn {
+    /// Write a page of this journal with [`Session::continue_transfer`].
+    Page(JournalId),
+    /// The gate is shut, so this transfer has ended. If it was an answer, it ended with `busy`.
+    Refused(JournalId, Transfer),
+}
+
+impl Session {
+    pub fn new(peer: PeerKey, gate: &Arc<Gate>, limits: &Limits, now_ms: u64) -> Self {
+        let sending = Sending {
+            credit_bytes: CREDIT_BYTES_FIRST,
+            credit_bytes_max: limits.link_window_bytes,
+            ..Sending::default()
+        };
+        let receiving = Receiving {
+            credit_bytes: CREDIT_BYTES_FIRST,
+            credit_bytes_max: limits.link_window_bytes.max(limits.window_bytes),
+            period: (now_ms, 0),
+            ..Receiving::default()
+        };
+        let (parked, named, line) = Default::default();
+        let gate = gate.clone();
+        Self {
+            peer,
+            parked,
+            heard_ms: now_ms,
+            gate,
+            named,
+            sending,
+            receiving,
+            line,
+            admitted_ms: None,
+        }
+    }
+
+    /// Reads a frame. `None` means that the peer has broken the protocol, so the link must end.
+    pub fn receive(&mut self, frame: &[u8], now_ms: u64) -> Option<Vec<Batch>> {
+        let (header, messages) = Header::split(frame).filter(|_| frame.len() <= FRAME_BYTES_MAX)?;
+        let Sending { confirmed, sent, .. } = self.sending;
+        let newly = u64::from(header.received_bytes.wrapping_sub(confirmed as u32));
+        // A peer that asks on and on without reading would let the answers pile up.
+        if newly > sent - confirmed || self.small_bytes() > newly + 4 * FRAME_BYTES_MAX as u64 {
+            return None;
+        }
+        // Small frames that confirm nothing must not let a peer keep its share of the gate.
+        if newly > 0 || self.is_confirmed() || frame.len() > LINK_SMALL_BYTES_MIN {
+            self.heard_ms = now_ms;
+        }
+        self.sending.confirmed += newly;
+        self.sending.credit_bytes = usize::from(header.credit_kib) << 10;
+        self.charge();
+        self.receiving.note(frame.len(), header.awaits, now_ms);
+
+        let mut batches: Vec<Batch> = Vec::new();
+        for message in messages {
+            match message {
+                Message::For(id) => batches.push((Some(self.name(id)?), Vec::new())),
+                Message::ForKnown(name) => {
+                    batches.push((Some(*self.named.get(&name)?), Vec::new()))
+                }
+                message => match batches.last_mut() {
+                    Some((_, messages)) => messages.push(message),
+                    None => batches.push((None, vec![message])),
+                },
+            }
+        }
+        Some(batches)
+    }
+
+    /// Notes that every frame so far has been handled, so that the next one out confirms them.
+    pub fn note_handled(&mut self) {
+        self.receiving.handled = self.receiving.arrived;
+    }
+
+    /// The frame to which to append whole messages about journal `id`.
+    pub fn writer(&mut self, id: JournalId) -> &mut Vec<u8> {
+        if self.sending.open.len() >= FRAME_BYTES_FULL {
+            self.seal();
+        }
+        self.open_frame();
+        if self.sending.journal.replace(id) != Some(id) {
+            let is_known = self.named.get(&short_name(id)) == Some(&id);
+            let naming =
+                if is_known { Message::ForKnown(short_name(id)) } else { Message::For(id) };
+            naming.write(&mut self.sending.open);
+            self.name(id);
+        }
+        &mut self.sending.open
+    }
+
+    pub fn send(&mut self, id: JournalId, message: &Message) {
+        message.write(self.writer(id));
+    }
+
+    /// Sends a message that is about no one journal.
+    pub fn send_general(&mut self, message: &Message) {
+        if self.sending.journal.is_some() {
+            self.seal();
+        }
+        self.open_frame();
+        message.write(&mut self.sending.open);
+    }
+
+    pub fn send_busy(&mut self, id: JournalId, counters: &mut Counters) {
+        counters.busy_sent += 1;
+        self.send(id, &Message::Busy { retry_ms: BUSY_MS });
+    }
+
+    /// Asks the peer to confirm the frame that is being written.
+    pub fn await_confirmation(&mut self, awaits: Awaits, now_ms: u64) {
+        if self.is_confirmed() {
+            self.heard_ms = now_ms;
+        }
+        self.open_frame();
+        self.sending.awaits = self.sending.awaits.max(awaits);
+    }
+
+    /// Asks now for a confirmation that the peer may be keeping back.
+    pub fn urge(&mut self, now_ms: u64) {
+        let Sending { confirmed, awaited, urged, awaits, .. } = self.sending;
+        if awaited > confirmed.max(urged) || awaits == Awaits::Soon {
+            self.await_confirmation(Awaits::Now, now_ms);
+        }
+    }
+
+    /// Writes the first page of `transfer` with `write`, at once, and lines up the rest as backlog.
+    /// Returns whether that page was all.
+    pub fn start_transfer<E>(
+        &mut self,
+        id: JournalId,
+        mut transfer: Transfer,
+        write: impl FnOnce(&mut Transfer, &mut Vec<u8>) -> Result<bool, E>,
+    ) -> Result<bool, E> {
+        self.line.retain(|it| it.id != id || it.transfer.is_answer() != transfer.is_answer());
+        let is_done = write(&mut transfer, self.writer(id))?;
+        self.line.extend((!is_done).then_some(Waiting { id, transfer, pages: 0 }));
+        Ok(is_done)
+    }
+
+    /// What the backlog is ready for, if anything.
+    pub fn next_turn(&mut self, now_ms: u64, counters: &mut Counters) -> Option<Turn> {
+        let Some(id) = self.line.front().map(|waiting| waiting.id) else {
+            self.admitted_ms.take_if(|_| self.sending.charged_bytes == 0);
+            return None;
+        };
+        let Sending { charged_bytes, credit_bytes, credit_bytes_max, .. } = self.sending;
+        let has_credit = charged_bytes < credit_bytes.min(credit_bytes_max).max(1);
+        if has_credit && self.gate.admits(now_ms, &mut self.admitted_ms) {
+            return Some(Turn::Page(id));
+        }
+        if charged_bytes > 0 {
+            self.urge(now_ms);
+            return None;
+        }
+        let Waiting { transfer, .. } = self.line.pop_front()?;
+        self.gate.note_refusal(now_ms);
+        if transfer.is_answer() {
+            self.send_busy(id, counters);
+        }
+        Some(Turn::Refused(id, transfer))
+    }
+
+    /// Writes the page that [`Turn::Page`] allowed. Returns the transfer if that was its last.
+    pub fn continue_transfer<E>(
+        &mut self,
+        now_ms: u64,
+        write: impl FnOnce(&mut Transfer, &mut Vec<u8>) -> Result<bool, E>,
+    ) -> Result<Option<Transfer>, E> {
+        let Some(mut waiting) = self.line.pop_front() else { return Ok(None) };
+        let out = self.writer(waiting.id);
+        out.reserve(2 * FRAME_BYTES_FULL);
+        let is_done = write(&mut waiting.transfer, out)?;
+        self.sending.backlog = self.sending.end();
+        self.charge();
+        self.await_confirmation(Awaits::Soon, now_ms);
+        if is_done {
+            if self.line.is_empty() {
+                self.urge(now_ms);
+            }
+            return Ok(Some(waiting.transfer));
+        }
+        waiting.pages += 1;
+        match waiting.pages % TURN_PAGES {
+            0 => self.line.push_back(waiting),
+            _ => self.line.push_front(waiting),
+        }
+        Ok(None)
+    }
+
+    /// Takes the transfers of journal `id` out of the line.
+    pub fn stop_transfers(&mut self, id: JournalId) -> Vec<Transfer> {
+        let (stopped, rest) = self.line.drain(..).partition::<VecDeque<_>, _>(|it| it.id == id);
+        self.line = rest;
+        stopped.into_iter().map(|waiting| waiting.transfer).collect()
+    }
+
+    /// The same for the one that is no answer.
+    pub fn stop_giving(&mut self, id: JournalId) {
+        self.line.retain(|waiting| waiting.id != id || waiting.transfer.is_answer());
+    }
+
+    pub fn is_sending(&self, id: JournalId) -> bool {
+        self.line.iter().any(|waiting| waiting.id == id)
+    }
+
+    /// Whether even small things should wait, because the peer has left so many unconfirmed.
+    pub fn is_crowded(&self) -> bool {
+        let most = if self.gate.is_full() { LINK_SMALL_BYTES_MIN } else { LINK_SMALL_BYTES_MAX };
+        self.small_bytes() > most as u64
+    }
+
+    /// The frames that may leave now.
+    pub fn take_frames(&mut self, now_ms: u64, counters: &mut Counters) -> Vec<Vec<u8>> {
+        let Sending { confirmed, urged, .. } = self.sending;
+        if self.small_bytes().min(self.sending.end() - confirmed.max(urged))
+            > LINK_SMALL_BYTES_MIN as u64
+        {
+            self.await_confirmation(Awaits::Now, now_ms);
+        }
+        if self.receiving.confirm_ms.is_some_and(|at_ms| at_ms <= now_ms) {
+            self.open_frame();
+        }
+        self.receiving.review_credit(self.gate.is_behind(now_ms), now_ms);
+        self.seal();
+        for frame in &self.sending.sealed {
+            counters.frames_sent += 1;
+            counters.bytes_sent += frame.len() as u64;
+        }
+        std::mem::take(&mut self.sending.sealed)
+    }
+
+    /// Whether the peer has confirmed all that it was asked to.
+    pub fn is_confirmed(&self) -> bool {
+        self.sending.awaited <= self.sending.confirmed && self.sending.awaits == Awaits::No
+    }
+
+    /// Whether nothing waits to be sent or confirmed.
+    pub fn is_idle(&self) -> bool {
+        self.is_confirmed() && self.line.is_empty() && !self.has_unsent()
+    }
+
+    /// Whether [`take_frames`](Self::take_frames) has anything to return.
+    pub fn has_unsent(&self) -> bool {
+        !self.sending.open.is_empty() || !self.sending.sealed.is_empty()
+    }
+
+    /// When to give up on the peer. `is_asked` says whether it owes an answer.
+    pub fn stall_ms(&self, is_asked: bool) -> Option<u64> {
+        (is_asked || !self.is_confirmed()).then_some(self.heard_ms + STALL_MS)
+    }
+
+    /// When a confirmation must leave.
+    pub fn confirm_ms(&self) -> Option<u64> {
+        self.receiving.confirm_ms
+    }
+
+    /// The unconfirmed bytes that no credit covers.
+    fn small_bytes(&self) -> u64 {
+        self.sending.end() - self.sending.confirmed.max(self.sending.backlog)
+    }
+
+    fn charge(&mut self) {
+        let bytes = self.sending.backlog.saturating_sub(self.sending.confirmed) as usize;
+        self.gate.charge(std::mem::replace(&mut self.sending.charged_bytes, bytes), bytes);
+    }
+
+    fn name(&mut self, id: JournalId) -> Option<JournalId> {
+        self.named.entry(short_name(id)).or_insert(id);
+        (self.named.len() <= 2 * LINK_CHANNELS_MAX).then_some(id)
+    }
+
+    fn open_frame(&mut self) {
+        if self.sending.open.is_empty() {
+            self.sending.open.reserve(512);
+            self.sending.open.resize(Header::BYTES, 0);
+        }
+    }
+
+    fn seal(&mut self) {
+        let (sending, receiving) = (&mut self.sending, &mut self.receiving);
+        let mut frame = std::mem::take(&mut sending.open);
+        let Some(start) = frame.first_chunk_mut() else { return };
+        let mut awaits = std::mem::take(&mut sending.awaits);
+        let header = |awaits| Header {
+            awaits,
+            received_bytes: receiving.handled as u32,
+            credit_kib: u16::try_from(receiving.credit_bytes >> 10).unwrap_or(u16::MAX),
+        };
+        *start = header(awaits).encode();
+        sending.sent += frame.len() as u64;
+        if awaits == Awaits::Soon
+            && sending.sent - sending.urged.max(sending.confirmed) > CONFIRM_BYTES
+        {
+            awaits = Awaits::Now;
+            frame[..Header::BYTES].copy_from_slice(&header(awaits).encode());
+        }
+        if awaits > Awaits::No {
+            sending.awaited = sending.sent;
+        }
+        if awaits == Awaits::Now {
+            sending.urged = sending.sent;
+        }
+        receiving.confirm_ms.take_if(|_| receiving.handled == receiving.arrived);
+        sending.journal = None;
+        sending.sealed.push(frame);
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.gate.charge(self.sending.charged_bytes, 0);
+    }
+}
+
+impl Sending {
+    fn end(&self) -> u64 {
+        self.sent + self.open.len() as u64
+    }
+}
+
+impl Receiving {
+    fn note(&mut self, bytes: usize, awaits: Awaits, now_ms: u64) {
+        self.arrived += bytes as u64;
+        let due_ms = match awaits {
+            Awaits::No => return,
+            Awaits::Soon => on_beat(now_ms + CONFIRM_MS),
+            Awaits::Now => now_ms,
+        };
+        self.confirm_ms = Some(self.confirm_ms.map_or(due_ms, |at_ms| at_ms.min(due_ms)));
+    }
+
+    /// A fixed credit would cap a copy at that much for each round trip, and a large one lets votes
+    /// queue behind facts on a slow path. So it is what the path delivers in about a second.
+    fn review_credit(&mut self, is_behind: bool, now_ms: u64) {
+        let (since_ms, before) = self.period;
+        let (took_ms, bytes) = (now_ms.saturating_sub(since_ms), self.arrived - before);
+        let wanted_bytes = (2 * bytes * CREDIT_PERIOD_MS / took_ms.max(CREDIT_PERIOD_MS)) as usize;
+        if took_ms >= CREDIT_PERIOD_MS {
+            self.period = (now_ms, self.arrived);
+            // A link that was idle says nothing about its path.
+            if bytes >= FRAME_BYTES_FULL as u64 {
+                self.credit_bytes /= 2;
+            }
+        }
+        let most_bytes = if is_behind { FRAME_BYTES_FULL } else { self.credit_bytes_max };
+        self.credit_bytes =
+            self.credit_bytes.max(wanted_bytes).max(4 * FRAME_BYTES_FULL).min(most_bytes);
+    }
+}

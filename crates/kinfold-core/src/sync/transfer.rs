@@ -1,0 +1,143 @@
+//! Sending a peer what it lacks of one journal, a page at a time.
+//!
+//! Commits go first, then statements, then facts. So a vote never waits for a backlog.
+
+use std::collections::VecDeque;
+
+use super::Access;
+use crate::journal::{Cut, Journal};
+use crate::limits::{FRAME_BYTES_FULL, SMALL_FACTS_MAX};
+use crate::rows::Rows;
+use crate::statement::{Body, Slot, Statement};
+use crate::wire::{Done, Message};
+use crate::{Head, Lane, Result};
+
+/// What is left to send. Between pages the journal may change, or be read from the disk again.
+pub(crate) struct Transfer {
+    /// The next commit.
+    chain: u64,
+    slots: VecDeque<Slot>,
+    /// The facts that the peer holds or has been sent, unless it gets none.
+    facts: Option<Cut>,
+    /// The facts of the bulk lane that it may have, or `None` for all.
+    chunks: Option<Cut>,
+    has_begun: bool,
+    /// Set if the peer asked for this.
+    answer: Option<Answer>,
+}
+
+/// What an answer says besides what the asker lacks.
+pub(super) struct Answer {
+    pub lacks: Vec<u16>,
+    /// Whether the asker must be told the sender's heads, even if it is sent all that it lacks.
+    pub tells: bool,
+    pub has_told: bool,
+}
+
+impl Transfer {
+    /// The commits from `chain` on, the statements in `slots`, and the facts beyond `facts`.
+    pub fn new(chain: u64, slots: Vec<Slot>, facts: Option<Cut>, chunks: Option<Cut>) -> Self {
+        Self { chain, slots: slots.into(), facts, chunks, has_begun: false, answer: None }
+    }
+
+    pub(super) fn answering(self, answer: Answer) -> Self {
+        Self { answer: Some(answer), ..self }
+    }
+
+    /// Leaves out what a peer whose access has fallen may no longer have.
+    pub fn limit_to(&mut self, access: Access) {
+        if access < Access::Full {
+            self.facts = None;
+            self.slots.retain(|slot| slot.kind.is_public());
+        }
+    }
+
+    pub fn is_answer(&self) -> bool {
+        self.answer.is_some()
+    }
+
+    /// Whether its facts are so few that they go with the statements, ahead of all backlog.
+    pub fn is_small(&self, journal: &Journal) -> bool {
+        self.lacking(journal, Lane::Main, None) <= SMALL_FACTS_MAX
+            && self.lacking(journal, Lane::Bulk, self.chunks.as_ref()) == 0
+    }
+
+    /// Appends the next page to `out`, and says whether it was the last.
+    pub fn write_page(
+        &mut self,
+        journal: &Journal,
+        rows: &mut Rows,
+        out: &mut Vec<u8>,
+    ) -> Result<bool> {
+        let (end, is_first) = (out.len() + FRAME_BYTES_FULL, !self.has_begun);
+        self.has_begun = true;
+        while self.chain < journal.root.chain && out.len() < end {
+            Message::Commit(self.chain, Box::new(journal.beginning(rows, self.chain)?)).write(out);
+            self.chain += 1;
+        }
+        let withholds = self.chunks.is_some()
+            && self.lacking(journal, Lane::Bulk, None)
+                > self.lacking(journal, Lane::Bulk, self.chunks.as_ref());
+        while out.len() < end
+            && let Some(slot) = self.slots.pop_front()
+        {
+            match journal.statement(rows, slot)? {
+                None => {}
+                Some(Statement { body: Body::Receipt { lane: Lane::Bulk, heads }, .. })
+                    if withholds && !self.brings(journal, rows, &heads)? => {}
+                Some(statement) => Message::Statement(statement).write(out),
+            }
+        }
+        if out.len() >= end {
+            return Ok(false);
+        }
+        let is_backlog = is_first && !self.is_small(journal);
+        let is_done = match &mut self.facts {
+            Some(_) if is_backlog => false,
+            Some(theirs) => journal.write_runs(rows, theirs, self.chunks.as_ref(), out, end)?,
+            None => true,
+        };
+        // What was sent may be short of what is held, also for want of an ancestor.
+        let is_short =
+            [Lane::Main, Lane::Bulk].iter().any(|lane| self.lacking(journal, *lane, None) > 0);
+        if let Some(answer) = self.answer.as_mut().filter(|it| is_short || it.tells)
+            && !std::mem::replace(&mut answer.has_told, true)
+        {
+            Message::Has(journal.holding()).write(out);
+        }
+        if is_done {
+            self.write_end(journal, out);
+        }
+        Ok(is_done)
+    }
+
+    /// If this is an answer, ends it.
+    pub fn write_end(&mut self, journal: &Journal, out: &mut Vec<u8>) {
+        if let Some(answer) = &mut self.answer {
+            let (root, lacks) = (&journal.root, std::mem::take(&mut answer.lacks));
+            let shelved = self.facts.as_ref().map(|_| root.shelved.to_le_bytes());
+            Message::Done(Done { chain: root.chain, holds: journal.digest(), shelved, lacks })
+                .write(out);
+        }
+    }
+
+    /// Whether the peer will hold these heads of the bulk lane once it has been sent its chunks.
+    fn brings(&self, journal: &Journal, rows: &mut Rows, heads: &[Head]) -> Result<bool> {
+        let mut theirs = self.facts.clone().unwrap_or_default();
+        self.chunks.iter().for_each(|chunks| _ = theirs.join(chunks));
+        let places =
+            heads.iter().map(|head| journal.find(rows, head)).collect::<Result<Vec<_>>>()?;
+        Ok(places.into_iter().flatten().all(|place| theirs.has(place)))
+    }
+
+    /// How many facts of `lane` the peer still lacks, of all or of those `within` a cut.
+    fn lacking(&self, journal: &Journal, lane: Lane, within: Option<&Cut>) -> u64 {
+        let Some(theirs) = &self.facts else { return 0 };
+        let branches = journal.branches().filter(|(_, branch)| branch.tip.log.lane == lane);
+        let lacking = branches.map(|(tip, branch)| {
+            let last = within.map_or(tip.seq, |cut| cut.get(tip.branch));
+            last.saturating_sub(theirs.get(tip.branch).max(branch.start))
+        });
+        lacking.sum()
+    }
+}
