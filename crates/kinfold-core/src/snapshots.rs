@@ -17,7 +17,7 @@ use crate::fact::{Base, FactBody, Run};
 use crate::ids::{decode, encode};
 use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
-use crate::statement::{Body, Closing, Item, Section, Stance, Statement};
+use crate::statement::{Body, Closing, Section, Stance, Statement};
 use crate::token::Accepted;
 use crate::wire::{Ask, Awaits, Chunks, Detail, Done, Header, Mark, Message, Seating, Tips};
 use crate::{

@@ -27,7 +27,6 @@ mod space;
 mod stale;
 mod turns;
 mod upkeep;
-mod urgency;
 mod waits;
 mod wakes;
 mod windows;

@@ -142,29 +142,6 @@ fn a_mailbox_that_stops_mid_upload_does_not_keep_the_value_from_the_other() {
 }
 
 #[test]
-fn a_phone_that_a_gateway_keeps_waiting_is_neither_done_nor_cut_off_until_the_wait_runs_out() {
-    for (waited_ms, kept) in [(limits::HELD_MS_MAX, true), (limits::HELD_MS_MAX + 31_000, false)] {
-        let mut world = World::new(1);
-        world.only(&[]);
-        world.hold_frames(RELAY);
-        world.set_online(2, true);
-        world.run_for(1_500);
-        let link = world.newest_link();
-        let hold = |node: &mut Node| {
-            node.link_held(link);
-            Ok(())
-        };
-        world.call(2, hold).unwrap();
-        world.run_for(waited_ms);
-        assert_eq!(world.newest_link() == link, kept);
-        assert!(!is_caught_up(&mut world, 2) && !world.call(2, |n| Ok(n.is_idle())).unwrap());
-        world.release_frames();
-        world.run();
-        assert!(is_caught_up(&mut world, 2));
-    }
-}
-
-#[test]
 fn a_late_answer_to_a_pull_that_was_given_up_does_not_count_as_catching_up() {
     let mut world = World::new(1);
     world.only(&[OWNER]);

@@ -50,7 +50,7 @@ fn a_guardian_put_back_from_a_time_without_a_seat_tells_the_owner() {
         }
         let backup = world.peers[phone].disk.snapshot();
         seat(&mut world, &[3, 4, 5, 6], &[phone]);
-        assert_eq!(unseated(&mut world), []);
+        assert!(unseated(&mut world).is_empty());
 
         world.set_online(phone, false);
         put_back(&mut world, phone, &backup);
@@ -178,7 +178,7 @@ fn a_guardian_that_cannot_catch_up_is_reported_until_it_can() {
 
     world.wake(&[SECOND, OWNER]);
     assert_eq!(troubles(&mut world)[0], Some(Trouble::CatchingUp));
-    assert_eq!(unseated(&mut world), []);
+    assert!(unseated(&mut world).is_empty());
     world.wake(&[2, OWNER]);
     assert_eq!((world.status(2).phase, troubles(&mut world)[0]), (Phase::Active, None));
 }

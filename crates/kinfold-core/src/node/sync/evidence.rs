@@ -153,7 +153,8 @@ impl Node {
     /// `None` for a peer that may not write the journal, and so says nothing about it.
     fn standing(&self, id: JournalId, topic: &Topic, channel: &Channel) -> Option<Standing> {
         let (link, peer) = (self.net.links.get(&channel.link)?, channel.reader.peer);
-        if channel.reader.access < Access::Full && !topic.wanted.contains(&peer) {
+        let access = channel.reader.access;
+        if access == Access::Commits || (access == Access::None && !topic.wanted.contains(&peer)) {
             return None;
         }
         if link.frame_ms.is_none() {
