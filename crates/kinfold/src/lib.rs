@@ -34,7 +34,7 @@ pub use driver::SyncReport;
 pub use files::{open_key_file, read_toml};
 pub use hook::Hook;
 pub use kinfold_core::*;
-pub use net::{Listener, Routing, Traffic, process_traffic};
+pub use net::{Listener, Traffic, process_traffic};
 pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
 pub use relay::{Relay, RelayOptions, UrgentMail};
 pub use relay_list::{RELAYS_MAX, RelayList};

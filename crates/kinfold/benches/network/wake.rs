@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kinfold::{Phone, PhoneOptions, Routing, SyncReport};
+use kinfold::{Phone, PhoneOptions, SyncReport};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, PATIENCE, connect, found, save};
@@ -19,35 +19,30 @@ pub async fn run() {
     println!(
         "an idle wake of {JOURNALS} journals; CPU is the phone's open, wake and close, and the relays'"
     );
-    println!(
-        "relays    routing  connections  handshake B  other B  round trips after TLS  CPU ms  wall ms"
-    );
-    for relays in [2, 5, 100] {
+    println!("relays  connections  handshake B  other B  round trips after TLS  CPU ms  wall ms");
+    for relays in [2, 4, 8, 24] {
         let cluster = Cluster::start(relays).await;
         set_up(&cluster).await;
         let delayed = Link::new(f64::INFINITY, ROUND_TRIP).lead_to(&cluster.contacts).await;
-        for routing in [Routing::Gateways, Routing::EachRelay].into_iter().take(relays - 1) {
-            let options = || PhoneOptions { routing, ..cluster.phone_options("guardian-0") };
-            // The first wake fetches the last receipts, and opens the trunks.
+        let options = || cluster.phone_options("guardian-0");
+        // The first wake fetches the last receipts.
+        wake(options()).await;
+        let (cpu, start) = (process::cpu(), Instant::now());
+        for _ in 0..WAKES {
             wake(options()).await;
-            let (cpu, start) = (process::cpu(), Instant::now());
-            for _ in 0..WAKES {
-                wake(options()).await;
-            }
-            let [cpu_ms, wall_ms] = [process::cpu() - cpu, start.elapsed()]
-                .map(|time| (time / WAKES).as_secs_f64() * 1e3);
-            let mut far = options();
-            far.config.relays = delayed.clone();
-            let SyncReport { traffic, elapsed_ms, .. } = wake(far).await;
-            println!(
-                "{relays:6} {:>10} {:12} {:12} {:8} {:22.2} {cpu_ms:7.2} {wall_ms:8.2}",
-                format!("{routing:?}"),
-                traffic.connections,
-                traffic.handshake_bytes,
-                traffic.sent_bytes + traffic.received_bytes - traffic.handshake_bytes,
-                elapsed_ms as f64 / ROUND_TRIP.as_millis() as f64 - 1.0,
-            );
         }
+        let [cpu_ms, wall_ms] =
+            [process::cpu() - cpu, start.elapsed()].map(|time| (time / WAKES).as_secs_f64() * 1e3);
+        let mut far = options();
+        far.config.relays = delayed.clone();
+        let SyncReport { traffic, elapsed_ms, .. } = wake(far).await;
+        println!(
+            "{relays:6} {:12} {:12} {:8} {:22.2} {cpu_ms:7.2} {wall_ms:8.2}",
+            traffic.connections,
+            traffic.handshake_bytes,
+            traffic.sent_bytes + traffic.received_bytes - traffic.handshake_bytes,
+            elapsed_ms as f64 / ROUND_TRIP.as_millis() as f64 - 1.0,
+        );
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use kinfold_core::{Contact, Node, Output};
+use kinfold_core::{Node, Output};
 
 use super::Owner;
 use super::waiters::Waiters;
@@ -21,11 +21,6 @@ pub struct Live {
 impl Live {
     pub fn new(node: Node, credentials: Credentials) -> Self {
         Self { network: None, node, credentials, opened: Instant::now(), hurry: false }
-    }
-
-    pub fn set_relays(&mut self, relays: Vec<Contact>) {
-        self.node.set_relays(relays);
-        self.network.iter_mut().for_each(Network::relays_changed);
     }
 
     pub fn set_hurry(&mut self, hurry: bool) {
@@ -49,16 +44,12 @@ impl Live {
                     owner.event(event);
                 }
                 (Output::UrgentMail(phone), _) => owner.urgent_mail(phone),
-                (Output::Dial(peer), Some(network)) => more |= network.dial(&mut self.node, peer),
+                (Output::Dial(peer), Some(network)) => network.dial(peer),
                 (Output::Send(link, frame), Some(network)) => {
-                    more |= !network.send(&mut self.node, link, &frame);
+                    more |= !network.send(&mut self.node, link, frame);
                 }
                 (Output::Close(link), Some(network)) => network.close(link),
-                (Output::Urge(link), Some(network)) => more |= network.urge(&mut self.node, link),
-                (Output::Bypass(relay), Some(network)) => {
-                    more |= network.reach(&mut self.node, relay)
-                }
-                (_, None) => {}
+                (Output::Urge(_) | Output::Bypass(_), _) | (_, None) => {}
             }
         }
         more

@@ -129,9 +129,13 @@ impl Driver {
         network.map(Network::load).unwrap_or_default()
     }
 
+    pub fn handshakes(&self) -> crate::net::Handshakes {
+        self.settings.listener.as_ref().map(crate::Listener::handshakes).unwrap_or_default()
+    }
+
     fn relays_changed(&mut self) {
         if let Ok(live) = &mut self.node {
-            live.set_relays(self.settings.directory.relays().to_vec());
+            live.node.set_relays(self.settings.directory.relays().to_vec());
         }
     }
 

@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::bounds::SMALL_BYTES;
 use super::host::Host;
+use super::liveness::Side;
 
 /// Enough for a frame that was nearly full before its last run.
 const SPARE_BYTES: usize = 2 * FRAME_BYTES_FULL + RUN_BYTES_FULL;
@@ -26,13 +27,15 @@ pub struct Bodies {
     /// A permit for each byte that it may read ahead of the node.
     ahead: Arc<Semaphore>,
     ahead_bytes_max: usize,
+    /// Only strangers come in numbers, so only accepted connections share a bound as well.
+    arriving: Option<Arc<Semaphore>>,
 }
 
 /// What follows a record's header. It counts against its connection until it is dropped.
 pub struct Body {
     pub bytes: Vec<u8>,
     lender: Option<Spares>,
-    _share: Option<OwnedSemaphorePermit>,
+    _shares: [Option<OwnedSemaphorePermit>; 2],
 }
 
 impl Default for Spares {
@@ -43,23 +46,27 @@ impl Default for Spares {
 }
 
 impl Bodies {
-    pub fn new(host: &Host) -> Self {
+    pub fn new(host: &Host, side: Side) -> Self {
         let ahead_bytes_max = host.bounds.ahead_bytes_max;
         let ahead = Arc::new(Semaphore::new(ahead_bytes_max));
-        Self { spares: host.spares.clone(), ahead, ahead_bytes_max }
+        let arriving = (side == Side::Accepted).then(|| host.arriving.clone());
+        Self { spares: host.spares.clone(), ahead, ahead_bytes_max, arriving }
     }
 
     /// Waits until the connection may read `bytes` more, and returns an empty body with room for them.
     pub async fn next(&self, bytes: usize) -> Body {
         let share = bytes.min(self.ahead_bytes_max / 2) as u32;
-        let _share = self.ahead.clone().acquire_many_owned(share).await.ok();
+        let mut _shares = [self.ahead.clone().acquire_many_owned(share).await.ok(), None];
+        if let Some(arriving) = self.arriving.as_ref().filter(|_| bytes > SMALL_BYTES) {
+            _shares[1] = arriving.clone().acquire_many_owned(bytes as u32).await.ok();
+        }
         let is_large = (SMALL_BYTES + 1..=SPARE_BYTES).contains(&bytes);
         match is_large.then(|| self.spares.0.lock().pop()).flatten() {
             Some(mut spare) => {
                 spare.reserve_exact(SPARE_BYTES);
-                Body { bytes: spare, lender: Some(self.spares.clone()), _share }
+                Body { bytes: spare, lender: Some(self.spares.clone()), _shares }
             }
-            None => Body { bytes: Vec::with_capacity(bytes), lender: None, _share },
+            None => Body { bytes: Vec::with_capacity(bytes), lender: None, _shares },
         }
     }
 }

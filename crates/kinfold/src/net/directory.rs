@@ -5,7 +5,6 @@ use std::sync::Arc;
 use kinfold_core::{Contact, PeerKey};
 use parking_lot::RwLock;
 
-use super::record::{Prefix, prefix};
 use crate::RelayList;
 
 /// The relay list, shared between a node's thread and its connections.
@@ -38,17 +37,6 @@ impl Directory {
 
     pub fn lists(&self, key: PeerKey) -> bool {
         self.current.read().relays.iter().any(|relay| relay.key == key)
-    }
-
-    pub fn get(&self, key: PeerKey) -> Option<Contact> {
-        self.current.read().relays.iter().find(|relay| relay.key == key).cloned()
-    }
-
-    /// The relay whose key starts so, unless there are none or several.
-    pub fn find(&self, start: Prefix) -> Option<Contact> {
-        let current = self.current.read();
-        let mut found = current.relays.iter().filter(|relay| prefix(relay.key) == start);
-        found.next().filter(|_| found.next().is_none()).cloned()
     }
 
     /// The version of the signed list, or `None` with no operator to trust.
@@ -92,16 +80,5 @@ mod tests {
         assert!(!directory.adopt(&list(3, &stranger)));
         assert_eq!(directory.version(), Some(2));
         assert!(!Directory::new(Vec::new(), None).adopt(&list(1, &operator)));
-    }
-
-    #[test]
-    fn a_prefix_that_two_relays_share_names_neither() {
-        let mut twin = [1; 32];
-        twin[31] = 0;
-        let relays =
-            [[1; 32], twin, [2; 32]].map(|key| Contact { key: PeerKey(key), address: None });
-        let directory = Directory::new(relays.to_vec(), None);
-        assert_eq!(directory.find([1; 4]), None);
-        assert_eq!(directory.find([2; 4]).as_ref(), Some(&relays[2]));
     }
 }

@@ -8,8 +8,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::bounds::{PING, PROBE, SILENCE, TRUNK_PROBE};
-use super::connection::Side;
+use super::bounds::{PING, PROBE, SILENCE};
+
+/// Which side opened a connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Accepted,
+    Dialled,
+}
 
 pub struct Liveness {
     side: Side,
@@ -43,7 +49,9 @@ impl Liveness {
     }
 
     pub fn finish_reading(&mut self, now: Instant) {
-        (self.reading, self.heard, self.awaiting) = (false, now, None);
+        if std::mem::take(&mut self.reading) {
+            (self.heard, self.awaiting) = (now, None);
+        }
     }
 
     pub fn send(&mut self, is_ping: bool, now: Instant) {
@@ -58,7 +66,6 @@ impl Liveness {
             (Some(since), _) => (since + SILENCE, Duty::GiveUp),
             (None, Side::Accepted) => (self.heard + PROBE + 2 * SILENCE, Duty::GiveUp),
             (None, Side::Dialled) => (self.heard + PROBE, Duty::Probe),
-            (None, Side::Trunk) => (self.heard + TRUNK_PROBE, Duty::Probe),
         };
         match self.owing {
             Some(since) if since + PING < quiet.0 => (since + PING, Duty::Ping),

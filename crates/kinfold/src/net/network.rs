@@ -1,43 +1,70 @@
-//! The network as the node's thread sees it. Nothing here blocks.
+//! The network as a node's thread sees it. Nothing here blocks.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
-use kinfold_core::{Contact, LinkId, Node, PeerKey};
+use kinfold_core::limits::FRAME_BYTES_MAX;
+use kinfold_core::{Cause, Contact, LinkId, Node, PeerKey};
 use serde::Serialize;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use super::Listener;
-use super::bypass::Bypasses;
-use super::connection::{Connection, End};
-use super::dialer::{Dialer, Routing};
-use super::gate::Gate;
-use super::host::{Arrival, Delivery, Host, Role, Settings};
-use super::record::Kind;
-use super::tls::Credentials;
-use super::trunks::Trunks;
+use super::body::Body;
+use super::bounds::ITEM_BYTES;
+use super::connection::Connection;
+use super::host::{Host, Settings};
+use super::reader::{Reader, Received};
+use super::tls::{self, Credentials};
+use crate::RelayList;
 
 /// A node's links during one period online. Dropping it cuts them all, with no goodbye.
 pub struct Network {
-    host: Arc<Host>,
+    pub(super) host: Arc<Host>,
+    post: Arc<Post>,
     listener: Option<Listener>,
-    dialer: Dialer,
-    links: HashMap<LinkId, (PeerKey, End)>,
-    bypasses: Bypasses,
-    /// Connections with new records, whose writers wait for the rest of the batch.
+    links: HashMap<LinkId, Arc<Connection>>,
+    /// Connections with new frames, which wait for the rest of the batch.
     unsent: Vec<Arc<Connection>>,
+}
+
+/// What connections tell the node's thread.
+pub enum Arrival {
+    /// A dial succeeded, or a peer dialled.
+    Up(LinkId, PeerKey, Arc<Connection>),
+    DialFailed(PeerKey, Cause),
+    Frame(LinkId, Body),
+    Down(LinkId),
+    /// A relay list, not yet checked.
+    List(Box<RelayList>),
+}
+
+/// An arrival, which holds its share of the inbound budget until it is dropped.
+pub struct Delivery {
+    pub arrival: Arrival,
+    /// The period online that it came from.
+    period: u64,
+    /// When it began to wait for the node.
+    since: Instant,
+    _share: Option<OwnedSemaphorePermit>,
 }
 
 /// How full the network is.
 #[derive(Clone, Copy, Default, Serialize)]
 pub struct Load {
     pub connections: usize,
-    pub trunks: usize,
     pub inbound_bytes: usize,
     pub outbound_bytes: usize,
-    pub waiting_phones: usize,
-    pub gather_ms: u64,
+}
+
+/// The way from the connections to the node's thread.
+struct Post {
+    period: u64,
+    inbound: Arc<Semaphore>,
+    deliver: Box<dyn Fn(Delivery) + Send + Sync>,
 }
 
 impl Network {
@@ -48,209 +75,94 @@ impl Network {
         switch: &CancellationToken,
         deliver: impl Fn(Delivery) + Send + Sync + 'static,
     ) -> Self {
-        let host = Host::new(settings, credentials, switch, deliver);
+        let host = Host::new(settings, credentials, switch);
+        let inbound = Arc::new(Semaphore::new(settings.bounds.inbound_bytes_max));
+        let post = Arc::new(Post { period: unique(), inbound, deliver: Box::new(deliver) });
         if let Some(listener) = &settings.listener {
-            listener.add(&host);
+            let post = post.clone();
+            listener.add(&host, move |reader| Box::pin(post.clone().carry(reader)));
         }
-        let routing = match settings.role {
-            Role::Phone(routing) => routing,
-            Role::Relay => {
-                host.spawn(Gate::run(host.clone()));
-                Routing::EachRelay
-            }
-        };
-        Self {
-            dialer: Dialer::new(host.clone(), routing),
-            host,
-            listener: settings.listener.clone(),
-            links: HashMap::new(),
-            bypasses: Bypasses::default(),
-            unsent: Vec::new(),
-        }
+        let listener = settings.listener.clone();
+        Self { host, post, listener, links: HashMap::new(), unsent: Vec::new() }
     }
 
     /// Hands `node` what arrived, unless it is left over from an earlier period online.
     pub fn receive(&mut self, node: &mut Node, delivery: Delivery) -> kinfold_core::Result<()> {
-        if delivery.host != self.host.id || self.is_cut() {
+        if delivery.period != self.post.period || self.is_cut() {
             return Ok(());
         }
         match delivery.arrival {
-            Arrival::Accepted(link, peer, end) => self.link_up(node, link, peer, end),
-            Arrival::Dialled(link, peer, end) => {
-                self.dialer.dial_ended(peer);
-                self.link_up(node, link, peer, end);
-                self.bypasses.dialled(peer, link);
+            Arrival::Up(link, peer, connection) => {
+                self.links.insert(link, connection);
+                node.link_up(link, peer);
             }
-            Arrival::DialFailed(peer) => {
-                self.dialer.dial_ended(peer);
-                self.bypasses.dial_failed(peer);
+            Arrival::DialFailed(peer, cause) => {
+                // What else answers at a phone's address says only that the phone is away.
+                if self.host.directory.lists(peer) {
+                    node.note_fault(peer, cause);
+                }
                 node.dial_failed(peer);
             }
-            Arrival::Fault(relay, cause) => node.note_fault(relay, cause),
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
                 node.note_wait(delivery.since.elapsed().as_millis() as u64);
                 node.handle_frame(link, &frame)?;
-                // Not sooner, because a relay that is full turns the new link away.
-                if let Some(relay) = self.bypasses.answered(link).filter(|_| node.has_link(link)) {
-                    let others = self.links.iter().filter(|(id, it)| it.0 == relay && **id != link);
-                    for other in others.map(|(id, _)| *id).collect::<Vec<_>>() {
-                        self.replace(node, other);
-                    }
-                }
             }
-            Arrival::Down(link) => {
-                if let Some(peer) = self.link_down(node, link) {
-                    self.dialer.link_failed(peer);
-                }
-            }
-            Arrival::Unroutable(link) => {
-                if let Some(peer) = self.link_down(node, link) {
-                    self.dialer.go_direct(peer);
-                }
-            }
-            Arrival::GatewayLost(links) => {
-                let reroute = self.dialer.may_reroute();
-                for link in links {
-                    let relay = self.link_down(node, link).filter(|_| reroute);
-                    if let Some(relay) = relay.and_then(|key| self.host.directory.get(key)) {
-                        self.dial(node, relay);
-                    }
-                }
-            }
-            Arrival::Held(links) => {
-                links.into_iter().for_each(|link| node.link_held(link));
-                self.bypass_delays(node);
-            }
-            Arrival::Behind => _ = self.bypass_delays(node),
-            Arrival::Echo(answer) => answer(),
-            Arrival::Frame(..) | Arrival::List(_) => {}
+            Arrival::Down(link) if self.links.remove(&link).is_some() => node.link_down(link),
+            Arrival::Down(_) | Arrival::Frame(..) | Arrival::List(_) => {}
         }
         Ok(())
     }
 
-    /// Returns whether the link is up already, so that the node has more to say.
-    pub fn dial(&mut self, node: &mut Node, peer: Contact) -> bool {
-        let key = peer.key;
-        let Some((link, end)) = self.dialer.dial(peer) else { return false };
-        self.link_up(node, link, key, end);
-        true
+    /// Ends in [`Arrival::Up`] or [`Arrival::DialFailed`].
+    pub fn dial(&self, peer: Contact) {
+        let (host, post) = (self.host.clone(), self.post.clone());
+        self.host.spawn(async move {
+            match host.dial(&peer).await {
+                Ok(reader) => post.carry(reader).await,
+                Err(error) => post.tell(Arrival::DialFailed(peer.key, tls::fault(&error))),
+            }
+        });
     }
 
     /// Queues a frame. Returns false if that took the link down.
-    pub fn send(&mut self, node: &mut Node, link: LinkId, frame: &[u8]) -> bool {
-        let Some((_, end)) = self.links.get(&link) else { return true };
-        if !end.send(frame) {
+    pub fn send(&mut self, node: &mut Node, link: LinkId, frame: Vec<u8>) -> bool {
+        let Some(connection) = self.links.get(&link) else { return true };
+        if !connection.send(frame) {
             self.close(link);
             node.link_down(link);
             return false;
         }
-        self.unsent.push(end.connection.clone());
+        if !self.unsent.last().is_some_and(|last| Arc::ptr_eq(last, connection)) {
+            self.unsent.push(connection.clone());
+        }
         true
     }
 
-    /// Lets a link's frames leave at once, and by a better way if there is one. Returns whether that
-    /// gave the node more to say.
-    pub fn urge(&mut self, node: &mut Node, link: LinkId) -> bool {
-        let Some((_, end)) = self.links.get(&link) else { return false };
-        end.hurry();
-        if self.host.trunks.is_some() {
-            return false;
-        }
-        self.bypasses.urge(link);
-        self.bypass_delays(node)
-    }
-
-    /// Goes round the gateways that cannot reach `relay`, unless no dial has worked at all. Returns
-    /// whether that gave the node more to say.
-    pub fn reach(&mut self, node: &mut Node, relay: PeerKey) -> bool {
-        self.host.has_connected.load(Relaxed) && self.bypass(node, relay)
-    }
-
     pub fn close(&mut self, link: LinkId) {
-        if let Some((peer, end)) = self.forget(link) {
-            end.close(Kind::Close);
-            // The node closes a link that has stalled, perhaps because its gateway withholds.
-            self.dialer.link_failed(peer);
-        }
+        self.links.remove(&link).inspect(|connection| connection.close());
     }
 
     /// Lets the queued frames go, in as few writes as they fit in.
     pub fn release(&mut self) {
-        for connection in self.unsent.drain(..) {
-            connection.writable.notify_one();
-        }
+        self.unsent.drain(..).for_each(|connection| connection.release());
     }
 
     pub fn is_cut(&self) -> bool {
         self.host.is_cut()
     }
 
-    pub fn relays_changed(&mut self) {
-        self.dialer.relays_changed();
-    }
-
-    /// Whether no dial is under way that the node did not ask for, and all frames have left.
+    /// Whether all frames have left.
     pub fn is_idle(&self) -> bool {
-        !self.dialer.is_dialling() && self.host.outbound_bytes.load(Relaxed) == 0
+        self.host.outbound_bytes.load(Relaxed) == 0
     }
 
     pub fn load(&self) -> Load {
-        let host = &self.host;
         Load {
-            connections: host.bounds.connections_max - host.connections.available_permits(),
-            trunks: host.trunks.as_ref().map_or(0, Trunks::count),
-            inbound_bytes: host.inbound_bytes(),
-            outbound_bytes: host.outbound_bytes.load(Relaxed),
-            waiting_phones: host.gate.waiting(),
-            gather_ms: host.echoes.gather().as_millis() as u64,
+            connections: self.host.connection_count(),
+            inbound_bytes: self.host.bounds.inbound_bytes_max
+                - self.post.inbound.available_permits(),
+            outbound_bytes: self.host.outbound_bytes.load(Relaxed),
         }
-    }
-
-    fn link_up(&mut self, node: &mut Node, link: LinkId, peer: PeerKey, end: End) {
-        self.unsent.push(end.connection.clone());
-        self.links.insert(link, (peer, end));
-        node.link_up(link, peer);
-    }
-
-    fn link_down(&mut self, node: &mut Node, link: LinkId) -> Option<PeerKey> {
-        let (peer, _) = self.forget(link)?;
-        node.link_down(link);
-        Some(peer)
-    }
-
-    /// Ends a link that another takes the place of.
-    fn replace(&mut self, node: &mut Node, link: LinkId) -> Option<PeerKey> {
-        self.links.get(&link)?.1.close(Kind::Close);
-        self.link_down(node, link)
-    }
-
-    fn forget(&mut self, link: LinkId) -> Option<(PeerKey, End)> {
-        self.bypasses.forget(link);
-        self.links.remove(&link)
-    }
-
-    /// Dials `relay` itself, if its links go by a gateway and a place is to be had.
-    fn bypass(&mut self, node: &mut Node, relay: PeerKey) -> bool {
-        let relays = self.host.directory.relays();
-        let routed = relays.iter().find(|it| it.key == relay && self.dialer.is_routed(it, &relays));
-        let Some(relay) = routed.cloned() else { return false };
-        let spare = self.bypasses.spare_for(relay.key);
-        if let Some(former) = spare.and_then(|spare| self.replace(node, spare))
-            && let Some(former) = self.host.directory.get(former)
-        {
-            self.dial(node, former);
-        }
-        if self.bypasses.begin(relay.key) {
-            tracing::debug!(relay = ?relay.key, "going round the gateways");
-            self.dialer.dial_straight(relay);
-        }
-        spare.is_some()
-    }
-
-    fn bypass_delays(&mut self, node: &mut Node) -> bool {
-        let delayed = |link| self.links.get(&link).filter(|(peer, end)| end.is_delayed(*peer));
-        let relays = self.bypasses.take_urgent(|link| delayed(link).map(|(peer, _)| *peer));
-        relays.into_iter().fold(false, |more, relay| self.bypass(node, relay) | more)
     }
 }
 
@@ -261,4 +173,47 @@ impl Drop for Network {
         }
         self.host.cut();
     }
+}
+
+impl Post {
+    /// Runs a connection as a link of the node.
+    async fn carry(self: Arc<Self>, mut reader: Reader) {
+        let (link, peer, connection) = (LinkId(unique()), reader.peer, reader.connection.clone());
+        let read = async {
+            self.admit(Arrival::Up(link, peer, connection.clone()), 0).await;
+            loop {
+                let (bytes, arrival) = match reader.next().await? {
+                    Received::Frame(frame) => (frame.len(), Arrival::Frame(link, frame)),
+                    Received::List(list) => (list.relays.len() * ITEM_BYTES, Arrival::List(list)),
+                };
+                self.admit(arrival, bytes).await;
+            }
+        };
+        let ended: io::Result<()> = connection.run(read).await;
+        tracing::debug!(?peer, ?ended, "connection ended");
+        self.tell(Arrival::Down(link));
+    }
+
+    /// Waits in turn for room for `bytes` in the node's queue. This is what slows a fast peer.
+    async fn admit(&self, arrival: Arrival, bytes: usize) {
+        let (since, bytes) = (Instant::now(), (bytes + ITEM_BYTES).min(FRAME_BYTES_MAX) as u32);
+        let _share = self.inbound.clone().acquire_many_owned(bytes).await.ok();
+        (self.deliver)(Delivery { arrival, period: self.period, since, _share });
+    }
+
+    /// Tells the node at once. Only for arrivals that its own links and dials bound in number.
+    fn tell(&self, arrival: Arrival) {
+        (self.deliver)(Delivery {
+            arrival,
+            period: self.period,
+            since: Instant::now(),
+            _share: None,
+        });
+    }
+}
+
+/// A number that this process has not used before.
+fn unique() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Relaxed)
 }

@@ -124,6 +124,11 @@ pub fn proved_key(socket: &Socket) -> io::Result<PeerKey> {
     key.ok_or_else(|| io::Error::other("the peer proved no key"))
 }
 
+/// The wire version that an ALPN protocol names.
+pub fn wire_version(protocol: &[u8]) -> Option<u8> {
+    str::from_utf8(protocol).ok()?.strip_prefix("kinfold/")?.parse().ok()
+}
+
 fn parse_key(der: &[u8]) -> Option<PeerKey> {
     der.strip_prefix(PUBLIC_DER)?.try_into().ok().map(PeerKey)
 }

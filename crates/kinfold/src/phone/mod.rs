@@ -20,7 +20,7 @@ pub use self::options::PhoneOptions;
 pub use self::put::Put;
 use self::put::PutRoom;
 use crate::driver::Handle;
-use crate::net::{Bounds, Directory, Meter, Role, Settings};
+use crate::net::{Bounds, Directory, Meter, Settings};
 use crate::relay_list::check_relays;
 use crate::{Listener, RelayList, Result, SyncReport, Traffic};
 
@@ -55,7 +55,6 @@ impl Phone {
         let settings = Settings {
             runtime: tokio::runtime::Handle::current(),
             listener,
-            role: Role::Phone(options.routing),
             bounds: Bounds::PHONE.with_window(config.limits.window_bytes),
             directory: Arc::new(directory),
             meter: Arc::new(Meter::new()),

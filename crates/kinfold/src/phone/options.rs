@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use kinfold_core::{Config, Event, PeerKey, Vault};
 
-use crate::{Hook, Listener, Routing};
+use crate::{Hook, Listener};
 
 /// The settings of one [`Phone::open`](crate::Phone::open). The app passes them each time.
 pub struct PhoneOptions {
@@ -18,8 +18,6 @@ pub struct PhoneOptions {
     pub listener: Option<Listener>,
     /// Whether to connect at once: yes.
     pub online: bool,
-    /// How to reach the relays.
-    pub routing: Routing,
     /// The key that signs relay lists. A signed list that a relay hands over replaces
     /// `config.relays`, now and at later opens.
     pub operator: Option<PeerKey>,
@@ -40,7 +38,6 @@ impl PhoneOptions {
             vault: None,
             listener: None,
             online: true,
-            routing: Routing::default(),
             operator: None,
             clock_offset_s: 0,
             cache_bytes: 1 << 20,

@@ -31,7 +31,7 @@ pub async fn serve(incoming: Incoming, relay: Weak<Handle>) {
         if requests.len() >= REQUESTS_MAX {
             requests.join_next().await;
         }
-        let stream = TokioIo::new(incoming.next().await);
+        let stream = TokioIo::new(incoming.next().await.0);
         let relay = relay.clone();
         let service = service_fn(move |request: hyper::Request<_>| {
             let relay = relay.upgrade();
@@ -65,13 +65,21 @@ async fn respond(path: &str, relay: Option<Arc<Handle>>) -> Response<String> {
 }
 
 async fn measure(relay: Arc<Handle>) -> Result<String> {
-    let (counters, load, openings) = relay
-        .call(None, |driver| Ok((driver.node()?.counters(), driver.load(), driver.openings)))
+    let (counters, load, openings, handshakes) = relay
+        .call(None, |driver| {
+            Ok((driver.node()?.counters(), driver.load(), driver.openings, driver.handshakes()))
+        })
         .await?;
     let mut text = String::new();
     add_fields(&mut text, "", counters, |name| NODE_GAUGES.contains(&name));
     add_fields(&mut text, "tcp_", relay.meter.read(), |_| false);
     add_fields(&mut text, "", load, |_| true);
+    add(&mut text, "handshakes_failed", handshakes.failed, false);
+    add(&mut text, "connections_over_address_bound", handshakes.over_address_bound, false);
+    text.push_str("# TYPE kinfold_handshakes_total counter\n");
+    for (version, count) in handshakes.versions {
+        writeln!(text, "kinfold_handshakes_total{{wire_version=\"{version}\"}} {count}").ok();
+    }
     add(&mut text, "disk_failures", openings - 1, false);
     add(&mut text, "relays", relay.directory.relays().len(), true);
     add(&mut text, "relay_list_version", relay.directory.version().unwrap_or(0), true);

@@ -1,4 +1,4 @@
-//! A relay: mailboxes for journals, and a gateway to the other relays.
+//! A relay: mailboxes for journals.
 
 mod metrics;
 mod options;
@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 pub use self::options::RelayOptions;
 pub use self::urgent::UrgentMail;
 use crate::driver::{Handle, Owner, Start};
-use crate::net::{Bounds, Credentials, Directory, Meter, Port, Role, Settings};
+use crate::net::{Bounds, Credentials, Directory, Entry, Meter, Port, Settings};
 use crate::store::FileStore;
 use crate::{Listener, RelayList, Result, Traffic, open_key_file};
 
@@ -41,13 +41,17 @@ impl Relay {
         if let Some((path, operator)) = &list {
             directory.adopt(&RelayList::load(path, *operator)?);
         }
-        let listener = Listener::bind(options.listen)?;
+        let entry = Entry {
+            address_connections_max: options.address_connections_max,
+            is_proxied: options.proxy_protocol,
+            ..Entry::RELAY
+        };
+        let listener = Listener::bind_for(entry, options.listen)?;
         let (address, metrics_address) = (listener.address(), options.metrics);
         let bounds = Bounds { connections_max: options.connections_max, ..Bounds::RELAY };
         let settings = Settings {
             runtime: tokio::runtime::Handle::current(),
             listener: Some(listener),
-            role: Role::Relay,
             bounds: bounds.with_window(options.limits.window_bytes),
             directory: Arc::new(directory),
             meter: Arc::new(Meter::new()),
@@ -85,14 +89,9 @@ impl Relay {
         self.metrics.lock().as_ref().map(|port| port.address)
     }
 
-    /// Bytes and connections since it started, with those of the links that it carries.
+    /// Bytes and connections since it started.
     pub fn traffic(&self) -> Traffic {
         self.handle.meter.read()
-    }
-
-    /// Replaces [`RelayOptions::relays`]. Phones are not told: only a signed list reaches them.
-    pub fn set_relays(&self, relays: Vec<Contact>) {
-        self.handle.directory.set_relays(relays);
     }
 
     /// The node's counts since its disk was last opened.

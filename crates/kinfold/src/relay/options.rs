@@ -7,7 +7,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::{Contact, PeerKey};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::net::Bounds;
+use crate::net::{Bounds, Entry};
 use crate::relay_list::check_relays;
 use crate::{Error, Hook, Result, UrgentMail, files};
 
@@ -19,23 +19,28 @@ pub struct RelayOptions {
     pub data: PathBuf,
     /// The relay's key, which is made if it is missing: `relay.key`. Keep it outside `data`.
     pub key_file: PathBuf,
-    /// Where phones and other relays connect: `127.0.0.1:7440`.
+    /// Where phones connect: `127.0.0.1:7440`.
     pub listen: SocketAddr,
     /// Where to serve `/metrics` and `/health` over HTTP, to anyone who can connect: nowhere.
     pub metrics: Option<SocketAddr>,
-    /// All relays of the app. This one carries phones' links to them, and believes them when they
-    /// say which phone a link is from.
+    /// Not used, since relays do not talk to each other. Older files that have it still load.
     pub relays: Vec<Contact>,
-    /// A [`RelayList`](crate::RelayList) file that replaces `relays`. It is read again each second,
+    /// A [`RelayList`](crate::RelayList) file. It is read again each second,
     /// and handed to phones.
     pub relay_list: Option<PathBuf>,
     /// The key that signs `relay_list`.
     pub operator: Option<PeerKey>,
     /// The store's cache: 64 MiB.
     pub cache_bytes: usize,
-    /// Connections from phones and other relays, each a file descriptor: 16,384. A further one
+    /// Connections from phones, each a file descriptor: 16,384. A further one
     /// fails its handshake.
     pub connections_max: usize,
+    /// Connections from one IPv4 address or IPv6 /64, other than loopback: 1,024. A further one is
+    /// dropped.
+    pub address_connections_max: usize,
+    /// Whether each connection begins with a PROXY header, version 1 or 2, that names the phone's
+    /// address: no. Set it only if nothing but the load balancer can reach `listen`.
+    pub proxy_protocol: bool,
     /// The node's bounds: [`Limits::relay`].
     #[serde(deserialize_with = "relay_limits")]
     pub limits: Limits,
@@ -70,6 +75,9 @@ impl RelayOptions {
         if !(1..=1 << 24).contains(&self.connections_max) {
             return invalid("`connections_max` must be from 1 to 16777216");
         }
+        if self.address_connections_max == 0 {
+            return invalid("`address_connections_max` must be at least 1");
+        }
         if self.urgent_mail.as_ref().is_some_and(|mail| mail.command.is_empty()) {
             return invalid("`urgent_mail` needs a `command`");
         }
@@ -98,6 +106,8 @@ impl Default for RelayOptions {
             operator: None,
             cache_bytes: 64 << 20,
             connections_max: Bounds::RELAY.connections_max,
+            address_connections_max: Entry::RELAY.address_connections_max,
+            proxy_protocol: false,
             limits: Limits::relay(),
             urgent_mail: None,
             on_urgent_mail: None,

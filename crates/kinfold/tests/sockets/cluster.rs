@@ -39,7 +39,6 @@ impl Cluster {
             cluster.relays.push(Relay::start(options).await.unwrap());
         }
         cluster.contacts = cluster.relays.iter().map(Relay::contact).collect();
-        cluster.relays.iter().for_each(|relay| relay.set_relays(cluster.contacts.clone()));
         cluster
     }
 
@@ -51,7 +50,6 @@ impl Cluster {
     pub fn relay_options(&self, index: usize) -> RelayOptions {
         RelayOptions {
             listen: self.relays.get(index).map_or(([127, 0, 0, 1], 0).into(), Relay::address),
-            relays: self.contacts.clone(),
             ..RelayOptions::new(self.home(&format!("relay-{index}")))
         }
     }

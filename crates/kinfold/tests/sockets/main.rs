@@ -6,6 +6,5 @@ mod cluster;
 mod phone;
 mod relays;
 mod saves;
-mod trunks;
 mod waits;
 mod wakes;

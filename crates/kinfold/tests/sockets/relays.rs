@@ -105,9 +105,8 @@ async fn all_relays_are_replaced_under_load_by_signed_lists() {
 }
 
 #[tokio::test]
-async fn relays_that_do_not_list_each_other_are_dialled_one_by_one() {
+async fn among_many_relays_a_phone_dials_only_its_mailboxes() {
     let cluster = Cluster::start(8).await;
-    cluster.relays.iter().for_each(|relay| relay.set_relays(Vec::new()));
     let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
     found(&ann, &guardians).await;
     let save = ann.put(&"note".into(), b"milk").await.unwrap();
@@ -115,6 +114,7 @@ async fn relays_that_do_not_list_each_other_are_dialled_one_by_one() {
         assert!(phone.sync(PATIENCE).await.unwrap().caught_up);
     }
     acknowledged(&ann, save).await;
+    assert_eq!(guardians[0].traffic().connections, 2);
 }
 
 #[tokio::test]

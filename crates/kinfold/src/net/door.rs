@@ -1,0 +1,225 @@
+//! Taking accepted sockets through their handshakes, within the bounds of a listener.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, Ipv6Addr};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use parking_lot::{Mutex, RwLock};
+use proxy_header::{ParseConfig, ProxyHeader};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use tokio::io::{AsyncReadExt, Interest};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::bounds::{HANDSHAKE_CROWDED, PROXY_HEADER_BYTES_MAX, SILENCE};
+use super::host::Host;
+use super::listener::Incoming;
+use super::liveness::Side;
+use super::reader::Reader;
+use super::tls;
+use super::traffic::Metered;
+
+/// How long accepting waits for a place before it tells slow handshakes to give theirs up.
+const CROWDED_AFTER: Duration = Duration::from_millis(50);
+
+/// Who may connect to a listener.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    /// Connections that are not yet authenticated, up to 70 KiB each. At it, further ones wait in
+    /// the kernel's backlog.
+    pub handshakes_max: usize,
+    /// Connections from one IPv4 address or IPv6 /64, other than loopback. A further one is dropped.
+    pub address_connections_max: usize,
+    /// Whether each connection begins with a load balancer's PROXY header, which names its address.
+    pub is_proxied: bool,
+    /// Whether a dialler that names another key is shown the host's. A phone's key is not public.
+    pub is_relay: bool,
+}
+
+impl Entry {
+    pub const PHONE: Self = Self {
+        handshakes_max: 256,
+        address_connections_max: usize::MAX,
+        is_proxied: false,
+        is_relay: false,
+    };
+    pub const RELAY: Self = Self {
+        handshakes_max: 2048,
+        address_connections_max: 1024,
+        is_proxied: false,
+        is_relay: true,
+    };
+}
+
+/// What has become of the connections that a listener accepted.
+#[derive(Clone, Default)]
+pub struct Handshakes {
+    /// Those begun, by the wire version that the dialler named.
+    pub versions: BTreeMap<u8, u64>,
+    pub failed: u64,
+    /// Those dropped at `address_connections_max`.
+    pub over_address_bound: u64,
+}
+
+/// Runs a connection that a host has accepted.
+type Serve = dyn Fn(Reader) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync;
+type Served = (Arc<Host>, Arc<Serve>);
+
+/// The hosts of one listener, and its counts.
+pub struct Hosts {
+    entry: Entry,
+    /// Those that are online, by server name.
+    pub by_name: RwLock<HashMap<String, Served>>,
+    pub handshakes: Mutex<Handshakes>,
+    addresses: Mutex<HashMap<IpAddr, usize>>,
+}
+
+impl Hosts {
+    pub fn new(entry: Entry) -> Arc<Self> {
+        let (by_name, handshakes, addresses) = Default::default();
+        Arc::new(Self { entry, by_name, handshakes, addresses })
+    }
+
+    fn get(&self, name: Option<&str>) -> Option<Served> {
+        self.by_name.read().get(name?).filter(|(host, _)| !host.is_cut()).cloned()
+    }
+}
+
+impl ResolvesServerCert for Hosts {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        if let Some(version) = hello.alpn().into_iter().flatten().find_map(tls::wire_version) {
+            *self.handshakes.lock().versions.entry(version).or_default() += 1;
+        }
+        let only = || self.by_name.read().values().next().filter(|_| self.entry.is_relay).cloned();
+        let (host, _) = self.get(hello.server_name()).or_else(only)?;
+        // A full host refuses here, before any signature, and the dialler sees that it is busy.
+        let has_room = !host.is_cut() && host.connections.available_permits() > 0;
+        has_room.then(|| host.credentials.signer.clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for Hosts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Hosts")
+    }
+}
+
+pub struct Door {
+    hosts: Arc<Hosts>,
+    acceptor: TlsAcceptor,
+    /// Tells slow handshakes that another waits for their place.
+    crowded: Notify,
+}
+
+impl Door {
+    pub fn new(hosts: &Arc<Hosts>) -> io::Result<Arc<Self>> {
+        let acceptor = tls::acceptor(hosts.clone())?;
+        Ok(Arc::new(Self { hosts: hosts.clone(), acceptor, crowded: Notify::new() }))
+    }
+
+    pub async fn run(self: Arc<Self>, incoming: Incoming) {
+        let places = Arc::new(Semaphore::new(self.hosts.entry.handshakes_max));
+        loop {
+            let (stream, from) = incoming.next().await;
+            let place = loop {
+                match timeout(CROWDED_AFTER, places.clone().acquire_owned()).await {
+                    Ok(Ok(place)) => break place,
+                    _ => self.crowded.notify_waiters(),
+                }
+            };
+            tokio::spawn(self.clone().admit(stream, from.ip(), place));
+        }
+    }
+
+    async fn admit(self: Arc<Self>, stream: TcpStream, from: IpAddr, _place: OwnedSemaphorePermit) {
+        let displaced = async {
+            sleep(HANDSHAKE_CROWDED).await;
+            timeout(SILENCE - HANDSHAKE_CROWDED, self.crowded.notified()).await.ok();
+        };
+        let admitted = tokio::select! {
+            admitted = self.handshake(stream, from) => admitted,
+            () = displaced => Err(io::ErrorKind::TimedOut.into()),
+        };
+        if let Err(error) = admitted {
+            self.hosts.handshakes.lock().failed += 1;
+            tracing::debug!(%error, "handshake failed");
+        }
+    }
+
+    async fn handshake(&self, mut stream: TcpStream, mut from: IpAddr) -> io::Result<()> {
+        if self.hosts.entry.is_proxied {
+            // With no address in it, it is the load balancer's own check.
+            let Some(source) = read_proxy_header(&mut stream).await? else { return Ok(()) };
+            from = source;
+        }
+        let Some(counted) = Counted::new(&self.hosts, from) else {
+            self.hosts.handshakes.lock().over_address_bound += 1;
+            return Ok(());
+        };
+        // In a crowd, many have given up by the time that it is their turn.
+        if stream.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        let socket = self.acceptor.accept(Metered::new(stream)?).await?;
+        let host = self.hosts.get(socket.get_ref().1.server_name());
+        let (host, serve) =
+            host.ok_or_else(|| io::Error::other("the dialled key is not online"))?;
+        let place = host.connections.clone().try_acquire_owned().map_err(io::Error::other)?;
+        let socket = Box::new(tls::Socket::from(socket));
+        let served = serve(Reader::new(&host, Side::Accepted, tls::proved_key(&socket)?, socket));
+        host.spawn(async move {
+            let _held = (place, counted);
+            served.await;
+        });
+        Ok(())
+    }
+}
+
+/// A load balancer sends its header in one packet, so one look is enough.
+async fn read_proxy_header(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
+    let mut buffer = vec![0; PROXY_HEADER_BYTES_MAX];
+    let seen = stream.peek(&mut buffer).await?;
+    let config = ParseConfig { include_tlvs: false, ..ParseConfig::default() };
+    let (header, bytes) = ProxyHeader::parse(&buffer[..seen], config).map_err(io::Error::other)?;
+    let source = header.proxied_address().map(|address| address.source.ip());
+    stream.read_exact(&mut buffer[..bytes]).await.map(|_| source)
+}
+
+/// A connection's place among those of its address.
+struct Counted(Arc<Hosts>, IpAddr);
+
+impl Counted {
+    fn new(hosts: &Arc<Hosts>, from: IpAddr) -> Option<Self> {
+        let address = match from.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
+        let mut addresses = hosts.addresses.lock();
+        let count = addresses.entry(address).or_default();
+        let has_room = *count < hosts.entry.address_connections_max;
+        (has_room || from.to_canonical().is_loopback()).then(|| {
+            *count += 1;
+            Self(hosts.clone(), address)
+        })
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        let mut addresses = self.0.addresses.lock();
+        match addresses.get_mut(&self.1) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(addresses.remove(&self.1)),
+        }
+    }
+}
