@@ -29,10 +29,14 @@ impl Clock {
         let wall_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
         let up = Duration::try_from(clock_gettime(UPTIME)).unwrap_or_default();
         Time {
-            monotonic_ms: self.start.elapsed().as_millis() as u64,
+            monotonic_ms: self.monotonic_ms(),
             wall_s: wall_s.saturating_add_signed(self.offset_s),
             boot: Boot { id: self.boot_id, up_ms: up.as_millis() as u64 },
         }
+    }
+
+    pub fn monotonic_ms(&self) -> u64 {
+        self.start.elapsed().as_millis() as u64
     }
 
     pub fn instant(&self, monotonic_ms: u64) -> Option<Instant> {

@@ -11,9 +11,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::inbox::Inbox;
 use super::waiters::{Waiters, answer};
-use super::{Clock, Driver, Input, Owner, is_repairable, open};
+use super::{Clock, Driver, Input, is_repairable, open};
 use crate::files::cannot;
 use crate::net::{Directory, Meter, Settings};
+use crate::phone::Home;
 use crate::{Error, Result};
 
 /// Bytes of calls that may wait for their flush. A larger call goes alone.
@@ -40,7 +41,7 @@ pub struct Place(#[expect(dead_code, reason = "it is held for its drop")] OwnedS
 impl Handle {
     /// Starts the thread, and returns once the node is open and its first flush is done.
     pub async fn start(
-        mut owner: Box<dyn Owner>,
+        mut home: Home,
         settings: Settings,
         clock_offset_s: i64,
         connected: bool,
@@ -55,11 +56,11 @@ impl Handle {
         let run = move || {
             let (sender, killed, switch) = shared;
             let clock = Clock::new(clock_offset_s);
-            let live = open(&mut *owner, &settings, &clock, false)?;
+            let live = open(&mut home, &settings, &clock, false)?;
             let opened = answer(opened, Ok(live.credentials.key));
             let driver = Driver {
                 answers: vec![Box::new(|failure| opened(failure.filter(|it| !is_repairable(it))))],
-                owner,
+                home,
                 settings,
                 inbox: Inbox { sender, thread: thread::current() },
                 clock,

@@ -4,10 +4,10 @@ use std::time::Instant;
 
 use kinfold_core::{Node, Output};
 
-use super::Owner;
 use super::waiters::Waiters;
 use crate::Result;
 use crate::net::{Credentials, Network};
+use crate::phone::Home;
 
 pub struct Live {
     /// `None` while offline.
@@ -33,7 +33,7 @@ impl Live {
     pub fn dispatch(
         &mut self,
         outputs: Vec<Output>,
-        owner: &mut dyn Owner,
+        home: &mut Home,
         waiters: &mut Waiters,
     ) -> bool {
         let mut more = false;
@@ -41,15 +41,14 @@ impl Live {
             match (output, &mut self.network) {
                 (Output::Event(event), _) => {
                     waiters.note(&event, &self.node);
-                    owner.event(event);
+                    home.event(event);
                 }
-                (Output::UrgentMail(phone), _) => owner.urgent_mail(phone),
                 (Output::Dial(peer), Some(network)) => network.dial(peer),
                 (Output::Send(link, frame), Some(network)) => {
                     more |= !network.send(&mut self.node, link, frame);
                 }
                 (Output::Close(link), Some(network)) => network.close(link),
-                (Output::Urge(_) | Output::Bypass(_), _) | (_, None) => {}
+                (Output::UrgentMail(_), _) | (_, None) => {}
             }
         }
         more

@@ -1,4 +1,4 @@
-//! The thread that owns a node, for phones and relays alike.
+//! The thread that owns a phone's node.
 //!
 //! A node blocks on its disk, so it gets a thread of its own and never holds up tokio's workers.
 //! The thread takes every call and frame that waits, flushes once, and only then answers: that is
@@ -13,38 +13,25 @@ mod waiters;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use kinfold_core::{Contact, DiskError, Event, Node, PeerKey, Time};
+use kinfold_core::{Contact, DiskError, Node, Time};
 use tokio_util::sync::CancellationToken;
 
-use self::clock::Clock;
+pub use self::clock::Clock;
 pub use self::handle::Handle;
 use self::inbox::Inbox;
 use self::live::Live;
 pub use self::waiters::SyncReport;
 use self::waiters::Waiters;
-use crate::net::{Arrival, Credentials, Delivery, Load, Network, Settings};
+use crate::net::{Arrival, Delivery, Network, Settings};
+use crate::phone::Home;
 use crate::{Error, RelayList, Result, files};
 
 /// A batch takes no more work once it has run this long, so that its first caller gets an answer.
 const BATCH_FULL: Duration = Duration::from_millis(20);
 /// The wait before reopening a node doubles from here with each failure in a row.
-const REOPEN_MIN: Duration = Duration::from_millis(20);
+pub const REOPEN_MIN: Duration = Duration::from_millis(20);
 /// It grows no further, and a node that lives this long starts again from the shortest.
-const REOPEN_MAX: Duration = Duration::from_secs(5);
-
-/// What differs between a phone and a relay.
-pub trait Owner: Send + 'static {
-    /// Opens the disks and the node on them.
-    fn open(&mut self, start: Start) -> Result<(Node, Credentials)>;
-    /// An event has been flushed, and the frames of that flush have not left.
-    fn event(&mut self, _event: Event) {}
-    /// The node was opened again after a disk error.
-    fn reopened(&mut self) {}
-    /// A phone that is not connected has urgent mail.
-    fn urgent_mail(&mut self, _phone: PeerKey) {}
-    /// A newer relay list was adopted.
-    fn keep_list(&mut self, _list: &RelayList) {}
-}
+pub const REOPEN_MAX: Duration = Duration::from_secs(5);
 
 /// The arguments of one opening.
 pub struct Start {
@@ -67,7 +54,7 @@ type Answer = Box<dyn FnOnce(Option<&DiskError>)>;
 
 /// The thread's state. Calls get it for their turn.
 pub struct Driver {
-    owner: Box<dyn Owner>,
+    home: Home,
     settings: Settings,
     inbox: Inbox,
     clock: Clock,
@@ -119,18 +106,9 @@ impl Driver {
     fn adopt(&mut self, list: &RelayList) {
         if self.settings.directory.adopt(list) {
             tracing::info!(version = list.version, relays = list.relays.len(), "new relay list");
-            self.owner.keep_list(list);
+            self.home.keep_list(list);
             self.relays_changed();
         }
-    }
-
-    pub fn load(&self) -> Load {
-        let network = self.node.as_ref().ok().and_then(|live| live.network.as_ref());
-        network.map(Network::load).unwrap_or_default()
-    }
-
-    pub fn handshakes(&self) -> crate::net::Handshakes {
-        self.settings.listener.as_ref().map(crate::Listener::handshakes).unwrap_or_default()
     }
 
     fn relays_changed(&mut self) {
@@ -194,7 +172,7 @@ impl Driver {
                 Err(error) => return self.fail(DiskError::Failed(error.to_string())),
             };
             self.answers.drain(..).for_each(|answer| answer(None));
-            let more = live.dispatch(outputs, &mut *self.owner, &mut self.waiters);
+            let more = live.dispatch(outputs, &mut self.home, &mut self.waiters);
             if !more {
                 live.network.iter_mut().for_each(Network::release);
             }
@@ -273,13 +251,13 @@ impl Driver {
             return;
         }
         let repair = is_repairable(&down.error);
-        match open(&mut *self.owner, &self.settings, &self.clock, repair) {
+        match open(&mut self.home, &self.settings, &self.clock, repair) {
             Ok(mut live) => {
                 live.node.set_metered(self.metered);
                 self.node = Ok(live);
                 self.openings += 1;
                 self.waiters.recheck();
-                self.owner.reopened();
+                self.home.reopened();
             }
             Err(Error::Disk(error)) => self.fail(error),
             Err(error) => self.fail(DiskError::Failed(error.to_string())),
@@ -288,13 +266,13 @@ impl Driver {
 }
 
 /// Opens a node, and repairs its store if that turns out to be damaged.
-fn open(owner: &mut dyn Owner, settings: &Settings, clock: &Clock, repair: bool) -> Result<Live> {
+fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Result<Live> {
     let relays = settings.directory.relays().to_vec();
-    match owner.open(Start { relays, seed: files::entropy()?, now: clock.now(), repair }) {
+    match home.open(Start { relays, seed: files::entropy()?, now: clock.now(), repair }) {
         Ok((node, credentials)) => Ok(Live::new(node, credentials)),
         Err(Error::Disk(DiskError::Damaged(why))) if !repair => {
             tracing::warn!(why, "repairing the store");
-            open(owner, settings, clock, true)
+            open(home, settings, clock, true)
         }
         Err(error) => Err(error),
     }

@@ -35,7 +35,7 @@ pub struct Bounds {
     pub connections_max: usize,
     /// Large frames on accepted connections, until they are handled. At it, further ones wait.
     pub arriving_bytes_max: usize,
-    /// Whole frames that wait for the node. At it, connections are read in turn.
+    /// Whole frames that wait for a phone's node. At it, connections are read in turn.
     pub inbound_bytes_max: usize,
     /// What one connection has read and the node has not finished with. Two frames always fit.
     /// At it, the rest wait in the socket.
@@ -57,7 +57,7 @@ impl Bounds {
     pub const RELAY: Self = Self {
         connections_max: 16_384,
         arriving_bytes_max: 64 << 20,
-        inbound_bytes_max: 8 << 20,
+        inbound_bytes_max: 0,
         ahead_bytes_max: 8 << 20,
         outbound_bytes_max: 192 << 20,
     };

@@ -76,7 +76,7 @@ pub struct Hosts {
     entry: Entry,
     /// Those that are online, by server name.
     pub by_name: RwLock<HashMap<String, Served>>,
-    pub handshakes: Mutex<Handshakes>,
+    pub handshakes: Arc<Mutex<Handshakes>>,
     addresses: Mutex<HashMap<IpAddr, usize>>,
 }
 

@@ -94,6 +94,10 @@ impl Host {
         self.bounds.connections_max - self.connections.available_permits()
     }
 
+    pub fn arriving_bytes(&self) -> usize {
+        self.bounds.arriving_bytes_max - self.arriving.available_permits()
+    }
+
     pub async fn dial(self: &Arc<Self>, peer: &Contact) -> io::Result<Reader> {
         let dialled = tokio::time::timeout(DIAL, Box::pin(tls::connect(&self.credentials, peer)));
         let socket = dialled.await.unwrap_or_else(|late| Err(late.into())).inspect_err(

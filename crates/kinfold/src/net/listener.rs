@@ -52,8 +52,8 @@ impl Listener {
         self.port.address
     }
 
-    pub(crate) fn handshakes(&self) -> Handshakes {
-        self.hosts.handshakes.lock().clone()
+    pub(crate) fn handshakes(&self) -> Arc<Mutex<Handshakes>> {
+        self.hosts.handshakes.clone()
     }
 
     /// Runs `serve` for each connection that is dialled to `host`.

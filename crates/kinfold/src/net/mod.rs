@@ -18,12 +18,14 @@ mod tls;
 mod traffic;
 
 pub(crate) use bounds::Bounds;
+pub(crate) use connection::Connection;
 pub(crate) use directory::Directory;
 pub(crate) use door::{Entry, Handshakes};
-pub(crate) use host::Settings;
+pub(crate) use host::{Host, Settings};
 pub use listener::Listener;
 pub(crate) use listener::{Incoming, Port};
-pub(crate) use network::{Arrival, Delivery, Load, Network};
+pub(crate) use network::{Arrival, Delivery, Network};
+pub(crate) use reader::{Reader, Received};
 pub(crate) use tls::Credentials;
 pub(crate) use traffic::Meter;
 pub use traffic::{Traffic, process_traffic};

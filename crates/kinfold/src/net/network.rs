@@ -8,7 +8,6 @@ use std::time::Instant;
 
 use kinfold_core::limits::FRAME_BYTES_MAX;
 use kinfold_core::{Cause, Contact, LinkId, Node, PeerKey};
-use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
@@ -50,14 +49,6 @@ pub struct Delivery {
     /// When it began to wait for the node.
     since: Instant,
     _share: Option<OwnedSemaphorePermit>,
-}
-
-/// How full the network is.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct Load {
-    pub connections: usize,
-    pub inbound_bytes: usize,
-    pub outbound_bytes: usize,
 }
 
 /// The way from the connections to the node's thread.
@@ -154,15 +145,6 @@ impl Network {
     /// Whether all frames have left.
     pub fn is_idle(&self) -> bool {
         self.host.outbound_bytes.load(Relaxed) == 0
-    }
-
-    pub fn load(&self) -> Load {
-        Load {
-            connections: self.host.connection_count(),
-            inbound_bytes: self.host.bounds.inbound_bytes_max
-                - self.post.inbound.available_permits(),
-            outbound_bytes: self.host.outbound_bytes.load(Relaxed),
-        }
     }
 }
 

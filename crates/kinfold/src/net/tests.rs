@@ -171,7 +171,7 @@ async fn a_key_that_the_dialler_cannot_sign_for_is_refused() {
     // In TLS 1.3 the dialler finishes first, and learns of the refusal only when it reads.
     expect_dropped(tls::connect(&borrowed, &bob.contact()).await.unwrap()).await;
     assert!(bob.deliveries.try_recv().is_err());
-    let handshakes = bob.listener.handshakes();
+    let handshakes = bob.listener.handshakes().lock().clone();
     assert_eq!((handshakes.failed, handshakes.versions), (1, [(WIRE_VERSION, 1)].into()));
 }
 
@@ -293,7 +293,7 @@ async fn behind_a_load_balancer_each_address_has_its_own_bound() {
         kept.push((ann.connect(&way).await.unwrap(), bob.expect_up(ann.key()).await.0));
         assert!(ann.connect(&way).await.is_err());
     }
-    assert_eq!(bob.listener.handshakes().over_address_bound, 2);
+    assert_eq!(bob.listener.handshakes().lock().over_address_bound, 2);
     let (_, link) = kept.remove(0);
     bob.expect_down(link).await;
     assert!(ann.connect(&way).await.is_ok());

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
 use super::Notice;
-use crate::driver::{Owner, Start};
+use crate::driver::Start;
 use crate::net::Credentials;
 use crate::store::FileStore;
 use crate::vault::FileVault;
@@ -26,8 +26,9 @@ pub struct Home {
     pub notices: broadcast::Sender<Notice>,
 }
 
-impl Owner for Home {
-    fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
+impl Home {
+    /// Opens the disks and the node on them.
+    pub fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
         let store = FileStore::open(&self.folder.join("data"), self.cache_bytes)?;
         let vault: Box<dyn Vault> = match &self.vault {
             Some(vault) => Box::new(vault.clone()),
@@ -40,18 +41,21 @@ impl Owner for Home {
         Ok((node, credentials))
     }
 
-    fn event(&mut self, event: Event) {
+    /// An event has been flushed, and the frames of that flush have not left.
+    pub fn event(&mut self, event: Event) {
         if let Some(hook) = &self.on_event {
             hook.call(&event);
         }
         self.notices.send(Notice::Event(event)).ok();
     }
 
-    fn reopened(&mut self) {
+    /// The node was opened again after a disk error.
+    pub fn reopened(&mut self) {
         self.notices.send(Notice::Missed).ok();
     }
 
-    fn keep_list(&mut self, list: &RelayList) {
+    /// A newer relay list was adopted.
+    pub fn keep_list(&mut self, list: &RelayList) {
         // The list is in use either way, and a relay hands it over again at the next open.
         if let Err(error) = list.save(&self.folder.join(LIST_FILE)) {
             tracing::warn!(%error, "the relay list was not kept");

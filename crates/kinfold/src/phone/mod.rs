@@ -15,7 +15,8 @@ use kinfold_core::{Contact, Counters, Node, PeerKey};
 use tokio::sync::broadcast;
 
 pub use self::events::{Events, Notice};
-use self::home::{AppVault, Home, LIST_FILE};
+pub(crate) use self::home::Home;
+use self::home::{AppVault, LIST_FILE};
 pub use self::options::PhoneOptions;
 pub use self::put::Put;
 use self::put::PutRoom;
@@ -68,8 +69,7 @@ impl Phone {
             notices: broadcast::Sender::new(events::NOTICES_MAX),
         };
         let notices = home.notices.downgrade();
-        let handle =
-            Handle::start(Box::new(home), settings, options.clock_offset_s, options.online).await?;
+        let handle = Handle::start(home, settings, options.clock_offset_s, options.online).await?;
         Ok(Self { handle: Arc::new(handle), notices, put_room: Arc::new(PutRoom::new()) })
     }
 

@@ -2,7 +2,8 @@
 
 use std::convert::Infallible;
 use std::fmt::Write;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -10,22 +11,25 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use kinfold_core::TEND_MS;
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::driver::Handle;
+use super::keeper::Service;
 use crate::net::Incoming;
 use crate::{Error, Result};
 
 /// Requests served at once. Further ones wait in the kernel's backlog.
 const REQUESTS_MAX: usize = 32;
-/// A relay whose thread takes longer to answer is not healthy. A client gets twice as long.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// The node's counters that can go down.
-const NODE_GAUGES: [&str; 3] = ["links", "channels", "held_bytes"];
+/// How long a client may take.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A relay whose disk takes longer over a sync is not healthy.
+const UNTENDED_MS_MAX: u64 = TEND_MS + 5_000;
+/// The counters that can go down.
+const GAUGES: [&str; 3] = ["links", "channels", "held_bytes"];
 
-pub async fn serve(incoming: Incoming, relay: Weak<Handle>) {
+pub async fn serve(incoming: Incoming, relay: Arc<Service>) {
     let mut requests = JoinSet::new();
     loop {
         if requests.len() >= REQUESTS_MAX {
@@ -34,27 +38,23 @@ pub async fn serve(incoming: Incoming, relay: Weak<Handle>) {
         let stream = TokioIo::new(incoming.next().await.0);
         let relay = relay.clone();
         let service = service_fn(move |request: hyper::Request<_>| {
-            let relay = relay.upgrade();
-            async move { Ok::<_, Infallible>(respond(request.uri().path(), relay).await) }
+            std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), &relay)))
         });
         // `writev` can raise `SIGPIPE`.
         let served =
             http1::Builder::new().keep_alive(false).writev(false).serve_connection(stream, service);
-        requests.spawn(timeout(2 * PATIENCE, served));
+        requests.spawn(timeout(PATIENCE, served));
     }
 }
 
-async fn respond(path: &str, relay: Option<Arc<Handle>>) -> Response<String> {
-    let measured = async {
-        let stuck = |_| Err(Error::Io(format!("the relay did not answer within {PATIENCE:?}")));
-        timeout(PATIENCE, measure(relay.ok_or(Error::Closed)?)).await.unwrap_or_else(stuck)
+fn respond(path: &str, service: &Service) -> Response<String> {
+    let answer = |body: Result<String>| match body {
+        Ok(body) => (StatusCode::OK, body),
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")),
     };
     let (status, body) = match path {
-        "/metrics" | "/health" => match measured.await {
-            Ok(_) if path == "/health" => (StatusCode::OK, "ok\n".into()),
-            Ok(metrics) => (StatusCode::OK, metrics),
-            Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")),
-        },
+        "/metrics" => answer(measure(service)),
+        "/health" => answer(check_health(service)),
         _ => (StatusCode::NOT_FOUND, "this port serves /metrics and /health\n".into()),
     };
     let mut response = Response::new(body);
@@ -64,26 +64,39 @@ async fn respond(path: &str, relay: Option<Arc<Handle>>) -> Response<String> {
     response
 }
 
-async fn measure(relay: Arc<Handle>) -> Result<String> {
-    let (counters, load, openings, handshakes) = relay
-        .call(None, |driver| {
-            Ok((driver.node()?.counters(), driver.load(), driver.openings, driver.handshakes()))
-        })
-        .await?;
-    let mut text = String::new();
-    add_fields(&mut text, "", counters, |name| NODE_GAUGES.contains(&name));
-    add_fields(&mut text, "tcp_", relay.meter.read(), |_| false);
-    add_fields(&mut text, "", load, |_| true);
+fn measure(service: &Service) -> Result<String> {
+    let (opening, mut text) = (service.opening()?, String::new());
+    let (host, directory) = (&opening.host, &service.settings.directory);
+    add_fields(&mut text, "", opening.mailboxes.counters(), |name| GAUGES.contains(&name));
+    add_fields(&mut text, "tcp_", host.meter.read(), |_| false);
+    add(&mut text, "connections", host.connection_count(), true);
+    add(&mut text, "inbound_bytes", host.arriving_bytes(), true);
+    add(&mut text, "outbound_bytes", host.outbound_bytes.load(Relaxed), true);
+    add(&mut text, "backlog_bytes", opening.mailboxes.backlog_bytes(), true);
+    add(&mut text, "disk_failures", service.disk_failures.load(Relaxed), false);
+    add(&mut text, "relays", directory.relays().len(), true);
+    add(&mut text, "relay_list_version", directory.version().unwrap_or(0), true);
+
+    let handshakes = service.handshakes.lock().clone();
     add(&mut text, "handshakes_failed", handshakes.failed, false);
     add(&mut text, "connections_over_address_bound", handshakes.over_address_bound, false);
     text.push_str("# TYPE kinfold_handshakes_total counter\n");
     for (version, count) in handshakes.versions {
         writeln!(text, "kinfold_handshakes_total{{wire_version=\"{version}\"}} {count}").ok();
     }
-    add(&mut text, "disk_failures", openings - 1, false);
-    add(&mut text, "relays", relay.directory.relays().len(), true);
-    add(&mut text, "relay_list_version", relay.directory.version().unwrap_or(0), true);
+    let [backlog, hurried] = &service.waits.frames;
+    hurried.write(&mut text, "hurried_frame");
+    backlog.write(&mut text, "other_frame");
+    service.waits.disk.write(&mut text, "disk_work");
     Ok(text)
+}
+
+fn check_health(service: &Service) -> Result<String> {
+    service.opening()?;
+    match service.clock.monotonic_ms().saturating_sub(service.tended_ms.load(Relaxed)) {
+        ..=UNTENDED_MS_MAX => Ok("ok\n".into()),
+        since_ms => Err(Error::Io(format!("the disk has not been synced for {since_ms} ms"))),
+    }
 }
 
 /// One metric for each field of `numbers`, so that a new counter needs no line here.

@@ -1,34 +1,54 @@
 //! A relay: mailboxes for journals.
 
+mod guest;
+mod histogram;
+mod keeper;
 mod metrics;
 mod options;
 mod urgent;
+mod waits;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
-use kinfold_core::{Config, Contact, Counters, Node, PeerKey};
+use kinfold_core::{Contact, Counters, PeerKey};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{oneshot, watch};
+use tokio_util::sync::CancellationToken;
 
+use self::keeper::{Keeper, Service, Stop};
 pub use self::options::RelayOptions;
 pub use self::urgent::UrgentMail;
-use crate::driver::{Handle, Owner, Start};
+use self::waits::Waits;
+use crate::driver::Clock;
+use crate::files::cannot;
 use crate::net::{Bounds, Credentials, Directory, Entry, Meter, Port, Settings};
-use crate::store::FileStore;
-use crate::{Listener, RelayList, Result, Traffic, open_key_file};
+use crate::{Error, Listener, RelayList, Result, Traffic, open_key_file};
 
 /// How often the relay list's file is read.
 const LIST_POLL: Duration = Duration::from_secs(1);
 
 /// A running relay. Clones share it, and dropping the last one closes it.
+///
+/// Each connection is a task on the runtime that started it, so it uses all of that runtime's
+/// threads. Work that waits for the disk goes to the runtime's blocking threads.
 #[derive(Clone)]
-pub struct Relay {
-    handle: Arc<Handle>,
+pub struct Relay(Arc<Running>);
+
+struct Running {
+    service: Arc<Service>,
     address: SocketAddr,
-    metrics: Arc<Mutex<Option<Port>>>,
+    metrics: Mutex<Option<Port>>,
+    /// How the keeper ended, once it has let go of its files and its listener.
+    ended: watch::Receiver<Option<Result<()>>>,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.service.stop.send(Stop::Close).ok();
+    }
 }
 
 impl Relay {
@@ -47,102 +67,97 @@ impl Relay {
             ..Entry::RELAY
         };
         let listener = Listener::bind_for(entry, options.listen)?;
-        let (address, metrics_address) = (listener.address(), options.metrics);
         let bounds = Bounds { connections_max: options.connections_max, ..Bounds::RELAY };
-        let settings = Settings {
-            runtime: tokio::runtime::Handle::current(),
-            listener: Some(listener),
-            bounds: bounds.with_window(options.limits.window_bytes),
-            directory: Arc::new(directory),
-            meter: Arc::new(Meter::new()),
-        };
-        let urgent_mail = options.urgent_mail.clone().map(UrgentMail::start);
-        let mailboxes = Mailboxes { options, credentials, urgent_mail };
-        let handle = Arc::new(Handle::start(Box::new(mailboxes), settings, 0, true).await?);
-
-        let serve = |incoming| metrics::serve(incoming, Arc::downgrade(&handle));
-        let metrics = match metrics_address.map(|address| Port::open(address, serve)).transpose() {
-            Ok(metrics) => Arc::new(Mutex::new(metrics)),
-            Err(error) => return handle.close().await.and(Err(error)),
-        };
+        let (stop, stops) = mpsc::channel();
+        let service = Arc::new(Service {
+            settings: Settings {
+                runtime: tokio::runtime::Handle::current(),
+                listener: None,
+                bounds: bounds.with_window(options.limits.window_bytes),
+                directory: Arc::new(directory),
+                meter: Arc::new(Meter::new()),
+            },
+            clock: Clock::new(0),
+            waits: Waits::new(options.disk_threads_max),
+            urgent_mail: options.urgent_mail.clone().map(UrgentMail::start),
+            killed: CancellationToken::new(),
+            opening: Mutex::new(Err(Error::Closed)),
+            handshakes: listener.handshakes(),
+            disk_failures: 0.into(),
+            tended_ms: 0.into(),
+            options,
+            credentials,
+            stop,
+        });
+        let serve = |incoming| metrics::serve(incoming, service.clone());
+        let metrics = service.options.metrics.map(|at| Port::open(at, serve)).transpose()?.into();
         if let Some((path, operator)) = list {
-            tokio::spawn(follow_list(Arc::downgrade(&handle), path, operator));
+            tokio::spawn(follow_list(Arc::downgrade(&service), path, operator));
         }
-        let relay = Self { handle, address, metrics };
+        let ((started, start), (end, ended)) = (oneshot::channel(), watch::channel(None));
+        let address = listener.address();
+        let relay = Self(Arc::new(Running { service: service.clone(), address, metrics, ended }));
+        let keeper = Keeper { service, listener, stops, started: Some(started) };
+        std::thread::Builder::new()
+            .name("kinfold-relay".into())
+            .spawn(move || end.send_replace(Some(keeper.run())))
+            .map_err(cannot("start a thread"))?;
+        if start.await.is_err() {
+            return relay.stopped().await.and(Err(Error::Closed));
+        }
         let metrics = relay.metrics_address().map(tracing::field::display);
-        tracing::info!(key = %relay.handle.key, %address, metrics, "relay started");
+        tracing::info!(key = %relay.contact().key, %address, metrics, "relay started");
         Ok(relay)
     }
 
     /// The relay's key, and the address that it listens on.
     pub fn contact(&self) -> Contact {
-        Contact { key: self.handle.key, address: Some(self.address.to_string()) }
+        Contact { key: self.0.service.credentials.key, address: Some(self.0.address.to_string()) }
     }
 
     /// The address that it listens on.
     pub fn address(&self) -> SocketAddr {
-        self.address
+        self.0.address
     }
 
     /// Where it serves `/metrics` and `/health`.
     pub fn metrics_address(&self) -> Option<SocketAddr> {
-        self.metrics.lock().as_ref().map(|port| port.address)
+        self.0.metrics.lock().as_ref().map(|port| port.address)
     }
 
     /// Bytes and connections since it started.
     pub fn traffic(&self) -> Traffic {
-        self.handle.meter.read()
+        self.0.service.settings.meter.read()
     }
 
-    /// The node's counts since its disk was last opened.
+    /// The mailboxes' counts since the disk was last opened.
     pub async fn counters(&self) -> Result<Counters> {
-        self.handle.call(None, |driver| Ok(driver.node()?.counters())).await
+        Ok(self.0.service.opening()?.mailboxes.counters())
     }
 
     /// Waits until the relay has stopped, for whatever reason.
     pub async fn stopped(&self) -> Result<()> {
-        self.handle.ended().await
+        let mut ended = self.0.ended.clone();
+        let result = ended.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
+        result.unwrap_or_else(|| Err(Error::Io("the relay panicked".into())))
     }
 
     /// Commits the mailboxes, and returns once the ports and the data folder are free.
     pub async fn close(&self) -> Result<()> {
-        self.metrics.lock().take();
-        self.handle.close().await.inspect(|()| tracing::info!("relay stopped"))
+        self.0.metrics.lock().take();
+        self.0.service.stop.send(Stop::Close).ok();
+        self.stopped().await.inspect(|()| tracing::info!("relay stopped"))
     }
 
     /// Ends as in a crash, and returns once the ports and the data folder are free.
     pub async fn kill(&self) {
-        self.metrics.lock().take();
-        self.handle.kill().await;
-    }
-}
-
-struct Mailboxes {
-    options: RelayOptions,
-    credentials: Credentials,
-    urgent_mail: Option<mpsc::Sender<PeerKey>>,
-}
-
-impl Owner for Mailboxes {
-    fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
-        let store = FileStore::open(&self.options.data, self.options.cache_bytes)?;
-        let config = Config { limits: self.options.limits.clone(), ..Config::default() };
-        let node = Node::open_relay(Box::new(store), config, start.seed, start.now, start.repair)?;
-        Ok((node, self.credentials.clone()))
-    }
-
-    fn urgent_mail(&mut self, phone: PeerKey) {
-        if let Some(hook) = &self.options.on_urgent_mail {
-            hook.call(&phone);
-        }
-        if self.urgent_mail.as_ref().is_some_and(|queue| queue.try_send(phone).is_err()) {
-            tracing::debug!(?phone, "too much urgent mail to announce");
-        }
+        self.0.service.killed.cancel();
+        self.close().await.ok();
     }
 }
 
 /// Adopts each newer list that appears in the file. A bad one is reported once and left alone.
-async fn follow_list(relay: Weak<Handle>, path: PathBuf, operator: PeerKey) {
+async fn follow_list(relay: Weak<Service>, path: PathBuf, operator: PeerKey) {
     let mut last = None;
     loop {
         tokio::time::sleep(LIST_POLL).await;
@@ -153,14 +168,14 @@ async fn follow_list(relay: Weak<Handle>, path: PathBuf, operator: PeerKey) {
             continue;
         }
         match loaded {
-            Ok(list) if relay.directory.adopt(&list) => {
+            Ok(list) if relay.settings.directory.adopt(&list) => {
                 tracing::info!(
                     version = list.version,
                     relays = list.relays.len(),
                     "new relay list"
                 );
             }
-            Ok(list) if *relay.directory.relays() == list.relays => {}
+            Ok(list) if *relay.settings.directory.relays() == list.relays => {}
             Ok(list) => {
                 tracing::warn!(version = list.version, "the relay list needs a higher version")
             }

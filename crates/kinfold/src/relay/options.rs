@@ -41,6 +41,8 @@ pub struct RelayOptions {
     /// Whether each connection begins with a PROXY header, version 1 or 2, that names the phone's
     /// address: no. Set it only if nothing but the load balancer can reach `listen`.
     pub proxy_protocol: bool,
+    /// Threads that may wait for the disk at once: 64. Half are kept for saves, votes and receipts.
+    pub disk_threads_max: usize,
     /// The node's bounds: [`Limits::relay`].
     #[serde(deserialize_with = "relay_limits")]
     pub limits: Limits,
@@ -75,6 +77,9 @@ impl RelayOptions {
         if !(1..=1 << 24).contains(&self.connections_max) {
             return invalid("`connections_max` must be from 1 to 16777216");
         }
+        if !(2..=512).contains(&self.disk_threads_max) {
+            return invalid("`disk_threads_max` must be from 2 to 512");
+        }
         if self.address_connections_max == 0 {
             return invalid("`address_connections_max` must be at least 1");
         }
@@ -108,6 +113,7 @@ impl Default for RelayOptions {
             connections_max: Bounds::RELAY.connections_max,
             address_connections_max: Entry::RELAY.address_connections_max,
             proxy_protocol: false,
+            disk_threads_max: 64,
             limits: Limits::relay(),
             urgent_mail: None,
             on_urgent_mail: None,

@@ -1,0 +1,139 @@
+//! The task that runs one connection's [`Visit`].
+//!
+//! It reads a frame, works on it and writes the answers, all on one thread unless the disk is
+//! needed. It reads nothing meanwhile, so what a phone sends ahead waits in the socket.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Wake, Waker};
+
+use kinfold_core::{Blocking, PeerKey, Visit};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use super::keeper::{Opening, Service, Stop};
+use crate::Result;
+use crate::net::{Connection, Reader, Received};
+
+struct Guest {
+    visit: Visit,
+    service: Arc<Service>,
+    /// After the visit, so that it is dropped last.
+    opening: Arc<Opening>,
+}
+
+/// Rings when a mailbox has news for this connection.
+#[derive(Default)]
+struct Bell(Notify);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+pub async fn attend(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) {
+    let (peer, connection) = (reader.peer, reader.connection.clone());
+    let ended = connection.run(converse(service, opening, reader)).await;
+    tracing::debug!(?peer, ?ended, "connection ended");
+}
+
+async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) -> io::Result<()> {
+    let (peer, connection, bell) = (reader.peer, reader.connection.clone(), Arc::<Bell>::default());
+    let waker = Some(Waker::from(bell.clone()));
+    let visit = Visit::new(&opening.mailboxes, peer, waker, service.clock.now());
+    let mut guest = Box::new(Guest { visit, service: service.clone(), opening });
+    // A read cannot be given up halfway, so it outlasts each turn of the loop.
+    let read = async |mut reader: Reader| (reader.next().await, reader);
+    let (mut next, mut timer) = (pin!(read(reader)), pin!(sleep_until(Instant::now())));
+    let mut is_armed = false;
+    while guest.answer(&connection) {
+        // A timer that rings too early costs less than moving it for each frame.
+        let due = guest.visit.next_timer().and_then(|at_ms| service.clock.instant(at_ms));
+        if let Some(due) = due.map(Instant::from).filter(|due| !is_armed || *due < timer.deadline())
+        {
+            timer.as_mut().reset(due);
+            is_armed = true;
+        }
+        let frame = tokio::select! {
+            biased;
+            (received, reader) = &mut next => {
+                next.set(read(reader));
+                let Received::Frame(frame) = received? else { continue };
+                Some(frame)
+            }
+            () = bell.0.notified() => None,
+            () = &mut timer, if is_armed => {
+                is_armed = false;
+                None
+            }
+        };
+        guest = guest.work(frame.as_deref()).await?;
+    }
+    drop(guest);
+    connection.close();
+    loop {
+        let (received, reader) = next.as_mut().await;
+        received?;
+        next.set(read(reader));
+    }
+}
+
+impl Guest {
+    async fn work(mut self: Box<Self>, frame: Option<&[u8]>) -> io::Result<Box<Self>> {
+        let (start, service) = (Instant::now(), self.service.clone());
+        let now = service.clock.now();
+        if let Some(frame) = frame {
+            self.opening.mailboxes.note_wait(now, service.waits.present_ms(&service));
+            self.visit.receive(frame, now);
+        }
+        let is_hurried = self.visit.is_hurried();
+        if !self.report(|visit| visit.work(now, Blocking::Avoided))? {
+            let is_hurried = self.visit.is_hurried();
+            let work = move || {
+                let now = self.service.clock.now();
+                self.report(|visit| visit.work(now, Blocking::Allowed)).map(|_| self)
+            };
+            self = service.waits.on_disk_thread(is_hurried, work).await??;
+        }
+        if frame.is_some() {
+            service.waits.note_frame(is_hurried, start.elapsed());
+        }
+        Ok(self)
+    }
+
+    /// An error ends this connection, and has the keeper open the disk again.
+    fn report(&mut self, work: impl FnOnce(&mut Visit) -> Result<bool>) -> io::Result<bool> {
+        work(&mut self.visit).map_err(|error| {
+            self.service.stop.send(Stop::Disk(error.clone())).ok();
+            io::Error::other(error)
+        })
+    }
+
+    /// Queues what the visit has to say, and returns whether the connection goes on.
+    fn answer(&mut self, connection: &Connection) -> bool {
+        let frames = self.visit.take_frames(self.service.clock.now());
+        self.visit.take_urgent().into_iter().for_each(|phone| self.announce(phone));
+        frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over()
+    }
+
+    fn announce(&self, phone: PeerKey) {
+        if let Some(hook) = &self.service.options.on_urgent_mail {
+            hook.call(&phone);
+        }
+        if self.service.urgent_mail.as_ref().is_some_and(|queue| queue.try_send(phone).is_err()) {
+            tracing::debug!(?phone, "too much urgent mail to announce");
+        }
+    }
+}
+
+impl Drop for Guest {
+    /// A panic may have left a mailbox half changed, so nothing more may be saved.
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.service.killed.cancel();
+            self.service.stop.send(Stop::Panic).ok();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! The thread that opens a relay's mailboxes, tends them, and opens them again after a disk error.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use kinfold_core::{DiskError, Mailboxes, PeerKey, StoreDepot, TEND_MS};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use super::waits::Waits;
+use super::{RelayOptions, guest};
+use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
+use crate::folder::At;
+use crate::net::{Credentials, Handshakes, Host, Settings};
+use crate::store::FileStore;
+use crate::{Error, Listener, Result};
+
+/// What lasts for as long as the relay runs.
+pub struct Service {
+    pub options: RelayOptions,
+    pub credentials: Credentials,
+    pub settings: Settings,
+    pub clock: Clock,
+    pub waits: Waits,
+    pub urgent_mail: Option<tokio::sync::mpsc::Sender<PeerKey>>,
+    /// Cancelling it cuts every connection at once.
+    pub killed: CancellationToken,
+    pub stop: Sender<Stop>,
+    pub opening: Mutex<Result<Weak<Opening>>>,
+    pub handshakes: Arc<Mutex<Handshakes>>,
+    pub disk_failures: AtomicU64,
+    /// When the disk last took all that was stored.
+    pub tended_ms: AtomicU64,
+}
+
+/// The mailboxes, from one opening of the disk until it is closed or fails.
+pub struct Opening {
+    pub mailboxes: Arc<Mailboxes>,
+    pub host: Arc<Host>,
+    /// Its end tells the keeper that nothing uses the disk any more.
+    _user: Sender<()>,
+}
+
+/// Why an opening ends.
+pub enum Stop {
+    Close,
+    Disk(Error),
+    Panic,
+}
+
+impl Service {
+    /// The open mailboxes, or why they are not.
+    pub fn opening(&self) -> Result<Arc<Opening>> {
+        self.opening.lock().clone()?.upgrade().ok_or(Error::Closed)
+    }
+}
+
+pub struct Keeper {
+    pub service: Arc<Service>,
+    pub listener: Listener,
+    pub stops: Receiver<Stop>,
+    /// Is told when the mailboxes are first open.
+    pub started: Option<oneshot::Sender<()>>,
+}
+
+impl Keeper {
+    /// Returns once the relay is closed, or if its first opening fails.
+    pub fn run(mut self) -> Result<()> {
+        let mut backoff = Duration::ZERO;
+        loop {
+            let start = Instant::now();
+            let error = match open(&self.service.options).map(|it| self.serve(it)) {
+                Ok(Ok(ended)) => return ended,
+                Err(error) if self.started.is_some() => return Err(error),
+                Ok(Err(error)) | Err(error) => error,
+            };
+            if start.elapsed() > REOPEN_MAX {
+                backoff = Duration::ZERO;
+            }
+            tracing::error!(%error, retry_ms = backoff.as_millis(), "reopening the disk");
+            self.service.disk_failures.fetch_add(1, Relaxed);
+            *self.service.opening.lock() = Err(error.clone());
+            // The other guests of the failed opening have reported the same error.
+            let retry = Instant::now() + backoff;
+            while let Ok(stop) = self.stops.recv_timeout(retry.duration_since(Instant::now())) {
+                if !matches!(stop, Stop::Disk(_)) {
+                    return Err(error);
+                }
+            }
+            backoff = (backoff * 2).clamp(REOPEN_MIN, REOPEN_MAX);
+        }
+    }
+
+    /// Returns how the relay ends, or the disk error after which it goes on. Either way, nothing
+    /// else has the mailboxes by then.
+    fn serve(&mut self, mailboxes: Arc<Mailboxes>) -> Result<Result<()>> {
+        let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
+        let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
+        let opening = Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), _user });
+        *service.opening.lock() = Ok(Arc::downgrade(&opening));
+        let shared = service.clone();
+        self.listener.add(&host, move |reader| {
+            Box::pin(guest::attend(shared.clone(), opening.clone(), reader))
+        });
+        let stop = loop {
+            service.tended_ms.store(service.clock.monotonic_ms(), Relaxed);
+            self.started.take().map(|started| started.send(()));
+            match self.stops.recv_timeout(Duration::from_millis(TEND_MS)) {
+                Ok(stop) => break stop,
+                Err(RecvTimeoutError::Disconnected) => break Stop::Close,
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            if let Err(error) = mailboxes.tend(service.clock.now()) {
+                break Stop::Disk(error);
+            }
+        };
+        self.listener.remove(&host);
+        host.cut();
+        users.recv().ok();
+        match stop {
+            Stop::Close if service.killed.is_cancelled() => Ok(Ok(())),
+            Stop::Close => Ok(mailboxes.tend(service.clock.now())),
+            Stop::Panic => Ok(Err(Error::Io("the relay panicked".into()))),
+            Stop::Disk(error) => Err(error),
+        }
+    }
+}
+
+fn open(options: &RelayOptions) -> Result<Arc<Mailboxes>> {
+    let store = FileStore::open(&options.data.join("mailboxes"), options.cache_bytes)?;
+    let depot = Box::new(StoreDepot::new(Box::new(store))?);
+    let mailboxes = Mailboxes::new(depot, options.limits.clone(), options.cache_bytes);
+    let files = old_store_files(&options.data)?;
+    if !files.is_empty() {
+        tracing::info!("moving the mailboxes of 0.5.0");
+        mailboxes.migrate_from_2(Box::new(FileStore::open(&options.data, options.cache_bytes)?))?;
+        for file in old_store_files(&options.data)? {
+            std::fs::remove_file(&file).at(&file)?;
+        }
+    }
+    Ok(mailboxes)
+}
+
+fn old_store_files(data: &Path) -> Result<Vec<std::path::PathBuf>, DiskError> {
+    let entries: Vec<_> = data.read_dir().and_then(Iterator::collect).at(data)?;
+    let is_old =
+        |entry: &&std::fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b"store");
+    Ok(entries.iter().filter(is_old).map(|entry| entry.path()).collect())
+}
