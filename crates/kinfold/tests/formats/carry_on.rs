@@ -1,15 +1,17 @@
 //! All the phones of a fixture and their relay are updated in place, and finish what was open.
 
-use kinfold_core::{Holders, Node, Operation, OperationState, Phase, Role, Scope, Time, Trouble};
+use kinfold_core::{
+    Holders, Node, Operation, OperationState, Phase, RelayNode, Role, Scope, Time, Trouble,
+};
 use serde_json::Value;
 
-use crate::nodes::{NOW, Opening, exchange, open};
+use crate::nodes::{NOW, Opening, exchange, open, open_relay};
 use crate::write::{PHONES, WAIT_S};
 use crate::{releases, values};
 
 struct Family {
     phones: Vec<(&'static str, Node)>,
-    relay: Node,
+    relay: RelayNode,
     expected: Value,
     now: Time,
     folder: tempfile::TempDir,
@@ -26,7 +28,14 @@ impl Family {
                 open(&folder.path().join(name), opening)
             };
             let phones = PHONES.map(|name| (name, twice(name, Opening::InPlace))).into();
-            Self { phones, relay: twice("relay", Opening::Relay), expected, now: NOW, folder }
+            open_relay(&folder.path().join("relay")).close().unwrap();
+            Self {
+                phones,
+                relay: open_relay(&folder.path().join("relay")),
+                expected,
+                now: NOW,
+                folder,
+            }
         };
         let all: Vec<_> = whole.map(family).collect();
         assert!(!all.is_empty());
@@ -63,7 +72,7 @@ impl Family {
     /// Leaves three guardians and `kept`, and an empty relay.
     fn lose_all_but(&mut self, kept: &str) {
         self.phones.retain(|(name, _)| ["guardian", "d", "newcomer", kept].contains(name));
-        self.relay = open(&self.folder.path().join("new relay"), Opening::Relay);
+        self.relay = open_relay(&self.folder.path().join("new relay"));
     }
 
     /// The three guardians say yes to the recovery of `name`, and its waiting period passes.

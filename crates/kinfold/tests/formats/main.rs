@@ -18,7 +18,7 @@ use kinfold::store::FileStore;
 use kinfold_core::{Key, Node, Phase, Scope, Store};
 use serde_json::{Value, json};
 
-use self::nodes::{Opening, exchange, open};
+use self::nodes::{Opening, exchange, open, open_relay};
 
 fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/fixtures")
@@ -99,17 +99,31 @@ fn phones_show_what_they_showed() {
 #[test]
 fn they_count_what_their_rows_take() {
     for (folder, _) in releases() {
-        for (name, opening) in [("guardian", Opening::InPlace), ("relay", Opening::Relay)] {
-            let home = folder.path().join(name);
-            let node = open(&home, opening);
-            let counted = node.counters().held_bytes;
-            node.close().unwrap();
-            let mut store = FileStore::open(&home.join("data"), 1 << 20).unwrap();
-            // The node's own rows are the first three.
-            let rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
-            let stored: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-            assert_eq!(counted, stored as u64, "{name}");
+        let home = folder.path().join("guardian");
+        let node = open(&home, Opening::InPlace);
+        let counted = node.counters().held_bytes;
+        node.close().unwrap();
+        let mut store = FileStore::open(&home.join("data"), 1 << 20).unwrap();
+        // The node's own rows are the first three.
+        let rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
+        let stored: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        assert_eq!(counted, stored as u64);
+    }
+}
+
+#[tokio::test]
+async fn a_running_relay_moves_the_old_mailboxes_once() {
+    for (folder, _) in releases() {
+        let mut options = kinfold::RelayOptions::new(folder.path().join("relay"));
+        options.listen.set_port(0);
+        let mut held = Vec::new();
+        for _ in 0..2 {
+            let relay = kinfold::Relay::start(options.clone()).await.unwrap();
+            held.push(relay.counters().await.unwrap().held_bytes);
+            relay.kill().await;
+            assert!(!options.data.join("store").exists());
         }
+        assert!(held[0] > 10_000 && held[0] == held[1], "{held:?}");
     }
 }
 
@@ -117,7 +131,7 @@ fn they_count_what_their_rows_take() {
 fn a_relay_refills_an_owner_that_has_only_its_vault() {
     for (folder, expected) in releases() {
         fs::remove_dir_all(folder.path().join("owner/data")).unwrap();
-        let mut relay = open(&folder.path().join("relay"), Opening::Relay);
+        let mut relay = open_relay(&folder.path().join("relay"));
         let mut owner = open(&folder.path().join("owner"), Opening::InPlace);
         exchange(&mut owner, &mut relay);
         assert_eq!(values(&mut owner, Scope::Settled), expected["owner"]["values"][0]);
@@ -127,7 +141,7 @@ fn a_relay_refills_an_owner_that_has_only_its_vault() {
 #[test]
 fn a_relay_finds_the_seat_of_a_guardian_that_was_put_back() {
     for (folder, _) in releases() {
-        let mut relay = open(&folder.path().join("relay"), Opening::Relay);
+        let mut relay = open_relay(&folder.path().join("relay"));
         let mut guardian = open(&folder.path().join("guardian"), Opening::AsItIs);
         let said = exchange(&mut guardian, &mut relay);
         assert!(said.contains("Disown"), "{said}");

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
+use kinfold_core::limits::Limits;
 use kinfold_core::{
-    Config, Contact, DiskError, Hash, LinkId, Node, Output, PeerKey, Time, Vault, VaultContents,
-    tap,
+    Config, Contact, DiskError, Hash, LinkId, Node, Output, PeerKey, RelayNode, Time, Vault,
+    VaultContents, tap,
 };
 
 const RELAY: PeerKey = PeerKey([7; 32]);
@@ -17,7 +18,6 @@ static SERIAL: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy)]
 pub enum Opening {
-    Relay,
     AsItIs,
     /// As an upgrade finds it. A checked-out fixture is always a copy, so this says that it is not.
     InPlace,
@@ -46,7 +46,6 @@ pub fn open(home: &Path, opening: Opening) -> Node {
     let config = Config { name, relays, ..Config::default() };
     let seed = Hash::of("seed", &(home, SERIAL.fetch_add(1, Ordering::Relaxed))).0;
     match opening {
-        Opening::Relay => Node::open_relay(store, config, seed, NOW, false),
         Opening::AsItIs => Node::open_phone(store, Box::new(vault()), config, seed, NOW, false),
         Opening::InPlace => {
             Node::open_phone(store, Box::new(NotCopied(vault())), config, seed, NOW, false)
@@ -55,25 +54,39 @@ pub fn open(home: &Path, opening: Opening) -> Node {
     .unwrap()
 }
 
+/// Opens a relay, after moving into it the mailboxes that 0.5.0 left in `home`.
+pub fn open_relay(home: &Path) -> RelayNode {
+    let store = |name| Box::new(FileStore::open(&home.join(name), 1 << 20).unwrap());
+    let relay = RelayNode::open(store("mailboxes"), Limits::relay(), NOW).unwrap();
+    if home.join("data").exists() {
+        relay.mailboxes().migrate_from_2(store("data")).unwrap();
+        std::fs::remove_dir_all(home.join("data")).unwrap();
+    }
+    relay
+}
+
 /// One wake of `phone`, until neither side has more to say. Returns what they said.
-pub fn exchange(phone: &mut Node, relay: &mut Node) -> String {
+pub fn exchange(phone: &mut Node, relay: &mut RelayNode) -> String {
     let link = LinkId(SERIAL.fetch_add(1, Ordering::Relaxed));
     phone.set_hurry(true);
     phone.set_online(true);
     phone.link_up(link, RELAY);
     relay.link_up(link, phone.card().unwrap().contact.key);
     let mut said = String::new();
-    let mut pass = |from: &mut Node, to: &mut Node| {
-        let frames = from.flush().unwrap().into_iter().filter_map(|output| match output {
+    let mut pass = |outputs: Vec<Output>, to: &mut dyn FnMut(&[u8])| {
+        let frames = outputs.into_iter().filter_map(|output| match output {
             Output::Send(_, frame) => Some(frame),
             _ => None,
         });
         let frames: Vec<_> = frames.collect();
-        frames.iter().for_each(|frame| to.handle_frame(link, frame).unwrap());
+        frames.iter().for_each(|frame| to(frame));
         said.extend(frames.iter().map(|frame| tap::describe(frame)));
         frames.len()
     };
-    while pass(phone, relay) + pass(relay, phone) > 0 {}
+    while pass(phone.flush().unwrap(), &mut |frame| relay.handle_frame(link, frame).unwrap())
+        + pass(relay.flush().unwrap(), &mut |frame| phone.handle_frame(link, frame).unwrap())
+        > 0
+    {}
     phone.set_online(false);
     relay.link_down(link);
     said

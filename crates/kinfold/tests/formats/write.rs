@@ -5,7 +5,7 @@ use std::fs;
 use kinfold_core::{Holders, Key, Node, Operation, Role};
 use serde_json::{Map, Value, json};
 
-use crate::nodes::{Opening, exchange, open};
+use crate::nodes::{Opening, exchange, open, open_relay};
 use crate::{copy_folder, fixtures, shown};
 
 /// The phones of a fixture: the owner's two devices, five guardians, a friend, a device and a
@@ -35,7 +35,7 @@ fn write_the_fixture_of_this_release() {
     let target = fixtures().join(env!("CARGO_PKG_VERSION"));
     assert!(!target.exists(), "this release has its fixture");
     let folder = tempfile::tempdir().unwrap();
-    let mut relay = open(&folder.path().join("relay"), Opening::Relay);
+    let mut relay = open_relay(&folder.path().join("relay"));
     let mut phones = PHONES.map(|name| open(&folder.path().join(name), Opening::AsItIs));
     let mut rounds = |phones: &mut [Node], count| {
         for _ in 0..count {
@@ -105,7 +105,8 @@ fn write_the_fixture_of_this_release() {
     let expected: Map<_, _> = members.map(|(name, one)| (name.to_string(), shown(one))).collect();
     let expected = Value::from(expected);
     assert_eq!(expected["owner"]["epoch"], json!([5, 5]));
-    phones.into_iter().chain([relay]).for_each(|node| node.close().unwrap());
+    phones.into_iter().for_each(|node| node.close().unwrap());
+    relay.close().unwrap();
     copy_folder(folder.path(), &target);
     fs::write(target.join("shown.json"), format!("{expected:#}\n")).unwrap();
 }

@@ -30,6 +30,7 @@ pub const SECRETS: Target = Target {
     seeds: || {
         for_each_scene(1, |scene| {
             let true_input = |place| {
+                scene.has_vault().then_some(())?;
                 let (_, replaced) = play(scene, place, &[]).expect("the story plays");
                 Some([&[place], &replaced?[..]].concat())
             };
@@ -38,7 +39,9 @@ pub const SECRETS: Target = Target {
         })
     },
     run: |input| {
-        if let Some((scene, [place, plain @ ..])) = pick_scene(input) {
+        if let Some((scene, [place, plain @ ..])) = pick_scene(input)
+            && scene.has_vault()
+        {
             play(scene, *place, plain).expect("a secret made the phone fail");
         }
     },
@@ -49,7 +52,7 @@ fn play(scene: &Scene, place: u8, plain: &[u8]) -> Result<(Node, Option<Vec<u8>>
     let mut node = scene.open(&scene.disk.to_disk(), false)?;
     let mut frames = scene.frames.clone();
     let replaced = match place {
-        _ if !scene.has_vault() || !node.keeper.records().contains_key(&story().journal) => None,
+        _ if !node.keeper.records().contains_key(&story().journal) => None,
         SHARE => change_deal(&mut node, plain, replace_share)?,
         WRAPPED => change_deal(&mut node, plain, replace_wrapped)?,
         _ => replace_key_shares(&node, &mut frames, place - KEY_SHARES, plain),
