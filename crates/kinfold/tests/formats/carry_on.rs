@@ -48,7 +48,9 @@ impl Family {
 
     fn rounds(&mut self, count: usize) {
         for _ in 0..count {
-            self.phones.iter_mut().for_each(|(_, phone)| drop(exchange(phone, &mut self.relay)));
+            self.phones
+                .iter_mut()
+                .for_each(|(_, phone)| drop(exchange(phone, &mut self.relay, &mut self.now)));
         }
     }
 

@@ -18,7 +18,7 @@ use kinfold::store::FileStore;
 use kinfold_core::{Key, Node, Phase, Scope, Store};
 use serde_json::{Value, json};
 
-use self::nodes::{Opening, exchange, open, open_relay};
+use self::nodes::{NOW, Opening, exchange, open, open_relay};
 
 fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/fixtures")
@@ -133,7 +133,7 @@ fn a_relay_refills_an_owner_that_has_only_its_vault() {
         fs::remove_dir_all(folder.path().join("owner/data")).unwrap();
         let mut relay = open_relay(&folder.path().join("relay"));
         let mut owner = open(&folder.path().join("owner"), Opening::InPlace);
-        exchange(&mut owner, &mut relay);
+        exchange(&mut owner, &mut relay, &mut { NOW });
         assert_eq!(values(&mut owner, Scope::Settled), expected["owner"]["values"][0]);
     }
 }
@@ -143,7 +143,7 @@ fn a_relay_finds_the_seat_of_a_guardian_that_was_put_back() {
     for (folder, _) in releases() {
         let mut relay = open_relay(&folder.path().join("relay"));
         let mut guardian = open(&folder.path().join("guardian"), Opening::AsItIs);
-        let said = exchange(&mut guardian, &mut relay);
+        let said = exchange(&mut guardian, &mut relay, &mut { NOW });
         assert!(said.contains("Disown"), "{said}");
     }
 }

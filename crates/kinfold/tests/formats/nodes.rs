@@ -65,8 +65,8 @@ pub fn open_relay(home: &Path) -> RelayNode {
     relay
 }
 
-/// One wake of `phone`, until neither side has more to say. Returns what they said.
-pub fn exchange(phone: &mut Node, relay: &mut RelayNode) -> String {
+/// One wake of `phone`, until it is over. Returns what the two said.
+pub fn exchange(phone: &mut Node, relay: &mut RelayNode, now: &mut Time) -> String {
     let link = LinkId(SERIAL.fetch_add(1, Ordering::Relaxed));
     phone.set_hurry(true);
     phone.set_online(true);
@@ -83,10 +83,17 @@ pub fn exchange(phone: &mut Node, relay: &mut RelayNode) -> String {
         said.extend(frames.iter().map(|frame| tap::describe(frame)));
         frames.len()
     };
-    while pass(phone.flush().unwrap(), &mut |frame| relay.handle_frame(link, frame).unwrap())
-        + pass(relay.flush().unwrap(), &mut |frame| phone.handle_frame(link, frame).unwrap())
-        > 0
-    {}
+    loop {
+        phone.set_time(*now);
+        relay.set_time(*now);
+        let up = pass(phone.flush().unwrap(), &mut |it| relay.handle_frame(link, it).unwrap());
+        let down = pass(relay.flush().unwrap(), &mut |it| phone.handle_frame(link, it).unwrap());
+        if up + down == 0 && phone.outcome().is_over {
+            break;
+        } else if up + down == 0 {
+            now.monotonic_ms = phone.next_timer().unwrap().max(now.monotonic_ms + 1);
+        }
+    }
     phone.set_online(false);
     relay.link_down(link);
     said

@@ -5,7 +5,7 @@ use std::fs;
 use kinfold_core::{Holders, Key, Node, Operation, Role};
 use serde_json::{Map, Value, json};
 
-use crate::nodes::{Opening, exchange, open, open_relay};
+use crate::nodes::{NOW, Opening, exchange, open, open_relay};
 use crate::{copy_folder, fixtures, shown};
 
 /// The phones of a fixture: the owner's two devices, five guardians, a friend, a device and a
@@ -37,9 +37,10 @@ fn write_the_fixture_of_this_release() {
     let folder = tempfile::tempdir().unwrap();
     let mut relay = open_relay(&folder.path().join("relay"));
     let mut phones = PHONES.map(|name| open(&folder.path().join(name), Opening::AsItIs));
+    let mut now = NOW;
     let mut rounds = |phones: &mut [Node], count| {
         for _ in 0..count {
-            phones.iter_mut().for_each(|phone| drop(exchange(phone, &mut relay)));
+            phones.iter_mut().for_each(|phone| drop(exchange(phone, &mut relay, &mut now)));
         }
     };
     let enlist = |phones: &mut [Node], index: usize, role| {
