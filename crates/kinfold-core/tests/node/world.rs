@@ -414,10 +414,6 @@ impl World {
         }
     }
 
-    pub fn newest_link(&self) -> LinkId {
-        LinkId(self.serial)
-    }
-
     pub fn counters(&self, index: usize) -> Counters {
         let peer = &self.peers[index];
         peer.relay
