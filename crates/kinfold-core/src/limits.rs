@@ -136,16 +136,13 @@ pub struct Limits {
     /// Journals open on all links together, about 200 bytes each: 8,192 on a phone, 1,000,000 on
     /// a relay. Past it, `busy`.
     pub channels_max: usize,
-    /// Bytes sent on one link and not yet confirmed: 2 MiB on a phone, 4 MiB on a relay. At it, the
-    /// link's facts wait. A link gets more than 1 MiB only while its path carries that
-    /// within 2 s.
+    /// Backlog sent on one link and not yet confirmed: 2 MiB on a phone, 4 MiB on a relay. The
+    /// peer's credit, which follows what its path delivers, is usually less.
     pub link_window_bytes: usize,
-    /// The same over all links: 4 MiB on a phone, 32 MiB on a relay. At it, links take turns.
-    /// Pushes and answers, which never wait for it, count for half of it at most. Queued
-    /// messages are bounded by it too, but for each link's newest pull.
+    /// The same over all links: 4 MiB on a phone, 256 MiB on a relay. Past half of it, a new backlog
+    /// is answered `busy`. Saves, votes and receipts never wait for it.
     pub window_bytes: usize,
-    /// Journals being sent at once, and as many being fetched: 512 on a phone, 16,384 on a relay.
-    /// Past it, facts are answered `busy`, while votes and receipts still flow.
+    /// Links with such backlog: 512 on a phone, 16,384 on a relay. Past it, the same.
     pub transfers_max: usize,
 }
 
@@ -174,7 +171,7 @@ impl Limits {
             links_max: 200_000,
             channels_max: 1_000_000,
             link_window_bytes: 4 << 20,
-            window_bytes: 32 << 20,
+            window_bytes: 256 << 20,
             transfers_max: 16_384,
             ..Self::phone()
         }

@@ -59,7 +59,7 @@ impl Mailboxes {
     /// `cache_bytes` bounds the rows that the mailboxes in memory keep there.
     pub fn new(depot: Box<dyn Depot>, limits: Limits, cache_bytes: usize) -> Arc<Self> {
         Arc::new(Self {
-            gate: Arc::new(Gate::new(limits.window_bytes)),
+            gate: Arc::new(Gate::new(&limits)),
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,
             depot,

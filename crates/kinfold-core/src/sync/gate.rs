@@ -6,6 +6,8 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use crate::limits::Limits;
+
 /// A node is behind if, for a whole period, all its work has waited for longer than this.
 const BEHIND_MS: u64 = 100;
 const PERIOD_MS: u64 = 200;
@@ -16,8 +18,10 @@ const TURN_MS: u64 = 3_000;
 #[derive(Default)]
 pub(crate) struct Gate {
     bytes_max: usize,
-    /// Backlog that has been sent and not confirmed.
+    links_max: usize,
+    /// Backlog that has been sent and not confirmed, and the links that have any.
     bytes: AtomicUsize,
+    links: AtomicUsize,
     /// Until when somebody who was refused is expected back.
     contested_until_ms: AtomicU64,
     /// Since when all work has waited, and when it last did.
@@ -26,8 +30,8 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    pub fn new(bytes_max: usize) -> Self {
-        Self { bytes_max, ..Self::default() }
+    pub fn new(limits: &Limits) -> Self {
+        Self { bytes_max: limits.window_bytes, links_max: limits.transfers_max, ..Self::default() }
     }
 
     /// Notes how long a frame waited for the node.
@@ -56,7 +60,9 @@ impl Gate {
         if admitted_ms.is_some() {
             return !self.is_full();
         }
-        let admits = 2 * self.bytes() < self.bytes_max && !self.is_behind(now_ms);
+        let admits = 2 * self.bytes() < self.bytes_max
+            && self.links.load(Relaxed) < self.links_max
+            && !self.is_behind(now_ms);
         *admitted_ms = admits.then_some(now_ms);
         admits
     }
@@ -79,6 +85,9 @@ impl Gate {
         if before != after {
             self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
         }
+        if (before > 0) != (after > 0) {
+            self.links.fetch_add(if after > 0 { 1 } else { usize::MAX }, Relaxed);
+        }
     }
 }
 
@@ -88,7 +97,8 @@ mod tests {
 
     #[test]
     fn newcomers_stop_at_half_and_a_long_turn_ends_only_if_somebody_waits() {
-        let (gate, mut first, mut second) = (Gate::new(100), None, None);
+        let (gate, mut first, mut second) =
+            (Gate::new(&Limits { window_bytes: 100, ..Limits::phone() }), None, None);
         assert!(gate.admits(0, &mut first));
         gate.charge(0, 60);
         assert!(!gate.admits(0, &mut second) && gate.admits(60_000, &mut first));
@@ -100,7 +110,7 @@ mod tests {
 
     #[test]
     fn it_is_behind_only_while_no_work_is_prompt() {
-        let gate = Gate::new(100);
+        let gate = Gate::new(&Limits { window_bytes: 100, ..Limits::phone() });
         (1_000..2_000).for_each(|now_ms| gate.note_wait(now_ms, 900 * (now_ms % 2)));
         assert!(!gate.is_behind(2_000));
         (2_000..2_300).for_each(|now_ms| gate.note_wait(now_ms, 900));

@@ -5,7 +5,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{JournalId, Node, Phase, SaveState, Scope, Status, tap};
+use kinfold_core::{JournalId, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
     Bounded, Durable, Forward, OneCommit, Presence, Recovery, Shown, Shows, Sight, Waits, Wake,

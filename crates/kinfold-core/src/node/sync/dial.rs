@@ -41,7 +41,7 @@ impl Node {
             return;
         }
         let (metered, hurry) = (self.net.metered, self.net.hurry);
-        let gate = Arc::new(Gate::new(self.config.limits.window_bytes));
+        let gate = Arc::new(Gate::new(&self.config.limits));
         self.net = Net { online, metered, hurry, gate, ..Net::default() };
         self.timers = Timers::default();
         self.outputs.clear();
