@@ -19,17 +19,15 @@ kinfold_fuzz::fuzz!(Target { seeds, run });
 fn seeds() -> Vec<Vec<u8>> {
     let relay = Contact { key: PeerKey([1; 32]), address: Some("relay.test:1".into()) };
     let list = RelayList::sign(1, vec![relay], &SigningSecret::from_bytes([2; 32])).unwrap();
-    let (body, mut seed) = (postcard::to_stdvec(&list).unwrap(), record::PLAIN_PINGS.concat());
-    Header { kind: Kind::List, number: 1, bytes: body.len() }.write(&mut seed);
-    vec![[seed, body].concat()]
+    let body = postcard::to_stdvec(&list).unwrap();
+    let headers = [(Kind::Ping, 0), (Kind::Probe, 0), (Kind::List, body.len())];
+    vec![[headers.map(|(kind, bytes)| Header { kind, bytes }.encode()).concat(), body].concat()]
 }
 
 fn run(mut input: &[u8]) {
     tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
         while let Ok(header) = Header::read(&mut input).await {
-            let mut again = Vec::new();
-            header.write(&mut again);
-            assert_eq!(Header::read(&mut &again[..]).await.unwrap(), header);
+            assert_eq!(Header::read(&mut &header.encode()[..]).await.unwrap(), header);
             assert!(header.bytes <= FRAME_BYTES_MAX);
             let Some(body) = input.split_off(..header.bytes) else { break };
             if let Ok(list) = postcard::from_bytes::<RelayList>(body) {

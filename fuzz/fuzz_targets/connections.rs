@@ -1,4 +1,4 @@
-//! Records sent to real relays and a real phone, on loopback, from each side that can send them.
+//! Records sent to a real relay and a real phone, on loopback, from each side that can send them.
 //!
 //! The first byte of an input picks the side, and the rest is written inside TLS, or else to a
 //! relay's HTTP port.
@@ -6,9 +6,12 @@
 #![no_main]
 
 // The library keeps these modules to itself.
+#[path = "../../crates/kinfold/src/net/addresses.rs"]
+mod addresses;
 #[allow(dead_code)]
 #[path = "../../crates/kinfold/src/net/record.rs"]
 mod record;
+#[allow(dead_code)]
 #[path = "../../crates/kinfold/src/net/tls.rs"]
 mod tls;
 #[allow(dead_code)]
@@ -20,10 +23,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use kinfold::{Contact, Phone, PhoneOptions, Relay, RelayList, RelayOptions, Role, WIRE_VERSION};
+use kinfold::{Contact, Phone, PhoneOptions, Relay, RelayList, RelayOptions, Role};
 use kinfold_core::crypto::SigningSecret;
 use kinfold_fuzz::Target;
-use record::{Header, Kind, prefix};
+use record::{Header, Kind};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use tls::{Credentials, Socket};
 use tokio::io::AsyncWriteExt;
@@ -31,8 +34,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
-/// The bytes of the keys. The relays list `LISTED` as one of them, and it is the phone's only relay.
-const RELAYS: [u8; 3] = [1, 2, 3];
+/// The bytes of the keys. `LISTED` is the phone's only relay.
 const LISTED: u8 = 4;
 const STRANGER: u8 = 5;
 const OPERATOR: u8 = 6;
@@ -45,29 +47,23 @@ static STAGE: LazyLock<Stage> = LazyLock::new(|| RUNTIME.block_on(Stage::start()
 kinfold_fuzz::fuzz!(Target { seeds, run });
 
 struct Stage {
-    relays: Vec<Relay>,
+    relay: Relay,
     phone: Phone,
-    /// Where the relays, and where the phone, find `LISTED`.
-    listeners: [TcpListener; 2],
+    /// Where the phone finds `LISTED`.
+    listener: TcpListener,
 }
 
 fn seeds() -> Vec<Vec<u8>> {
-    let open = |number, to| record(Kind::Open, number, &prefix(credentials(to).key));
-    let frame = |number| record(Kind::Frame, number, &[WIRE_VERSION, 0, 0, 0]);
+    let frame = record(Kind::Frame, &[0; 8]);
     let relay = Contact { key: credentials(LISTED).key, address: Some("relay.test:1".into()) };
     let list = RelayList::sign(1, vec![relay], &secret(OPERATOR)).unwrap();
-    let pings = (0..5).flat_map(|number| record(Kind::Ping, number, &[])).collect();
     let scripts = [
-        [open(1, RELAYS[0]), frame(1), record(Kind::Close, 1, &[])],
-        [open(1, RELAYS[1]), frame(1), open(2, RELAYS[1])],
-        [open(1, LISTED), open(2, STRANGER), record(Kind::WantList, 0, &[])],
-        [record(Kind::Vouch, 1, &credentials(STRANGER).key.0), frame(1), pings],
-        [frame(1), frame(0), record(Kind::Unroutable, 1, &[])],
-        [record(Kind::List, 1, &postcard::to_stdvec(&list).unwrap()), vec![], vec![]],
+        [record(Kind::Ping, &[]), frame.clone(), record(Kind::Probe, &[])].concat(),
+        [record(Kind::WantList, &[0; 8]), frame].concat(),
+        record(Kind::List, &postcard::to_stdvec(&list).unwrap()),
     ];
-    let sides =
-        |script: &[Vec<u8>; 3]| [0, 1, 2, 3].map(|side| [vec![side], script.concat()].concat());
-    let get = |path| format!("\x04GET /{path} HTTP/1.1\r\nHost: relay\r\n\r\n").into_bytes();
+    let sides = |script: &Vec<u8>| [0, 1].map(|side| [&[side], &script[..]].concat());
+    let get = |path| format!("\x02GET /{path} HTTP/1.1\r\nHost: relay\r\n\r\n").into_bytes();
     scripts.iter().flat_map(sides).chain(["metrics", "health"].map(get)).collect()
 }
 
@@ -77,11 +73,9 @@ fn run(input: &[u8]) {
         drop(timeout(EXCHANGE_MAX, stage.send(*side, records)).await);
         stage.phone.disconnect().await.expect("records stopped the phone");
         let start = Instant::now();
-        for relay in &stage.relays {
-            while relay.counters().await.expect("records stopped a relay").links > 0 {
-                assert!(start.elapsed().as_secs() < 15, "a link outlived its connection");
-                sleep(Duration::from_millis(1)).await;
-            }
+        while stage.relay.counters().await.expect("records stopped a relay").links > 0 {
+            assert!(start.elapsed().as_secs() < 15, "a link outlived its connection");
+            sleep(Duration::from_millis(1)).await;
         }
     });
 }
@@ -91,23 +85,15 @@ impl Stage {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("target");
         fs::create_dir_all(&folder).unwrap();
         let folder = tempfile::tempdir_in(folder).unwrap().keep();
-        let bind = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let listeners = [bind().await, bind().await];
-        let mut relays = Vec::new();
-        for byte in RELAYS {
-            let mut options = RelayOptions::new(folder.join(format!("relay-{byte}")));
-            options.listen = ([127, 0, 0, 1], 0).into();
-            options.metrics = Some(options.listen);
-            options.key_file = folder.join(format!("{byte}.key"));
-            fs::write(&options.key_file, format!("{byte:02x}").repeat(32)).unwrap();
-            relays.push(Relay::start(options).await.unwrap());
-        }
-        let contacts = relays.iter().map(Relay::contact).chain([listed(&listeners[0])]);
-        relays.iter().for_each(|relay| relay.set_relays(contacts.clone().collect()));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut options = RelayOptions::new(folder.join("relay"));
+        options.listen = ([127, 0, 0, 1], 0).into();
+        options.metrics = Some(options.listen);
+        let relay = Relay::start(options).await.unwrap();
 
         let open = async |name| {
             let mut options = PhoneOptions::new(folder.join(name));
-            (options.online, options.config.relays) = (false, vec![listed(&listeners[1])]);
+            (options.online, options.config.relays) = (false, vec![listed(&listener)]);
             Phone::open(options).await.unwrap()
         };
         // A phone dials only for a journal that it follows. It has no operator, so it adopts no
@@ -115,29 +101,22 @@ impl Stage {
         let (owner, phone) = (open("owner").await, open("phone").await);
         owner.create_identity().await.unwrap();
         phone.accept(&owner.invite(Role::Guardian).await.unwrap()).await.unwrap();
-        Self { relays, phone, listeners }
+        Self { relay, phone, listener }
     }
 
     async fn send(&self, side: u8, records: &[u8]) -> io::Result<()> {
-        let dial = async |key| tls::connect(&credentials(key), &self.relays[0].contact()).await;
-        match side % 5 {
-            0 => write(dial(STRANGER).await?, records).await,
-            1 => write(dial(LISTED).await?, records).await,
-            // The far end of a trunk, which the gateway dials to carry this link.
-            2 => {
-                let mut phone = dial(STRANGER).await?;
-                phone.write_all(&record(Kind::Open, 1, &prefix(credentials(LISTED).key))).await?;
-                phone.flush().await?;
-                write(accept(&self.listeners[0]).await?, records).await
+        match side % 3 {
+            0 => {
+                write(tls::connect(&credentials(STRANGER), &self.relay.contact()).await?, records)
+                    .await
             }
-            // A phone's gateway.
-            3 => {
+            1 => {
                 self.phone.connect().await.expect("the phone runs");
-                write(accept(&self.listeners[1]).await?, records).await
+                write(accept(&self.listener).await?, records).await
             }
             // The relay gives no answer to a client that has hung up.
             _ => {
-                let port = self.relays[0].metrics_address().expect("it serves metrics");
+                let port = self.relay.metrics_address().expect("it serves metrics");
                 let mut stream = TcpStream::connect(port).await?;
                 stream.write_all(&[records, b"\r\n\r\n"].concat()).await?;
                 tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
@@ -165,10 +144,8 @@ async fn write(mut socket: Socket, records: &[u8]) -> io::Result<()> {
     tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(drop)
 }
 
-fn record(kind: Kind, number: u64, body: &[u8]) -> Vec<u8> {
-    let mut record = Vec::new();
-    Header { kind, number, bytes: body.len() }.write(&mut record);
-    [&record, body].concat()
+fn record(kind: Kind, body: &[u8]) -> Vec<u8> {
+    [&Header { kind, bytes: body.len() }.encode(), body].concat()
 }
 
 fn listed(listener: &TcpListener) -> Contact {

@@ -1,0 +1,42 @@
+# A relay's threads
+
+**Decision:** each connection is one task, which reads a frame, works on it and writes the answer on one thread. Only
+work that may wait for the disk changes threads.
+
+## The problem
+
+In 0.5.0 a frame went from the socket's task to the node's thread, and its answer back to the socket's task. That one
+thread did all the work, so eight cores served 155 returning guardians a second where one served 142. Whenever it
+waited for the disk, everyone waited.
+
+## Options
+
+These were weighed and not built, except the last.
+
+| Option | Why not |
+| --- | --- |
+| Shards by journal, each with a thread | A guardian's frame names 30 journals, so it would fan out to every shard and be gathered again. |
+| A thread for each connection | 16,384 stacks, and no way to let a save pass a backlog. |
+| Do all work on the blocking pool | Two thread switches for each frame, also on one core. |
+| **A task for each connection, and a lock for each journal** | |
+
+## How it works
+
+A visit first works without blocking. If it meets a mailbox that is not in memory or is locked, or a message that
+needs a pairing, it moves to a blocking thread and goes on there. Saves, votes and receipts have half of those threads
+to themselves. Two semaphores do that, with no queue of priorities.
+
+The gate needs to know how long work waits. A frame's own wait is no guide: one that is handled inline has waited for
+nothing that the task can see, and a single prompt frame opens the gate. So each frame reports the same figure, the
+larger of two. One is how late a task that sleeps for 50 ms gets to run. The other is how long the last backlog waited
+for a thread, if none is free now.
+
+## A connection's writes
+
+Whoever has a frame writes it. A phone's node thread writes up to 16 KiB to the socket itself, and wakes the
+connection's task only if the socket is full or a timer has to move. Reading stays with the task. A node thread that
+owned its sockets would save one more switch, but could not answer a ping while it waited for a slow disk, and its
+peers would drop it after 10 s.
+
+A side that closes a connection keeps reading until its peer hangs up. Closing a socket that has unread bytes resets
+it, and a phone that was being turned away could lose the `busy` that said when to return.
