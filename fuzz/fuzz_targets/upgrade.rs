@@ -85,10 +85,13 @@ impl Fixture {
     /// Opens the node, and has it read, write and go online.
     fn open(&self, disk: &MemoryDisk, repair: bool) -> Result<()> {
         let (store, config) = (disk.store(), Config::default());
-        let mut node = match self.vault {
-            Some(_) => Node::open_phone(store, disk.vault(), config, [1; 32], NOW, repair),
-            None => Node::open_relay(store, config, [1; 32], NOW, repair),
-        }?;
+        if self.vault.is_none() {
+            let limits = kinfold::limits::Limits::relay();
+            let relay = kinfold::RelayNode::open(MemoryDisk::default().store(), limits, NOW)?;
+            relay.mailboxes().migrate_from_2(store)?;
+            return relay.close();
+        }
+        let mut node = Node::open_phone(store, disk.vault(), config, [1; 32], NOW, repair)?;
         node.set_online(true);
         node.flush()?;
         for journal in node.journals() {
