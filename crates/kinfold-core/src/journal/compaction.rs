@@ -129,6 +129,9 @@ impl Journal {
                 }
                 self.root.compactions.released.retain(|other| *other != epoch);
                 self.dirty = true;
+            } else if self.root.waiting > 0 {
+                // A new replica would read every later one in vain, after each run that it fetches.
+                break;
             }
         }
         Ok(self.root.compactions.released.len() < before)

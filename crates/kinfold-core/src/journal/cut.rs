@@ -46,16 +46,16 @@ impl Cut {
     }
 
     fn difference(&self, steps: usize, retired: &Self) -> Vec<u64> {
-        /// Nearly all positions are equal, so this many are compared at once.
-        const STRIDE: usize = 16;
-        let mut list = vec![steps as u64];
-        for first in (0..self.0.len().max(retired.0.len())).step_by(STRIDE) {
-            let [ours, theirs] = [self, retired].map(|cut| cut.0.get(first..first + STRIDE));
-            if ours.is_none() || ours != theirs {
-                for branch in (first..first + STRIDE).filter(|at| self.get(*at) != retired.get(*at))
-                {
-                    list.extend([branch as u64, self.get(branch)]);
-                }
+        let mut list = Vec::with_capacity(32);
+        list.push(steps as u64);
+        for (branch, (seq, theirs)) in self.0.iter().zip(&retired.0).enumerate() {
+            if seq != theirs {
+                list.extend([branch as u64, *seq]);
+            }
+        }
+        for branch in self.0.len().min(retired.0.len())..self.0.len().max(retired.0.len()) {
+            if self.get(branch) != retired.get(branch) {
+                list.extend([branch as u64, self.get(branch)]);
             }
         }
         list.push(0);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::writes::{Keys, Write, visit_all, visit_older};
+use super::writes::{Keys, Write, visit_all};
 use crate::journal::{Journal, Place, Spans};
 use crate::limits::{CHUNK_BYTES, COMPACTION_SPANS_MAX};
 use crate::node::Node;
@@ -81,7 +81,7 @@ impl Node {
             }
             for Write { place, .. } in &settled {
                 let before = Place { seq: place.seq - 1, ..*place };
-                visit_older(journal, &mut self.rows, &key, before, |write| {
+                keys.visit_older(&mut self.rows, before, |write| {
                     bury(write);
                     true
                 })?;

@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{decode, encode_into};
 use crate::journal::{Journal, Place};
-use crate::limits::HEADS_MAX;
+use crate::limits::JOURNAL_BRANCHES_MAX;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
 use crate::rows::{Rows, Table, unreadable};
 use crate::{FactId, Head, Key, Result};
 
 const BRANCH_BYTES: usize = size_of::<u16>();
-const _: () = assert!(HEADS_MAX <= u16::MAX as usize);
+const _: () = assert!(JOURNAL_BRANCHES_MAX <= u16::MAX as usize);
 
 /// A put or a delete.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub(super) struct Write {
 pub(super) struct Keys<'a> {
     journal: &'a Journal,
     cursor: Cursor,
+    older: Cursor,
     /// The start of the entries that it is at.
     from: Vec<u8>,
 }
@@ -57,7 +58,8 @@ impl<'a> Keys<'a> {
     pub fn at(journal: &'a Journal, context: &str, name: &str) -> Self {
         let mut from = Vec::new();
         push_key(&mut from, context, name);
-        Self { journal, cursor: Cursor::new(journal.key(Table::Newest)), from }
+        let [cursor, older] = [Table::Newest, Table::Older].map(|it| Cursor::new(journal.key(it)));
+        Self { journal, cursor, older, from }
     }
 
     /// Moves to the nearest key that has writes, and returns it.
@@ -84,6 +86,17 @@ impl<'a> Keys<'a> {
             !last
         })?;
         Ok(newest)
+    }
+
+    /// Like [`visit_older`] for this key, whose branches must be taken in order. Neighbours share
+    /// their pages, so a walk through all keys reads each page once.
+    pub fn visit_older(
+        &mut self,
+        rows: &mut Rows,
+        place: Place,
+        visit: impl FnMut(Write) -> bool,
+    ) -> Result<()> {
+        visit_back(self.journal, rows, &mut self.older, self.from.clone(), place, visit)
     }
 }
 
@@ -135,17 +148,21 @@ pub(super) fn visit_older(
 ) -> Result<()> {
     let mut from = Vec::new();
     push_key(&mut from, &key.context, &key.name);
+    visit_back(journal, rows, &mut Cursor::new(journal.key(Table::Older)), from, place, visit)
+}
+
+fn visit_back(
+    journal: &Journal,
+    rows: &mut Rows,
+    older: &mut Cursor,
+    mut from: Vec<u8>,
+    place: Place,
+    visit: impl FnMut(Write) -> bool,
+) -> Result<()> {
     push_branch(&mut from, place.branch);
     let prefix_bytes = from.len();
     push_seq(&mut from, place.seq);
-    visit_from(
-        journal,
-        rows,
-        &mut Cursor::new(journal.key(Table::Older)),
-        &from,
-        prefix_bytes,
-        visit,
-    )
+    visit_from(journal, rows, older, &from, prefix_bytes, visit)
 }
 
 /// Visits every write of every key.
