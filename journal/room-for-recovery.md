@@ -4,6 +4,8 @@
 replica takes on a device's word is bounded such that it can also hold what all the others took.
 Nothing is discarded, so R2, R9 and R10 are unchanged.
 
+Since then, [bases retire logs](retiring-logs.md), so the shares below grow back after each recovery.
+
 ## The problem
 
 The review argued that a thief with a hundred commits could use up the logs or the reserve. Each way
