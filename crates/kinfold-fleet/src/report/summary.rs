@@ -9,7 +9,7 @@ use crate::scale::records::{Column, Count, Histogram, Wait};
 use crate::scale::scenario::Phase;
 
 /// A guardian should catch up within this time of connecting.
-pub const CATCH_UP_TARGET_MS: u64 = 30_000;
+pub const CATCH_UP_TARGET_MS: u64 = 10_000;
 const MESSAGES_SHOWN: usize = 20;
 
 /// A heading and its lines.
@@ -169,9 +169,11 @@ fn phase(run: &Run, index: usize) -> Section {
         let [p50, p99, most] = [0.5, 0.99, 1.0].map(|share| duration(histogram.percentile(share)));
         let count = number(histogram.count() as f64);
         section.line(wait, format!("p50 {p50}, p99 {p99}, longest {most}, of {count}"));
-        if wait == Wait::CatchUp {
-            let label = format!("within {}", duration(CATCH_UP_TARGET_MS));
-            section.line(label, percent(histogram.share_within(CATCH_UP_TARGET_MS)));
+        for limit_ms in [1, 3].map(|it| it * CATCH_UP_TARGET_MS) {
+            if wait == Wait::CatchUp {
+                let label = format!("within {}", duration(limit_ms));
+                section.line(label, percent(histogram.share_within(limit_ms)));
+            }
         }
     }
     section

@@ -26,12 +26,13 @@ pub async fn run(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
     for band in 0..host.scenario().identities / host.layout.band {
         for seat in ALL_GUARDIANS {
             let phone = host.layout.my_guardian(seat, band);
-            lacking.extend(host.insist(|| lacks(host, phone)).await);
+            lacking.extend(host.insist(|| lacks(host, stage, phone)).await);
         }
     }
     host.post.write(Note::Lacking(stage.number, lacking))?;
     host.meet(stage, Mark::Listed(stage.number)).await?;
     check_quorums(host, stage, &host.post.ledger());
+    check_backlogs(host, stage, &host.post.ledger());
     check_agreement(host, stage, &host.post.ledger());
     for place in winners(host) {
         host.insist(|| check_restored(host, stage, place)).await;
@@ -120,13 +121,32 @@ fn acknowledged(ledger: &Ledger, person: Person) -> impl Iterator<Item = &Batch>
     ledger.batches_of(person).filter(|batch| batch.is_acknowledged())
 }
 
-/// The acknowledged facts that a guardian's phone does not hold.
-async fn lacks(host: &Arc<Host>, phone: Place) -> anyhow::Result<Vec<(Place, Vec<FactPrefix>)>> {
+/// The storm that was to bring `batch` to the guardians of `person`, if it is part of a backlog.
+fn storm_for(
+    host: &Host,
+    stage: Stage,
+    ledger: &Ledger,
+    person: Person,
+    batch: &Batch,
+) -> Option<usize> {
+    let is_uploaded = ledger.uploaded.get(&(batch.phase, person)).is_some_and(|facts| *facts > 0);
+    let storm = host.scenario().storm_between(batch.phase, stage.number);
+    storm.filter(|_| is_uploaded && ledger.keeps_roster(person))
+}
+
+/// The facts that a guardian's phone does not hold, of those acknowledged or in a storm's backlog.
+async fn lacks(
+    host: &Arc<Host>,
+    stage: Stage,
+    phone: Place,
+) -> anyhow::Result<Vec<(Place, Vec<FactPrefix>)>> {
     let wanted = |ward: Place| {
         let ledger = host.post.ledger();
         let seated = ward.seat != NEWCOMER || ledger.changes.contains_key(&ward.person);
-        let facts =
-            acknowledged(&ledger, ward.person).flat_map(|batch| batch.facts.iter().copied());
+        let batches = ledger.batches_of(ward.person).filter(|batch| {
+            batch.is_acknowledged() || storm_for(host, stage, &ledger, ward.person, batch).is_some()
+        });
+        let facts = batches.flat_map(|batch| batch.facts.iter().copied());
         Some((ward, facts.collect::<Vec<_>>())).filter(|(_, facts)| seated && !facts.is_empty())
     };
     let mut wards: Vec<_> = host.layout.wards(phone).into_iter().filter_map(wanted).collect();
@@ -178,6 +198,34 @@ fn check_quorums(host: &Host, stage: Stage, ledger: &Ledger) {
         }
     }
     host.meter().count(stage.number, Count::FactsAudited, audited);
+}
+
+/// A guardian that caught up in a storm holds every fact of the backlog, whether or not its owner
+/// has woken since to hear of it.
+fn check_backlogs(host: &Host, stage: Stage, ledger: &Ledger) {
+    let (mut audited, mut on_a_quorum) = (0, 0);
+    for (place, batches) in ledger.batches.iter().filter(|(it, _)| checks(host, ledger, it.person))
+    {
+        for batch in batches {
+            let Some(storm) = storm_for(host, stage, ledger, place.person, batch) else { continue };
+            let holds_all = |guardian: &Place| {
+                let (at, phone) = (host.layout.host(*guardian), host.layout.phone(*guardian));
+                let Some(report) = ledger.lacking.get(&(stage.number, at)) else { return false };
+                let lacking = report.get(guardian);
+                let lacks = lacking.is_some_and(|it| batch.facts.iter().any(|f| it.contains(f)));
+                if lacks && ledger.reached(at, Mark::CaughtUp(storm, phone)) {
+                    let key = host.key(place.person, batch.line).name;
+                    host.meter().violation(format!("a guardian caught up, and lacks {key}"));
+                }
+                !lacks
+            };
+            let holders = GUARDIANS.map(|seat| place.person.seat(seat)).filter(holds_all).count();
+            audited += batch.facts.len() as u64;
+            on_a_quorum += if holders >= THRESHOLD { batch.facts.len() as u64 } else { 0 };
+        }
+    }
+    host.meter().count(stage.number, Count::BacklogAudited, audited);
+    host.meter().count(stage.number, Count::BacklogOnAQuorum, on_a_quorum);
 }
 
 fn check_agreement(host: &Host, stage: Stage, ledger: &Ledger) {

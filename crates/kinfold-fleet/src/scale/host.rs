@@ -135,13 +135,13 @@ async fn leave(host: &Host, phase: usize, why: &anyhow::Error) -> anyhow::Result
 
 async fn phase(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
     let phase = host.scenario().phase(stage.number);
-    // A load phase uses the time until its start to open the phones that are online then.
-    if !matches!(phase, Some(Phase::Load(_))) {
+    // A load uses the time until its start to open the phones that are online then.
+    if !matches!(phase, Some(Phase::Load(_) | Phase::Storm(_))) {
         clock::sleep_until(stage.start_ms).await;
     }
     match phase {
         None => setup::run(host, stage).await,
-        Some(Phase::Load(settings)) => load::run(host, stage, settings).await,
+        Some(Phase::Load(settings)) => load::run(host, stage, settings, 0).await,
         Some(Phase::Backlog(settings)) => storm::backlog(host, stage, settings).await,
         Some(Phase::Storm(settings)) => storm::run(host, stage, settings).await,
         Some(Phase::Fill {}) => storm::fill(host, stage).await,

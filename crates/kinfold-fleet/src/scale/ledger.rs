@@ -49,7 +49,7 @@ pub enum Note {
     Requested(Place, Box<(Request, RecoveryLink)>),
     /// A phone applied a commit that led from one state to another.
     Committed(Person, Hash, Hash),
-    /// In this audit, the author's guardians lack these acknowledged facts and hold all others.
+    /// In this audit, the author's guardians lack these audited facts and hold all others.
     Lacking(usize, Vec<(Place, Vec<FactPrefix>)>),
 }
 
@@ -74,6 +74,8 @@ pub enum Mark {
     Finished(usize),
     /// A guardian has answered the request of a rescuer.
     Answered(Place, Seat),
+    /// A guardian's phone caught up in the storm of this phase.
+    CaughtUp(usize, Place),
 }
 
 /// An owner's two invitations.

@@ -15,10 +15,10 @@ use super::scenario::Load;
 use super::schedule::{Deed, Floor, Schedule, Wake};
 use super::{clock, errands};
 
-/// Runs this host's wakes. After a restart it leaves out what is past.
-pub async fn run(host: &Arc<Host>, stage: Stage, load: &Load) -> anyhow::Result<()> {
+/// Runs the wakes of this host's people from number `first` on. After a restart it leaves out what is past.
+pub async fn run(host: &Arc<Host>, stage: Stage, load: &Load, first: u32) -> anyhow::Result<()> {
     let schedule = Schedule { layout: &host.layout, load, seed: host.seed(stage) };
-    let wakes = schedule.wakes(load.identities.unwrap_or(host.scenario().identities));
+    let wakes = schedule.wakes(load.people(first, host.scenario()));
     let joined_ms = clock::now_ms();
     // Phones that are online when the phase starts connect one by one in the time until then.
     let early = wakes.iter().take_while(|wake| wake.window.start < 0.0).count() as u64;

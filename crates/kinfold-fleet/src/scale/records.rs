@@ -86,6 +86,8 @@ pub enum Count {
     Turns,
     Unfinished,
     FactsAudited,
+    BacklogAudited,
+    BacklogOnAQuorum,
     CommitsAudited,
     RivalriesAudited,
     IdentitiesRestored,

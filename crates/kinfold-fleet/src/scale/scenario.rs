@@ -1,5 +1,6 @@
 //! What a run on many machines does: the size of each host's slice, and the phases in order.
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -112,6 +113,8 @@ pub struct Storm {
     pub linger_s: u64,
     /// When one that has not caught up leaves. After a wake's 300 s, if absent.
     pub window_s: Option<u64>,
+    /// The everyday life of people who have no backlog, meanwhile. They are each host's next ones.
+    pub load: Option<Load>,
 }
 
 impl Default for Scenario {
@@ -167,6 +170,14 @@ impl Scenario {
         })
     }
 
+    /// The storm before phase `number` that fetched the backlog of phase `saved`, if any.
+    pub fn storm_between(&self, saved: usize, number: usize) -> Option<usize> {
+        (saved..number).find(|&it| {
+            matches!(self.phase(it), Some(Phase::Storm(_)))
+                && self.backlog_before(it).is_some_and(|(backlog, _)| backlog == saved)
+        })
+    }
+
     /// The most time that a `drain` or `restore` may take.
     pub fn drain_s_max(&self) -> u64 {
         let limit_s = |phase: &Phase| match phase {
@@ -178,22 +189,27 @@ impl Scenario {
 
     fn check(&self, index: usize, phase: &Phase) -> anyhow::Result<()> {
         match phase {
-            Phase::Load(load) => {
-                ensure!(load.speed > 0.0 && load.speed <= 1e5, "speed must be in (0, 100000]");
-                let fits = load.window_s() > 0.0 && load.window_s() < load.period_s();
-                ensure!(fits, "window_s must be above 0 and under {} s", load.period_s());
-                self.check_bands(load.identities.unwrap_or(self.identities))
-            }
+            Phase::Load(load) => self.check_load(load, 0),
             Phase::Backlog(backlog) => {
                 ensure!(backlog.batch_facts > 0, "batch_facts must be above 0");
                 self.check_bands(backlog.identities)
             }
-            Phase::Storm(_) => self
-                .backlog_before(index + 1)
-                .map(drop)
-                .context("a storm needs a backlog before it"),
+            Phase::Storm(storm) => {
+                let (_, backlog) =
+                    self.backlog_before(index + 1).context("a storm needs a backlog before it")?;
+                storm.load.iter().try_for_each(|load| self.check_load(load, backlog.identities))
+            }
             _ => Ok(()),
         }
+    }
+
+    fn check_load(&self, load: &Load, first: u32) -> anyhow::Result<()> {
+        ensure!(load.speed > 0.0 && load.speed <= 1e5, "speed must be in (0, 100000]");
+        let fits = load.window_s() > 0.0 && load.window_s() < load.period_s();
+        ensure!(fits, "window_s must be above 0 and under {} s", load.period_s());
+        let people = load.people(first, self);
+        ensure!(!people.is_empty(), "no identities are left for the load");
+        self.check_bands(people.end)
     }
 
     fn check_bands(&self, identities: u32) -> anyhow::Result<()> {
@@ -205,6 +221,11 @@ impl Scenario {
 }
 
 impl Load {
+    /// The numbers of each host's people who take part, from `first` on.
+    pub fn people(&self, first: u32, scenario: &Scenario) -> Range<u32> {
+        first..self.identities.map_or(scenario.identities, |count| first.saturating_add(count))
+    }
+
     /// Each phone wakes once in this time.
     pub fn period_s(&self) -> f64 {
         WAKE_PERIOD_S / self.speed

@@ -1,6 +1,8 @@
 //! When phones wake, save and begin operations in a load phase. It all follows from the seed, so
 //! any host can work out any phone's windows, and with them the floor of a save.
 
+use std::ops::Range;
+
 use kinfold::Hash;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -68,9 +70,9 @@ pub fn arrivals(rng: &mut ChaCha8Rng, rate_s: f64, span: Window) -> Vec<f64> {
 }
 
 impl Schedule<'_> {
-    /// The wakes of this host's phones, for its first `identities` people, in order of time.
-    pub fn wakes(&self, identities: u32) -> Vec<Wake> {
-        let phones = DEVICES.flat_map(|seat| self.layout.mine(seat, 0..identities));
+    /// The wakes of this host's phones, for the people with these numbers, in order of time.
+    pub fn wakes(&self, people: Range<u32>) -> Vec<Wake> {
+        let phones = DEVICES.flat_map(|seat| self.layout.mine(seat, people.clone()));
         let mut wakes: Vec<_> = phones.flat_map(|phone| self.wakes_of(phone)).collect();
         wakes.sort_by(|a, b| a.window.start.total_cmp(&b.window.start));
         wakes
@@ -138,7 +140,8 @@ mod tests {
     fn a_twentieth_of_the_population_at_twenty_times_the_speed_makes_the_peak() {
         let layout = Layout::new(0, 9, 30).unwrap();
         let load = Load { seconds: 200, speed: 20.0, identities: None, window_s: None };
-        let wakes = Schedule { layout: &layout, load: &load, seed: Hash([1; 32]) }.wakes(100_000);
+        let wakes =
+            Schedule { layout: &layout, load: &load, seed: Hash([1; 32]) }.wakes(0..100_000);
         let deeds = || wakes.iter().flat_map(|wake| &wake.deeds);
         let near = |count: usize, rate_s: f64| (count as f64 / 200.0 / rate_s - 1.0).abs() < 0.06;
         assert!(near(wakes.iter().filter(|wake| wake.window.start >= 0.0).count(), 277.8));

@@ -17,7 +17,7 @@ use super::owner::Saves;
 use super::phones::{Need, sync};
 use super::records::{Column, Count, Histogram, Wait};
 use super::scenario::{Backlog, PEAK_OPERATIONS_S, RECOVERY_SHARE, Storm, WINDOW_S};
-use super::{clock, errands, schedule};
+use super::{clock, errands, load, schedule};
 use crate::script::Window;
 
 /// How often a guardian that claims to have caught up, and has not, is looked at again.
@@ -68,9 +68,10 @@ pub async fn run(host: &Arc<Host>, stage: Stage, storm: &Storm) -> anyhow::Resul
             }
         })
     });
-    let (rivals, returns) = tokio::join!(rivals, join_all(returns));
+    let saves = storm.load.iter().map(|it| load::run(host, stage, it, backlog.identities));
+    let (rivals, returns, saves) = tokio::join!(rivals, join_all(returns), try_join_all(saves));
     returns.into_iter().collect::<Result<(), _>>()?;
-    rivals.map(drop)
+    rivals.and(saves).map(drop)
 }
 
 async fn pile_up(
@@ -150,6 +151,7 @@ async fn come_back(
             meter.add(Column::CaughtUp, 1);
             meter.count(stage.number, Count::CaughtUp, 1);
             meter.count(stage.number, Count::CaughtUpEarly, claimed_early.into());
+            host.post.write(Note::Reached(Mark::CaughtUp(stage.number, place)))?;
         }
         host.post.write(Note::Reached(Mark::Returned(stage.number, place)))?;
         sleep(Duration::from_secs(storm.linger_s)).await;
