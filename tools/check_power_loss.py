@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Cut the power to a store after each of its writes and syncs, and check what may be left.
+"""Cut the power to a phone's store and a relay's depot after each write and sync, and check them.
 
 A kill leaves the page cache, so it cannot show a missing sync. This traces a real writer with
 strace, through several kills, and builds data folders from what had been synced and a random part
@@ -106,43 +106,43 @@ def build() -> str:
 
 
 def run(command: list[str], test: str, home: Path) -> subprocess.CompletedProcess[str]:
-    arguments = ["--exact", f"crash::{test}", "--ignored", "--nocapture"]
+    arguments = ["--exact", test, "--ignored", "--nocapture"]
     settings = {"KINFOLD_TEST_WRITER_HOME": str(home), "KINFOLD_TEST_WRITER_MIXED": "1"}
     return subprocess.run(
         command + arguments, env=os.environ | settings, capture_output=True, text=True, check=False
     )
 
 
-def calls(program: str, home: Path, dice: random.Random) -> Iterator[tuple[str, str]]:
+def calls(program: str, module: str, home: Path, dice: random.Random) -> Iterator[tuple[str, str]]:
     """The system calls of writers that are each killed just before some sync."""
     trace = home / "trace"
     for _ in range(6):
         kill = f"inject={dice.choice(['fsync', 'fdatasync'])}:signal=KILL:when={dice.randint(1, 9)}"
         strace = ["strace", "-fyxx", "-s", "99999999", "-o", str(trace), "-e", CALLS, "-e", kill]
-        run([*strace, program], "writer", home)
+        run([*strace, program], f"{module}::writer", home)
         found = (CALL.match(line) for line in trace.read_text().splitlines())
         yield from ((call[1], call[2]) for call in found if call)
 
 
-def check(program: str, seed: int, scratch: Path) -> tuple[int, int]:
+def check(program: str, module: str, seed: int, scratch: Path) -> tuple[int, int]:
     """Returns how many folders it checked, and the last round."""
     dice, folder, left = random.Random(seed), Folder(scratch / "data"), scratch / "left"
     left.mkdir()
     count = 0
-    for call, arguments in calls(program, scratch, dice):
+    for call, arguments in calls(program, module, scratch, dice):
         if folder.apply(call, arguments, dice):
             count += 1
             folder.lose_power(left / f"{count}-{folder.reported}", dice)
-    checked = run([program], "survivors", left)
+    checked = run([program], f"{module}::survivors", left)
     if checked.returncode or checked.stdout.count("checking ") != count:
         last = checked.stdout.rpartition("checking ")[2].partition("\n")[0]
-        sys.exit(f"seed {seed}, {Path(last).name}: {checked.stderr.strip()}")
+        sys.exit(f"{module}, seed {seed}, {Path(last).name}: {checked.stderr.strip()}")
     return count, folder.reported
 
 
-def check_in_scratch(program: str, seed: int) -> tuple[int, int]:
+def check_in_scratch(program: str, module: str, seed: int) -> tuple[int, int]:
     with tempfile.TemporaryDirectory() as scratch:
-        return check(program, seed, Path(scratch).resolve())
+        return check(program, module, seed, Path(scratch).resolve())
 
 
 def main() -> None:
@@ -151,11 +151,13 @@ def main() -> None:
         "--seeds", type=int, default=100, help="how many series of writers to trace"
     )
     seeds, program = parser.parse_args().seeds, build()
-    with ProcessPoolExecutor(max_workers=8) as pool:
-        results = list(pool.map(partial(check_in_scratch, program), range(seeds)))
-    folders, rounds = map(sum, zip(*results, strict=True))
-    print(f"{folders} power losses in {rounds} commits: each left a whole round, and none too old")
-    sys.exit(rounds == 0)
+    for name, module in (("store", "crash"), ("depot", "depot_crash")):
+        with ProcessPoolExecutor(max_workers=8) as pool:
+            results = list(pool.map(partial(check_in_scratch, program, module), range(seeds)))
+        folders, rounds = map(sum, zip(*results, strict=True))
+        print(f"{name}: {folders} power losses in {rounds} rounds, and each left a whole one")
+        if rounds == 0:
+            sys.exit(1)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,11 @@
 //! The thread that opens a relay's mailboxes, tends them, and opens them again after a disk error.
 
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use kinfold_core::{DiskError, Mailboxes, PeerKey, StoreDepot, TEND_MS};
+use kinfold_core::{Mailboxes, PeerKey, TEND_MS};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -14,9 +13,8 @@ use tokio_util::sync::CancellationToken;
 use super::waits::Waits;
 use super::{RelayOptions, guest};
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
-use crate::folder::At;
 use crate::net::{Credentials, Handshakes, Host, Settings};
-use crate::store::FileStore;
+use crate::store::open_mailboxes;
 use crate::{Error, Listener, Result};
 
 /// What lasts for as long as the relay runs.
@@ -131,23 +129,5 @@ impl Keeper {
 }
 
 fn open(options: &RelayOptions) -> Result<Arc<Mailboxes>> {
-    let store = FileStore::open(&options.data.join("mailboxes"), options.cache_bytes)?;
-    let depot = Box::new(StoreDepot::new(Box::new(store))?);
-    let mailboxes = Mailboxes::new(depot, options.limits.clone(), options.cache_bytes);
-    let files = old_store_files(&options.data)?;
-    if !files.is_empty() {
-        tracing::info!("moving the mailboxes of 0.5.0");
-        mailboxes.migrate_from_2(Box::new(FileStore::open(&options.data, options.cache_bytes)?))?;
-        for file in old_store_files(&options.data)? {
-            std::fs::remove_file(&file).at(&file)?;
-        }
-    }
-    Ok(mailboxes)
-}
-
-fn old_store_files(data: &Path) -> Result<Vec<std::path::PathBuf>, DiskError> {
-    let entries: Vec<_> = data.read_dir().and_then(Iterator::collect).at(data)?;
-    let is_old =
-        |entry: &&std::fs::DirEntry| entry.file_name().as_encoded_bytes().starts_with(b"store");
-    Ok(entries.iter().filter(is_old).map(|entry| entry.path()).collect())
+    open_mailboxes(&options.data, options.limits.clone(), options.cache_bytes)
 }

@@ -19,7 +19,7 @@ use super::page::malformed;
 use super::tree::LOG_BYTES_MAX;
 use crate::folder::{At, Folder, is_bad_sector, open_private};
 
-const FILE: &str = "store-log";
+pub(super) const FILE: &str = "store-log";
 const PREFIX_BYTES: usize = 12;
 /// The file grows by this many zeros, and is then only overwritten, so that most of its syncs have
 /// no metadata to write.

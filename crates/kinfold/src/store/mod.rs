@@ -13,11 +13,14 @@
 
 mod blocks;
 mod changes;
+mod depot;
 mod header;
 mod import;
 mod log;
+mod lsm;
 mod merge;
 mod page;
+mod patch;
 mod salvage;
 mod space;
 mod sqlite;
@@ -31,8 +34,10 @@ use kinfold_core::{DiskError, KeyRange, Row, Store};
 
 use self::blocks::readable;
 use self::changes::Recent;
+pub use self::depot::{FileDepot, open_mailboxes};
 use self::import::Import;
 use self::log::Log;
+pub use self::lsm::LsmDepot;
 use self::merge::Edit;
 use self::tidy::Tidying;
 use self::tree::{LARGE_BYTES, Tree, Visit};
@@ -100,6 +105,19 @@ impl FileStore {
             store.check()
         });
         readable(opened).map(|_| store)
+    }
+
+    /// Whether `dir` has a store, of today or of 0.5.0.
+    fn exists(dir: &Path) -> Result<bool, DiskError> {
+        let mut names = [TREE, sqlite::DATABASE, sqlite::FINISHED].into_iter();
+        names.try_fold(false, |found, name| Ok(found || dir.join(name).try_exists().at(dir)?))
+    }
+
+    /// Deletes a store that is closed. The tree goes first, and without it the rest means nothing.
+    fn remove(dir: &Path) -> Result<(), DiskError> {
+        let folder = Folder::open(dir)?;
+        folder.remove(TREE).and_then(|()| folder.sync())?;
+        folder.remove(log::FILE).and_then(|()| salvage::forget(&folder))
     }
 
     /// The last commit may have been cut before its sync, or its sync may have failed. It can then

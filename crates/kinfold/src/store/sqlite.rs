@@ -20,9 +20,9 @@ use super::page::malformed;
 use crate::folder::{At, Folder, is_bad_sector};
 
 pub(super) const FILES: [&str; 6] = [DATABASE, FINISHED, "store.unfinished", LOG, BULK, RECENT];
-const DATABASE: &str = "store";
+pub(super) const DATABASE: &str = "store";
 /// A whole database that was about to replace the old one and its log.
-const FINISHED: &str = "store.finished";
+pub(super) const FINISHED: &str = "store.finished";
 const LOG: &str = "store-wal";
 const BULK: &str = "store-bulk";
 const RECENT: &str = "store-recent";

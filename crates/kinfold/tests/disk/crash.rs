@@ -13,7 +13,7 @@ use tempfile::tempdir;
 
 use crate::{open, pattern, read_all};
 
-const HOME: &str = "KINFOLD_TEST_WRITER_HOME";
+pub const HOME: &str = "KINFOLD_TEST_WRITER_HOME";
 /// If set, five rounds in seven are small from the start.
 const MIXED: &str = "KINFOLD_TEST_WRITER_MIXED";
 const ROWS: u64 = 8;
@@ -27,7 +27,7 @@ fn value(round: u64, row: u64) -> Vec<u8> {
     [round.to_le_bytes().to_vec(), pattern(round + row, length as usize)].concat()
 }
 
-fn round_of(value: &[u8]) -> u64 {
+pub fn round_of(value: &[u8]) -> u64 {
     u64::from_le_bytes(*value.first_chunk().unwrap())
 }
 
@@ -85,10 +85,14 @@ fn whole_round(data: &Path) -> u64 {
     round
 }
 
-/// Starts the writer after the shell commands in `limits`.
-fn spawn(home: &Path, limits: &str) -> (Child, impl Iterator<Item = String> + use<>) {
+/// Starts `test` after the shell commands in `limits`.
+pub fn spawn(
+    test: &str,
+    home: &Path,
+    limits: &str,
+) -> (Child, impl Iterator<Item = String> + use<>) {
     let mut child = Command::new("sh")
-        .args(["-c", &format!("{limits} exec \"$0\" --exact crash::writer --ignored --nocapture")])
+        .args(["-c", &format!("{limits} exec \"$0\" --exact {test} --ignored --nocapture")])
         .arg(env::current_exe().unwrap())
         .env(HOME, home)
         .stdout(Stdio::piped())
@@ -98,7 +102,7 @@ fn spawn(home: &Path, limits: &str) -> (Child, impl Iterator<Item = String> + us
     (child, lines)
 }
 
-fn reported_round(line: &str) -> Option<u64> {
+pub fn reported_round(line: &str) -> Option<u64> {
     line.strip_prefix("round ")?.parse().ok()
 }
 
@@ -136,7 +140,7 @@ fn kill_at_any_moment(home: &Path) {
     let kills = env::var("KINFOLD_TEST_KILLS").map_or(60, |kills| kills.parse().unwrap());
     let mut reported = 0;
     for kill in 0..kills {
-        let (mut child, lines) = spawn(home, "");
+        let (mut child, lines) = spawn("crash::writer", home, "");
         let mut rounds = lines.filter_map(|line| reported_round(&line));
         // The other kills fall during start-up, which cleans up after the last kill.
         if kill % 2 == 1 {
@@ -160,7 +164,8 @@ fn a_full_disk_is_named_and_loses_nothing() {
     let home = tempdir().unwrap();
     let mut reported = 0;
     for blocks in (0..1000).step_by(23) {
-        let (mut child, lines) = spawn(home.path(), &format!("trap '' XFSZ; ulimit -f {blocks};"));
+        let (mut child, lines) =
+            spawn("crash::writer", home.path(), &format!("trap '' XFSZ; ulimit -f {blocks};"));
         let lines: Vec<_> = lines.collect();
         child.wait().unwrap();
         assert!(lines.iter().any(|line| line == "stopped: Err(Full)"), "{lines:?}");

@@ -4,6 +4,8 @@
 
 mod crash;
 mod damage;
+mod depot;
+mod depot_crash;
 mod import;
 mod store;
 mod tidy;

@@ -1,0 +1,300 @@
+//! An open bin: its head in memory, and the leaves that hold the rest of a large one.
+//!
+//! A leaf is a [`Page`] of rows, and no row of the head lies between its first key and its last. So
+//! a change there first takes the whole leaf back into the head. The head's first layer starts with
+//! the list of leaves.
+
+use std::sync::Arc;
+
+use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor};
+use serde::{Deserialize, Serialize};
+
+use super::Shared;
+use super::head::Head;
+use super::index::Commit;
+use crate::store::page::{Page, encode, malformed, put_bytes};
+
+/// The head has at most this many layers, each of which costs a cold mailbox one read. Fewer would
+/// have rows rewritten more often: see journal/relay-store.md.
+const LAYERS_MAX: usize = 6;
+/// A larger head gives rows to leaves. This much is a backlog of about four days.
+const HEAD_BYTES_FULL: usize = 128 << 10;
+/// A leaf has rows of one table. If a table has fewer than this, they stay in the head.
+const LEAF_BYTES_MIN: usize = 32 << 10;
+const LEAF_BYTES_FULL: usize = 128 << 10;
+/// Keys that agree in this many bytes are of one table.
+const TABLE_BYTES: usize = 6;
+
+pub(super) struct OpenBin {
+    depot: Arc<Shared>,
+    bin: Bin,
+    /// The last commit's state, or 0.
+    state: u32,
+    head: Head,
+    /// The length of each of the head's layers on disk.
+    layer_bytes: Vec<usize>,
+    leaves: Vec<Leaf>,
+    /// The leaf that was read last, by its place on disk.
+    leaf_read: Option<(u32, Arc<Page>)>,
+    /// The keys and values of all rows: now, and at the last commit.
+    held_bytes: u64,
+    committed_bytes: u64,
+    is_changed: bool,
+    /// Whether the leaves are no longer those that the first layer lists.
+    has_new_leaves: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Leaf {
+    first: Vec<u8>,
+    last: Vec<u8>,
+    held_bytes: u64,
+    /// Which of the last commit's leaves it is, unless it is new.
+    #[serde(skip)]
+    place: Option<u32>,
+}
+
+impl OpenBin {
+    pub fn open(depot: Arc<Shared>, bin: Bin) -> Result<Self, DiskError> {
+        let (state, held_bytes, layers) = depot.read_head(bin)?;
+        let layer_bytes = Vec::from_iter(layers.iter().map(Vec::len));
+        let (mut head, mut leaves) = (Head::default(), Vec::<Leaf>::new());
+        for (index, layer) in layers.into_iter().enumerate() {
+            let mut rest = &layer[..];
+            if index == 0 {
+                (leaves, rest) = postcard::take_from_bytes(rest).map_err(|_| malformed())?;
+            }
+            let start = layer.len() - rest.len();
+            head.add_layer(layer, start).ok_or_else(malformed)?;
+        }
+        number(&mut leaves);
+        Ok(Self {
+            depot,
+            bin,
+            state,
+            head,
+            layer_bytes,
+            leaves,
+            leaf_read: None,
+            held_bytes,
+            committed_bytes: held_bytes,
+            is_changed: false,
+            has_new_leaves: false,
+        })
+    }
+
+    /// The first leaf that does not end before `key`.
+    fn leaf_from(&self, key: &[u8]) -> usize {
+        self.leaves.partition_point(|leaf| &leaf.last[..] < key)
+    }
+
+    fn read_leaf(&mut self, index: usize) -> Result<Arc<Page>, DiskError> {
+        let place = self.leaves[index].place.ok_or_else(malformed)?;
+        if let Some((_, page)) = self.leaf_read.as_ref().filter(|(read, _)| *read == place) {
+            return Ok(page.clone());
+        }
+        let page = Arc::new(Page::parse(self.depot.read_leaf(self.bin, self.state, place)?)?);
+        self.leaf_read = Some((place, page.clone()));
+        Ok(page)
+    }
+
+    /// Moves a leaf's rows into the head.
+    fn take_leaf(&mut self, index: usize) -> Result<(), DiskError> {
+        for (key, value) in self.read_leaf(index)?.entries_near(&[]) {
+            self.head.set(key, Some(value));
+        }
+        self.leaves.remove(index);
+        (self.is_changed, self.has_new_leaves) = (true, true);
+        Ok(())
+    }
+
+    fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let row_bytes = |bytes: Option<usize>| bytes.map_or(0, |bytes| (key.len() + bytes) as u64);
+        let before = row_bytes(self.head.set(key, value));
+        self.hold(self.held_bytes + row_bytes(value.map(<[u8]>::len)) - before);
+        self.is_changed = true;
+    }
+
+    fn hold(&mut self, held_bytes: u64) {
+        self.depot.count(std::mem::replace(&mut self.held_bytes, held_bytes), held_bytes);
+    }
+
+    /// Moves rows from a large head into new leaves, and returns those in order.
+    fn seal(&mut self) -> Vec<Vec<u8>> {
+        let sealed_bytes: u64 = self.leaves.iter().map(|leaf| leaf.held_bytes).sum();
+        let mut sealed = Vec::new();
+        if self.held_bytes - sealed_bytes <= HEAD_BYTES_FULL as u64 {
+            return Vec::new();
+        }
+        let mut rows = self.head.rows(&[]).peekable();
+        while let Some(&(first, _)) = rows.peek() {
+            let end = self.leaves.get(self.leaf_from(first)).map(|next| &next.first[..]);
+            let (mut page, mut last, mut held_bytes) = (Vec::new(), first, 0);
+            while let Some((key, value)) = rows.next_if(|(key, _)| {
+                page.len() < LEAF_BYTES_FULL
+                    && key.iter().take(TABLE_BYTES).eq(first.iter().take(TABLE_BYTES))
+                    && end.is_none_or(|end| *key < end)
+            }) {
+                put_bytes(&mut page, key);
+                put_bytes(&mut page, value);
+                (last, held_bytes) = (key, held_bytes + (key.len() + value.len()) as u64);
+            }
+            if page.len() >= LEAF_BYTES_MIN {
+                sealed.push((
+                    Leaf { first: first.into(), last: last.into(), held_bytes, place: None },
+                    page,
+                ));
+            }
+        }
+        drop(rows);
+        let mut pages = Vec::new();
+        for (leaf, page) in sealed {
+            let rows = self.head.rows(&leaf.first).take_while(|(key, _)| *key <= &leaf.last[..]);
+            for key in Vec::from_iter(rows.map(|(key, _)| key.to_vec())) {
+                self.head.set(&key, None);
+            }
+            self.leaves.insert(self.leaf_from(&leaf.first), leaf);
+            self.has_new_leaves = true;
+            pages.push(page);
+        }
+        pages
+    }
+
+    /// How many layers the next commit leaves as they are. When there are too many, the newest ones
+    /// join, back to one that is larger than all of those together. So a row is seldom rewritten.
+    fn layers_to_keep(&self) -> usize {
+        let (layers, sealed) = (&self.layer_bytes, self.leaves.iter().map(|leaf| leaf.held_bytes));
+        let head_bytes = (self.held_bytes - sealed.sum::<u64>()) as usize;
+        let is_mostly_gone =
+            layers.iter().sum::<usize>() > 2 * head_bytes + 64 * self.leaves.len() + 4096;
+        if self.has_new_leaves || is_mostly_gone {
+            return 0;
+        }
+        if layers.len() < LAYERS_MAX {
+            return layers.len();
+        }
+        let is_larger = |kept: &usize| layers[kept - 1] > layers[*kept..].iter().sum();
+        (1..LAYERS_MAX - 1).rev().find(is_larger).unwrap_or(0)
+    }
+}
+
+impl Store for OpenBin {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        Ok(self.scan(key, &[key, &[0]].concat(), 1)?.pop().map(|(_, value)| value))
+    }
+
+    fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
+        let mut rows = Vec::new();
+        self.visit(from, if count == 0 { from } else { to }, &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            rows.len() < count
+        })?;
+        Ok(rows)
+    }
+
+    fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
+        let first = self.leaf_from(from);
+        for index in first.. {
+            let leaf = self.leaves.get(index).filter(|leaf| &leaf.first[..] < to && from < to);
+            let start = if index == first { from } else { &self.leaves[index - 1].last };
+            let end = leaf.map_or(to, |leaf| &leaf.first);
+            let mut rows = self.head.rows(start).take_while(|(key, _)| *key < end);
+            if !rows.all(|(key, value)| visit(key, value)) || leaf.is_none() {
+                break;
+            }
+            drop(rows);
+            let page = self.read_leaf(index)?;
+            let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
+            if !rows.take_while(|(key, _)| *key < to).all(|(key, value)| visit(key, value)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_resident(&self) -> bool {
+        self.leaves.is_empty()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let listed = |leaf: &Leaf| size_of::<Leaf>() + leaf.first.len() + leaf.last.len();
+        let read = self.leaf_read.as_ref().map_or(0, |(_, page)| page.weight_bytes());
+        size_of::<Self>()
+            + self.head.memory_bytes()
+            + self.leaves.iter().map(listed).sum::<usize>()
+            + read
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        let index = self.leaf_from(key);
+        if self.leaves.get(index).is_some_and(|leaf| &leaf.first[..] <= key) {
+            self.take_leaf(index)?;
+        }
+        self.set(key, Some(value));
+        Ok(())
+    }
+
+    fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
+        let index = self.leaf_from(from);
+        while let Some(leaf) =
+            self.leaves.get(index).filter(|leaf| &leaf.first[..] < to && from < to)
+        {
+            if from <= &leaf.first[..] && &leaf.last[..] < to {
+                let leaf = self.leaves.remove(index);
+                self.hold(self.held_bytes - leaf.held_bytes);
+                (self.is_changed, self.has_new_leaves) = (true, true);
+            } else {
+                self.take_leaf(index)?;
+            }
+        }
+        let rows = self.head.rows(from).take_while(|(key, _)| *key < to);
+        Vec::from_iter(rows.map(|(key, _)| key.to_vec()))
+            .iter()
+            .for_each(|key| self.set(key, None));
+        Ok(())
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        if !std::mem::take(&mut self.is_changed) {
+            return Ok(());
+        }
+        let mut pieces = self.seal();
+        let kept = self.layers_to_keep();
+        let mut layer = if kept == 0 { encode(&self.leaves) } else { Vec::new() };
+        self.head.write_layer(kept, &mut layer);
+        self.layer_bytes.splice(kept.., [layer.len()]);
+        pieces.push(layer);
+        let leaves = std::mem::take(&mut self.has_new_leaves)
+            .then(|| self.leaves.iter().map(|leaf| leaf.place).collect());
+        if leaves.is_some() {
+            number(&mut self.leaves);
+            self.leaf_read = None;
+        }
+        let commit =
+            Commit { after: self.state, held_bytes: self.held_bytes, leaves, kept: kept as u8 };
+        // After a failure the disk has another state than this, so nothing more can be committed.
+        let is_empty = self.leaves.is_empty() && self.head.rows(&[]).next().is_none();
+        self.state = u32::MAX;
+        self.state = self.depot.commit(self.bin, commit, if is_empty { &[] } else { &pieces })?;
+        if is_empty {
+            (self.head, self.layer_bytes) = Default::default();
+        }
+        self.committed_bytes = self.held_bytes;
+        Ok(())
+    }
+
+    /// A damaged bin is forgotten, and never mended.
+    fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
+        Err(DiskError::Failed("a mailbox cannot be salvaged".into()))
+    }
+}
+
+impl Drop for OpenBin {
+    fn drop(&mut self) {
+        self.hold(self.committed_bytes);
+    }
+}
+
+fn number(leaves: &mut [Leaf]) {
+    (0..).zip(leaves).for_each(|(place, leaf)| leaf.place = Some(place));
+}

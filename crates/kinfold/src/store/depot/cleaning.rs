@@ -1,0 +1,86 @@
+//! Giving room back: moving what still counts out of the emptiest segments, and deleting them.
+
+use std::sync::Arc;
+
+use kinfold_core::DiskError;
+
+use super::Shared;
+use super::index::{Action, Name, Piece};
+use super::segments::{SEGMENT_BYTES_MIN, Segment};
+use super::snapshot::{Saved, Snapshot};
+use crate::store::blocks::{readable, unless_full};
+
+/// One sync moves about this much at most.
+const MOVED_BYTES_FULL: u64 = 32 << 20;
+/// A start reads this many times the snapshot's length of the log at most, or [`REPLAY_BYTES_MIN`].
+const REPLAY_SNAPSHOTS: u64 = 16;
+const REPLAY_BYTES_MIN: u64 = 64 << 20;
+
+impl Shared {
+    /// Syncs the log. The files stay within one and a half times what the bins name.
+    pub(super) fn clean_and_sync(&self, saved: &mut Saved) -> Result<(), DiskError> {
+        let emptied = self.emptiest(*saved);
+        // Room comes back without either step too, as whole segments die.
+        unless_full(self.evacuate(&emptied))?;
+        let is_long =
+            self.log.end() - saved.start > REPLAY_BYTES_MIN.max(REPLAY_SNAPSHOTS * saved.bytes);
+        if is_long || emptied.iter().any(|segment| segment.end() > saved.start) {
+            let written = Snapshot::write(self.salt, &self.shards, &self.log);
+            unless_full(written.map(|written| *saved = written))?;
+        }
+        // The records that ended their pieces must be on disk before they go, and a start must not
+        // need their own.
+        let is_dead = |it: &Arc<Segment>| {
+            it.end() <= saved.start && it.end() < self.log.end() && it.live_bytes() == 0
+        };
+        let dead = Vec::from_iter(self.log.all().into_iter().filter(is_dead));
+        self.log.sync()?;
+        dead.iter().try_for_each(|segment| self.log.remove(segment))
+    }
+
+    /// The segments to empty now, if the files are too large.
+    fn emptiest(&self, saved: Saved) -> Vec<Arc<Segment>> {
+        let mut all = self.log.all();
+        // A segment that a start would read can go only after a snapshot, which must be worth it.
+        let newer = all.iter().filter(|segment| segment.end() > saved.start);
+        if newer.map(|segment| segment.dead_bytes()).sum::<u64>() < 4 * saved.bytes {
+            all.retain(|segment| segment.end() <= saved.start);
+        }
+        let bytes: u64 = all.iter().map(|segment| segment.dead_bytes()).sum();
+        let mut excess = bytes.saturating_sub(self.log.live_bytes() / 2 + 2 * SEGMENT_BYTES_MIN);
+        all.sort_by_cached_key(|it| it.live_bytes() * 1024 / it.bytes().max(1));
+        let mut moved = 0;
+        let is_needed = |segment: &Arc<Segment>| {
+            let is_needed = excess > 0 && moved < MOVED_BYTES_FULL;
+            excess = excess.saturating_sub(segment.dead_bytes());
+            moved += segment.live_bytes();
+            is_needed
+        };
+        let emptiest = Vec::from_iter(all.into_iter().take_while(is_needed));
+        if emptiest.iter().any(|segment| segment.end() == self.log.end()) {
+            self.log.close_last();
+        }
+        emptiest
+    }
+
+    fn evacuate(&self, segments: &[Arc<Segment>]) -> Result<(), DiskError> {
+        for segment in segments.iter().filter(|segment| segment.live_bytes() > 0) {
+            let (span, mut pieces) = (segment.start..segment.end(), Vec::<(Name, Piece)>::new());
+            for shard in &self.shards {
+                for (name, entry) in &*shard.lock() {
+                    let inside = entry.pieces.iter().filter(|piece| span.contains(&{ piece.at }));
+                    pieces.extend(inside.map(|piece| (*name, *piece)));
+                }
+            }
+            pieces.sort_unstable_by_key(|(_, piece)| piece.at);
+            for (name, piece) in pieces {
+                // A record that no longer fits is not written: its bin has dropped that piece.
+                match readable(self.read(name, Some(segment), piece))? {
+                    Some(bytes) => drop(self.record(name, Action::Move(piece.at), &[bytes])?),
+                    None => self.forget(name, Some(piece))?,
+                }
+            }
+        }
+        Ok(())
+    }
+}

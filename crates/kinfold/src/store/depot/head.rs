@@ -1,0 +1,169 @@
+//! A bin's newest and smallest rows, which are all in memory while it is open.
+//!
+//! On disk they are a few *layers*, each with the changes since the one before. A change is a key,
+//! and then [`DELETED`], or [`WHOLE`] and a value, or [`PATCHED`] and a patch. A patched row is named
+//! by just enough of its key: it is the first row from there on.
+
+use std::ops::Range;
+
+use crate::store::page::{put_bytes, put_number, take_bytes, take_number};
+use crate::store::patch;
+
+const DELETED: usize = 0;
+const WHOLE: usize = 1;
+const PATCHED: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Head {
+    /// The layers as they were read, and then every key and value since.
+    bytes: Vec<u8>,
+    /// By key, and for each key the newest first.
+    versions: Vec<Version>,
+    /// How many layers are on disk. Changes since then belong to the next.
+    layers: usize,
+}
+
+/// What one layer says about one row.
+#[derive(Clone)]
+struct Version {
+    key: Range<u32>,
+    value: Option<Range<u32>>,
+    layer: u8,
+}
+
+impl Head {
+    /// Adds the next layer, whose changes start at `start`. `None` if it is malformed.
+    pub fn add_layer(&mut self, layer: Vec<u8>, start: usize) -> Option<()> {
+        let (mut at, end) = (self.bytes.len() + start, self.bytes.len() + layer.len());
+        match self.bytes.is_empty() {
+            true => self.bytes = layer,
+            false => self.bytes.extend(layer),
+        }
+        while at < end {
+            let mut rest = &self.bytes[at..end];
+            let place = |bytes: &[u8], rest: &[u8]| {
+                ((end - rest.len() - bytes.len()) as u32)..(end - rest.len()) as u32
+            };
+            let key = place(take_bytes(&mut rest)?, rest);
+            let kind = take_number(&mut rest)?;
+            let value =
+                if kind == DELETED { None } else { Some(place(take_bytes(&mut rest)?, rest)) };
+            at = end - rest.len();
+            let (index, mut version) = (self.find(self.at(&key)), Version { key, value, layer: 0 });
+            if kind == PATCHED {
+                let old = self.versions.get(index)?.clone();
+                let value = patch::apply(self.at(&old.value?), self.at(&version.value?))?;
+                version = Version { value: Some(self.keep(&value)), ..old };
+            }
+            self.versions.insert(index, Version { layer: self.layers as u8, ..version });
+        }
+        self.layers += 1;
+        Some(())
+    }
+
+    /// The rows from `from` on, in order.
+    pub fn rows(&self, from: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.by_key(self.find(from)).filter_map(|versions| {
+            Some((self.at(&versions[0].key), self.at(versions[0].value.as_ref()?)))
+        })
+    }
+
+    /// Puts or deletes a row, and returns the length of the value that it had.
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<usize> {
+        let (index, layer) = (self.find(key), self.layers as u8);
+        let old = self.versions.get(index).filter(|old| self.at(&old.key) == key).cloned();
+        let key = old.as_ref().map_or_else(|| self.keep(key), |old| old.key.clone());
+        let version = Version { key, value: value.map(|value| self.keep(value)), layer };
+        match old.as_ref().is_some_and(|old| old.layer == layer) {
+            true => self.versions[index] = version,
+            false => self.versions.insert(index, version),
+        }
+        old?.value.map(|value| value.len())
+    }
+
+    /// Appends to `out` one layer that takes the place of the changes since, and of all layers but
+    /// the first `kept`.
+    pub fn write_layer(&mut self, kept: usize, out: &mut Vec<u8>) {
+        let mut versions = Vec::with_capacity(self.versions.len());
+        for all in self.by_key(0) {
+            let (newer, older) =
+                all.split_at(all.partition_point(|it| usize::from(it.layer) >= kept));
+            let old = older.first().and_then(|old| old.value.as_ref());
+            if let Some(new) = newer.first().filter(|new| new.value.is_some() || old.is_some()) {
+                let before = versions.last().map(|before: &Version| self.at(&before.key));
+                self.write_change(new, old, before, out);
+                versions.push(Version { layer: kept as u8, ..new.clone() });
+            }
+            versions.extend_from_slice(older);
+        }
+        (self.versions, self.layers) = (versions, kept + 1);
+        self.drop_garbage();
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.capacity() + self.versions.capacity() * size_of::<Version>()
+    }
+
+    fn write_change(
+        &self,
+        new: &Version,
+        old: Option<&Range<u32>>,
+        key_before: Option<&[u8]>,
+        out: &mut Vec<u8>,
+    ) {
+        let (key, value) = (self.at(&new.key), new.value.as_ref().map(|value| self.at(value)));
+        let patch = old.zip(value).and_then(|(old, value)| patch::make(self.at(old), value));
+        let (key, kind, value) = match (&patch, value) {
+            (Some(patch), _) => {
+                let enough = key_before.map_or(0, |before| patch::common_bytes(before, key) + 1);
+                (&key[..enough], PATCHED, Some(&patch[..]))
+            }
+            (None, Some(_)) => (key, WHOLE, value),
+            (None, None) => (key, DELETED, None),
+        };
+        put_bytes(out, key);
+        put_number(out, kind);
+        value.into_iter().for_each(|value| put_bytes(out, value));
+    }
+
+    /// Frees the bytes that no version names, once they are the greater part.
+    fn drop_garbage(&mut self) {
+        let used = |it: &Version| it.key.len() + it.value.as_ref().map_or(0, Range::len);
+        let used_bytes: usize = self.versions.iter().map(used).sum();
+        if self.bytes.len() > 2 * used_bytes {
+            let old = std::mem::replace(&mut self.bytes, Vec::with_capacity(used_bytes));
+            let mut versions = std::mem::take(&mut self.versions);
+            for place in versions.iter_mut().flat_map(|it| it.value.iter_mut().chain([&mut it.key]))
+            {
+                *place = self.keep(&old[place.start as usize..place.end as usize]);
+            }
+            self.versions = versions;
+        }
+    }
+
+    fn by_key(&self, from: usize) -> impl Iterator<Item = &[Version]> {
+        self.versions[from..]
+            .chunk_by(|one, next| one.layer > next.layer && self.at(&one.key) == self.at(&next.key))
+    }
+
+    /// The place of the first version whose key is not below `key`.
+    fn find(&self, key: &[u8]) -> usize {
+        match self.versions.last() {
+            Some(last) if self.at(&last.key) < key => self.versions.len(),
+            _ => self.versions.partition_point(|version| self.at(&version.key) < key),
+        }
+    }
+
+    fn at(&self, place: &Range<u32>) -> &[u8] {
+        &self.bytes[place.start as usize..place.end as usize]
+    }
+
+    fn keep(&mut self, bytes: &[u8]) -> Range<u32> {
+        // Doubling would nearly double the memory of a mailbox that has just been read.
+        if self.bytes.capacity() - self.bytes.len() < bytes.len() {
+            self.bytes.reserve_exact(bytes.len() + self.bytes.len() / 4);
+        }
+        self.bytes.extend_from_slice(bytes);
+        (self.bytes.len() - bytes.len()) as u32..self.bytes.len() as u32
+    }
+}

@@ -1,0 +1,197 @@
+//! Where each bin's pieces lie in the log, and the records that change that.
+//!
+//! A piece is a leaf, or a layer of a head. A record is an XXH3 of its header (8 bytes), the header's
+//! length as a varint, the [`Header`], and its pieces. Each piece ends in an XXH3 of its own.
+
+use std::collections::BTreeMap;
+
+use kinfold_core::{Bin, JournalId, PeerKey};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::store::page::{encode, put_bytes, take_bytes};
+
+pub(super) const CHECKSUM_BYTES: usize = 8;
+/// The index is cut into this many parts, each with a lock.
+pub(super) const SHARDS: usize = 256;
+
+/// A bin: whether it is a list of seats, and its journal or phone. Mailboxes sort first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Name(pub bool, pub [u8; 32]);
+
+pub(super) type Shard = BTreeMap<Name, Entry>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Entry {
+    /// Tells its last commit from all others. It is neither 0 nor the highest number.
+    pub state: u32,
+    pub held_bytes: u64,
+    /// Its leaves, and then its layers.
+    pub pieces: Box<[Piece]>,
+    pub layers: u8,
+}
+
+/// Bytes of the log. Packed, because a relay has millions in memory.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[repr(Rust, packed(4))]
+pub(super) struct Piece {
+    pub at: u64,
+    pub bytes: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Header {
+    pub name: Name,
+    pub action: Action,
+    pub piece_bytes: Vec<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Action {
+    /// Its pieces are the new leaves, and then one layer. With none, the bin is empty.
+    Commit(Commit),
+    Forget,
+    /// Its piece takes the place of the one at this position. With none, that one was damaged, and
+    /// the bin goes.
+    Move(u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Commit {
+    /// It counts only on top of this state, so a bin never skips a commit that was lost.
+    #[serde(with = "postcard::fixint::le")]
+    pub after: u32,
+    pub held_bytes: u64,
+    /// If the leaves changed: for each, which of the earlier ones it is, unless it is new.
+    pub leaves: Option<Vec<Option<u32>>>,
+    /// How many layers stay.
+    pub kept: u8,
+}
+
+/// What a record did to a bin: the pieces that it added, and those that nothing names any more.
+pub(super) struct Outcome {
+    pub state: u32,
+    pub added: Vec<Piece>,
+    pub dropped: Vec<Piece>,
+}
+
+impl Name {
+    pub fn shard(self) -> usize {
+        self.1[0].into()
+    }
+
+    /// `bytes` as a piece of this bin.
+    pub fn seal(self, bytes: &[u8], out: &mut Vec<u8>) {
+        out.extend_from_slice(bytes);
+        out.extend(self.checksum(bytes));
+    }
+
+    /// What a piece holds, if it is sound and this bin's.
+    pub fn open(self, piece: &[u8]) -> Option<&[u8]> {
+        let (bytes, checksum) = piece.split_last_chunk()?;
+        (*checksum == self.checksum(bytes)).then_some(bytes)
+    }
+
+    fn checksum(self, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        xxh3_64_with_seed(bytes, xxh3_64_with_seed(&self.1, self.0.into())).to_le_bytes()
+    }
+}
+
+impl From<Bin> for Name {
+    fn from(bin: Bin) -> Self {
+        match bin {
+            Bin::Mailbox(JournalId(id)) => Self(false, id),
+            Bin::Seats(PeerKey(key)) => Self(true, key),
+        }
+    }
+}
+
+impl Entry {
+    /// Its leaves and its layers.
+    pub fn split(&self) -> (&[Piece], &[Piece]) {
+        self.pieces.split_at(self.pieces.len() - usize::from(self.layers))
+    }
+}
+
+impl Header {
+    /// The start of its record, with room for the checksum.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut record = vec![0; CHECKSUM_BYTES];
+        put_bytes(&mut record, &encode(self));
+        record
+    }
+
+    /// Gives a record its checksum. The seed stands for its place, and is secret, so that nothing
+    /// that a phone sends can pass for a record when a replay looks for the next one.
+    pub fn sign(record: &mut [u8], seed: u64) {
+        let header = take_bytes(&mut &record[CHECKSUM_BYTES..]).unwrap_or_default();
+        let checksum = xxh3_64_with_seed(header, seed);
+        record[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    }
+
+    /// The header at the start of `bytes` and the length up to its pieces, if that record is whole.
+    pub fn decode(bytes: &[u8], seed: u64) -> Option<(Self, usize)> {
+        let (checksum, mut rest) = bytes.split_first_chunk()?;
+        let encoded = take_bytes(&mut rest)?;
+        // Decoding comes first, since it stops early in bytes that are no header.
+        let (header, []) = postcard::take_from_bytes::<Self>(encoded).ok()? else { return None };
+        let start = bytes.len() - rest.len();
+        let mut is_whole = |bytes: &u32| {
+            rest.split_off(..*bytes as usize).is_some_and(|piece| header.name.open(piece).is_some())
+        };
+        (*checksum == xxh3_64_with_seed(encoded, seed).to_le_bytes()
+            && header.piece_bytes.iter().all(&mut is_whole))
+        .then_some((header, start))
+    }
+
+    /// Whether it follows what `shard` has of its bin.
+    pub fn fits(&self, shard: &Shard) -> bool {
+        let entry = shard.get(&self.name);
+        match &self.action {
+            Action::Commit(commit) => commit.after == entry.map_or(0, |entry| entry.state),
+            Action::Forget => entry.is_some(),
+            Action::Move(at) => entry.is_some_and(|it| it.pieces.iter().any(|old| old.at == *at)),
+        }
+    }
+
+    /// Applies a record that [fits](Self::fits), and whose pieces start at `at`.
+    pub fn apply(&self, shard: &mut Shard, mut at: u64) -> Outcome {
+        let state = (xxh3_64_with_seed(&[], at) as u32).clamp(1, u32::MAX - 1);
+        let place = |&bytes: &u32| {
+            at += u64::from(bytes);
+            Piece { at: at - u64::from(bytes), bytes }
+        };
+        let added = Vec::from_iter(self.piece_bytes.iter().map(place));
+        let old = shard.remove(&self.name);
+        let (leaves, layers) = old.as_ref().map_or((&[][..], &[][..]), Entry::split);
+        let entry = match (&self.action, added.split_last()) {
+            (Action::Commit(commit), Some((layer, new_leaves))) => {
+                let mut new_leaves = new_leaves.iter();
+                let leaf = |old: &Option<u32>| {
+                    old.map_or_else(|| new_leaves.next(), |old| leaves.get(old as usize))
+                };
+                let mut pieces = match &commit.leaves {
+                    Some(listed) => listed.iter().filter_map(leaf).copied().collect(),
+                    None => leaves.to_vec(),
+                };
+                let kept = &layers[..layers.len().min(commit.kept.into())];
+                pieces.extend(kept.iter().chain([layer]));
+                let (held_bytes, layers) = (commit.held_bytes, kept.len() as u8 + 1);
+                Some(Entry { state, held_bytes, pieces: pieces[..].into(), layers })
+            }
+            (Action::Move(from), Some((new, _))) => old.clone().map(|mut entry| {
+                entry.pieces.iter_mut().filter(|old| old.at == *from).for_each(|old| *old = *new);
+                entry
+            }),
+            _ => None,
+        };
+        let mut kept =
+            entry.as_ref().map_or(Vec::new(), |it| it.pieces.iter().map(|it| it.at).collect());
+        kept.sort_unstable();
+        let is_dropped = |piece: &Piece| kept.binary_search(&{ piece.at }).is_err();
+        let dropped = old.into_iter().flat_map(|old| old.pieces).filter(is_dropped).collect();
+        let state = entry.as_ref().map_or(0, |entry| entry.state);
+        shard.extend(entry.map(|entry| (self.name, entry)));
+        Outcome { state, added, dropped }
+    }
+}

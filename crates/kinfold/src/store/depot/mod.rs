@@ -1,0 +1,230 @@
+//! A relay's disk: one log for all bins, in which each bin keeps its rows together.
+//!
+//! A commit appends one record with what changed, as a new *layer* of its bin. Once a bin has
+//! several, the commit rewrites the newest ones as one, so a bin is always a few reads. An index in
+//! memory says where the layers are.
+//!
+//! | File | Holds |
+//! | --- | --- |
+//! | `log-POSITION` | a segment of the log |
+//! | `index` | the index as of some position in the log |
+//! | `lock` | the lock |
+
+mod bin;
+mod cleaning;
+mod head;
+mod index;
+mod migrate;
+mod segments;
+mod snapshot;
+
+use std::ops::Bound;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use kinfold_core::{Bin, Depot, DiskError, JournalId, Store};
+use parking_lot::Mutex;
+
+use self::bin::OpenBin;
+use self::index::{Action, CHECKSUM_BYTES, Commit, Header, Name, Piece, SHARDS, Shard};
+pub use self::migrate::open_mailboxes;
+use self::segments::{Segment, Segments};
+use self::snapshot::{Saved, Snapshot};
+use super::blocks::readable;
+use crate::folder::Folder;
+
+/// A [`Depot`] in one folder. The folder is free once this and all its open bins are dropped.
+pub struct FileDepot {
+    shared: Arc<Shared>,
+    /// Only one sync runs at a time.
+    saved: Mutex<Saved>,
+}
+
+struct Shared {
+    /// A record is written under its bin's lock, so a shard has the records before some position.
+    shards: Vec<Mutex<Shard>>,
+    log: Segments,
+    salt: u64,
+    held_bytes: AtomicU64,
+}
+
+impl FileDepot {
+    /// Opens the depot in `dir`, making both if they are missing. It reads the index and the end of
+    /// the log. Fails with [`DiskError::InUse`] if it is open already, here or in another process.
+    pub fn open(dir: &Path) -> Result<Self, DiskError> {
+        let folder = Folder::open(dir)?;
+        let snapshot = Snapshot::read(&folder)?;
+        let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
+        let log = Segments::open(folder, ends.max().unwrap_or(0))?;
+        let (salt, shards, saved) = match snapshot {
+            Some(Snapshot { salt, mut shards, saved }) => {
+                for segment in log.all().iter().filter(|segment| segment.end() > saved.start) {
+                    replay(segment, saved.start, salt, &mut shards)?;
+                }
+                (salt, shards.into_iter().map(|(shard, _)| Mutex::new(shard)).collect(), saved)
+            }
+            None => {
+                let salt = getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))?;
+                let shards = Vec::from_iter((0..SHARDS).map(|_| Mutex::default()));
+                let saved = Snapshot::write(salt, &shards, &log)?;
+                (salt, shards, saved)
+            }
+        };
+        let shared = Shared { shards, log, salt, held_bytes: AtomicU64::new(0) };
+        shared.shards.iter().for_each(|shard| shared.take_stock(&mut shard.lock()));
+        Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved) })
+    }
+}
+
+impl Depot for FileDepot {
+    fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
+        Ok(Box::new(OpenBin::open(self.shared.clone(), bin)?))
+    }
+
+    fn forget(&self, bin: Bin) -> Result<(), DiskError> {
+        self.shared.forget(bin.into(), None)
+    }
+
+    fn sync(&self) -> Result<(), DiskError> {
+        self.shared.clean_and_sync(&mut self.saved.lock())
+    }
+
+    fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
+        let after = id.map(|id| Name::from(Bin::Mailbox(id)));
+        let range =
+            (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Excluded(Name(true, [0; 32])));
+        let mut shards = self.shared.shards[after.map_or(0, Name::shard)..].iter();
+        Ok(shards
+            .find_map(|shard| shard.lock().range(range).next().map(|(name, _)| JournalId(name.1))))
+    }
+
+    fn held_bytes(&self) -> u64 {
+        self.shared.held_bytes.load(Relaxed)
+    }
+}
+
+impl Shared {
+    /// Counts a shard's bins, and drops those that have lost part of their files.
+    fn take_stock(&self, shard: &mut Shard) {
+        let is_there = |piece: &Piece| {
+            self.log.find(piece.at).is_some_and(|it| piece.at + u64::from(piece.bytes) <= it.end())
+        };
+        shard.retain(|_, entry| entry.pieces.iter().all(is_there));
+        for entry in shard.values() {
+            entry.pieces.iter().for_each(|piece| self.log.count(piece, 1));
+            self.count(0, entry.held_bytes);
+        }
+    }
+
+    /// A bin's state, its size, and the layers of its head.
+    fn read_head(&self, bin: Bin) -> Result<(u32, u64, Vec<Vec<u8>>), DiskError> {
+        let name = Name::from(bin);
+        let shard = self.shards[name.shard()].lock();
+        let Some(entry) = shard.get(&name) else { return Ok((0, 0, Vec::new())) };
+        let (state, held_bytes) = (entry.state, entry.held_bytes);
+        let layers = Vec::from_iter(entry.split().1.iter().map(|it| (self.log.find(it.at), *it)));
+        drop(shard);
+        let layers =
+            layers.iter().map(|(segment, piece)| self.read(name, segment.as_ref(), *piece));
+        Ok((state, held_bytes, layers.collect::<Result<_, _>>()?))
+    }
+
+    fn read_leaf(&self, bin: Bin, state: u32, place: u32) -> Result<Vec<u8>, DiskError> {
+        let name = Name::from(bin);
+        let shard = self.shards[name.shard()].lock();
+        let entry = shard.get(&name).filter(|entry| entry.state == state);
+        let piece =
+            *entry.and_then(|entry| entry.split().0.get(place as usize)).ok_or_else(lost)?;
+        let segment = self.log.find(piece.at);
+        drop(shard);
+        self.read(name, segment.as_ref(), piece)
+    }
+
+    fn read(
+        &self,
+        name: Name,
+        segment: Option<&Arc<Segment>>,
+        piece: Piece,
+    ) -> Result<Vec<u8>, DiskError> {
+        let mut bytes = segment.ok_or_else(lost)?.read(piece.at, piece.bytes as usize)?;
+        bytes.truncate(name.open(&bytes).ok_or_else(lost)?.len());
+        Ok(bytes)
+    }
+
+    /// Returns the bin's new state.
+    fn commit(&self, bin: Bin, commit: Commit, pieces: &[Vec<u8>]) -> Result<u32, DiskError> {
+        self.record(bin.into(), Action::Commit(commit), pieces)?.ok_or_else(lost)
+    }
+
+    /// Drops a bin, or with `piece` only if it still has that.
+    fn forget(&self, name: Name, piece: Option<Piece>) -> Result<(), DiskError> {
+        let action = piece.map_or(Action::Forget, |piece| Action::Move(piece.at));
+        self.record(name, action, &[]).map(drop)
+    }
+
+    /// Writes and applies a record if it fits its bin, and then returns the bin's new state.
+    fn record(
+        &self,
+        name: Name,
+        action: Action,
+        pieces: &[Vec<u8>],
+    ) -> Result<Option<u32>, DiskError> {
+        let piece_bytes =
+            pieces.iter().map(|piece| (piece.len() + CHECKSUM_BYTES) as u32).collect();
+        let header = Header { name, action, piece_bytes };
+        let mut record = header.encode();
+        let start = record.len() as u64;
+        pieces.iter().for_each(|piece| name.seal(piece, &mut record));
+
+        let mut shard = self.shards[name.shard()].lock();
+        if !header.fits(&shard) {
+            return Ok(None);
+        }
+        let at = self.log.append(&mut record, |record, at| Header::sign(record, self.salt ^ at))?;
+        // An open bin counts its own changes as it makes them.
+        if pieces.is_empty() && !matches!(header.action, Action::Commit(_)) {
+            self.count(shard.get(&name).map_or(0, |entry| entry.held_bytes), 0);
+        }
+        let outcome = header.apply(&mut shard, at + start);
+        outcome.added.iter().for_each(|piece| self.log.count(piece, 1));
+        outcome.dropped.iter().for_each(|piece| self.log.count(piece, -1));
+        Ok(Some(outcome.state))
+    }
+
+    /// Notes that a bin's rows went from `before` to `after` bytes.
+    fn count(&self, before: u64, after: u64) {
+        self.held_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+    }
+}
+
+/// Applies a segment's records from position `from` on. It steps over what a power loss tore and
+/// over damage, so each costs only the bins whose records it hit.
+fn replay(
+    segment: &Segment,
+    from: u64,
+    salt: u64,
+    shards: &mut [(Shard, u64)],
+) -> Result<(), DiskError> {
+    segment.doubt();
+    let from = from.max(segment.start);
+    let bytes = readable(segment.read(from, (segment.end() - from) as usize))?.unwrap_or_default();
+    let mut done = 0;
+    while done < bytes.len() {
+        let at = from + done as u64;
+        let Some((header, start)) = Header::decode(&bytes[done..], salt ^ at) else {
+            done += 1;
+            continue;
+        };
+        let (shard, end) = &mut shards[header.name.shard()];
+        if at >= *end && header.fits(shard) {
+            header.apply(shard, at + start as u64);
+        }
+        done += start + header.piece_bytes.iter().map(|bytes| *bytes as usize).sum::<usize>();
+    }
+    Ok(())
+}
+
+fn lost() -> DiskError {
+    DiskError::Damaged("part of a mailbox is missing or fails its checksum".into())
+}

@@ -1,0 +1,188 @@
+//! The log: files that are only appended to, and deleted whole.
+//!
+//! A position counts all bytes that were ever written. A segment is named after its first.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use kinfold_core::DiskError;
+use parking_lot::{Mutex, RwLock};
+
+use super::index::Piece;
+use crate::folder::{At, Folder, open_private};
+use crate::store::blocks::read_exactly;
+
+/// About what a record takes besides its piece. Moving the piece would not free that.
+const HEADER_BYTES: i64 = 56;
+const PREFIX: &str = "log-";
+/// A segment is full at a sixty-fourth of what the log holds, within these bounds. So a small relay
+/// gives room back in small steps, and a large one has few files open.
+pub(super) const SEGMENT_BYTES_MIN: u64 = 1 << 20;
+const SEGMENT_BYTES_MAX: u64 = 128 << 20;
+
+pub(super) struct Segments {
+    pub folder: Folder,
+    /// By first position.
+    all: RwLock<BTreeMap<u64, Arc<Segment>>>,
+    /// The position of the next record.
+    end: Mutex<u64>,
+    /// The pieces that some bin names.
+    live_bytes: AtomicU64,
+    has_new_name: AtomicBool,
+}
+
+pub(super) struct Segment {
+    pub start: u64,
+    file: File,
+    path: PathBuf,
+    bytes: AtomicU64,
+    /// Its pieces that some bin names.
+    live_bytes: AtomicU64,
+    is_unsynced: AtomicBool,
+}
+
+impl Segments {
+    /// Opens the segments. New records come after all of them, and after `end_min`.
+    pub fn open(folder: Folder, end_min: u64) -> Result<Self, DiskError> {
+        let mut all = BTreeMap::new();
+        for entry in fs::read_dir(folder.path()).at(folder.path())? {
+            let name = entry.at(folder.path())?.file_name();
+            let digits = name.to_str().and_then(|name| name.strip_prefix(PREFIX));
+            if let Some(start) = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok()) {
+                all.insert(start, Arc::new(Segment::open(&folder, start)?));
+            }
+        }
+        let end = all.values().map(|segment| segment.end()).fold(end_min, u64::max);
+        // A process that was killed may have left a name unsynced.
+        let (live_bytes, has_new_name) = (AtomicU64::new(0), AtomicBool::new(true));
+        Ok(Self { folder, all: RwLock::new(all), end: Mutex::new(end), live_bytes, has_new_name })
+    }
+
+    pub fn end(&self) -> u64 {
+        *self.end.lock()
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.live_bytes.load(SeqCst)
+    }
+
+    pub fn all(&self) -> Vec<Arc<Segment>> {
+        self.all.read().values().cloned().collect()
+    }
+
+    /// The segment that has the position `at`, unless its file has gone.
+    pub fn find(&self, at: u64) -> Option<Arc<Segment>> {
+        let all = self.all.read();
+        all.range(..=at).next_back().map(|(_, it)| it).filter(|it| at < it.end()).cloned()
+    }
+
+    /// Counts `piece` as named by a bin, or with a `sign` of -1 as no longer named.
+    pub fn count(&self, piece: &Piece, sign: i64) {
+        let bytes = (sign * (i64::from(piece.bytes) + HEADER_BYTES)).cast_unsigned();
+        if let Some(segment) = self.find(piece.at) {
+            segment.live_bytes.fetch_add(bytes, SeqCst);
+            self.live_bytes.fetch_add(bytes, SeqCst);
+        }
+    }
+
+    /// Writes `record` at the end, once `sign` has been told where that is. It does not wait for the
+    /// disk. A failure leaves a gap, which a replay steps over.
+    pub fn append(
+        &self,
+        record: &mut [u8],
+        sign: impl FnOnce(&mut [u8], u64),
+    ) -> Result<u64, DiskError> {
+        let (segment, at) = self.reserve(record.len() as u64)?;
+        sign(record, at);
+        let written = segment.file.write_all_at(record, at - segment.start).at(&segment.path);
+        segment.is_unsynced.store(true, SeqCst);
+        written.map(|()| at)
+    }
+
+    /// Makes all records so far survive a power loss. That takes one fsync, unless a segment is new.
+    pub fn sync(&self) -> Result<(), DiskError> {
+        for segment in self.all().iter().filter(|it| it.is_unsynced.swap(false, SeqCst)) {
+            segment.file.sync_data().at(&segment.path)?;
+        }
+        if self.has_new_name.swap(false, SeqCst) { self.folder.sync() } else { Ok(()) }
+    }
+
+    /// Deletes a segment. Those who are reading it can finish.
+    pub fn remove(&self, segment: &Segment) -> Result<(), DiskError> {
+        self.all.write().remove(&segment.start);
+        self.folder.remove(&name_of(segment.start))
+    }
+
+    /// Has the next record start a new segment, so that the last one can be cleaned.
+    pub fn close_last(&self) {
+        *self.end.lock() += 1;
+    }
+
+    fn reserve(&self, bytes: u64) -> Result<(Arc<Segment>, u64), DiskError> {
+        let full_bytes = (self.live_bytes() / 64).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
+        let mut end = self.end.lock();
+        let last = self.all.read().values().next_back().cloned();
+        let segment = match last.filter(|last| last.end() == *end && last.bytes() < full_bytes) {
+            Some(last) => last,
+            None => {
+                let segment = Arc::new(Segment::open(&self.folder, *end)?);
+                self.has_new_name.store(true, SeqCst);
+                self.all.write().insert(*end, segment.clone());
+                segment
+            }
+        };
+        segment.bytes.fetch_add(bytes, SeqCst);
+        *end += bytes;
+        Ok((segment, *end - bytes))
+    }
+}
+
+impl Segment {
+    fn open(folder: &Folder, start: u64) -> Result<Self, DiskError> {
+        let path = folder.path().join(name_of(start));
+        let file = open_private(&path).at(&path)?;
+        // What lies beside a piece belongs to other bins, so reading ahead only wastes the disk.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)
+            .map_err(Into::into)
+            .at(&path)?;
+        let bytes = AtomicU64::new(file.metadata().at(&path)?.len());
+        let (live_bytes, is_unsynced) = Default::default();
+        Ok(Self { start, file, path, bytes, live_bytes, is_unsynced })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(SeqCst)
+    }
+
+    pub fn end(&self) -> u64 {
+        self.start + self.bytes()
+    }
+
+    pub fn live_bytes(&self) -> u64 {
+        self.live_bytes.load(SeqCst)
+    }
+
+    pub fn dead_bytes(&self) -> u64 {
+        self.bytes().saturating_sub(self.live_bytes())
+    }
+
+    /// Has the next sync cover it, since a process that was killed may not have.
+    pub fn doubt(&self) {
+        self.is_unsynced.store(true, SeqCst);
+    }
+
+    /// The `bytes` from position `at`, unchecked.
+    pub fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
+        let mut buffer = vec![0; bytes];
+        read_exactly(&self.file, &self.path, &mut buffer, at - self.start).map(|()| buffer)
+    }
+}
+
+fn name_of(start: u64) -> String {
+    format!("{PREFIX}{start:016x}")
+}

@@ -1,0 +1,130 @@
+//! The index as a file, so that a start reads only the end of the log.
+//!
+//! The file is frames: [`MAGIC`], an XXH3 (8 bytes, little-endian), and a [`Frame`] after its length.
+//! Each frame says all that a start needs, so damage loses only the few bins in the frames that it hits.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+
+use kinfold_core::DiskError;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::index::{Entry, Name, SHARDS, Shard};
+use super::segments::Segments;
+use crate::folder::{At, Folder, is_bad_sector, open_private};
+use crate::store::page::{encode, put_bytes, take_bytes};
+
+const FILE: &str = "index";
+const UNFINISHED: &str = "index.unfinished";
+const MAGIC: &[u8; 8] = b"KFDEPOT\n";
+/// The version of the depot's files.
+const FORMAT: u32 = 1;
+const FRAME_BINS_MAX: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Frame {
+    format: u32,
+    salt: u64,
+    /// No shard lacks a record before this position.
+    start: u64,
+    shard: u8,
+    /// This shard has all records before this position, and no others.
+    end: u64,
+    entries: Vec<(Name, Entry)>,
+}
+
+pub(super) struct Snapshot {
+    /// Seeds the checksums of the log's records.
+    pub salt: u64,
+    /// Each shard, with the position from which it needs the log.
+    pub shards: Vec<(Shard, u64)>,
+    pub saved: Saved,
+}
+
+/// The last snapshot: the position up to which it spares a start the log, and its own length.
+#[derive(Clone, Copy)]
+pub(super) struct Saved {
+    pub start: u64,
+    pub bytes: u64,
+}
+
+impl Snapshot {
+    /// `None` if there is no sound frame.
+    pub fn read(folder: &Folder) -> Result<Option<Self>, DiskError> {
+        let path = folder.path().join(FILE);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound || is_bad_sector(&error) => vec![],
+            read => read.at(&path)?,
+        };
+        let (mut snapshot, mut rest) = (None, &bytes[..]);
+        while !rest.is_empty() {
+            let Some(frame) = take_frame(&mut rest)? else { continue };
+            let Self { shards, .. } = snapshot.get_or_insert_with(|| Self {
+                salt: frame.salt,
+                shards: vec![(Shard::new(), frame.start); SHARDS],
+                saved: Saved { start: frame.start, bytes: bytes.len() as u64 },
+            });
+            let (shard, end) = &mut shards[usize::from(frame.shard)];
+            shard.extend(frame.entries);
+            *end = frame.end;
+        }
+        Ok(snapshot)
+    }
+
+    /// Replaces the file. Commits go on meanwhile, and wait only while their own shard is copied.
+    pub fn write(salt: u64, shards: &[Mutex<Shard>], log: &Segments) -> Result<Saved, DiskError> {
+        let (folder, mut saved) = (&log.folder, Saved { start: log.end(), bytes: 0 });
+        let path = folder.path().join(UNFINISHED);
+        folder.remove(UNFINISHED)?;
+        let file = open_private(&path).at(&path)?;
+        for (number, shard) in (0..=u8::MAX).zip(shards) {
+            let shard = shard.lock();
+            let (end, mut bins, mut bytes) = (log.end(), shard.iter(), Vec::new());
+            // An empty shard needs a frame only if records came since the start. The first two
+            // have one anyway, so that the salt is never lost with a single bit.
+            while bins.len() > 0 || (bytes.is_empty() && (number < 2 || end > saved.start)) {
+                let entries =
+                    bins.by_ref().take(FRAME_BINS_MAX).map(|(name, it)| (*name, it.clone()));
+                let (start, entries) = (saved.start, entries.collect());
+                let frame =
+                    encode(&Frame { format: FORMAT, salt, start, shard: number, end, entries });
+                bytes.extend([*MAGIC, xxh3_64(&frame).to_le_bytes()].as_flattened());
+                put_bytes(&mut bytes, &frame);
+            }
+            drop(shard);
+            file.write_all_at(&bytes, saved.bytes).at(&path)?;
+            saved.bytes += bytes.len() as u64;
+        }
+        file.sync_data().at(&path)?;
+        // It must name no piece that a power loss could take.
+        log.sync()?;
+        folder.rename(UNFINISHED, FILE).map(|()| saved)
+    }
+}
+
+/// Takes a sound frame off `rest`, or else one byte.
+fn take_frame(rest: &mut &[u8]) -> Result<Option<Frame>, DiskError> {
+    let sound = |mut after: &'_ [u8]| {
+        let checksum = after.split_off(..8)?;
+        let frame =
+            take_bytes(&mut after).filter(|frame| checksum == xxh3_64(frame).to_le_bytes())?;
+        Some((
+            postcard::from_bytes::<u32>(frame).ok()?,
+            postcard::from_bytes(frame).ok(),
+            after.len(),
+        ))
+    };
+    let (format, frame, left) =
+        rest.strip_prefix(MAGIC).and_then(sound).unwrap_or((FORMAT, None, rest.len() - 1));
+    *rest = &rest[rest.len() - left..];
+    if format != FORMAT {
+        let why = format!(
+            "the mailboxes have format {format}, and this version of Kinfold reads {FORMAT}"
+        );
+        return Err(DiskError::Failed(why));
+    }
+    Ok(frame)
+}

@@ -1,0 +1,91 @@
+//! A value as its difference from an earlier one.
+//!
+//! A patch is a list of steps. Each has bytes to add, and then the length of a stretch to copy from
+//! the earlier value and how far that lies from where the last stretch would have gone on.
+
+use super::page::{put_bytes, put_number, take_bytes, take_number};
+
+/// A shorter stretch saves nothing.
+const STRETCH_BYTES_MIN: usize = 5;
+/// Longer values are runs or pages, which seldom resemble the last.
+const VALUE_BYTES_MAX: usize = 16 << 10;
+
+/// A patch from `old` to `new`, if one is found that is shorter than `new`. It looks only for
+/// bytes that stayed in place, or moved as they do when a number grows or an item comes or goes.
+pub(super) fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+    if new.len() > VALUE_BYTES_MAX {
+        return None;
+    }
+    let last_shift = old.len().cast_signed() - new.len().cast_signed();
+    let (mut patch, mut done, mut shift) = (Vec::new(), 0, 0);
+    while done < new.len() {
+        let shifts = [shift, shift - 1, shift + 1, shift - 2, last_shift];
+        let stretch_at = |at: usize| {
+            shifts.into_iter().find_map(|shift| {
+                let bytes = common_bytes(old.get(at.checked_add_signed(shift)?..)?, &new[at..]);
+                (bytes >= STRETCH_BYTES_MIN).then_some((at, bytes, shift))
+            })
+        };
+        let (at, bytes, next) =
+            (done..new.len()).find_map(stretch_at).unwrap_or((new.len(), 0, shift));
+        put_bytes(&mut patch, &new[done..at]);
+        put_number(&mut patch, bytes);
+        put_number(&mut patch, (next - shift).unsigned_abs() * 2 + usize::from(next < shift));
+        (done, shift) = (at + bytes, next);
+    }
+    (patch.len() < new.len()).then_some(patch)
+}
+
+/// `None` if the patch was not made for `old`.
+pub(super) fn apply(old: &[u8], mut patch: &[u8]) -> Option<Vec<u8>> {
+    let (mut new, mut shift) = (Vec::with_capacity(old.len() + patch.len()), 0_isize);
+    while !patch.is_empty() {
+        new.extend_from_slice(take_bytes(&mut patch)?);
+        let (bytes, moved) = (take_number(&mut patch)?, take_number(&mut patch)?);
+        shift =
+            shift.checked_add((moved / 2).cast_signed() * if moved % 2 == 1 { -1 } else { 1 })?;
+        if bytes > 0 {
+            new.extend_from_slice(old.get(new.len().checked_add_signed(shift)?..)?.get(..bytes)?);
+        }
+    }
+    Some(new)
+}
+
+/// How many bytes both start with.
+pub(super) fn common_bytes(one: &[u8], other: &[u8]) -> usize {
+    let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
+    let start = 8 * words.take_while(|(one, other)| one == other).count();
+    start + one[start..].iter().zip(&other[start..]).take_while(|(one, other)| one == other).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_few_edits_make_a_short_patch_that_gives_the_new_value(
+            old in prop::collection::vec(any::<u8>(), 600..2000),
+            edits in prop::collection::vec((0..140_usize, 0..3_usize), 4),
+            item_bytes in 0..60_usize,
+        ) {
+            let mut new = old.clone();
+            new.splice(590..590, vec![7; item_bytes]);
+            for (index, (at, bytes)) in edits.into_iter().enumerate().rev() {
+                new.splice(index * 147 + at..=index * 147 + at, vec![9; bytes]);
+            }
+            let patch = make(&old, &new).unwrap();
+            prop_assert!(patch.len() < 70 + item_bytes, "{} bytes", patch.len());
+            prop_assert_eq!(apply(&old, &patch), Some(new));
+        }
+
+        #[test]
+        fn any_patch_is_exact(old in "[ab]{0,80}", new in "[ab]{0,80}") {
+            if let Some(patch) = make(old.as_bytes(), new.as_bytes()) {
+                prop_assert_eq!(apply(old.as_bytes(), &patch), Some(new.into_bytes()));
+            }
+        }
+    }
+}
