@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use kinfold::store::{FileDepot, LsmDepot};
+use kinfold::store::FileDepot;
 use kinfold_core::crypto::Rng;
 use kinfold_core::{Bin, Depot, Hash, JournalId, Store};
 use tempfile::tempdir;
@@ -23,10 +23,7 @@ const SYNC_COMMITS: u64 = 500;
 const READERS: usize = 16;
 
 fn open(dir: &Path) -> Box<dyn Depot> {
-    match std::env::var_os("KINFOLD_BENCH_LSM") {
-        Some(_) => Box::new(LsmDepot::open(dir).unwrap()),
-        None => Box::new(FileDepot::open(dir).unwrap()),
-    }
+    Box::new(FileDepot::open(dir).unwrap())
 }
 
 fn main() {

@@ -15,7 +15,7 @@ use crate::{END, Rows, flip_bit, length, pattern};
 fn bin(number: u64) -> Bin {
     let mut name = [(number / 4 * 37) as u8; 32];
     name[24..].copy_from_slice(&(number / 2).to_be_bytes());
-    if number % 2 == 0 { Bin::Mailbox(JournalId(name)) } else { Bin::Seats(PeerKey(name)) }
+    if number.is_multiple_of(2) { Bin::Mailbox(JournalId(name)) } else { Bin::Seats(PeerKey(name)) }
 }
 
 fn key(table: u64, row: u64) -> Vec<u8> {
