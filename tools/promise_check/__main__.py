@@ -27,15 +27,12 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60, help="how long the faults last")
     parser.add_argument("--identities", type=int, default=3)
-    parser.add_argument("--relays", type=int, default=2, help="with 3 or more they use trunks")
+    parser.add_argument("--relays", type=int, default=2, help="3 or more also fall silent")
     parser.add_argument("--large-mib", type=int, default=8, help="the size of the first value")
     parser.add_argument("--narrow", action="store_true", help="tiny limits and more clients")
     parser.add_argument("--rot", action="store_true", help="damage files about ten times as often")
     parser.add_argument("--upgrade-from", type=Path, help="begin on this older program")
     parser.add_argument("--slow", action="store_true", help="slow relays and a returning crowd")
-    parser.add_argument(
-        "--calm-first", action="store_true", help="with --slow: a calm before the relays restart"
-    )
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     arguments = parser.parse_args()
     if arguments.record:
@@ -44,8 +41,6 @@ def main() -> int:
         parser.error("a run needs a relay and an identity")
     if arguments.slow and arguments.relays < 4:
         parser.error("--slow needs --relays 4 or more")
-    if arguments.calm_first and not arguments.slow:
-        parser.error("--calm-first needs --slow")
     first = arguments.upgrade_from or arguments.binary
     for binary in (arguments.binary, first):
         if not binary.is_file():
@@ -61,7 +56,7 @@ def main() -> int:
         story.begin(max(1, arguments.large_mib << 20))
         if arguments.upgrade_from:
             story.upgrade(str(arguments.binary.resolve()), arguments.seconds / 3)
-        story.play(arguments.seconds, arguments.rot, arguments.slow, arguments.calm_first)
+        story.play(arguments.seconds, arguments.rot, arguments.slow)
     finally:
         world.close()
     for took_s, what in sorted(waits, reverse=True)[:3]:

@@ -237,9 +237,6 @@ class Checker:
             yield f"{where(event)} has long been failed, yet {event['owner']} counts on it"
         for event in self.events["late"]:
             yield f"{where(event)}: a wake of every phone did not acknowledge {event['key']}"
-        has_trunks = any(int(event["metrics"].get("trunks", 0)) for event in self.events["busy"])
-        if any(event["count"] > 2 for event in self.events["relays"]) and not has_trunks:
-            yield "no relay had a trunk, so the run says nothing of gateways"
         restored = {event["owner"] for event in self.events["restored"]}
         for owner in {event["owner"] for event in self.events["founded"]} - restored:
             yield f"{owner} was not restored"

@@ -16,7 +16,7 @@ from .nodes import Phone, World, until
 CONTEXT = "crowd"
 PHONES = 24
 GUARDIANS = 5
-# Longer than a gateway keeps a phone waiting.
+# Longer than a busy relay asks a phone to wait.
 WAKE = "70s"
 
 

@@ -108,11 +108,6 @@ def acknowledge_in_the_crowd(record: Checker, _: list[Entry]) -> None:
     Overload(record.events).looks["crowd-0"][-1]["out"]["own"]["facts"] += 1
 
 
-def keep_nobody_waiting(record: Checker, _: list[Entry]) -> None:
-    for event in record.events["kept_waiting"]:
-        event["end"] = 0
-
-
 def swell_in_the_crowd(record: Checker, _: list[Entry]) -> None:
     event = next(one for one in record.events["memory"] if one["node"] == "crowd-0")
     event["peak_bytes"] = PHONE_BYTES_MAX + 1
@@ -122,7 +117,6 @@ Lies = list[tuple[Callable[[Checker, list[Entry]], None], str]]
 SLOW_LIES: Lies = [
     (catch_up_early, "overload"),
     (acknowledge_in_the_crowd, "overload"),
-    (keep_nobody_waiting, "overload"),
     (swell_in_the_crowd, "bounded"),
 ]
 LIES: Lies = [

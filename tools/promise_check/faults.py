@@ -18,7 +18,6 @@ class Faults:
     def __init__(self, world: World, pool: list[Phone], owners: list[Owner]) -> None:
         self.world, self.pool, self.owners = world, pool, owners
         self.is_rotting = False
-        self.has_trunks = len(world.relays) > 2
         self._first_harms = {1: "restore_unseated"}
 
     def back_up_unseated(self) -> None:
@@ -45,7 +44,7 @@ class Faults:
                 node.send(signal.SIGSTOP)
                 time.sleep(draw.uniform(0.2, 3))
                 node.send(signal.SIGCONT)
-            elif kind == "cut" and (isinstance(node, Phone) or self.has_trunks):
+            elif kind == "cut" and isinstance(node, Phone):
                 node.cut()
                 time.sleep(draw.uniform(0.2, 4))
                 node.mend()
@@ -63,17 +62,17 @@ class Faults:
                 time.sleep(draw.uniform(0, 1.5))
                 phone.call("sync", "--at-most", draw.choice(["50ms", "500ms", "5s"]))
 
-    def cut_trunks(self, draw: random.Random) -> None:
-        """With most of them cut, echoes are lost, and gateways keep returning guardians waiting."""
-        trunks = [wire for relay in self.world.relays for wire in relay.wires]
-        trunks = draw.choice([trunks, draw.sample(trunks, draw.randint(1, len(trunks)))])
-        self.world.record.add("fault", kind="cut_trunks", node="relays")
-        for wire in trunks:
-            wire.is_cut = True
+    def cut_relays(self, draw: random.Random) -> None:
+        """Some or all of the relays fall silent, while the guardians keep coming back together."""
+        relays = draw.sample(self.world.relays, draw.randint(1, len(self.world.relays)))
+        wires = [wire for relay in relays for wire in relay.wires]
+        self.world.record.add("fault", kind="cut_relays", node="relays")
+        for wire in wires:
+            wire.cut()
         for _ in range(draw.randint(1, 6)):
             time.sleep(draw.uniform(0.5, 3.5))
             self.wake_together()
-        for wire in trunks:
+        for wire in wires:
             wire.mend()
 
     def harm_guardian(self, draw: random.Random, half: int) -> None:

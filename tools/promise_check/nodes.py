@@ -52,29 +52,12 @@ class Node:
         self.log = world.folder / f"{name}.log"
         self.is_gone = False
         self.vault_restored_s = -1.0
-        self.wires: list[Wire] = []
         self.faulting = threading.RLock()
         self._command = command
-        self._cut_s = 0.0
         self._process: subprocess.Popen[bytes] | None = None
         self._users = 0
         self._is_shut = False
         self._door = threading.Condition()
-
-    def lay_wires(self) -> list[str]:
-        """Gives the contacts by which this node, and no other, reaches the relays."""
-        self.wires = [Wire(relay.port) for relay in self.world.relays]
-        return [f"{r.key}@127.0.0.1:{w.port}" for r, w in zip(self.world.relays, self.wires)]
-
-    def cut(self) -> None:
-        for wire in self.wires:
-            wire.is_cut = True
-        self._cut_s = self.world.record.now()
-
-    def mend(self) -> None:
-        self.world.record.add("cut_off", node=self.name, start=self._cut_s)
-        for wire in self.wires:
-            wire.mend()
 
     def start(self) -> None:
         if self._process is None and not self.is_gone:
@@ -157,12 +140,12 @@ class Relay(Node):
             [self.world.binary, *self._command, "--contact"], text=True
         )
         self.key = contact.split("@")[0]
+        self.wires: list[Wire] = []
 
-    def join(self) -> None:
-        """Lists all the relays, so that it carries its phones' links to them, and starts."""
-        relays = f"relays = {json.dumps(self.lay_wires())}\n"
-        self._config.write_text(relays + self._config.read_text())
-        self.start()
+    def lay_wire(self) -> Wire:
+        """A path to it for one phone, and no other."""
+        self.wires.append(wire := Wire(self.port))
+        return wire
 
     def read_metrics(self) -> dict[str, int]:
         """Records and gives them, if it is up."""
@@ -182,9 +165,22 @@ class Phone(Node):
         super().__init__(world, name, ["--home", str(world.folder / name), "serve"])
         self.owner = owner
         self.last_error = ""
-        self.insist("init", name, *(f"--relay={contact}" for contact in self.lay_wires()))
+        self._cut_s = 0.0
+        self._wires = {relay.key: relay.lay_wire() for relay in world.relays}
+        relays = (f"--relay={key}@127.0.0.1:{wire.port}" for key, wire in self._wires.items())
+        self.insist("init", name, *relays)
         with (self.home / "phone.toml").open("a") as settings:
             settings.write(world.limits)
+
+    def cut(self) -> None:
+        for wire in self._wires.values():
+            wire.cut()
+        self._cut_s = self.world.record.now()
+
+    def mend(self) -> None:
+        self.world.record.add("cut_off", node=self.name, start=self._cut_s)
+        for wire in self._wires.values():
+            wire.mend()
 
     @contextmanager
     def asleep(self) -> Iterator[None]:
@@ -270,9 +266,8 @@ class World:
 
     def add_relays(self, count: int) -> None:
         self.relays.extend(Relay(self, f"relay-{index}") for index in range(count))
-        self.record.add("relays", count=count)
         for relay in self.relays:
-            relay.join()
+            relay.start()
 
     def add_phone(self, name: str, owner: str | None = None) -> Phone:
         with self._adding:

@@ -1,15 +1,12 @@
-"""Checks the record of a run with slow relays: the crowd's wakes, and that the gate was at work."""
+"""Checks the record of a run with slow relays: what the crowd's wakes claimed."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .record import Entry
 
 QUORUM = 3
-NARROWS_AFTER_MS = 500
-# Phones are asked to gather in whole steps of this.
-GATHER_STEP_MS = 100
 
 
 @dataclass
@@ -42,22 +39,18 @@ class Overload:
                 yield f"{where} caught up without {lacking} acknowledged facts of {claim.owner}"
         if self.events["slow"] and not any(claim.before < claim.owed for claim in claims):
             yield "no phone that was behind caught up while the relays were slow"
-        for phase in self.events["gates"]:
-            for name, count in self._count(phase).items():
-                if not count:
-                    yield f"the {phase['phase']} had no {name}, so it was no overload"
 
     def figures(self) -> dict[str, int]:
         if not self.events["slow"]:
             return {}
-        counts = sum(map(self._count, self.events["gates"]), Counter[str]())
+        counts: dict[str, int] = {}
         claims = list(self.claims())
-        for calm in self.events["calm_first"]:
-            counts["calm_first_s"] = round(calm["end"] - calm["start"])
+        for calm in self.events["calm"]:
+            counts["calm_s"] = round(calm["end"] - calm["start"])
         counts["crowd_wakes"] = len(self.syncs)
         counts["claims"] = len(claims)
         counts["claims_from_behind"] = sum(claim.before < claim.owed for claim in claims)
-        return dict(counts)
+        return counts
 
     def claims(self) -> Iterator[Claim]:
         """In a rush every relay is in reach, and none that the owners had used has been down.
@@ -94,18 +87,6 @@ class Overload:
     def _acknowledged(self, owner: str, by_s: float) -> int:
         looks = (look for look in self.looks[owner] if look["end"] < by_s)
         return max(map(_acknowledged, looks), default=0)
-
-    def _count(self, phase: Entry) -> Counter[str]:
-        told, samples = (
-            [one for one in self.events[name] if phase["start"] < one["end"] < phase["end"]]
-            for name in ("kept_waiting", "busy")
-        )
-        return Counter(
-            kept_waiting=len(told),
-            seen_waiting=sum(int(one["metrics"].get("waiting_phones", 0)) > 0 for one in samples),
-            slow_echoes=sum(ms > NARROWS_AFTER_MS for ms in phase["queued_ms"]),
-            gathering=sum(ms >= GATHER_STEP_MS for ms in phase["gather_ms"]),
-        )
 
 
 def _held(look: Entry) -> dict[str, Entry]:

@@ -15,7 +15,7 @@ from .faults import Faults
 from .nodes import Phone, World, until
 from .owner import Owner, wards
 from .phases import Traveller
-from .slowness import KINDS, serves_again, slowed, watching_gates
+from .slowness import KINDS, serves_again, slowed
 
 TURN_BYTES = (100, 300_000)
 
@@ -47,13 +47,13 @@ class Story:
         load.stop()
         self._each(self._calm)
 
-    def play(self, seconds: float, is_rotting: bool, is_slow: bool, is_calm_first: bool) -> None:
+    def play(self, seconds: float, is_rotting: bool, is_slow: bool) -> None:
         self._each(Owner.deal_against_a_rival)
         self.faults.is_rotting = is_rotting
         travels = Crew(self.world, "travels")
         travels.add(lambda _: Traveller(self.world, self.seed).play())
         if is_slow:
-            self._overload(seconds, is_calm_first)
+            self._overload(seconds)
         else:
             self._storm(seconds)
         travels.stop()
@@ -87,8 +87,8 @@ class Story:
         crew.add(lambda draw: draw.choice(self.world.relays).read_metrics(), 0.3)
         for _ in range(2):
             crew.add(faults.doze, 1)
-        if faults.has_trunks:
-            crew.add(faults.cut_trunks, 5)
+        if len(self.world.relays) > 2:
+            crew.add(faults.cut_relays, 5)
         if self.world.limits:
             self.world.record.add("narrow")
         time.sleep(seconds)
@@ -96,7 +96,7 @@ class Story:
         changes.stop()
         load.stop()
 
-    def _overload(self, seconds: float, is_calm_first: bool) -> None:
+    def _overload(self, seconds: float) -> None:
         """The storm, with slow relays and a crowd. Then a rush for each kind of slowness."""
         self.world.record.add("slow")
         crowd = Crowd(self.world, self.seed)
@@ -106,28 +106,21 @@ class Story:
             with slowed(self.world, draw.choice(KINDS), draw):
                 time.sleep(draw.uniform(8, 20))
 
-        with watching_gates(self.world, "storm"):
-            crew = Crew(self.world, f"{self.seed} slow")
-            crew.add(slow_down, 1)
-            crew.add(lambda _: crowd.come_back(crowd.phones, ("500ms", "3s", "15s")), 1)
-            self._storm(seconds)
-            crew.stop()
-        if is_calm_first:
-            self._calm_on_the_same_relays(crowd)
-        # A gateway that remembers a trunk as silent would put its relay out of reach.
-        for relay in self.world.relays:
-            relay.kill()
-            relay.start()
-        with watching_gates(self.world, "rushes"):
-            load = self._load("rush")
-            changes = self._for_owners("rush changes", Owner.change, 1.5)
-            crew = Crew(self.world, f"{self.seed} rush faults")
-            crew.add(self.faults.kill_phone, 1)
-            for turn, kind in enumerate(KINDS):
-                self._rush(crowd, turn, kind)
-            crew.stop()
-            changes.stop()
-            load.stop()
+        crew = Crew(self.world, f"{self.seed} slow")
+        crew.add(slow_down, 1)
+        crew.add(lambda _: crowd.come_back(crowd.phones, ("500ms", "3s", "15s")), 1)
+        self._storm(seconds)
+        crew.stop()
+        self._calm_on_the_same_relays(crowd)
+        load = self._load("rush")
+        changes = self._for_owners("rush changes", Owner.change, 1.5)
+        crew = Crew(self.world, f"{self.seed} rush faults")
+        crew.add(self.faults.kill_phone, 1)
+        for turn, kind in enumerate(KINDS):
+            self._rush(crowd, turn, kind)
+        crew.stop()
+        changes.stop()
+        load.stop()
         crowd.settle(crowd.phones)
 
     def _calm_on_the_same_relays(self, crowd: Crowd) -> None:
@@ -138,7 +131,7 @@ class Story:
             self._wait_until_held(guardian)
         for relay in self.world.relays:
             serves_again(relay, partial(crowd.settle, crowd.phones))
-        self.world.record.add("calm_first", start=start)
+        self.world.record.add("calm", start=start)
 
     def _rush(self, crowd: Crowd, turn: int, kind: str) -> None:
         """A third of the crowd and one relay miss some saves. Those phones then return first."""
@@ -152,7 +145,6 @@ class Story:
         until(f"{stale.name} is back", stale.read_metrics)
         back = self.world.record.now()
         with slowed(self.world, kind, draw):
-            # Only phones that come in make a gateway send echoes.
             self.faults.wake_together()
             time.sleep(4)
             crowd.come_back(late)

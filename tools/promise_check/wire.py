@@ -1,4 +1,4 @@
-"""One node's path to one relay: a proxy that can swallow bytes or delay them."""
+"""One phone's path to one relay: a proxy that can swallow bytes or delay them."""
 
 import select
 import socket
@@ -17,12 +17,16 @@ class Wire:
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._spoiled: set[socket.socket] = set()
         self.port: int = self._listener.getsockname()[1]
-        self.is_cut = False
+        self._cuts: list[None] = []
         self.delay_s = 0.0
         threading.Thread(target=self._accept, daemon=True).start()
 
+    def cut(self) -> None:
+        """It stays cut until each cut has been mended."""
+        self._cuts.append(None)
+
     def mend(self) -> None:
-        self.is_cut = False
+        self._cuts.pop()
         for end in list(self._spoiled):
             with suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)
@@ -44,7 +48,7 @@ class Wire:
         with suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             for data in self._receive(source):
-                if self.is_cut:
+                if self._cuts:
                     self._spoiled.add(source)
                 elif source in self._spoiled:
                     break
