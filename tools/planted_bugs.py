@@ -41,7 +41,7 @@ BUGS: dict[str, list[Edit]] = {
     "receipt-before-fsync": [
         Edit(
             "node/mod.rs",
-            "if commit || !(waits || self.is_relay()) {",
+            "if commit || !waits {",
             "if commit || self.own_journal().is_some() {",
         )
     ],
@@ -83,7 +83,7 @@ BUGS: dict[str, list[Edit]] = {
     # R10: leavers lose their access at the commit.
     "lock-leavers-out": [
         Edit(
-            "node/sync/access.rs",
+            "sync/access.rs",
             "filter(|_| !journal.root.leavers_free)",
             "filter(|_| false)",
         )
@@ -190,10 +190,8 @@ BUGS: dict[str, list[Edit]] = {
     "halt-for-one-liar": [
         Edit("journal/liars.rs", "rows.put(&self.liar_key(liar), &())?;", "self.halt();")
     ],
-    # R16: a peer that asks in vain for a second channel keeps its first for good.
-    "never-give-way": [
-        Edit("node/sync/link.rs", "state.used_ms + SPARE", "state.frame_ms + SPARE")
-    ],
+    # R16: an idle link keeps its place at a full relay for good.
+    "never-give-way": [Edit("relay/inbox.rs", "it + SPARE_AFTER_MS <= now_ms", "false")],
 }
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
