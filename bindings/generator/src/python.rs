@@ -1,9 +1,17 @@
-//! Makes the variants of enums and errors visible to type checkers.
+//! Makes the variants of enums and errors visible to type checkers, and small calls quicker.
 
 use regex_lite::{Captures, Regex};
 
+const INTERFACE: &str = "# Public interface members begin here.";
+
 pub fn amend(code: &str) -> String {
-    type_errors(&type_enums(code))
+    quicken(&type_errors(&type_enums(code)))
+}
+
+/// Puts quicker helpers after UniFFI's own, and before the first code that uses them.
+fn quicken(code: &str) -> String {
+    let (helpers, interface) = code.split_once(INTERFACE).expect("UniFFI marks its interface");
+    [helpers, include_str!("calls.py"), "\n\n", INTERFACE, interface].concat()
 }
 
 /// UniFFI declares `Event.CHANGED` as a bare `type` and assigns its class later. This declares

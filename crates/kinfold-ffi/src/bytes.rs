@@ -15,10 +15,17 @@ unsafe impl FfiConverter<UniFfiTag> for Bytes {
 
     const TYPE_ID_META: MetadataBuffer = <Vec<u8> as TypeId<UniFfiTag>>::TYPE_ID_META;
 
-    fn write(Self(bytes): Self, buffer: &mut Vec<u8>) {
+    fn write(Self(mut bytes): Self, buffer: &mut Vec<u8>) {
         let length = i32::try_from(bytes.len()).expect("a value is at most 128 MiB");
         buffer.extend_from_slice(&length.to_be_bytes());
-        buffer.extend_from_slice(&bytes);
+        // Fresh memory for a large value costs more than moving it up in its own.
+        if bytes.len() > buffer.len() {
+            bytes.reserve_exact(buffer.len());
+            bytes.splice(..0, buffer.drain(..));
+            *buffer = bytes;
+        } else {
+            buffer.extend_from_slice(&bytes);
+        }
     }
 
     fn try_read(buffer: &mut &[u8]) -> uniffi::Result<Self> {

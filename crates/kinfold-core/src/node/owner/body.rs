@@ -100,19 +100,8 @@ impl<'a> Mutation<'a> {
 impl Node {
     /// The plaintext of the fact at `place`, unless it was dropped or does not open.
     pub(super) fn plaintext(&mut self, journal: &Journal, place: Place) -> Result<Option<Vec<u8>>> {
-        let runs = &mut self.reader(journal).runs;
-        let held = runs.iter().position(|(first, bodies)| {
-            let seqs = first.seq..first.seq + bodies.len() as u64;
-            first.branch == place.branch && seqs.contains(&place.seq)
-        });
-        let (first, bodies) = match held {
-            Some(index) => runs.remove(index),
-            None => {
-                let run = journal.segment(&mut self.rows, place)?.run;
-                (Place { seq: run.first, ..place }, run.bodies)
-            }
-        };
-        let body = bodies.get(place.seq.wrapping_sub(first.seq) as usize);
+        let run = self.take_run_at(journal, place)?;
+        let body = run.bodies.get(place.seq.wrapping_sub(run.first.seq) as usize);
         let mut plain = None;
         if let Some((envelope, cipher)) = body.and_then(|body| Envelope::split(body.bytes()))
             && let Some(key) = self.data_key(journal, envelope.key_number)?
@@ -120,10 +109,7 @@ impl Node {
             let log = journal.root.branches[place.branch].tip.log;
             plain = envelope.open(&key, journal.id, log, place.seq, cipher);
         }
-        // Two are enough for a value's last fact and the chunks that are being read.
-        let runs = &mut self.reader(journal).runs;
-        runs.truncate(1);
-        runs.insert(0, (first, bodies));
+        self.reader(journal).keep(run);
         Ok(plain)
     }
 }

@@ -174,11 +174,7 @@ impl Node {
         save: &Head,
         index: u64,
     ) -> Result<Option<Vec<u8>>> {
-        let place = match self.reader(journal).last.filter(|(head, _)| head == save) {
-            Some((_, place)) => place,
-            None => journal.find(&mut self.rows, save)?.ok_or_else(gone)?,
-        };
-        self.reader(journal).last = Some((*save, place));
+        let place = self.find_save(journal, save)?.ok_or_else(gone)?;
         let plain = self.plaintext(journal, place)?.ok_or_else(gone)?;
         match Mutation::decode(&plain).ok_or_else(gone)?.value {
             Value::Deleted => Err(gone()),

@@ -1,10 +1,10 @@
 //! What a device keeps in memory from one read to the next.
 
 use crate::fact::FactBody;
-use crate::journal::{Cut, Journal, Place};
+use crate::journal::{Cut, Journal, Place, Segment};
 use crate::node::Node;
 use crate::rows::missing;
-use crate::{Head, PeerKey, Result};
+use crate::{FactId, Head, PeerKey, Result};
 
 /// The most seats that have left whose phones and names are kept.
 const AUTHORS_MAX: usize = 32;
@@ -14,16 +14,59 @@ const AUTHORS_MAX: usize = 32;
 pub(in crate::node) struct Reader {
     /// The local number of the journal, which a rebuild changes.
     number: u64,
-    /// The bodies of the runs that were read last, each with the place of its first.
-    pub(super) runs: Vec<(Place, Vec<FactBody>)>,
-    /// The save that was read last.
-    pub(super) last: Option<(Head, Place)>,
+    /// The runs that were read last.
+    runs: Vec<Opened>,
     /// Facts of seats that have left, among which no orphan remains.
     pub(super) without_orphans: Cut,
     authors: Vec<(u32, (PeerKey, String))>,
 }
 
+/// A stored run.
+pub(super) struct Opened {
+    pub first: Place,
+    pub bodies: Vec<FactBody>,
+    ids: Vec<FactId>,
+}
+
+impl Reader {
+    /// Two runs are enough for a value's last fact and the chunks that are being read.
+    pub(super) fn keep(&mut self, run: Opened) {
+        self.runs.truncate(1);
+        self.runs.insert(0, run);
+    }
+}
+
 impl Node {
+    /// The run that holds `place`. Hand it back with [`Reader::keep`].
+    pub(super) fn take_run_at(&mut self, journal: &Journal, place: Place) -> Result<Opened> {
+        let runs = &mut self.reader(journal).runs;
+        let held = runs.iter().position(|Opened { first, ids, .. }| {
+            first.branch == place.branch
+                && (first.seq..first.seq + ids.len() as u64).contains(&place.seq)
+        });
+        if let Some(index) = held {
+            return Ok(runs.remove(index));
+        }
+        let Segment { index, run } = journal.segment(&mut self.rows, place)?;
+        Ok(Opened { first: Place { seq: run.first, ..place }, bodies: run.bodies, ids: index.ids })
+    }
+
+    /// Where a save is that is about to be read. Its run is then read once for both.
+    pub(super) fn find_save(&mut self, journal: &Journal, save: &Head) -> Result<Option<Place>> {
+        for (tip, branch) in journal.branches() {
+            if branch.tip.log == save.log && (branch.start + 1..=tip.seq).contains(&save.seq) {
+                let place = Place { seq: save.seq, ..tip };
+                let run = self.take_run_at(journal, place)?;
+                let is_it = run.ids.get((save.seq - run.first.seq) as usize) == Some(&save.fact);
+                self.reader(journal).keep(run);
+                if is_it {
+                    return Ok(Some(place));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     pub(super) fn reader(&mut self, journal: &Journal) -> &mut Reader {
         if self.reader.number != journal.root.number {
             self.reader = Reader { number: journal.root.number, ..Reader::default() };

@@ -1,0 +1,79 @@
+# These take the place of UniFFI's helpers of the same names. See journal/bindings.md.
+
+
+class _UniffiRustBufferBuilder(_UniffiRustBufferBuilder):
+    """Gathers the parts in Python, and goes to Rust once, for a buffer of the right size."""
+
+    def __init__(self):
+        self.parts = []
+
+    def _pack_into(self, size, format, value):
+        self.parts.append(struct.pack(format, value))
+
+    def write(self, value):
+        self.parts.append(value if type(value) is bytes else bytes(value))
+
+    def discard(self):
+        pass
+
+    def finalize(self):
+        size = sum(map(len, self.parts))
+        # A large value is copied only once.
+        parts = self.parts if size > 4096 * len(self.parts) else [b"".join(self.parts)]
+        buffer = _UniffiRustBuffer.alloc(size)
+        buffer.len = size
+        address = ctypes.addressof(buffer.data.contents) if size else 0
+        for part in filter(None, parts):
+            ctypes.memmove(address, part, len(part))
+            address += len(part)
+        return buffer
+
+
+def _uniffi_lower(cls, value):
+    builder = _UniffiRustBufferBuilder()
+    cls.write(value, builder)
+    return builder.finalize()
+
+
+def _uniffi_lift(cls, buffer):
+    try:
+        size = buffer.len
+        # Slices of `bytes` are quicker than those of a pointer, but a large value is copied only once.
+        stream = _UniffiRustBufferStream(buffer.data[:size] if size < 1 << 20 else buffer.data, size)
+        value = cls.read(stream)
+        if stream.offset != size:
+            raise InternalError("junk data left in buffer")
+        return value
+    finally:
+        buffer.free()
+
+
+_UniffiConverterRustBuffer.lower = classmethod(_uniffi_lower)
+_UniffiConverterRustBuffer.lift = classmethod(_uniffi_lift)
+
+
+@_UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK
+def _uniffi_continuation_callback(handle, poll_code):
+    eventloop, future = _UniffiContinuationHandleMap.remove(handle)
+    if poll_code == _UNIFFI_RUST_FUTURE_POLL_READY and asyncio._get_running_loop() is eventloop:
+        # The poll itself found the call done, so the loop need not be woken to say so.
+        _uniffi_set_future_result(future, poll_code)
+    else:
+        eventloop.call_soon_threadsafe(_uniffi_set_future_result, future, poll_code)
+
+
+async def _uniffi_rust_call_async(rust_future, poll, complete, free, lift, error_converter):
+    try:
+        eventloop, has_waited = _uniffi_get_event_loop(), False
+        while True:
+            future = eventloop.create_future()
+            handle = _UniffiContinuationHandleMap.insert((eventloop, future))
+            poll(rust_future, _uniffi_continuation_callback, handle)
+            # Every call lets other tasks run at least once.
+            if future.done() and not has_waited:
+                await asyncio.sleep(0)
+            has_waited = True
+            if await future == _UNIFFI_RUST_FUTURE_POLL_READY:
+                return lift(_uniffi_rust_call_with_error(error_converter, complete, rust_future))
+    finally:
+        free(rust_future)
