@@ -88,7 +88,6 @@ const COMMANDS: &[Command] = commands! { stage;
     read_many(vec![stage.version.clone()]),
     contexts(),
     delete("note".into(), Some(vec![stage.version.save])),
-    counters(),
 };
 
 static STAGE: LazyLock<Stage> = LazyLock::new(|| Stage::start().unwrap());

@@ -52,6 +52,10 @@ pub struct Version {
     pub device_name: String,
     /// That phone's clock at the time, in seconds since 1970. It may be wrong, and orders nothing.
     pub saved_s: Option<u64>,
+    /// Large values of other devices wait for an unmetered link, and any of them may replace this
+    /// one. Their keys are unknown until they arrive.
+    #[uniffi(default = false)]
+    pub may_be_outdated: bool,
 }
 
 /// A save whose device was removed before it was acknowledged. A recovery would not restore it.
@@ -121,6 +125,8 @@ pub struct RecoveryProgress {
     pub restored_bytes: u64,
     /// What the guardian who gave the link held. The total can be a little more.
     pub expected_bytes: u64,
+    /// Whether it stands still until the link is unmetered.
+    pub large_values_wait: bool,
 }
 
 /// One journal as this phone knows it.
@@ -149,6 +155,8 @@ pub struct Status {
     pub orphaned_saves: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
+    /// On a device: other devices have saved large values that wait for an unmetered link.
+    pub large_values_wait: bool,
 }
 
 /// Where a phone stands in a journal.

@@ -22,6 +22,9 @@ use crate::source::Steady;
 /// How much of a fact's hash names a version in a table.
 const VERSION_DIGITS: usize = 12;
 
+pub const LARGE_VALUES_WAIT: &str =
+    "This may be outdated: large values wait for an unmetered link.";
+
 #[derive(clap::Args)]
 pub struct Context {
     /// The namespace of the keys
@@ -193,6 +196,9 @@ impl Get {
         } else {
             values::read(&mut phone, version, out)?;
         }
+        if version.may_be_outdated {
+            globals.output.hint(LARGE_VALUES_WAIT);
+        }
         if count > 1 {
             globals.output.hint(&format!("The key has {count} values: see --nth."));
         }
@@ -232,6 +238,9 @@ impl List {
             // As text, a long listing takes far less memory than as a tree.
             let keys = keys.collect::<Result<Vec<_>, _>>()?;
             return Ok(Report::new(BTreeMap::from([("keys", keys)])));
+        }
+        if entries.iter().flat_map(|entry| &entry.versions).any(|v| v.may_be_outdated) {
+            globals.output.hint(LARGE_VALUES_WAIT);
         }
         let all = entries.iter().flat_map(|e| e.versions.iter().map(|v| (e.key.name.clone(), v)));
         if self.long {
@@ -287,17 +296,21 @@ pub fn wait(globals: &Globals) -> Result<Report> {
 
 fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
     let versions = values::versions(phone, key, scope)?;
-    if versions.is_empty() {
+    if versions.is_empty() && journal_of(phone, None)?.large_values_wait {
+        let why =
+            format!("no key is \"{}\" yet, but large values wait for an unmetered link", key.name);
+        return Err(Kind::Busy.because(why));
+    } else if versions.is_empty() {
         return Err(Kind::NotFound.because(format!("no key is \"{}\"", key.name)));
     }
     Ok(versions)
 }
 
 fn version_json(version: &Version) -> Value {
-    let Version { save, bytes, state, device, device_name, saved_s } = version;
+    let Version { save, bytes, state, device, device_name, saved_s, may_be_outdated } = version;
     json!({
         "fact": save.fact, "bytes": bytes, "state": state, "device": device,
-        "device_name": device_name, "saved_s": saved_s,
+        "device_name": device_name, "saved_s": saved_s, "may_be_outdated": may_be_outdated,
     })
 }
 

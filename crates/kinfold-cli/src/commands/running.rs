@@ -101,7 +101,6 @@ impl Sync {
         let mut phone = globals.phone()?;
         let spinner = globals.output.spinner("Syncing");
         spinner.enable_steady_tick(Duration::from_millis(100));
-        let refusals = phone.counters()?.full_sent;
         let wake = phone.sync(self.at_most.min(globals.timeout.unwrap_or(Duration::MAX)))?;
         let done = format!(
             "{} stored, {} received, {} sent",
@@ -111,7 +110,7 @@ impl Sync {
         );
         let full = wake.shortfalls.iter().any(|shortfall| shortfall.cause == Cause::Full);
         let mut json = json!(wake);
-        json["full"] = (full || phone.counters()?.full_sent > refusals).into();
+        json["full"] = full.into();
         if wake.caught_up {
             return Ok(Report::new(json).line(format!("Synced: {done}.")));
         }

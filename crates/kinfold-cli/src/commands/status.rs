@@ -106,6 +106,9 @@ fn journal(status: &Status) -> Vec<String> {
             status.pending_facts,
         ),
     ];
+    if status.large_values_wait {
+        lines.push("waiting   large values of other devices, for an unmetered link".into());
+    }
     if status.lost_facts > 0 {
         lines.push(format!("lost      {}", counted(status.lost_facts, "pending fact")));
     }

@@ -129,7 +129,6 @@ calls! { session, phone;
     space() -> Space = phone.space();
     contexts() -> Vec<String> = phone.contexts();
     save_state(save: Head) -> SaveState = phone.save_state(&save);
-    counters() -> Counters = phone.counters();
 }
 
 impl Call {

@@ -75,6 +75,9 @@ pub struct Version {
     /// That phone's clock at the time, in seconds since 1970. It may be wrong, and orders nothing.
     /// Saves of 0.5.0 have none.
     pub saved_s: Option<u64>,
+    /// Large values of other devices wait for an unmetered link, and any of them may replace this
+    /// one. Their keys are unknown until they arrive.
+    pub may_be_outdated: bool,
 }
 
 /// A put or delete whose device was removed before it was acknowledged, and whose key no device has

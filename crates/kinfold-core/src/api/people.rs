@@ -90,12 +90,19 @@ pub struct RecoveryProgress {
     pub restored_bytes: u64,
     /// Bytes of facts that the guardian who gave the link held.
     pub expected_bytes: u64,
+    /// Whether it stands still until the link is unmetered.
+    pub large_values_wait: bool,
 }
 
 impl fmt::Display for RecoveryProgress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.committed {
-            write!(f, "{} of about {} bytes restored", self.restored_bytes, self.expected_bytes)
+            write!(f, "{} of about {} bytes restored", self.restored_bytes, self.expected_bytes)?;
+            f.write_str(if self.large_values_wait {
+                "; the rest waits for an unmetered link"
+            } else {
+                ""
+            })
         } else {
             write!(f, "{} of {} guardians have approved", self.approvals, self.threshold)
         }
@@ -214,6 +221,8 @@ pub struct Status {
     pub bytes: u64,
     /// The roster.
     pub members: Vec<Member>,
+    /// On a device: other devices have saved large values that wait for an unmetered link.
+    pub large_values_wait: bool,
 }
 
 /// Where a phone stands in a journal.

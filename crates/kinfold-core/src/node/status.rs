@@ -51,6 +51,7 @@ impl Node {
                 facts: journal.fact_count(),
                 pending_facts: unsettled.sum::<u64>() + carried + missing - lost_facts,
                 lost_facts,
+                large_values_wait: !journal.root.local.waiting.is_empty(),
                 orphaned_saves,
                 bytes: journal.root.bytes,
                 members,
@@ -237,6 +238,7 @@ impl Node {
             declines: poll.decliners.iter().filter(|(declined, _)| Some(*declined) == id).count(),
             threshold,
             committed,
+            large_values_wait: self.is_metered() && !journal.root.local.waiting.is_empty(),
             restored_bytes: journal.root.bytes,
             expected_bytes: journal.root.bytes.max(*expected_bytes),
         })

@@ -16,6 +16,7 @@ mod links;
 mod mailboxes;
 mod offers;
 mod orphans;
+mod outdated;
 mod overload;
 mod quiet;
 mod removals;

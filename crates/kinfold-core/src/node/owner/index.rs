@@ -73,6 +73,7 @@ impl Node {
             let (save, state) = (write.head(journal), save_state(journal, write.place));
             let (device, device_name) = self.author(journal, save.log.seat)?;
             versions.push(Version {
+                may_be_outdated: !journal.root.local.waiting.is_empty(),
                 save,
                 bytes,
                 state,
