@@ -37,6 +37,9 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
         return (0..3).try_for_each(|_| calm.round(trial));
     }
     if !sudden {
+        // A recovery that need not end may do so all the same, once its waiting period is over.
+        let waits = (2 * trial.life.recovery_wait_s * SECOND_US).div_ceil(WAKE_US);
+        (0..waits).try_for_each(|_| calm.round(trial))?;
         calm.until(trial, finished)?;
         probe(trial)?;
         calm.until(trial, finished)?;
