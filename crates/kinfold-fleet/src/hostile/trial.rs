@@ -185,7 +185,7 @@ impl<'a> Trial<'a> {
         self.record("sync", phone, format_args!(""));
         self.world.resume(phone);
         self.check()?;
-        self.wakes.insert(phone, Wake::begin(&self.world, &super::storm::hosts(self)));
+        self.wakes.insert(phone, Wake::begin(&self.world, phone, &super::storm::hosts(self)));
         self.world.set_online(phone, true);
         self.world.weather.syncing.insert(phone);
         self.world.set_syncing(phone, true);

@@ -21,6 +21,8 @@ pub(in crate::hostile) struct Wake {
     /// Frames that were sent to the phone since, each with its sender's disk at that moment.
     in_flight: BTreeMap<(HostId, Hash), Snapshot>,
     heard: BTreeMap<HostId, Heard>,
+    /// Changes if the phone crashes or its disk fails, either of which ends a real `sync`.
+    life: u64,
 }
 
 /// A peer of which such a frame has arrived.
@@ -33,9 +35,9 @@ struct Heard {
 }
 
 impl Wake {
-    pub(in crate::hostile) fn begin(world: &Stage, hosts: &[HostId]) -> Self {
+    pub(in crate::hostile) fn begin(world: &Stage, phone: HostId, hosts: &[HostId]) -> Self {
         let began = hosts.iter().map(|host| (*host, world.disk(*host).snapshot())).collect();
-        Self { began, in_flight: BTreeMap::new(), heard: BTreeMap::new() }
+        Self { began, in_flight: BTreeMap::new(), heard: BTreeMap::new(), life: world.life(phone) }
     }
 
     pub(in crate::hostile) fn sent(&mut self, from: HostId, frame: &[u8], disk: &MemoryDisk) {
@@ -65,7 +67,8 @@ impl Wake {
         journal: JournalId,
         pending: &[FactId],
     ) -> Result<bool> {
-        let Some(began) = self.began.get(&phone).map(Snapshot::to_disk) else { return Ok(false) };
+        let began = self.began.get(&phone).filter(|_| world.life(phone) == self.life);
+        let Some(began) = began.map(Snapshot::to_disk) else { return Ok(false) };
         let active = |disk| truth::status(disk, journal).filter(|it| it.phase == Phase::Active);
         let (Some(_), Some(status)) = (active(&began), active(world.disk(phone))) else {
             return Ok(false);
