@@ -22,6 +22,8 @@ pub mod memory;
 mod node;
 mod packed;
 mod proposal;
+#[cfg(feature = "puppets")]
+pub mod puppets;
 mod relay;
 mod rendezvous;
 mod roster;

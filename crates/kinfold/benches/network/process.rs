@@ -47,6 +47,14 @@ impl Process {
         process
     }
 
+    /// The bytes that it has read from the disk, and those that it has sent there.
+    #[allow(dead_code)]
+    pub fn disk_bytes(&self) -> (u64, u64) {
+        let counts = std::fs::read_to_string(format!("/proc/{}/io", self.child.id())).unwrap();
+        let count = |name| counts.lines().find_map(|it| it.strip_prefix(name)?.parse().ok());
+        (count("read_bytes: ").unwrap(), count("write_bytes: ").unwrap())
+    }
+
     pub fn read(&mut self) -> Reading {
         writeln!(self.child.stdin.as_mut().unwrap()).unwrap();
         let mut line = String::new();
@@ -95,7 +103,7 @@ pub fn cpu() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
 }
 
-async fn report(counters: impl AsyncFn() -> Counters) {
+pub async fn report(counters: impl AsyncFn() -> Counters) {
     for _ in std::io::stdin().lines() {
         let status = std::fs::read_to_string("/proc/self/status").unwrap();
         let bytes = |name| {

@@ -1,0 +1,247 @@
+//! Phones with no disk that follow a script, so that a benchmark can load a relay cheaply.
+//!
+//! What they send is genuine and signed, and they compare every fact that they are sent with what
+//! its owner uploaded. They never decrypt, so all identities share one deal.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use crate::cards::SeatCard;
+use crate::chain::Beginning;
+use crate::crypto::{Rng, Signature, SigningSecret, threshold};
+use crate::fact::{FactBody, Run};
+use crate::journal::Holding;
+use crate::limits::Limits;
+use crate::roster::{Circle, Deal, Genesis, Seat};
+use crate::statement::{Body, Statement};
+use crate::sync::{Gate, Session};
+use crate::wire::{Ask, Awaits, Chunks, Detail, Message, Tips};
+use crate::{Card, Contact, Counters, Hash, Head, JournalId, Lane, LogId, PeerKey, SeatKey};
+
+/// The journals that one guardian holds.
+pub const JOURNALS: usize = 30;
+/// The guardians that they share.
+pub const GUARDIANS: usize = 5;
+const DEVICES: usize = 3;
+/// A value of 256 bytes, with its key's name, once it is encrypted.
+const BODY_BYTES: usize = 305;
+const LOG: LogId = LogId { seat: 0, stream: 0, lane: Lane::Main };
+
+/// Each body is some stretch of these.
+static NOISE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut noise = vec![0; 1 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut noise);
+    noise
+});
+
+static DEAL: LazyLock<Deal> = LazyLock::new(|| {
+    let mut rng = Rng::new([0; 32]);
+    let (group, seal) = (threshold::deal(&mut rng, GUARDIANS, 3).0, secret(&0).seal_key());
+    let shares = (0..GUARDIANS).filter_map(|_| seal.seal(&mut rng, b"", &[0; 33])).collect();
+    Deal { group, shares, wrapped: vec![0; 64] }
+});
+
+/// Identities that have the same guardians. One phone uploads for them all.
+pub struct Band {
+    number: u64,
+    journals: Vec<Journal>,
+}
+
+struct Journal {
+    id: JournalId,
+    tip: Option<(Head, Signature)>,
+    /// What each guardian has fetched.
+    held: [Option<Head>; GUARDIANS],
+}
+
+/// One wake of one phone. Send its frames and give it the relay's, until it is over.
+pub struct Call {
+    /// The key with which it connects.
+    pub phone: SigningSecret,
+    /// What it has sent and received.
+    pub counters: Counters,
+    session: Session,
+    fetches: BTreeMap<JournalId, Fetch>,
+    /// How many of those wait for an answer, and those that were answered `busy`.
+    asked: usize,
+    refused: Vec<JournalId>,
+    retry_ms: u32,
+    receipts: Vec<(JournalId, Statement)>,
+}
+
+struct Fetch {
+    held: Option<Head>,
+    next: u64,
+    tip: (Head, Signature),
+}
+
+impl Band {
+    /// The band with this number, and the call that founds its mailboxes.
+    pub fn found(number: u64) -> (Self, Call) {
+        let mut call = Call::new(phone(number, 0));
+        let phones = Vec::from_iter((0..DEVICES + GUARDIANS).map(|at| phone(number, at).public()));
+        let found = |index: usize| {
+            let founder = secret(&(number, index));
+            let id = JournalId::of(SeatKey(founder.public()));
+            let seats = phones.iter().enumerate().map(|(place, phone)| {
+                let (secret, key) = (secret(&(id, place)), PeerKey(*phone));
+                let card = Card { name: String::new(), contact: Contact { key, address: None } };
+                let (key, seal) = (SeatKey(secret.public()), secret.seal_key());
+                Seat { key, seal, card: SeatCard::Clear(card) }
+            });
+            let mut devices = Vec::from_iter(seats);
+            let guardians = devices.split_off(DEVICES);
+            let mut genesis = Genesis {
+                founding_key: SeatKey(founder.public()),
+                devices,
+                circle: Circle { guardians, threshold: 3, ..Circle::default() },
+                deal: DEAL.clone(),
+                signature: Signature::NONE,
+            };
+            genesis.signature = founder.sign(&Hash(genesis.identity().0));
+            call.session.send(id, &Message::Commit(0, Box::new(Beginning::Genesis(genesis))));
+            Journal { id, tip: None, held: [None; GUARDIANS] }
+        };
+        let journals = (0..JOURNALS).map(found).collect();
+        call.session.await_confirmation(Awaits::Now, 0);
+        (Self { number, journals }, call)
+    }
+
+    /// The call that uploads one run to each journal, of as many facts as `facts` gives for its place.
+    pub fn save(&mut self, facts: impl Fn(usize) -> u64) -> Call {
+        let mut call = Call::new(phone(self.number, 0));
+        for (index, journal) in self.journals.iter_mut().enumerate().filter(|it| facts(it.0) > 0) {
+            let (id, before) = (journal.id, journal.tip.map(|(head, _)| head));
+            let first = before.map_or(1, |head| head.seq + 1);
+            let seqs = first..first + facts(index);
+            let mut run = Run {
+                log: LOG,
+                first,
+                previous: before.map(|head| head.fact).unwrap_or_default(),
+                parents: Vec::new(),
+                base: None,
+                bodies: seqs.map(|seq| FactBody::Held(body(id, seq).into())).collect(),
+                signature: Signature::NONE,
+            };
+            let tip = Head { log: LOG, seq: run.last(), fact: run.ids(id)[run.bodies.len() - 1] };
+            run.signature = secret(&(id, 0usize)).sign(&tip.digest(id));
+            journal.tip = Some((tip, run.signature));
+            call.session.send(id, &Message::Run(run));
+        }
+        call.session.await_confirmation(Awaits::Now, 0);
+        call
+    }
+
+    /// The call in which a guardian fetches all that is new, and gives its receipts. Those are signed
+    /// now, so that the call itself is cheap.
+    pub fn fetch(&mut self, guardian: usize) -> Call {
+        let mut call = Call::new(phone(self.number, DEVICES + guardian));
+        for Journal { id, tip, held } in &mut self.journals {
+            let Some(tip) = *tip else { continue };
+            let seat = secret(&(*id, DEVICES + guardian));
+            let body = Body::Receipt { lane: Lane::Main, heads: vec![tip.0] };
+            let receipt = Statement::new(SeatKey(seat.public()), 0, tip.0.seq, body);
+            call.receipts.push((*id, receipt.sign(*id, &seat)));
+            call.fetches.insert(*id, Fetch { held: held[guardian].replace(tip.0), next: 0, tip });
+            call.refused.push(*id);
+        }
+        call.ask_again(0);
+        call
+    }
+}
+
+impl Call {
+    /// The frames to send now. Times count from the start of the call.
+    pub fn take_frames(&mut self, now_ms: u64) -> Vec<Vec<u8>> {
+        self.session.take_frames(now_ms, &mut self.counters)
+    }
+
+    /// Takes a frame, or says what is wrong with it.
+    pub fn receive(&mut self, frame: &[u8], now_ms: u64) -> Result<(), String> {
+        self.counters.bytes_received += frame.len() as u64;
+        for (id, messages) in self.session.receive(frame, now_ms).ok_or("a malformed frame")? {
+            let id = id.ok_or("the relay ended the link")?;
+            messages.into_iter().try_for_each(|message| self.handle(id, message))?;
+        }
+        self.session.note_handled();
+        if self.asked == 0 && self.refused.is_empty() && !self.receipts.is_empty() {
+            for (id, receipt) in self.receipts.drain(..) {
+                self.session.send(id, &Message::Statement(receipt));
+            }
+            self.session.await_confirmation(Awaits::Now, now_ms);
+        }
+        Ok(())
+    }
+
+    /// How long to wait before [`ask_again`](Self::ask_again), if only `busy` journals are left.
+    pub fn retry_ms(&self) -> Option<u32> {
+        (self.asked == 0 && !self.refused.is_empty()).then_some(self.retry_ms)
+    }
+
+    /// Asks for the journals that were answered `busy`.
+    pub fn ask_again(&mut self, now_ms: u64) {
+        for (id, fetch) in self.fetches.iter_mut().filter(|(id, _)| self.refused.contains(id)) {
+            fetch.next = fetch.held.map_or(1, |head| head.seq + 1);
+            let tips = match fetch.held {
+                None => Tips::Marked { marks: Vec::new(), latest_base: 0 },
+                Some(head) => Tips::Exact(Holding { heads: vec![head], latest_base: 0 }),
+            };
+            let (chunks, tags) = (Chunks::All, Vec::new());
+            let detail = Some(Detail { chain: 1, salt: [0; 4], tips, chunks, shelves: None, tags });
+            let ask = Ask { holds: [0; 8], is_live: true, claim: None, detail };
+            self.session.send(*id, &Message::Ask(Box::new(ask)));
+        }
+        self.asked += std::mem::take(&mut self.refused).len();
+        self.session.await_confirmation(Awaits::Now, now_ms);
+    }
+
+    /// Whether it has all its facts, and the relay has handled all that it sent.
+    pub fn is_over(&self) -> bool {
+        self.asked == 0 && self.refused.is_empty() && self.session.is_confirmed()
+    }
+
+    fn new(phone: SigningSecret) -> Self {
+        let gate = Arc::new(Gate::new(&Limits::phone()));
+        let session = Session::new(PeerKey::default(), &gate, &Limits::phone(), 0);
+        let (counters, fetches, refused, receipts) = Default::default();
+        Self { phone, counters, session, fetches, asked: 0, refused, retry_ms: 0, receipts }
+    }
+
+    fn handle(&mut self, id: JournalId, message: Message) -> Result<(), String> {
+        match (message, self.fetches.get_mut(&id)) {
+            (Message::Statement(_) | Message::Has(_) | Message::Changed(_), _) => {}
+            (Message::Run(run), Some(fetch)) => {
+                let mut bodies = (run.first..).zip(&run.bodies);
+                if (run.log, run.first) != (LOG, fetch.next)
+                    || bodies.any(|(seq, sent)| sent.bytes() != body(id, seq))
+                    || (run.last() == fetch.tip.0.seq && run.signature != fetch.tip.1)
+                {
+                    return Err(format!("{id:?} has a wrong run at {}", run.first));
+                }
+                fetch.next = run.last() + 1;
+                self.counters.facts_stored += run.bodies.len() as u64;
+            }
+            (Message::Done(_), Some(fetch)) if fetch.next == fetch.tip.0.seq + 1 => self.asked -= 1,
+            (Message::Busy { retry_ms }, Some(_)) if self.asked > 0 => {
+                self.refused.push(id);
+                (self.asked, self.retry_ms) = (self.asked - 1, retry_ms);
+                self.counters.busy_received += 1;
+            }
+            (message, _) => return Err(format!("{id:?} was answered {message:?}")),
+        }
+        Ok(())
+    }
+}
+
+fn secret(name: &impl serde::Serialize) -> SigningSecret {
+    SigningSecret::from_bytes(Hash::of("puppet", name).0)
+}
+
+fn phone(band: u64, place: usize) -> SigningSecret {
+    secret(&("phone", band, place))
+}
+
+fn body(id: JournalId, seq: u64) -> &'static [u8] {
+    let start = Hash(id.0).short().wrapping_add(seq * BODY_BYTES as u64);
+    &NOISE[(start % (NOISE.len() - BODY_BYTES) as u64) as usize..][..BODY_BYTES]
+}

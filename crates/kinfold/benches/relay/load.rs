@@ -1,0 +1,105 @@
+//! Makes the puppets' calls over real connections.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use kinfold::puppets::Call;
+use kinfold::{Contact, Counters};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
+
+use crate::net::record::{Header, Kind};
+use crate::net::tls::{Credentials, connect};
+
+pub struct Load {
+    pub runtime: Runtime,
+    is_storming: AtomicBool,
+}
+
+impl Load {
+    pub fn new() -> Self {
+        Self { runtime: Runtime::new().unwrap(), is_storming: false.into() }
+    }
+
+    /// Makes one call, and returns how long it took.
+    pub fn make(&self, relay: &Contact, call: Call) -> Duration {
+        self.runtime.block_on(make(relay, call)).unwrap().0
+    }
+
+    /// Makes the calls in order, `at_once` at a time.
+    pub fn make_all(
+        &self,
+        relay: &Contact,
+        calls: Vec<Call>,
+        at_once: usize,
+    ) -> Vec<(Duration, Counters)> {
+        let (calls, mut callers) = (Arc::new(Mutex::new(calls.into_iter())), JoinSet::new());
+        self.is_storming.store(true, Relaxed);
+        for _ in 0..at_once {
+            let (calls, relay) = (calls.clone(), relay.clone());
+            let caller = async move {
+                let mut made = Vec::new();
+                while let Some(call) = { calls.lock().next() } {
+                    made.push(make(&relay, call).await.unwrap());
+                }
+                made
+            };
+            callers.spawn_on(caller, self.runtime.handle());
+        }
+        let made = self.runtime.block_on(callers.join_all()).concat();
+        self.is_storming.store(false, Relaxed);
+        made
+    }
+
+    /// Whether [`make_all`](Self::make_all) is at work.
+    pub fn is_storming(&self) -> bool {
+        self.is_storming.load(Relaxed)
+    }
+}
+
+/// Maps `items` in order, on every core that this thread may use.
+pub fn in_parallel<T: Send, U: Send>(items: &mut [T], map: impl Fn(&mut T) -> U + Sync) -> Vec<U> {
+    let share = items.len().div_ceil(std::thread::available_parallelism().unwrap().get());
+    std::thread::scope(|scope| {
+        let start = |part: &'_ mut [T]| Vec::from_iter(part.iter_mut().map(&map));
+        let threads =
+            Vec::from_iter(items.chunks_mut(share).map(|it| scope.spawn(move || start(it))));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+async fn make(relay: &Contact, mut call: Call) -> io::Result<(Duration, Counters)> {
+    let (start, mut record) = (Instant::now(), Vec::new());
+    let now_ms = || start.elapsed().as_millis() as u64;
+    let mut socket = connect(&Credentials::new(&call.phone), relay).await?;
+    let mut owes_ping = false;
+    while !call.is_over() {
+        record.clear();
+        for frame in call.take_frames(now_ms()) {
+            record.extend(Header { kind: Kind::Frame, bytes: frame.len() }.encode());
+            record.extend(frame);
+        }
+        if std::mem::take(&mut owes_ping) {
+            record.extend(Header { kind: Kind::Ping, bytes: 0 }.encode());
+        }
+        socket.write_all(&record).await?;
+        socket.flush().await?;
+        if let Some(retry_ms) = call.retry_ms() {
+            tokio::time::sleep(Duration::from_millis(retry_ms.into())).await;
+            call.ask_again(now_ms());
+            continue;
+        }
+        let Header { kind, bytes } = Header::read(&mut socket).await?;
+        record.resize(bytes, 0);
+        socket.read_exact(&mut record).await?;
+        match kind {
+            Kind::Frame => call.receive(&record, now_ms()).map_err(io::Error::other)?,
+            _ => owes_ping = true,
+        }
+    }
+    Ok((start.elapsed(), call.counters))
+}
