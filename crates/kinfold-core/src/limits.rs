@@ -78,6 +78,12 @@ pub const CHANGED_KEYS_MAX: usize = 256;
 pub const KEY_SHARES_PAGE_MAX: usize = 128;
 /// The most facts that one health challenge samples.
 pub const CHALLENGE_FACTS_MAX: usize = 8;
+/// A device seals a share to the key in a guardian's answer to one of its last this many
+/// challenges, or else to the key of the guardian's seat.
+pub const SEAL_CHALLENGES_MAX: usize = 3;
+/// The newest seal keys that a guardian keeps for each device, at about 40 bytes of its vault each.
+/// The extra one is for a challenge that overtakes the device's proposal.
+pub const SEAL_KEYS_MAX: usize = SEAL_CHALLENGES_MAX + 1;
 /// A device challenges its guardians this often: 20 hours, so that a daily wake never skips one.
 pub const CHALLENGE_EVERY_S: u64 = 20 * 3600;
 /// The oldest proof on which `health` says that the owner could recover: 3 days. A daily wake hears

@@ -94,13 +94,20 @@ fn statements() {
         Body::Objections(vec![HASH]),
         Body::SeatLost,
         Body::Challenge { nonce: HASH, facts: vec![HEAD] },
-        Body::Proof { device: AUTHOR, nonce: HASH, digest: Hash([7; 32]), share: dealt().1 },
+        Body::OldProof { device: AUTHOR, nonce: HASH, digest: Hash([7; 32]), share: dealt().1 },
         Body::Behind(Some(vec![HEAD])),
         Body::Waits { epoch: 9, left_s: vec![(7, 300)] },
         Body::Unready(PROPOSAL),
         Body::Revoked,
         Body::Card(vec![8, 9]),
         Body::CardKey(vec![(AUTHOR, dealt().0.shares.remove(0))]),
+        Body::Proof {
+            device: AUTHOR,
+            nonce: HASH,
+            digest: Hash([7; 32]),
+            share: dealt().1,
+            seal: seat().seal,
+        },
     ];
     insta::assert_snapshot!(listing(&bodies));
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::Vote;
 use crate::crypto::threshold::Partial;
-use crate::crypto::{Sealed, Signature, SigningSecret};
+use crate::crypto::{SealKey, Sealed, Signature, SigningSecret};
 use crate::proposal::{Proposal, ProposalId};
 use crate::{Hash, Head, JournalId, Lane, Request, SeatKey};
 
@@ -44,8 +44,8 @@ pub(crate) enum Body {
     SeatLost,
     /// Standing: a device asks guardians to prove that they hold these facts and their shares.
     Challenge { nonce: Hash, facts: Vec<Head> },
-    /// Standing: a guardian's answer to the challenge of one device.
-    Proof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial },
+    /// Standing: a proof as 0.5.0 gave it. It stays in its slot until the next challenge.
+    OldProof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial },
     /// Standing: a guardian is catching up and needs these heads, or has caught up since (R14).
     Behind(Option<Vec<Head>>),
     /// A newcomer of a proposed set has lost that seat's key. Its phone's key signs.
@@ -59,6 +59,8 @@ pub(crate) enum Body {
     Card(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Standing: a device seals the card key to each holder whose seat shows that it lacked it.
     CardKey(Vec<(SeatKey, Sealed)>),
+    /// Standing: a guardian's answer to the challenge of one device, with a new seal key.
+    Proof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial, seal: SealKey },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -199,7 +201,9 @@ impl Statement {
             Body::Objections(_) => (Kind::Objections, 0),
             Body::SeatLost => (Kind::SeatLost, 0),
             Body::Challenge { .. } => (Kind::Challenge, 0),
-            Body::Proof { device, .. } => (Kind::Proof, Hash(device.0).short()),
+            Body::Proof { device, .. } | Body::OldProof { device, .. } => {
+                (Kind::Proof, Hash(device.0).short())
+            }
             Body::Behind(_) => (Kind::Behind, 0),
             Body::Waits { .. } => (Kind::Waits, 0),
             Body::Unready(proposal) => (Kind::Unready, proposal.hash.short()),

@@ -93,6 +93,11 @@ pub fn stored(
     ))
 }
 
+/// Whether any key in the vault of `phone` opens a share of the deal that `replica` has now.
+pub fn opens_a_share(phone: &Node, replica: &mut Node, journal: JournalId) -> Result<bool> {
+    phone.opens_a_share(replica, journal)
+}
+
 /// The name of the phone whose recovery ended the seat of `log`, if it was a recovery that did.
 pub fn recoverer(node: &mut Node, journal: JournalId, log: LogId) -> Result<Option<String>> {
     Ok(match node.unseating(journal, log.seat)? {

@@ -220,7 +220,11 @@ impl Journal {
             Body::Card(cipher) => cipher.len() <= CARD_BYTES_MAX,
             Body::CardKey(_) => encode(&statement.body).len() <= 128 * HOLDERS_MAX,
             Body::Behind(needs) => needs.iter().flatten().count() <= 2 * HEADS_MAX,
-            Body::SeatLost | Body::Revoked | Body::Unready(_) | Body::Proof { .. } => true,
+            Body::SeatLost
+            | Body::Revoked
+            | Body::Unready(_)
+            | Body::Proof { .. }
+            | Body::OldProof { .. } => true,
         })
     }
 
@@ -285,7 +289,9 @@ fn signer(epoch: &Epoch, statement: &Statement) -> Option<[u8; 32]> {
         Body::Proposal(_) | Body::Objections(_) | Body::Challenge { .. } => Role::Device,
         Body::Card(_) => role,
         Body::CardKey(_) => Role::Device,
-        Body::Proof { device, .. } => epoch.device(*device).map(|_| Role::Guardian)?,
+        Body::Proof { device, .. } | Body::OldProof { device, .. } => {
+            epoch.device(*device).map(|_| Role::Guardian)?
+        }
         _ => Role::Guardian,
     };
     (role == needed).then_some(seat.key.0)

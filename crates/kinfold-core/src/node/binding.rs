@@ -16,6 +16,7 @@ use zeroize::{Zeroize, Zeroizing};
 use super::DAY_S;
 use super::clock::Clock;
 use super::record::{Grounds, Own, Record};
+use super::seal_keys::Given;
 use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
 use crate::ids::{decode, encode, encode_into};
 use crate::rows::{Dirty, RowKey, Rows, Table};
@@ -65,6 +66,8 @@ struct Unbound {
     /// Encrypts the data keys in the store, which may be backed up.
     local: DataKey,
     seats: BTreeMap<SeatKey, SigningSecret>,
+    /// The seal keys that it has given as a guardian, oldest first.
+    seal_keys: BTreeMap<JournalId, Vec<Given>>,
     repair: OldRepair,
     search: Search,
     /// `None` until it is first set.
@@ -104,7 +107,15 @@ impl Keeper {
     fn new(vault: Box<dyn Vault>, rng: &mut Rng) -> Self {
         let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
         let (seats, repair, search) = (BTreeMap::new(), OldRepair::Never, Search::default());
-        let unbound = Unbound { phone, local, seats, repair, search, clock: None };
+        let unbound = Unbound {
+            phone,
+            local,
+            seats,
+            seal_keys: BTreeMap::new(),
+            repair,
+            search,
+            clock: None,
+        };
         Self::with(vault, unbound, Bound::default(), encode(&Bound::default()))
     }
 
@@ -295,6 +306,15 @@ impl Keeper {
         key
     }
 
+    pub fn seal_keys(&self, id: JournalId) -> &[Given] {
+        self.unbound.seal_keys.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn set_seal_keys(&mut self, id: JournalId, keys: Vec<Given>) {
+        self.unbound.seal_keys.insert(id, keys);
+        self.unbound_changed = true;
+    }
+
     pub fn records(&self) -> &BTreeMap<JournalId, Record> {
         &self.bound.records
     }
@@ -355,6 +375,7 @@ impl Keeper {
                 .get(id)
                 .is_some_and(|it| !it.retired && it.chain.saturating_sub(1) <= grounds.epoch)
         });
+        self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         let named: BTreeSet<_> = records.values().flat_map(Record::keys).collect();
         self.unbound.seats.retain(|key, _| named.contains(key));
         self.stored.clear();

@@ -99,6 +99,7 @@ impl Node {
         let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
         let nonce = self.nonce(journal, now);
         self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
+        self.expect_seal_keys(journal, nonce)?;
         self.keeper.keep_clock();
         let record = &mut self.keeper.record_mut(journal.id)?.device;
         (record.challenged, record.wants_challenge) = (now, false);
@@ -140,7 +141,9 @@ impl Node {
                 continue;
             };
             let (device, share) = (challenge.author, share.sign(NAMESPACE, &nonce.0));
-            let body = Body::Proof { device, nonce, digest, share };
+            let Some(number) = journal.epoch.device(device).map(|it| it.number) else { continue };
+            let seal = self.give_seal_key(journal, number, nonce)?;
+            let body = Body::Proof { device, nonce, digest, share, seal };
             if journal
                 .statement(&mut self.rows, proof_slot(me.1, device))?
                 .is_none_or(|said| said.body != body)
@@ -218,6 +221,6 @@ fn has_failed(guardian: &GuardianHealth, wall_s: u64) -> bool {
         || guardian.resigned_until_s.is_some_and(|until_s| until_s <= wall_s)
 }
 
-fn proof_slot(guardian: SeatKey, device: SeatKey) -> Slot {
+pub(super) fn proof_slot(guardian: SeatKey, device: SeatKey) -> Slot {
     Slot::new(0, Kind::Proof, guardian, Hash(device.0).short())
 }

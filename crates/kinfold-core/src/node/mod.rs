@@ -17,6 +17,7 @@ mod questions;
 mod record;
 mod repair;
 mod revocations;
+mod seal_keys;
 mod seats;
 mod shares;
 mod status;

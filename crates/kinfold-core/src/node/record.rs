@@ -118,6 +118,8 @@ pub(super) struct DeviceRecord {
     /// When it last challenged its guardians.
     pub challenged: Moment,
     pub wants_challenge: bool,
+    /// The start of the nonce of each of its last challenges, newest first.
+    pub challenges: Vec<u32>,
     /// The time of the last challenge that each guardian met.
     pub proved: Vec<(SeatKey, Moment)>,
     pub revoking: Revoking,

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use crate::crypto::DataKey;
 use crate::crypto::threshold::{GroupSignature, Share};
+use crate::crypto::{DataKey, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::roster::Deal;
@@ -72,7 +72,19 @@ impl Node {
         deal: &Deal,
         (index, seat): (usize, SeatKey),
     ) -> Option<Share> {
-        let context = share_context(journal, deal.group.public_key());
-        decode(&self.keeper.secret(seat).ok()?.open(&context, deal.shares.get(index)?)?)
+        let given = self.keeper.seal_keys(journal).iter().map(|given| &given.secret);
+        let mut secrets = [self.keeper.secret(seat).ok()?].into_iter().chain(given);
+        secrets.find_map(|secret| open_with(secret, journal, deal, index))
     }
+}
+
+/// Share `index` of `deal`, unchecked, if it was sealed to `secret`.
+pub(super) fn open_with(
+    secret: &SigningSecret,
+    journal: JournalId,
+    deal: &Deal,
+    index: usize,
+) -> Option<Share> {
+    let context = share_context(journal, deal.group.public_key());
+    decode(&secret.open(&context, deal.shares.get(index)?)?)
 }

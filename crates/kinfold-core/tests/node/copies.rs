@@ -1,8 +1,10 @@
-//! Copies of copies of a whole home (R15).
+//! Copies of a home or a data folder: what they may sign, must remember and cannot open.
 
-use kinfold_core::memory::{Fault, Point};
+use kinfold_core::limits::{CHALLENGE_EVERY_S, SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
+use kinfold_core::memory::{Fault, Point, Snapshot};
 use kinfold_core::*;
 
+use crate::agreement::change_guardians;
 use crate::world::*;
 
 #[test]
@@ -47,7 +49,7 @@ fn a_vote_does_not_outlive_its_proposal() {
             0 => _ = world.propose(OWNER, Operation::Rotate),
             1 => _ = world.recover(other, &[2, 3, 4]),
             _ => {
-                crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+                change_guardians(&mut world, &GUARDIANS, &[]);
                 world.wake(&[OWNER, 2, 3, 4, OWNER]);
                 world.only(&[]);
                 world.approve_all(&[2, 3, 4]);
@@ -69,4 +71,105 @@ fn a_vote_does_not_outlive_its_proposal() {
         assert!(world.done(heir, recovery), "kind {kind} after {wakes} wakes: {state:?}");
         assert_eq!(world.settled(heir, "note"), [b"mine"]);
     }
+}
+
+/// Whether any key in the vault of `copy` opens a share of the deal that the owner has now.
+fn opens_a_share(world: &mut World, copy: &Snapshot) -> bool {
+    let (disk, config, journal) = (copy.to_disk(), Config::default(), world.journal);
+    let copy =
+        Node::open_phone(disk.store(), disk.vault(), config, [1; 32], Time::default(), false);
+    world.call(OWNER, |node| tap::opens_a_share(&copy?, node, journal)).unwrap()
+}
+
+fn copies(world: &World) -> [Snapshot; 5] {
+    GUARDIANS.map(|guardian| world.peers[guardian].disk.snapshot())
+}
+
+fn challenge(world: &mut World, device: usize) {
+    world.call(device, Node::check_health).unwrap();
+    world.run();
+}
+
+fn deal_again(world: &mut World) {
+    let change = change_guardians(world, &GUARDIANS, &[]);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.done(OWNER, change));
+}
+
+#[track_caller]
+fn assert_all_have_their_shares(world: &mut World) {
+    world.only(&ROSTER);
+    challenge(world, OWNER);
+    let health = world.call(OWNER, Node::health).unwrap();
+    assert!(health.guardians.iter().all(|guardian| guardian.trouble.is_none()), "{health:?}");
+    assert!(copies(world).iter().all(|copy| opens_a_share(world, copy)));
+}
+
+#[test]
+fn an_old_copy_of_a_staying_guardians_vault_cannot_open_the_new_share() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"mine");
+    for is_asked_for in [false, true] {
+        let old = copies(&world);
+        assert!(old.iter().all(|copy| opens_a_share(&mut world, copy)));
+        match is_asked_for {
+            true => challenge(&mut world, OWNER),
+            false => world.run_for(CHALLENGE_EVERY_S * 1000),
+        }
+        deal_again(&mut world);
+        assert!(old.iter().all(|copy| !opens_a_share(&mut world, copy)));
+        assert_all_have_their_shares(&mut world);
+    }
+    let recovery = world.recover(SPARE[0], &[4, 5, 6]);
+    world.only(&[4, 5, 6, SPARE[0]]);
+    assert!(world.done(SPARE[0], recovery));
+    assert_eq!(world.settled(SPARE[0], "note"), [b"mine"]);
+}
+
+#[test]
+fn a_guardian_that_answered_no_recent_challenge_still_gets_its_share() {
+    for missed in 0..=SEAL_KEYS_MAX {
+        let mut world = World::new(1);
+        let old = world.peers[6].disk.snapshot();
+        challenge(&mut world, OWNER);
+        world.set_online(6, false);
+        (0..missed).for_each(|_| challenge(&mut world, OWNER));
+        deal_again(&mut world);
+        assert_eq!(opens_a_share(&mut world, &old), missed >= SEAL_CHALLENGES_MAX, "{missed}");
+        assert_all_have_their_shares(&mut world);
+    }
+}
+
+#[test]
+fn a_share_outlives_any_number_of_challenges_and_the_vault_does_not_grow() {
+    let mut world = World::new(1);
+    let many_challenges = |world: &mut World, device| {
+        (0..3 * SEAL_KEYS_MAX).for_each(|_| challenge(world, device));
+    };
+    let vault_bytes = |world: &World| match world.peers[2].disk.vault().load() {
+        Ok(VaultContents::Current(blob)) => blob.len(),
+        _ => panic!("the vault is current"),
+    };
+    let mut sizes = Vec::new();
+    for _ in 0..4 {
+        // The proposer sleeps meanwhile, so its last key must stay.
+        world.set_online(OWNER, false);
+        many_challenges(&mut world, SECOND);
+        world.set_online(OWNER, true);
+        let change = change_guardians(&mut world, &GUARDIANS, &[]);
+        world.run();
+        many_challenges(&mut world, OWNER);
+        world.approve_all(&[2, 3, 4]);
+        world.run();
+        assert!(world.done(OWNER, change));
+        many_challenges(&mut world, OWNER);
+        world.peers[2].disk.wipe();
+        world.restart(2);
+        assert_all_have_their_shares(&mut world);
+        sizes.push(vault_bytes(&world));
+    }
+    // A guardian also remembers each yes, in 33 bytes.
+    assert!(sizes[3] <= sizes[1] + 2 * 40, "{sizes:?}");
 }

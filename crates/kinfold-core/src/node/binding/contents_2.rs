@@ -22,7 +22,15 @@ pub(super) fn read(version: u32, bytes: &[u8]) -> Option<(super::Unbound, super:
         if version == 1 { ((0, 0), bytes) } else { take_from_bytes(bytes).ok()? };
     let Contents { phone, local, seats, repair, stamp, records, own } = crate::ids::decode(bytes)?;
     let search = super::Search { days_left, answered_day };
-    let unbound = super::Unbound { phone, local, seats, repair, search, clock: None };
+    let unbound = super::Unbound {
+        phone,
+        local,
+        seats,
+        seal_keys: BTreeMap::new(),
+        repair,
+        search,
+        clock: None,
+    };
     let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
     Some((unbound, super::Bound { stamp, records, own: own.into(), grounds: BTreeMap::new() }))
 }
@@ -220,6 +228,7 @@ impl From<DeviceRecord> for record::DeviceRecord {
             objections: old.objections,
             challenged: moment(old.challenged_s),
             wants_challenge: old.wants_challenge,
+            challenges: Vec::new(),
             proved: old.proved.into_iter().map(|(seat, at_s)| (seat, moment(at_s))).collect(),
             revoking: record::Revoking::default(),
         }

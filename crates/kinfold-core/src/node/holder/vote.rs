@@ -89,6 +89,7 @@ impl Node {
                 && let Some(share) = self.open_share(journal.id, deal, (index, seat))
                 && deal.group.check_share(index, &share)
             {
+                self.keep_seal_key(journal, deal, index);
                 self.say(journal, seat, journal.epoch.number, Body::Ready(*id))?;
             }
         }

@@ -126,7 +126,8 @@ impl Node {
             } else {
                 encode(share)
             });
-            let sealed = seat.seal.seal(&mut self.rng, &context, &share);
+            let mut keys = self.newest_seal_key(journal, seat)?.into_iter().chain([seat.seal]);
+            let sealed = keys.find_map(|key| key.seal(&mut self.rng, &context, &share));
             sealed.ok_or_else(|| {
                 Error::Invalid(format!(
                     "{:?} accepted with a bad key",

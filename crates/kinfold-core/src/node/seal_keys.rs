@@ -1,0 +1,127 @@
+//! The keys that a guardian's share of a deal is sealed to.
+//!
+//! A seat's own key never changes, so an old copy of the vault could open all that is sealed to it.
+//! A guardian therefore makes a new seal key for each challenge that it answers, and the device
+//! seals its next deal to that. A copy from before the answer lacks it.
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+use crate::crypto::{SealKey, SigningSecret};
+use crate::journal::Journal;
+use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
+use crate::roster::{Deal, Seat};
+use crate::statement::Body;
+use crate::{Hash, JournalId, Result};
+
+/// The secret of a seal key that a guardian has given to a device.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Given {
+    pub secret: SigningSecret,
+    /// The device's number, and the start of the nonce of its challenge.
+    device: u32,
+    challenge: u32,
+    /// The last epoch with a proposal that was sealed to it.
+    proposed: Option<u64>,
+}
+
+impl Node {
+    /// The key that this guardian gives in answer to a device's challenge.
+    pub(super) fn give_seal_key(
+        &mut self,
+        journal: &Journal,
+        device: u32,
+        nonce: Hash,
+    ) -> Result<SealKey> {
+        let (mut all, challenge) = (self.keeper.seal_keys(journal.id).to_vec(), short(nonce));
+        if let Some(given) = all.iter().find(|it| (it.device, it.challenge) == (device, challenge))
+        {
+            return Ok(given.secret.seal_key());
+        }
+        let secret = SigningSecret::generate(&mut self.rng);
+        let key = secret.seal_key();
+        all.push(Given { secret, device, challenge, proposed: None });
+
+        let (deals, mut kept) = (self.deals_in_use(journal)?, Vec::new());
+        for (index, given) in all.iter().enumerate() {
+            let later = all[index..].iter().filter(|later| later.device == given.device).count();
+            if (journal.epoch.has_device(given.device) && later <= SEAL_KEYS_MAX)
+                || given.proposed >= Some(journal.epoch.number)
+                || deals.iter().any(|(deal, index)| given.opens(journal.id, deal, *index))
+            {
+                kept.push(given.clone());
+            }
+        }
+        self.keeper.set_seal_keys(journal.id, kept);
+        Ok(key)
+    }
+
+    /// Keeps the key of an open proposal's share until its epoch ends, even if the proposal is lost here.
+    pub(super) fn keep_seal_key(&mut self, journal: &Journal, deal: &Deal, index: usize) {
+        let (mut all, epoch) = (self.keeper.seal_keys(journal.id).to_vec(), journal.epoch.number);
+        if let Some(given) = all.iter_mut().find(|given| given.opens(journal.id, deal, index))
+            && given.proposed < Some(epoch)
+        {
+            given.proposed = Some(epoch);
+            self.keeper.set_seal_keys(journal.id, all);
+        }
+    }
+
+    /// Notes a challenge that this device has made, whose answers will bring seal keys.
+    pub(super) fn expect_seal_keys(&mut self, journal: &Journal, nonce: Hash) -> Result<()> {
+        let challenges = &mut self.keeper.record_mut(journal.id)?.device.challenges;
+        challenges.truncate(SEAL_CHALLENGES_MAX - 1);
+        challenges.insert(0, short(nonce));
+        Ok(())
+    }
+
+    /// The key with which `guardian` answered one of this device's last challenges, if it has.
+    /// It may have dropped any older one.
+    pub(super) fn newest_seal_key(
+        &mut self,
+        journal: &Journal,
+        guardian: &Seat,
+    ) -> Result<Option<SealKey>> {
+        let Some(device) = self.device(journal) else { return Ok(None) };
+        let slot = super::health::proof_slot(guardian.key, device.seat.key);
+        let proof = journal.statement(&mut self.rows, slot)?.map(|proof| proof.body);
+        let challenges = &self.keeper.record(journal.id)?.device.challenges;
+        Ok(match proof {
+            Some(Body::Proof { nonce, seal, .. }) if challenges.contains(&short(nonce)) => {
+                Some(seal)
+            }
+            _ => None,
+        })
+    }
+
+    pub(crate) fn opens_a_share(&self, replica: &mut Self, id: JournalId) -> Result<bool> {
+        let deal = replica.with(id, |node, journal| node.deal_at(journal, journal.epoch.dealt))?;
+        let opens = |seat| {
+            (0..deal.shares.len()).any(|at| self.open_share(id, &deal, (at, seat)).is_some())
+        };
+        Ok(self.keeper.record(id)?.keys().copied().any(opens))
+    }
+
+    /// The current deal and that of the first closing that this guardian owes, with its index in each.
+    fn deals_in_use(&mut self, journal: &Journal) -> Result<Vec<(Deal, usize)>> {
+        let owed = self.keeper.record(journal.id)?.guardian.next_closing.min(journal.epoch.number);
+        let mut deals = Vec::new();
+        for epoch in [&journal.epoch, &journal.epoch_at(&mut self.rows, owed)?] {
+            let me = self.keeper.record(journal.id)?.guardian_in(&epoch.circle);
+            if let Some((index, _)) = me {
+                deals.push((self.deal_at(journal, epoch.dealt)?, index));
+            }
+        }
+        Ok(deals)
+    }
+}
+
+impl Given {
+    fn opens(&self, journal: JournalId, deal: &Deal, index: usize) -> bool {
+        super::shares::open_with(&self.secret, journal, deal, index).is_some()
+    }
+}
+
+fn short(nonce: Hash) -> u32 {
+    nonce.short() as u32
+}
