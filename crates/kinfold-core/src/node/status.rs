@@ -159,6 +159,8 @@ impl Node {
             }
             _ if recovering => Phase::Recovering,
             _ if record.behind => Phase::CatchingUp,
+            // Its duties have yet to note the new seat.
+            Some(_) if record.is_stale() => Phase::CatchingUp,
             _ if journal.root.halted => Phase::Halted,
             _ if record.founding.is_some() => Phase::Draft,
             Some((Role::Device, _)) if !record.device.ready => Phase::CatchingUp,
