@@ -43,6 +43,10 @@ pub struct PhoneOptions {
     /// How much the phone may hold, if not the defaults.
     #[uniffi(default = None)]
     pub limits: Option<Limits>,
+    /// Only for an app's tests: the phone acts as if the machine had slept this much longer, so
+    /// that a test need not sit out a wait of 30 days.
+    #[uniffi(default = 0)]
+    pub simulated_sleep_s: u32,
 }
 
 /// Opens the phone in `options.home`, or makes a new one if the vault is empty.
@@ -58,6 +62,7 @@ pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) ->
     library.config.name = options.name;
     library.config.relays = options.relays;
     library.config.limits = options.limits.map(Into::into).unwrap_or_default();
+    library.simulated_sleep_s = options.simulated_sleep_s;
     library.operator = options.operator_key;
     library.vault = choose(&library.home, options.vault_key, vault)?;
     library.listener = options.listen.as_deref().map(listen).transpose()?;

@@ -14,6 +14,7 @@ const UPTIME: ClockId = ClockId::Monotonic;
 pub struct Clock {
     start: Instant,
     offset_s: i64,
+    slept_s: u32,
     boot_id: u64,
 }
 
@@ -22,7 +23,12 @@ impl Clock {
     pub fn new(offset_s: i64) -> Self {
         let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id");
         let boot_id = boot_id.map_or(0, |id| xxhash_rust::xxh3::xxh3_64(&id));
-        Self { start: Instant::now(), offset_s, boot_id }
+        Self { start: Instant::now(), offset_s, slept_s: 0, boot_id }
+    }
+
+    /// The same as if the machine had slept for `slept_s` more.
+    pub fn after_sleep(self, slept_s: u32) -> Self {
+        Self { slept_s, ..self }
     }
 
     pub fn now(&self) -> Time {
@@ -33,6 +39,7 @@ impl Clock {
             wall_s: wall_s.saturating_add_signed(self.offset_s),
             boot: Boot { id: self.boot_id, up_ms: up.as_millis() as u64 },
         }
+        .after_sleep(self.slept_s.into())
     }
 
     pub fn monotonic_ms(&self) -> u64 {

@@ -43,7 +43,7 @@ impl Handle {
     pub async fn start(
         mut home: Home,
         settings: Settings,
-        clock_offset_s: i64,
+        clock: Clock,
         connected: bool,
     ) -> Result<Self> {
         let (sender, inputs) = mpsc::channel();
@@ -55,7 +55,6 @@ impl Handle {
         let (opened, key) = oneshot::channel();
         let run = move || {
             let (sender, killed, switch) = shared;
-            let clock = Clock::new(clock_offset_s);
             let live = open(&mut home, &settings, &clock, false)?;
             let opened = answer(opened, Ok(live.credentials.key));
             let driver = Driver {

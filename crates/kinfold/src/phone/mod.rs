@@ -69,7 +69,9 @@ impl Phone {
             notices: broadcast::Sender::new(events::NOTICES_MAX),
         };
         let notices = home.notices.downgrade();
-        let handle = Handle::start(home, settings, options.clock_offset_s, options.online).await?;
+        let clock = crate::driver::Clock::new(options.clock_offset_s)
+            .after_sleep(options.simulated_sleep_s);
+        let handle = Handle::start(home, settings, clock, options.online).await?;
         Ok(Self { handle: Arc::new(handle), notices, put_room: Arc::new(PutRoom::new()) })
     }
 

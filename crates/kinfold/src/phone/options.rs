@@ -23,6 +23,9 @@ pub struct PhoneOptions {
     pub operator: Option<PeerKey>,
     /// Added to the wall clock.
     pub clock_offset_s: i64,
+    /// Only for an app's tests: the phone acts as if the machine had slept this much longer, so
+    /// that a test need not sit out a wait of 30 days.
+    pub simulated_sleep_s: u32,
     /// The store's cache: 1 MiB. Other people's journals use a quarter of it.
     pub cache_bytes: usize,
     /// Gets every event, before the frames of its flush leave.
@@ -40,6 +43,7 @@ impl PhoneOptions {
             online: true,
             operator: None,
             clock_offset_s: 0,
+            simulated_sleep_s: 0,
             cache_bytes: 1 << 20,
             on_event: None,
         }

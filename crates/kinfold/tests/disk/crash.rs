@@ -91,8 +91,14 @@ pub fn spawn(
     home: &Path,
     limits: &str,
 ) -> (Child, impl Iterator<Item = String> + use<>) {
+    // Under emulation, this program runs only through Cargo's runner.
+    let runner = env::var("CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER").ok();
+    let runner = runner.filter(|_| cfg!(target_arch = "aarch64")).unwrap_or_default();
     let mut child = Command::new("sh")
-        .args(["-c", &format!("{limits} exec \"$0\" --exact {test} --ignored --nocapture")])
+        .args([
+            "-c",
+            &format!("{limits} exec {runner} \"$0\" --exact {test} --ignored --nocapture"),
+        ])
         .arg(env::current_exe().unwrap())
         .env(HOME, home)
         .stdout(Stdio::piped())
