@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 
 use crate::crypto::DataKey;
 use crate::ids::{decode, encode_into};
+use crate::packed::Seal;
 use crate::{DiskError, Error, KeyRange, Result, Store, Visitor};
 
 /// The version of this layout.
@@ -85,7 +86,7 @@ pub(crate) struct Rows {
     /// Whether facts have gone or lost their bodies since the node last looked.
     pub has_dropped: bool,
     /// Encrypts the rows that would show the names of the owner's keys.
-    seal: Option<DataKey>,
+    seal: Option<Seal>,
     /// By local number: what journals have written that their summaries do not count yet.
     growth: BTreeMap<u64, Growth>,
 }
@@ -209,7 +210,7 @@ impl Rows {
     }
 
     pub fn sealing(self, key: DataKey) -> Self {
-        Self { seal: Some(key), ..self }
+        Self { seal: Some(Seal::new(key)), ..self }
     }
 
     pub fn get<T: DeserializeOwned>(&mut self, key: &RowKey) -> Result<Option<T>> {
@@ -254,19 +255,30 @@ impl Rows {
         Ok(self.store.scan(&from.0, &to.0, 1)?.pop().map(|(key, bytes)| (RowKey(key), bytes)))
     }
 
-    /// The first row in a range of sealed rows, opened.
+    /// The first row in a range of sealed rows, opened. One that is `often` read stays in memory.
     pub fn first_sealed(
         &mut self,
         from: &RowKey,
         to: &RowKey,
+        often: bool,
     ) -> Result<Option<(RowKey, Vec<u8>)>> {
+        if let Some(kept) = self.seal.as_ref().filter(|_| often).and_then(|it| it.kept(from, to)) {
+            return Ok(Some(kept));
+        }
         let Some((key, cipher)) = self.first_bytes(from, to)? else { return Ok(None) };
-        let plain = self.seal.as_ref().and_then(|seal| seal.decrypt(&key.0, &cipher));
-        Ok(Some((key, plain.ok_or_else(unreadable)?)))
+        let seal = self.seal.as_mut().ok_or_else(missing)?;
+        let plain = seal.key.decrypt(&key.0, &cipher).ok_or_else(unreadable)?;
+        let found = (key, plain);
+        if often {
+            seal.keep(from, &found);
+        }
+        Ok(Some(found))
     }
 
     pub fn put_sealed(&mut self, key: &RowKey, plain: &[u8]) -> Result<()> {
-        let cipher = self.seal.as_ref().ok_or_else(missing)?.encrypt(&key.0, plain);
+        let seal = self.seal.as_mut().ok_or_else(missing)?;
+        seal.forget(key, &key.clone().next());
+        let cipher = seal.key.encrypt(&key.0, plain);
         self.put_bytes(key, &cipher)
     }
 
@@ -304,6 +316,7 @@ impl Rows {
     /// Deletes rows without counting them: those that no size includes, or a whole journal.
     pub fn delete_range(&mut self, from: &RowKey, to: &RowKey) -> Result<()> {
         self.dirty = Dirty::Yes;
+        self.seal.iter_mut().for_each(|seal| seal.forget(from, to));
         Ok(self.store.delete(&from.0, &to.0)?)
     }
 
@@ -322,6 +335,7 @@ impl Rows {
 
     pub fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>> {
         self.dirty = Dirty::Yes;
+        self.seal.iter_mut().for_each(Seal::forget_all);
         Ok(self.store.salvage()?)
     }
 

@@ -86,7 +86,9 @@ impl Cursor {
 
     fn read(&mut self, rows: &mut Rows, number: u32) -> Result<()> {
         let row = self.level.page(number);
-        let (_, page) = rows.first_sealed(&row, &row.clone().next())?.ok_or_else(missing)?;
+        let (_, page) = rows
+            .first_sealed(&row, &row.clone().next(), self.level.height > 0)?
+            .ok_or_else(missing)?;
         (self.number, self.page) = (number, Reader::new(page)?);
         Ok(())
     }
@@ -94,7 +96,7 @@ impl Cursor {
     /// Reads the map's top page, and makes a cursor for each level from there down to its own.
     fn find_top(&mut self, rows: &mut Rows) -> Result<()> {
         let level = &self.level;
-        let (height, page) = match rows.first_sealed(&level.table, &level.page(1))? {
+        let (height, page) = match rows.first_sealed(&level.table, &level.page(1), true)? {
             Some((row, page)) => {
                 let height = row.after(&level.table).first().map(|byte| u8::MAX - 1 - byte);
                 (height.filter(|height| *height <= HEIGHT_MAX).ok_or_else(unreadable)?, page)

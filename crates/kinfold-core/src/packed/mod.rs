@@ -9,11 +9,13 @@
 mod cursor;
 mod loader;
 mod page;
+mod seal;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use self::cursor::Cursor;
 pub(crate) use self::loader::Loader;
+pub(crate) use self::seal::Seal;
 use crate::rows::RowKey;
 
 /// Sorts after every key.
