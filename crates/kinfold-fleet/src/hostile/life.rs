@@ -51,7 +51,7 @@ impl Life {
             (Turn::Health, [0, 0, 1, 3]),
             (Turn::SetClocks, [0, 0, 1, 3]),
             (Turn::Sleep, [0, 0, 1, 2]),
-            (Turn::ComeBack, [0, 0, 0, 2]),
+            (Turn::ComeBack, [0, 0, 2, 8]),
         ] {
             turns.extend(vec![turn; dice.pick(&counts) * usize::from(is_eventful)]);
         }
@@ -90,7 +90,13 @@ pub(super) fn step(trial: &mut Trial<'_>) -> Result<()> {
         }
         Turn::SetClocks => set_clocks(trial),
         Turn::Sleep => sleep(trial),
-        Turn::ComeBack => come_back(trial, phone),
+        Turn::ComeBack => {
+            // Once is enough: each operation can make one of the calm's recoveries lose.
+            life.turns.retain(|turn| *turn != Turn::ComeBack);
+            let last = trial.plan.devices[trial.plan.devices.len() - 1];
+            let phone = life.dice.pick(&[phone, last]);
+            come_back(trial, phone)
+        }
     }
 }
 
@@ -178,12 +184,10 @@ fn come_back(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
         }
         _ => return Ok(()),
     };
-    let Some(left) = trial.plan.operation_count.checked_sub(2) else { return Ok(()) };
-    trial.plan.operation_count = left;
     trial.record("come_back", phone, format_args!(""));
     phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, true));
     let put = Call::Put { key: "key-0".into(), bytes: 32 };
-    let copy_at = trial.life.dice.within(0..=3);
+    let copy_at = trial.life.dice.pick(&[0, 1, 1, 2, 3]);
     for (index, call) in (0..).zip([put.clone(), leave, rejoin, put]) {
         trial.call(OWNER, lead, call)?;
         // The moment after a call has the phases that do not last.
