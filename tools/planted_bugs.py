@@ -149,12 +149,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # A home that was copied while its device was removed shows the values of that time.
     "old-home-shows-old-values": [
-        Edit(
-            "node/status.rs",
-            "_ if record.recall == Recall::Stale &&",
-            "_ if !record.retired && record.recall == Recall::Stale &&",
-        ),
-        Edit("node/owner/read.rs", "record.behind || record.is_stale()", "record.behind"),
+        Edit("node/duties.rs", "record.lose_seats();", "if had_seats { record.lose_seats(); }")
     ],
     # `status` shows whatever epoch and roster the data folder has.
     "old-folder-shows-old-roster": [
