@@ -127,6 +127,8 @@ pub enum Command {
     Space,
     /// Have overwritten and deleted values dropped sooner, or keep them longer
     Compact(space::Compact),
+    /// Delete this identity and all its data everywhere, 30 days after your guardians' yeses
+    DeleteAccount(operations::DeleteAccount),
     /// List this phone's operations, wait for one or cancel one
     Operations(operations::Operations),
 
@@ -203,6 +205,7 @@ impl Command {
             Self::ReplaceKey(waiting) => waiting.run(globals, kinfold::Operation::ReplaceKey),
             Self::Space => space::show(globals),
             Self::Compact(command) => command.run(globals),
+            Self::DeleteAccount(command) => command.run(globals),
             Self::Devices(command) => command.run(globals),
             Self::Guardians(command) => command.run(globals),
             Self::Operations(command) => command.run(globals),

@@ -43,8 +43,12 @@ pub(crate) enum Change {
     Release(u64),
     /// Lets go of the bodies that the compactions which began these epochs name.
     ReleaseAll(Vec<u64>),
-    /// Ends every compaction that waits for its release.
+    /// Ends every compaction that waits for its release, and any deletion that waits for its end.
     CancelCompactions,
+    /// Starts the wait of a deletion (R18).
+    Delete,
+    /// Ends the journal, once that wait is over.
+    End,
 }
 
 /// The bodies that may go (R17).
@@ -94,9 +98,10 @@ impl Proposal {
             {
                 None
             }
-            Motion::Change { change: Change::Deal { .. } | Change::Compact(_), .. } => {
-                Some(self.id().hash)
-            }
+            Motion::Change {
+                change: Change::Deal { .. } | Change::Compact(_) | Change::Delete,
+                ..
+            } => Some(self.id().hash),
             Motion::Change { .. } => None,
         }
     }
@@ -123,7 +128,8 @@ impl Proposal {
                 Change::Deal { .. } => "a guardian change",
                 Change::Compact(_) => "a compaction",
                 Change::Release(_) | Change::ReleaseAll(_) => "the release of a compaction",
-                Change::CancelCompactions => "the cancelling of compactions",
+                Change::CancelCompactions => "a cancellation",
+                Change::Delete | Change::End => "the deletion of the identity",
             }),
         };
         format!("{what}, proposal {:.16}", self.id().hash)

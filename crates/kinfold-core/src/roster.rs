@@ -184,6 +184,11 @@ impl Epoch {
         self.devices.iter().find(|device| device.seat.key == key)
     }
 
+    /// Whether the identity has been deleted. No other commit leaves it without a device (R18).
+    pub fn has_ended(&self) -> bool {
+        self.number > 0 && self.devices.is_empty()
+    }
+
     pub fn has_device(&self, number: u32) -> bool {
         self.devices.iter().any(|device| device.number == number)
     }
@@ -210,6 +215,9 @@ impl Epoch {
         if proposal.prior != self.state {
             return Err("the proposal names another prior state".into());
         }
+        if self.has_ended() {
+            return Err("the identity has been deleted".into());
+        }
         let mut next = self.clone();
         next.number += 1;
         next.state = Hash::of("kinfold 1 state", &(self.state, proposal.id().hash));
@@ -230,7 +238,9 @@ impl Epoch {
         if self.devices.iter().any(|device| !next.has_device(device.number)) {
             next.removal = next.number;
         }
-        next.circle.check(next.devices.iter().map(|device| &device.seat))?;
+        if proposal.change() != Some(&Change::End) {
+            next.circle.check(next.devices.iter().map(|device| &device.seat))?;
+        }
         Ok(next)
     }
 
@@ -240,7 +250,9 @@ impl Epoch {
             | Change::Compact(_)
             | Change::Release(_)
             | Change::ReleaseAll(_)
-            | Change::CancelCompactions => {}
+            | Change::CancelCompactions
+            | Change::Delete => {}
+            Change::End => self.devices.clear(),
             Change::SeatDevice(seat, _) => {
                 self.devices.retain(|device| device.seat.phone() != seat.phone());
                 self.seat_device(seat);

@@ -126,6 +126,8 @@ fn commits() {
         Change::Release(7),
         Change::ReleaseAll(vec![7, 9]),
         Change::CancelCompactions,
+        Change::Delete,
+        Change::End,
     ];
     let commit = Commit { proposal: proposal(), signature: dealt().2, closings: vec![closing()] };
     let beginnings = [Beginning::Genesis(genesis()), Beginning::Commit(commit)];

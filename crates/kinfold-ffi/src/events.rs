@@ -33,6 +33,10 @@ pub enum Event {
     CompactionWaits,
     /// The journal has used four fifths of its quota. It comes once a day at most.
     SpaceLow { used_bytes: u64, quota_bytes: u64 },
+    /// This device's identity will be deleted in 30 days. Tell the user, who may cancel that.
+    DeletionWaits,
+    /// This identity has been deleted, and this phone has dropped its data.
+    Deleted { journal: JournalId },
     /// More happened than can be listed, or the watcher fell behind. Read again all that you show.
     Missed,
     /// A guardian or friend of this journal has removed their phone, so its seat no longer counts.
@@ -76,6 +80,8 @@ fn for_app(notice: Notice) -> Option<Event> {
             Event::SpaceLow { used_bytes, quota_bytes }
         }
         kinfold::Event::Revoked(journal) => Event::Revoked { journal },
+        kinfold::Event::DeletionWaits => Event::DeletionWaits,
+        kinfold::Event::Deleted(journal) => Event::Deleted { journal },
         kinfold::Event::Held(..) => return None,
     })
 }

@@ -23,7 +23,13 @@ pub enum Operation {
     /// Have overwritten and deleted values dropped in 30 days instead of 90. Guardians are asked.
     Compact,
     /// Keep the values that wait to be dropped. Their wait starts again with the next compaction.
+    /// It also cancels a deletion.
     CancelCompactions,
+    /// Delete the identity and all its data, 30 days after the guardians' yeses. It is done when
+    /// that wait begins. Removing a device or recovering cancels it.
+    Delete,
+    /// Keep an identity whose deletion is waiting.
+    CancelDeletion,
 }
 
 /// How far an operation or recovery has come.
@@ -90,6 +96,8 @@ impl From<Operation> for kinfold::Operation {
             Operation::RemoveDevice { phone } => Self::RemoveDevice(phone),
             Operation::SetHolders { holders } => Self::SetHolders(holders),
             Operation::Compact => Self::Compact,
+            Operation::Delete => Self::Delete,
+            Operation::CancelDeletion => Self::CancelDeletion,
             Operation::CancelCompactions => Self::CancelCompactions,
         }
     }

@@ -64,6 +64,8 @@ pub enum Subject {
     Holders { guardians: Vec<String>, friends: Vec<String>, threshold: u8, wait_s: u64 },
     /// To drop the bodies of this many facts.
     Compaction { facts: u64 },
+    /// To delete the identity and all its data, after 30 days.
+    Deletion,
 }
 
 /// A guardian's answer to a question.
@@ -135,6 +137,7 @@ impl From<kinfold::Subject> for Subject {
             kinfold::Subject::Holders { guardians, friends, threshold, wait_s } => {
                 Self::Holders { guardians, friends, threshold, wait_s }
             }
+            kinfold::Subject::Deletion => Self::Deletion,
             kinfold::Subject::Compaction(facts) => Self::Compaction { facts },
         }
     }

@@ -157,6 +157,8 @@ pub struct Status {
     pub members: Vec<Member>,
     /// On a device: other devices have saved large values that wait for an unmetered link.
     pub large_values_wait: bool,
+    /// If a deletion is waiting: about when the identity goes, in seconds since 1970.
+    pub deleting_s: Option<u64>,
 }
 
 /// Where a phone stands in a journal.
@@ -178,6 +180,8 @@ pub enum Phase {
     Removed,
     /// A lying guardian has caused two commits on one prior state. The data can still be read.
     Halted,
+    /// The identity has been deleted, and this phone has dropped its data and keys.
+    Deleted,
 }
 
 /// One seat of a roster.

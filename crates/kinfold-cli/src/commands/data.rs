@@ -272,6 +272,7 @@ pub fn wait(globals: &Globals) -> Result<Report> {
         match status.phase {
             Phase::Draft | Phase::Active | Phase::Halted => Ok(status.pending_facts == 0),
             Phase::Invited | Phase::Recovering | Phase::CatchingUp => Ok(false),
+            Phase::Deleted => Err(Kind::Refused.because("this identity has been deleted")),
             Phase::SeatLost | Phase::Removed => Err(Kind::Refused.because(
                 "this phone has no seat, so it cannot tell what is acknowledged; \
                  look on a current device",

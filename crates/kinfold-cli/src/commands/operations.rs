@@ -24,12 +24,32 @@ impl Waiting {
     }
 
     fn propose(self, phone: &mut Client, globals: &Globals, what: Operation) -> Result<Report> {
-        let needs_people = matches!(what, Operation::SetHolders(_) | Operation::Compact);
+        let needs_people =
+            matches!(what, Operation::SetHolders(_) | Operation::Compact | Operation::Delete);
         let id = phone.propose(what)?;
         if needs_people {
             globals.output.hint("Your guardians must say yes. Read each of them its code, which `kinfold requests` shows once it is proposed.");
         }
         follow(phone, globals, id, self.wait)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct DeleteAccount {
+    /// Keep an identity whose deletion is waiting
+    #[arg(long)]
+    cancel: bool,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+impl DeleteAccount {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let operation = if self.cancel { Operation::CancelDeletion } else { Operation::Delete };
+        Ok(self.waiting.run(globals, operation)?.hint_if(
+            !self.cancel,
+            "All data goes for good 30 days after their yeses. Until then `kinfold export` saves a copy, and `kinfold delete-account --cancel` keeps the identity.",
+        ))
     }
 }
 

@@ -122,6 +122,9 @@ pub fn subject(Question { asker, owner, subject, .. }: &Question) -> String {
     match subject {
         Subject::Recovery => format!("\"{asker}\" asks to recover {owner}'s identity"),
         Subject::Holders { .. } => format!("\"{asker}\" asks to set {owner}'s guardians"),
+        Subject::Deletion => {
+            format!("\"{asker}\" asks to DELETE {owner}'s identity and all its data, for good")
+        }
         Subject::Compaction(facts) => {
             format!("\"{asker}\" asks to drop {} of {owner}", counted(*facts, "replaced fact"))
         }

@@ -168,6 +168,12 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
             );
             return Ok(Report::new(json).line(line));
         }
+        Some(Event::DeletionWaits) => {
+            let line =
+                "this identity will be DELETED in 30 days: see `kinfold delete-account --cancel`";
+            return Ok(Report::new(json!({ "event": "deletion_waits" })).line(line));
+        }
+        Some(Event::Deleted(journal)) => ("deleted", journal, "the identity has been deleted"),
         Some(Event::Settled(journal)) => ("settled", journal, "more facts are settled"),
         Some(Event::Held(journal, _)) => ("held", journal, "more facts are held"),
         Some(Event::Committed { journal, .. }) => ("committed", journal, "a new epoch began"),

@@ -109,6 +109,12 @@ fn journal(status: &Status) -> Vec<String> {
     if status.large_values_wait {
         lines.push("waiting   large values of other devices, for an unmetered link".into());
     }
+    if status.deleting_s.is_some() {
+        lines.push(format!(
+            "WARNING   it will be deleted {}, unless a device runs `kinfold delete-account --cancel`",
+            when(status.deleting_s)
+        ));
+    }
     if status.lost_facts > 0 {
         lines.push(format!("lost      {}", counted(status.lost_facts, "pending fact")));
     }
@@ -146,6 +152,7 @@ fn phase(phase: Phase) -> &'static str {
             "seat lost: the vault was put back from a copy (see `kinfold export-stale`)"
         }
         Phase::Removed => "removed",
+        Phase::Deleted => "deleted",
         Phase::Halted => "halted: there are two commits on one state. Export the data",
     }
 }

@@ -161,6 +161,10 @@ pub enum Event {
     },
     /// A guardian or friend of this journal has removed their phone, so its seat no longer counts.
     Revoked(JournalId),
+    /// The guardians have agreed to delete this device's identity in 30 days, unless that is cancelled.
+    DeletionWaits,
+    /// This identity has been deleted, and this phone has dropped its data.
+    Deleted(JournalId),
 }
 
 /// Counts since a node was opened, and its present size.

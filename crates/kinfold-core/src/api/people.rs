@@ -50,7 +50,13 @@ pub enum Operation {
     /// Without this, devices have them dropped in 90.
     Compact,
     /// Keep the values that wait to be dropped. Their wait starts again with the next compaction.
+    /// It also cancels a deletion.
     CancelCompactions,
+    /// Delete the identity and all its data, 30 days after the guardians' yeses. It is done when
+    /// that wait begins. Removing a device or recovering cancels it.
+    Delete,
+    /// Keep an identity whose deletion is waiting. It also cancels the compactions that wait.
+    CancelDeletion,
 }
 
 /// Names an operation or recovery among those of one phone.
@@ -172,6 +178,8 @@ pub enum Subject {
     },
     /// To drop the bodies of this many facts.
     Compaction(u64),
+    /// To delete the identity and all its data, after 30 days.
+    Deletion,
 }
 
 /// A guardian's answer to a question.
@@ -223,6 +231,8 @@ pub struct Status {
     pub members: Vec<Member>,
     /// On a device: other devices have saved large values that wait for an unmetered link.
     pub large_values_wait: bool,
+    /// If a deletion is waiting: about the wall time at which the identity goes.
+    pub deleting_s: Option<u64>,
 }
 
 /// Where a phone stands in a journal.
@@ -245,6 +255,8 @@ pub enum Phase {
     Removed,
     /// A lying guardian has caused two commits on one prior state. The data can still be read.
     Halted,
+    /// The identity has been deleted, and this phone has dropped its data and keys.
+    Deleted,
 }
 
 /// One seat of a roster.

@@ -245,6 +245,9 @@ impl Journal {
         if proposal.change().is_none() {
             self.root.room.begin_recovery(number);
         }
+        if self.epoch.has_ended() {
+            return self.erase(rows);
+        }
         self.note_compaction(rows, proposal)?;
         self.turn_over(rows)?;
         self.settle_current(rows)

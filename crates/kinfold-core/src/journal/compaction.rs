@@ -15,7 +15,7 @@ use crate::limits::{COMPACTIONS_MAX, GRACE_S, UNASKED_WAIT_S};
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::rows::{Rows, missing};
 use crate::statement::Body;
-use crate::{Head, Result};
+use crate::{Hash, Head, Result};
 
 /// The committed compactions whose bodies this replica still holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,12 +28,13 @@ pub(crate) struct Compactions {
     pub plan: Plan,
 }
 
-/// A compaction that waits for its release. All but the first three fields are this phone's own.
+/// A compaction that waits for its release, or a deletion for its end. All but the first four fields are this phone's own.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Waiting {
     /// The epoch that it began.
     pub epoch: u64,
     pub unasked: bool,
+    pub deletes: bool,
     /// The epoch that began with the last recovery or removal after it, or else its own.
     pub since: u64,
     /// The steady time at which its wait is over.
@@ -66,6 +67,11 @@ impl Waiting {
     pub fn new(epoch: u64, unasked: bool) -> Self {
         let owed_s = if unasked { UNASKED_WAIT_S } else { GRACE_S };
         Self { epoch, unasked, since: epoch, owed_s, ..Self::default() }
+    }
+
+    /// What a device's objection to it names.
+    pub fn id(&self) -> Hash {
+        Hash::of("kinfold 1 waiting", &self.epoch)
     }
 
     pub fn left_s(&self, now_s: u64) -> u64 {
@@ -169,11 +175,17 @@ impl Journal {
                     if compaction.is_unasked() { COMPACTIONS_MAX / 2 } else { COMPACTIONS_MAX };
                 (waiting >= most).then_some("too many compactions wait for their release")
             }
-            Change::CancelCompactions => (waiting == 0).then_some("no compaction is waiting"),
+            Change::CancelCompactions => {
+                (waiting == 0).then_some("nothing is waiting to be cancelled")
+            }
+            Change::Delete => self.deletion().map(|_| "a deletion is waiting already"),
+            Change::End => self.deletion().is_none().then_some("no deletion is waiting"),
             _ => {
                 let epochs = change.released();
                 (epochs.len() > waiting
-                    || epochs.iter().any(|it| self.waiting_compaction(*it).is_none()))
+                    || epochs
+                        .iter()
+                        .any(|it| self.waiting_compaction(*it).is_none_or(|it| it.deletes)))
                 .then_some("that compaction was cancelled, or has been released")
             }
         }
@@ -184,11 +196,18 @@ impl Journal {
         let (number, compactions) = (self.epoch.number, &mut self.root.compactions);
         match proposal.change() {
             change @ (None | Some(Change::RemoveDevice(_))) => {
-                // A thief may have had a hand in them. Those with yeses end with a recovery.
-                compactions.waiting.retain(|waiting| waiting.unasked || change.is_some());
+                // A thief may have had a hand in them. Those with yeses end with a recovery, and a
+                // deletion with a removal too.
+                compactions.waiting.retain(|it| it.unasked || (change.is_some() && !it.deletes));
                 compactions.waiting.iter_mut().for_each(|waiting| waiting.prolong(number));
             }
             Some(Change::CancelCompactions) => compactions.waiting.clear(),
+            Some(Change::Delete) => {
+                // First, so that it is always among those whose waits the guardians state.
+                compactions
+                    .waiting
+                    .insert(0, Waiting { deletes: true, ..Waiting::new(number, false) });
+            }
             Some(Change::Compact(compaction)) => {
                 compactions.waiting.push(Waiting::new(number, compaction.is_unasked()));
                 (compactions.plan.found_s, compactions.plan.wanted_s) = (None, None);

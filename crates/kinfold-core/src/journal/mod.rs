@@ -6,6 +6,7 @@
 mod commits;
 mod compaction;
 mod cut;
+mod deletion;
 mod layout_2;
 mod liars;
 mod logs;

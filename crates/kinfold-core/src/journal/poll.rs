@@ -78,6 +78,7 @@ impl Poll {
 impl Journal {
     pub fn poll(&self, rows: &mut Rows) -> Result<Poll> {
         let mut poll = Poll::default();
+        poll.proposals.extend(self.end().map(|end| (end.id(), end)));
         let open = [Section::STANDING, Section::of(self.epoch.number)];
         for item in &self.root.recent {
             if !item.slot.kind.is_agreement() || !open.contains(&item.slot.section) {

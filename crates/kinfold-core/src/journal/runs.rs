@@ -22,6 +22,9 @@ impl Journal {
         mut ids: Vec<FactId>,
         terms: Admission,
     ) -> Result<Verdict> {
+        if self.epoch.has_ended() {
+            return Ok(Verdict::Known);
+        }
         let (log, first) = (run.log, run.first);
         let head = |index: usize| Head { log, seq: first + index as u64, fact: ids[index] };
         let last = head(ids.len() - 1);

@@ -102,6 +102,9 @@ impl Journal {
         statement: &Statement,
         checked: bool,
     ) -> Result<Verdict> {
+        if self.epoch.has_ended() {
+            return Ok(Verdict::Known);
+        }
         let (slot, current) = (statement.slot(), self.epoch.number);
         // A guardian that has closed may speak in the next epoch before its commit exists.
         let ahead = u64::from(matches!(slot.kind, Kind::Receipt | Kind::KeyShares));

@@ -20,6 +20,9 @@ impl Node {
         if self.keeper.record(journal.id).is_err() {
             return Ok(());
         }
+        if journal.epoch.has_ended() || self.keeper.record(journal.id)?.is_deleted() {
+            return self.keep_deleted(journal);
+        }
         self.follow_roster(journal)?;
         self.notice_forgotten_seat(journal)?;
         self.net.stirred.insert(journal.id);
@@ -41,6 +44,9 @@ impl Node {
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
             self.guard(journal)?;
+        }
+        if journal.epoch.has_ended() {
+            return self.keep_deleted(journal);
         }
         self.keep_grounds(journal)?;
         if self.own_journal() == Some(journal.id) {

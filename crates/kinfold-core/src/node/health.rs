@@ -57,7 +57,7 @@ impl Node {
             let evidence_age_s =
                 threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
             let recoverable = match node.phase(journal)? {
-                Phase::Draft | Phase::Halted => Some(false),
+                Phase::Draft | Phase::Halted | Phase::Deleted => Some(false),
                 Phase::Active if left.count() < threshold => Some(false),
                 Phase::Active if evidence_age_s.is_some_and(|age| age <= PROOF_AGE_S_MAX) => {
                     Some(true)

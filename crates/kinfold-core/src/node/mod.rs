@@ -3,6 +3,7 @@
 mod binding;
 mod cards;
 mod clock;
+mod deletion;
 mod duties;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Node;
-use crate::journal::Journal;
+use crate::journal::{Journal, Waiting};
 use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Device, Seat};
@@ -89,18 +89,24 @@ impl Node {
     /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
         self.with(self.own()?, |node, journal| {
-            let asked: Vec<_> =
-                node.asked(journal)?.iter().filter_map(|(p, _)| p.question()).collect();
-            if !asked.contains(&question) {
+            if node.asked(journal)?.iter().all(|(p, _)| p.question() != Some(question)) {
                 return Err(unknown(question));
             }
-            let objections = &mut node.keeper.record_mut(journal.id)?.device.objections;
-            objections.retain(|old| *old != question && asked.contains(old));
-            objections.insert(0, question);
-            objections.truncate(REQUESTS_MAX);
-            node.due.insert(journal.id);
-            Ok(())
+            node.add_objection(journal, question)
         })
+    }
+
+    /// Objects to a question, or to a compaction or deletion that waits.
+    pub(super) fn add_objection(&mut self, journal: &Journal, id: Hash) -> Result<()> {
+        let mut open: Vec<_> =
+            self.asked(journal)?.iter().filter_map(|(p, _)| p.question()).collect();
+        open.extend(journal.root.compactions.waiting.iter().map(Waiting::id));
+        let objections = &mut self.keeper.record_mut(journal.id)?.device.objections;
+        objections.retain(|old| *old != id && open.contains(old));
+        objections.insert(0, id);
+        objections.truncate(REQUESTS_MAX);
+        self.due.insert(journal.id);
+        Ok(())
     }
 
     pub(super) fn publish_objections(
@@ -190,6 +196,9 @@ impl Node {
                             spans.fold(0, |sum, span| span.count.saturating_add(sum)),
                         ),
                     )
+                }
+                Motion::Change { proposer, change: Change::Delete, .. } => {
+                    (name(proposer), Subject::Deletion)
                 }
                 Motion::Change { .. } => continue,
             };

@@ -44,6 +44,8 @@ pub(super) struct Record {
     pub founding: Option<SeatKey>,
     /// It has left the roster and only serves the commits.
     pub retired: bool,
+    /// Set once the identity has been deleted: when this phone last began to tell the mailboxes so.
+    pub told_of_end_s: Option<u64>,
     /// A digest of what the owner's own journal notes about this phone's seats in this one.
     pub noted: Option<u64>,
     /// The epoch in which `owner` was last renamed, and how many renames there have been.
@@ -177,6 +179,7 @@ pub(super) enum Intent {
     /// A guardian change that waits in vain, and why. It is open until its epoch has ended.
     Withdraw(String),
     CancelCompactions,
+    Delete,
 }
 
 impl Record {
@@ -196,6 +199,7 @@ impl Record {
             recall: Recall::Whole,
             founding: None,
             retired: false,
+            told_of_end_s: None,
             noted: None,
             renamed: (0, 0),
             version: 0,
@@ -264,6 +268,10 @@ impl Record {
         if self.is_stale() {
             self.recall = Recall::StaleAndLeft;
         }
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.told_of_end_s.is_some()
     }
 
     /// Whether its phone may have shown more than it knows.

@@ -54,7 +54,7 @@ impl Node {
             return Ok(());
         }
         // A removed phone writes no notes, so the seats that it takes from now on are left alone.
-        if own.is_some_and(|own| own.retired) && record.noted.is_some() {
+        if own.is_some_and(|own| own.retired && !own.is_deleted()) && record.noted.is_some() {
             for seat in record.seats.clone() {
                 let revocation = self.revocation(journal.id, seat)?;
                 journal.keep_statement(&mut self.rows, &revocation)?;

@@ -21,11 +21,15 @@ impl Node {
     pub fn status(&mut self, journal: JournalId) -> Result<Status> {
         self.with_held(journal, |node, journal| {
             let (phase, is_shown) = (node.phase(journal)?, node.bind_roster(journal)?);
-            let members = if is_shown { node.members(journal)? } else { Vec::new() };
+            let members = if is_shown && phase != Phase::Deleted {
+                node.members(journal)?
+            } else {
+                Vec::new()
+            };
             let (carried, orphaned_saves) =
                 (node.carried_facts(journal)?, node.count_orphans(journal)?);
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
-            let mut missing = 0;
+            let (mut missing, now_s) = (0, node.steady_s());
             for head in &record.device.written {
                 let known = journal.branches().map(|(_, b)| &b.tip).chain(&record.shown);
                 let last = known.filter(|known| known.log == head.log).map(|known| known.seq).max();
@@ -55,6 +59,10 @@ impl Node {
                 orphaned_saves,
                 bytes: journal.root.bytes,
                 members,
+                deleting_s: journal
+                    .deletion()
+                    .filter(|_| phase != Phase::Deleted)
+                    .map(|it| node.wall_of(now_s + it.left_s(now_s))),
             })
         })
     }
@@ -152,6 +160,7 @@ impl Node {
             request.journal() == journal.id && !added
         });
         Ok(match seat {
+            _ if record.is_deleted() || journal.epoch.has_ended() => Phase::Deleted,
             _ if record.recall == Recall::Stale && record.unseated.is_none() => Phase::SeatLost,
             _ if record.retired => Phase::Removed,
             Some((_, seat)) if journal.is_revoked(seat) && record.unseated.is_none() => {
@@ -199,6 +208,7 @@ impl Node {
                 Error::Refused(Busy::SeatLost.to_string())
             }
             Phase::Removed => Error::Refused("this phone has no seat in that identity".into()),
+            Phase::Deleted => super::deletion::deleted(),
             Phase::Halted => Error::Refused(
                 "this journal has stopped: it has two commits on one state, so export its data"
                     .into(),

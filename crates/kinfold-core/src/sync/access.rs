@@ -76,7 +76,9 @@ impl Reader {
         if journal.root.chain == 0 {
             return Ok(Access::None);
         }
-        let is_known = members(journal).any(|seat| seat.phone() == self.peer)
+        // Even a phone that copied the journal for a seat that it never got must learn of its end.
+        let is_known = journal.epoch.has_ended()
+            || members(journal).any(|seat| seat.phone() == self.peer)
             || self.claimed == Some(journal.epoch.identity)
             || journal.has_departed(rows, self.peer)?;
         let mut access = if is_known { Access::Commits } else { Access::None };

@@ -6,6 +6,7 @@ mod agreement;
 mod bounds;
 mod cards;
 mod copies;
+mod deletion;
 mod disks;
 mod edits;
 mod health;

@@ -173,6 +173,7 @@ impl From<Record> for record::Record {
             lost: old.lost,
             founding: old.founding,
             retired: old.retired,
+            told_of_end_s: None,
             // No note has this digest, so each is written again, with its revocations.
             noted: old.noted.then_some(0),
             renamed: (0, 0),

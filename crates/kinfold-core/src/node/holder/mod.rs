@@ -28,6 +28,9 @@ impl Node {
             self.confirm_deals(journal)?;
             self.vote(journal)?;
             journal.try_commit(&mut self.rows)?;
+            if journal.epoch.has_ended() {
+                return Ok(());
+            }
             if journal.root.chain == chain {
                 break;
             }

@@ -153,7 +153,11 @@ impl Node {
                     self.keeper.record(journal.id)?.guardian.answers.contains(&(question, true))
                 }
                 // Half of the quota is kept for what people approve.
-                None => unasked && eligible.is_empty() && approved.len() < APPROVALS_MAX / 2,
+                None => {
+                    (unasked || *change == Change::End)
+                        && eligible.is_empty()
+                        && approved.len() < APPROVALS_MAX / 2
+                }
             };
             if wanted
                 && approved.len() < APPROVALS_MAX

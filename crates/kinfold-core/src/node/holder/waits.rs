@@ -1,4 +1,4 @@
-//! Counting the waits of compactions (R17).
+//! Counting the waits of compactions and deletions (R17, R18).
 //!
 //! Each phone counts by its own steady time. Guardians also say how much they have left, and nobody
 //! waits longer than a quorum of them says. So a new guardian, or one that has lost its data
@@ -7,8 +7,8 @@
 use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::COMPACTIONS_MAX;
 use crate::node::Node;
-use crate::proposal::Change;
-use crate::statement::{Body, Kind, Section};
+use crate::proposal::{Change, Proposal};
+use crate::statement::{Body, Kind, Section, Statement};
 use crate::{Answer, Hash, Result};
 
 impl Node {
@@ -21,6 +21,7 @@ impl Node {
             for waiting in &mut compactions.waiting {
                 *waiting = Waiting {
                     since: waiting.since,
+                    deletes: waiting.deletes,
                     ..Waiting::new(waiting.epoch, waiting.unasked)
                 };
             }
@@ -65,7 +66,7 @@ impl Node {
         Ok(())
     }
 
-    /// Whether this guardian holds back its approval of `change` for the sake of R17.
+    /// Whether this guardian holds back its approval of `change` for the sake of R17 or R18.
     pub(super) fn holds_back(
         &mut self,
         journal: &Journal,
@@ -77,14 +78,24 @@ impl Node {
             return Ok(compaction.is_unasked()
                 && !journal.has_settled_heads_of(&mut self.rows, compaction)?);
         }
-        // A recovery that it has said yes to must not come too late.
-        let mut requests = self.keeper.record(journal.id)?.guardian.requests.iter();
-        let is_contested = requests
-            .any(|(_, answer)| matches!(answer, Answer::Waiting(_) | Answer::Approved))
-            || poll.proposals.values().any(|it| it.change() == Some(&Change::CancelCompactions));
-        let is_over = |epoch| {
-            journal.waiting_compaction(epoch).is_some_and(|it| it.left_s(self.steady_s()) == 0)
+        let waiting = &journal.root.compactions.waiting;
+        let ends = |it: &&Waiting| {
+            change.released().contains(&it.epoch) || (it.deletes && *change == Change::End)
         };
-        Ok(change.released().iter().any(|epoch| is_contested || !is_over(*epoch)))
+        let Some(left_s) = waiting.iter().filter(ends).map(|it| it.left_s(self.steady_s())).max()
+        else {
+            return Ok(false);
+        };
+        // An objection stands across epochs, so a thief cannot outrun it by rotating.
+        let said = journal.statements(&mut self.rows, Section::STANDING, Kind::Objections)?;
+        let objects = |said: &Statement| matches!(&said.body, Body::Objections(to) if waiting.iter().any(|it| to.contains(&it.id())));
+        // Nor must a removal come too late, or a recovery that it has said yes to.
+        let cancels =
+            |change: &Change| matches!(change, Change::CancelCompactions | Change::RemoveDevice(_));
+        let mut requests = self.keeper.record(journal.id)?.guardian.requests.iter();
+        Ok(left_s > 0
+            || said.iter().any(objects)
+            || poll.proposals.values().filter_map(Proposal::change).any(cancels)
+            || requests.any(|(_, answer)| matches!(answer, Answer::Waiting(_) | Answer::Approved)))
     }
 }

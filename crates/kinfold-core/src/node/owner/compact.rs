@@ -27,7 +27,7 @@ impl Node {
             let reclaimable_bytes: u64 = survey.pieces_bytes(journal, &Default::default()).sum();
             let unnamed_bytes: u64 = survey.pieces_bytes(journal, &named).sum();
             let (waiting, now_s) = (&journal.root.compactions.waiting, node.steady_s());
-            let left_s = waiting.iter().map(|waiting| waiting.left_s(now_s)).min();
+            let left_s = waiting.iter().filter(|it| !it.deletes).map(|it| it.left_s(now_s)).min();
             Ok(Space {
                 used_bytes: journal.root.bytes,
                 quota_bytes: node.config.limits.journal_bytes_max,
@@ -71,16 +71,26 @@ impl Node {
         // After a theft, the owner gets the whole wait again to undo what the thief wrote, unless
         // the journal would run out of room meanwhile.
         let has_room = journal.root.bytes < self.config.limits.journal_bytes_max / 3;
-        let cancels =
-            |it: &Waiting| it.is_sound == Some(false) || (it.since > it.epoch && has_room);
+        let objections = &self.keeper.record(journal.id)?.device.objections;
+        let cancels = |it: &Waiting| {
+            it.is_sound == Some(false)
+                || (it.since > it.epoch && has_room)
+                || objections.contains(&it.id())
+        };
         let cancels = compactions.waiting.iter().any(cancels);
-        let due = compactions.waiting.iter().filter(|it| it.is_agreed && it.is_sound == Some(true));
+        let due = compactions
+            .waiting
+            .iter()
+            .filter(|it| it.is_agreed && it.is_sound == Some(true) && !it.deletes);
         let (due_s, due) =
             (due.clone().map(|it| it.until_s).min(), due.map(|it| it.epoch).collect());
         let wanted_s =
             compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
         if !cancels && due_s.or(wanted_s).is_none() {
             return Ok(());
+        }
+        if cancels {
+            self.object_to_waiting(journal)?;
         }
 
         let poll = journal.poll(&mut self.rows)?;
@@ -111,20 +121,43 @@ impl Node {
         self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })
     }
 
+    /// Stops the guardians from releasing or ending anything until all that waits is cancelled.
+    pub(super) fn object_to_waiting(&mut self, journal: &Journal) -> Result<()> {
+        let objections = &self.keeper.record(journal.id)?.device.objections;
+        let ids = Vec::from_iter(journal.root.compactions.waiting.iter().map(Waiting::id));
+        match ids.first() {
+            Some(id) if ids.iter().all(|id| !objections.contains(id)) => {
+                self.add_objection(journal, *id)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Guardians cannot see what a compaction names, so each device looks, and tells its app.
     fn check_compactions(&mut self, journal: &mut Journal) -> Result<()> {
         let mut survey = None;
         for index in 0..journal.root.compactions.waiting.len() {
             let waiting = journal.root.compactions.waiting[index];
-            if waiting.is_sound.is_none()
-                && let compaction = journal.compaction(&mut self.rows, waiting.epoch)?
+            if waiting.is_sound.is_some() {
+                continue;
+            }
+            // Guardians may have said yes although this device objected.
+            let question =
+                journal.winner(&mut self.rows, waiting.epoch.saturating_sub(1))?.id().hash;
+            let is_wanted = !self.keeper.record(journal.id)?.device.objections.contains(&question);
+            if waiting.deletes {
+                (journal.root.compactions.waiting[index].is_sound, journal.dirty) =
+                    (Some(is_wanted), true);
+                self.emit(Event::DeletionWaits);
+            } else if let compaction = journal.compaction(&mut self.rows, waiting.epoch)?
                 && journal.has_settled_heads_of(&mut self.rows, &compaction)?
             {
                 let survey = match &survey {
                     Some(survey) => survey,
                     None => &*survey.insert(self.survey(journal)?),
                 };
-                journal.root.compactions.waiting[index].is_sound = Some(survey.allows(&compaction));
+                journal.root.compactions.waiting[index].is_sound =
+                    Some(is_wanted && survey.allows(&compaction));
                 journal.dirty = true;
                 self.emit(Event::CompactionWaits);
             }
@@ -167,7 +200,8 @@ impl Node {
     fn gives_way(&self, poll: &Poll, device: &Device, due_s: u64) -> bool {
         let is_overdue = self.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
         let mut own = self.keeper.own().open.iter();
-        let asks = own.any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact));
+        let asks = own
+            .any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete));
         (asks && !is_overdue)
             || poll.proposals.values().any(|proposal| match proposal.motion {
                 Motion::Change { change: Change::RemoveDevice(_), .. } => true,

@@ -31,8 +31,10 @@ impl Node {
             if queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
                 return Err(Error::Busy(Busy::Overloaded));
             }
-            if !matches!(operation, Operation::Compact | Operation::SetHolders(_))
-                && !node.quota().may_approve_unasked(journal, &node.rows)
+            if !matches!(
+                operation,
+                Operation::Compact | Operation::SetHolders(_) | Operation::Delete
+            ) && !node.quota().may_approve_unasked(journal, &node.rows)
             {
                 let why = "the identity's commits have used their room: a guardian change, even to \
                            the same guardians, allows a few more operations";
@@ -41,7 +43,14 @@ impl Node {
             let intent = match operation {
                 Operation::Rotate => Intent::Rotate,
                 Operation::Compact => Intent::Compact,
-                Operation::CancelCompactions => Intent::CancelCompactions,
+                Operation::Delete => Intent::Delete,
+                Operation::CancelDeletion if journal.deletion().is_none() => {
+                    return Err(Error::Invalid("no deletion is waiting".into()));
+                }
+                Operation::CancelCompactions | Operation::CancelDeletion => {
+                    node.object_to_waiting(journal)?;
+                    Intent::CancelCompactions
+                }
                 Operation::RemoveDevice(phone) => Intent::RemoveDevice(phone),
                 Operation::ReplaceKey => {
                     let seat = node.new_seat(journal.id)?;
@@ -270,7 +279,7 @@ impl Node {
         }
         // The epoch's last proposal must not wait for people, or no removal could follow it. A
         // rotation ends the epoch, and the operation is proposed in the next.
-        let needs_yes = matches!(intent, Intent::Deal(_) | Intent::Compact);
+        let needs_yes = matches!(intent, Intent::Deal(_) | Intent::Compact | Intent::Delete);
         if needs_yes && proposals_left == 1 && self.quota().may_approve_unasked(journal, &self.rows)
         {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
@@ -374,6 +383,7 @@ impl Node {
         Ok(match intent {
             Intent::Rotate | Intent::Withdraw(_) => Some(Change::Rotate),
             Intent::CancelCompactions => Some(Change::CancelCompactions),
+            Intent::Delete => Some(Change::Delete),
             Intent::SeatDevice(seat, consent) => {
                 let next = journal.epoch.devices_seated;
                 if !journal.has_room_for_branch(&mut self.rows, next, Starter::Here)? {
@@ -442,7 +452,11 @@ fn check(journal: &Journal, intent: &Intent) -> Result<(), String> {
         Intent::CancelCompactions if journal.root.compactions.waiting.is_empty() => {
             Err("no compaction is waiting".into())
         }
+        Intent::Delete if journal.deletion().is_some() => {
+            Err("a deletion is waiting already".into())
+        }
         Intent::Rotate
+        | Intent::Delete
         | Intent::Compact
         | Intent::CancelCompactions
         | Intent::Recover { .. }

@@ -125,7 +125,13 @@ impl Node {
     /// What the waiting compactions name. With `asked`, only those that have yeses.
     pub(super) fn named_by_waiting(&mut self, journal: &Journal, asked: bool) -> Result<Named> {
         let mut named: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
-        for waiting in journal.root.compactions.waiting.iter().filter(|it| !(asked && it.unasked)) {
+        for waiting in journal
+            .root
+            .compactions
+            .waiting
+            .iter()
+            .filter(|it| !(it.deletes || (asked && it.unasked)))
+        {
             for (head, spans) in journal.compaction(&mut self.rows, waiting.epoch)?.named() {
                 named.entry(head.log).or_default().extend(spans.iter());
             }

@@ -35,7 +35,7 @@ impl Node {
     /// another. It shows that identity's data no more, and saves that only it holds are lost.
     pub fn abandon_identity(&mut self) -> Result<()> {
         match self.with(self.own()?, |node, journal| node.phase(journal))? {
-            Phase::Draft | Phase::Removed | Phase::SeatLost | Phase::Invited => {
+            Phase::Draft | Phase::Removed | Phase::SeatLost | Phase::Invited | Phase::Deleted => {
                 self.leave_own("this phone abandoned the identity")
             }
             Phase::Recovering => Err(Error::Refused("cancel this phone's recovery first".into())),
@@ -72,6 +72,7 @@ impl Node {
         contacts: &[Contact],
         card_key: &Option<CardKey>,
     ) -> Result<()> {
+        self.check_not_deleted(id)?;
         let long =
             |contact: &Contact| contact.address.as_ref().is_some_and(|a| a.len() > NAME_BYTES_MAX);
         if owner.len() > NAME_BYTES_MAX
@@ -145,7 +146,9 @@ impl Node {
             return Ok(());
         };
         match self.with(own, |node, journal| Ok((node.phase(journal)?, holds_data(journal))))? {
-            (Phase::Removed | Phase::SeatLost | Phase::Invited, false) => Ok(()),
+            (Phase::Deleted, _) | (Phase::Removed | Phase::SeatLost | Phase::Invited, false) => {
+                Ok(())
+            }
             (Phase::Draft, false) if except.is_some() => Ok(()),
             (Phase::Removed | Phase::SeatLost | Phase::Invited | Phase::Draft, true) => {
                 Err(Error::Refused(

@@ -8,6 +8,7 @@ impl Node {
     /// What a guardian gives an owner who has lost every device.
     pub fn recovery_link(&mut self, journal: JournalId) -> Result<RecoveryLink> {
         self.keeper.record(journal)?;
+        self.check_not_deleted(journal)?;
         self.with(journal, |node, journal| {
             let epoch = &journal.epoch;
             if journal.root.chain < node.keeper.record(journal.id)?.chain.max(1) {

@@ -1,0 +1,69 @@
+//! What a phone does once an identity has been deleted (R18).
+//!
+//! A phone that was away still has the data, and refills any relay that has forgotten the journal.
+//! So those who know of the end go on telling the mailboxes of it, now and then and for good.
+
+use super::record::Record;
+use super::{DAY_S, Node};
+use crate::journal::{Journal, Kept};
+use crate::{Error, Event, JournalId, Result};
+
+/// A phone tells the mailboxes in each wake of one week, and then rests until a month has passed.
+const TELL_EVERY_S: u64 = 30 * DAY_S;
+
+impl Node {
+    /// A phone's only duties in a journal that has ended, or that its vault knows to have.
+    pub(super) fn keep_deleted(&mut self, journal: &mut Journal) -> Result<()> {
+        let (id, now_s) = (journal.id, self.steady_s());
+        if !self.keeper.record(id)?.is_deleted() {
+            self.forget_identity(journal)?;
+        }
+        // Its data folder has been put back.
+        if journal.fact_count() > 0 {
+            let (old, new) = (journal.root.number, self.totals.allocate());
+            let rebuilt = Journal::rebuild(&mut self.rows, old, new, Kept::COMMITS)?;
+            *journal = rebuilt.unwrap_or_else(|| Journal::empty(id));
+        }
+        let told_s = self.keeper.record(id)?.told_of_end_s;
+        if self.net.has_fetched(id)
+            && told_s.is_some_and(|at_s| now_s.abs_diff(at_s) >= TELL_EVERY_S)
+        {
+            self.keeper.record_mut(id)?.told_of_end_s = Some(now_s);
+        }
+        self.net.stirred.insert(id);
+        Ok(())
+    }
+
+    /// Fails if this phone knows that the identity has been deleted.
+    pub(super) fn check_not_deleted(&self, id: JournalId) -> Result<()> {
+        if self.keeper.record(id).is_ok_and(Record::is_deleted) { Err(deleted()) } else { Ok(()) }
+    }
+
+    /// Erases its keys, and all that the vault remembers but how to find the mailboxes.
+    fn forget_identity(&mut self, journal: &Journal) -> Result<()> {
+        let (id, due_s) = (journal.id, self.steady_s().wrapping_sub(TELL_EVERY_S));
+        let record = self.keeper.record_mut(id)?;
+        *record = Record {
+            owner: std::mem::take(&mut record.owner),
+            identity: Some(journal.epoch.identity),
+            mailboxes: std::mem::take(&mut record.mailboxes),
+            noted: record.noted,
+            chain: journal.root.chain,
+            retired: true,
+            told_of_end_s: Some(due_s),
+            ..Record::new(record.role)
+        };
+        if self.own_journal() == Some(id) {
+            self.refuse_all("the identity has been deleted");
+            (self.data_keys, self.reader, self.indexing) = Default::default();
+        }
+        // Its own journal notes which ones it holds.
+        self.due.extend(self.own_journal());
+        self.emit(Event::Deleted(id));
+        self.review_access(journal)
+    }
+}
+
+pub(super) fn deleted() -> Error {
+    Error::Refused("that identity has been deleted".into())
+}

@@ -1,0 +1,162 @@
+//! Deleting an identity (R18).
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+const DAY_S: u64 = 24 * 3600;
+const FRIEND: usize = SPARE[0];
+const NEW: usize = SPARE[1];
+const ROSTER: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, FRIEND];
+const RELAY: usize = PHONES;
+
+fn pass_days(world: &mut World, days: u64, phones: &[usize]) {
+    world.only(&[]);
+    world.pass(days * DAY_S + 10);
+    world.only(phones);
+    world.run_for(60_000);
+}
+
+/// An identity with a friend and a photo, whose deletion has its yeses.
+fn deleting(relays: usize) -> World {
+    let mut world = World::new(relays);
+    let guardians = GUARDIANS.map(|guardian| world.peers[guardian].key).to_vec();
+    let friends = world.enlist(OWNER, Role::Friend, &[FRIEND]);
+    let holders = Holders { guardians, friends, threshold: 3, wait_s: 0 };
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    for operation in [Operation::SetHolders(holders), Operation::Delete] {
+        let id = world.propose(OWNER, operation);
+        world.run_for(60_000);
+        assert!(!world.done(OWNER, id), "it needs yeses");
+        world.approve_all(&[2, 3, 4]);
+        world.run_for(60_000);
+        assert!(world.done(OWNER, id));
+    }
+    world
+}
+
+fn holds_photo(world: &World, peer: usize) -> bool {
+    world.peers[peer].disk.snapshot().rows().map(|(_, value)| value.len()).sum::<usize>() > 100_000
+}
+
+#[track_caller]
+fn assert_deleted(world: &mut World, phones: &[usize]) {
+    for phone in phones {
+        assert_eq!((phone, world.status(*phone).phase), (phone, Phase::Deleted));
+        assert!(!holds_photo(world, *phone) && world.counters(*phone).held_bytes < 20_000);
+    }
+}
+
+#[test]
+fn everyone_drops_the_data_after_thirty_days_though_no_device_wakes() {
+    for relays in [0, 2] {
+        let mut world = deleting(relays);
+        assert!(world.peers[SECOND].events.contains(&Event::DeletionWaits));
+        pass_days(&mut world, 29, &ROSTER);
+        assert!(world.status(SECOND).deleting_s.is_some() && holds_photo(&world, 2));
+        pass_days(&mut world, 1, &[2, 3, 4]);
+        assert_deleted(&mut world, &[2, 3, 4]);
+        assert!((RELAY..RELAY + relays).all(|relay| !holds_photo(&world, relay)));
+
+        pass_days(&mut world, 0, &ROSTER);
+        assert_deleted(&mut world, &ROSTER);
+        let journal = world.journal;
+        assert!(ROSTER.iter().all(|it| world.peers[*it].events.contains(&Event::Deleted(journal))));
+        assert!(matches!(world.get(OWNER, "photo", Scope::History), Err(Error::Refused(_))));
+        assert!(matches!(
+            world.call(OWNER, |node| node.put(&"a".into(), b"")),
+            Err(Error::Refused(_))
+        ));
+        assert!(matches!(
+            world.call(2, |node| node.recovery_link(journal)),
+            Err(Error::Refused(_))
+        ));
+        assert!(
+            ROSTER.iter().all(|it| world.call(*it, |node| Ok(node.is_caught_up())) == Ok(true))
+        );
+        assert!(world.call(OWNER, Node::create_identity).is_ok());
+    }
+}
+
+#[test]
+fn an_objection_a_removal_or_a_recovery_keeps_the_identity() {
+    for way in 0..3 {
+        let mut world = deleting(1);
+        pass_days(&mut world, 29, &ROSTER);
+        match way {
+            0 => world.propose(SECOND, Operation::CancelDeletion),
+            1 => world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key)),
+            _ => world.recover(NEW, &[2, 3, 4]),
+        };
+        let device = if way == 2 { NEW } else { SECOND };
+        let phones = [OWNER, device, 2, 3, 4, 5, 6];
+        pass_days(&mut world, 0, &phones);
+        pass_days(&mut world, 100, &phones);
+        assert_eq!(world.settled(device, "photo"), [bytes(1, 300_000)]);
+        assert_eq!(world.status(2).deleting_s, None);
+    }
+}
+
+#[test]
+fn an_objection_holds_although_a_thiefs_rotation_beats_it_and_its_device_sleeps() {
+    let mut world = deleting(1);
+    world.only(&[OWNER]);
+    world.propose(OWNER, Operation::Rotate);
+    world.wake(&[OWNER, 2, 3, 4, SECOND]);
+    world.propose(SECOND, Operation::CancelDeletion);
+    world.run();
+    pass_days(&mut world, 0, &GUARDIANS);
+    pass_days(&mut world, 60, &GUARDIANS);
+    assert!(world.status(2).deleting_s.is_some() && holds_photo(&world, 2));
+    pass_days(&mut world, 0, &ROSTER);
+    assert_eq!((world.status(2).phase, world.status(2).deleting_s), (Phase::Active, None));
+}
+
+#[test]
+fn a_device_that_objected_before_the_yeses_cancels_it() {
+    let mut world = World::new(1);
+    world.propose(OWNER, Operation::Delete);
+    world.run();
+    let question = world.call(SECOND, Node::questions).unwrap().remove(0);
+    assert_eq!(question.subject, Subject::Deletion);
+    world.call(SECOND, |node| node.object(question.id)).unwrap();
+    world.approve_all(&[2, 3, 4]);
+    world.run_for(60_000);
+    assert_eq!((world.status(2).epoch, world.status(2).deleting_s), (Some(2), None));
+}
+
+#[test]
+fn a_copy_that_is_put_back_is_dropped_again() {
+    for is_whole in [false, true] {
+        let mut world = deleting(1);
+        let copies = [OWNER, 2].map(|phone| (phone, world.peers[phone].disk.snapshot()));
+        pass_days(&mut world, 30, &ROSTER);
+        world.only(&[]);
+        for (phone, copy) in &copies {
+            world.peers[*phone].node = None;
+            match is_whole {
+                true => world.peers[*phone].disk.restore_everything(copy),
+                false => world.peers[*phone].disk.restore_data(copy),
+            }
+            world.restart(*phone);
+        }
+        assert!(world.get(OWNER, "photo", Scope::Latest).is_err());
+        pass_days(&mut world, 0, &[OWNER, 2]);
+        assert_deleted(&mut world, &[OWNER, 2]);
+    }
+}
+
+#[test]
+fn whoever_deletes_their_identity_still_guards_their_wards() {
+    let mut world = deleting(1);
+    let ward = world.found(NEW, &[], &[OWNER, 3, 4, 5, 6], 0);
+    let all = Vec::from_iter(0..PHONES);
+    pass_days(&mut world, 0, &all);
+    pass_days(&mut world, 30, &all);
+    assert_deleted(&mut world, &[OWNER]);
+    world.only(&[NEW, OWNER, 3, 4]);
+    let save = world.put(NEW, "note", b"still guarded");
+    world.run();
+    assert!(world.acked(NEW, save));
+    assert_eq!(world.call(OWNER, |node| node.status(ward)).unwrap().phase, Phase::Active);
+}
