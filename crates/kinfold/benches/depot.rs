@@ -1,6 +1,6 @@
 //! What a relay's disk costs, on rows of the sizes that journals have, with real syncs. Linux only.
 //!
-//! `cargo bench -p kinfold --bench depot [-- trickle | many | cold]`. The files go in `TMPDIR`, which
+//! `cargo bench -p kinfold --bench depot [-- trickle | many | cold | inbox]`. The files go in `TMPDIR`, which
 //! must be on a real disk with 4 GB free.
 
 #![allow(clippy::unwrap_used)]
@@ -36,6 +36,9 @@ fn main() {
     }
     if wanted("cold") {
         cold();
+    }
+    if wanted("inbox") {
+        [false, true].into_iter().for_each(inbox);
     }
 }
 
@@ -118,6 +121,53 @@ fn cold() {
     (0..JOURNALS).for_each(|journal| found(&*depot, journal, BACKLOG_RUNS, rng));
     depot.sync().unwrap();
     read_cold(depot, dir.path(), JOURNALS, 0, "a backlog that came at once");
+}
+
+/// Three days' saves in a mailbox for each journal, or else in an inbox for each of the journal's five
+/// guardians and two other devices. Then each guardian of 30 journals reads its backlog, cold.
+fn inbox(fans_out: bool) {
+    const BANDS: u64 = 40;
+    const JOURNALS: u64 = BANDS * 30;
+    let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([0; 32]));
+    let name = if fans_out { "inboxes" } else { "mailboxes" };
+    let devices = |journal| (0..2).map(move |device| BANDS * 5 + journal * 2 + device);
+    let takers = |journal| match fans_out {
+        true => (0..5).map(|it| journal / 30 * 5 + it).chain(devices(journal)).collect(),
+        false => vec![journal],
+    };
+    let (depot, cost) = (open(dir.path()), Cost::start());
+    let mut stores = Vec::from_iter((0..JOURNALS * 3).map(|it| depot.open(bin(it)).unwrap()));
+    for save in 0..JOURNALS * BACKLOG_RUNS {
+        let run = noise(440, rng);
+        for taker in takers(save * 7919 % JOURNALS) {
+            stores[taker as usize].put(&key(12, save), &run).unwrap();
+            stores[taker as usize].commit().unwrap();
+        }
+        if save % SYNC_COMMITS == 0 {
+            depot.sync().unwrap();
+        }
+    }
+    depot.sync().unwrap();
+    cost.print(&format!("{name}, a save"), JOURNALS * BACKLOG_RUNS);
+    print_room(name, &*depot, dir.path());
+    drop((stores, depot));
+
+    let (depot, cost) = (open(dir.path()), Cost::start());
+    let read = |guardian: u64| {
+        let (band, mut runs) = (guardian / 5, 0);
+        for it in if fans_out { guardian..guardian + 1 } else { band * 30..band * 30 + 30 } {
+            runs +=
+                depot.open(bin(it)).unwrap().scan(&key(12, 0), &key(13, 0), 9999).unwrap().len();
+        }
+        assert_eq!(runs as u64, 30 * BACKLOG_RUNS);
+    };
+    for guardian in 0..5 {
+        evict(dir.path());
+        std::thread::scope(|scope| {
+            (0..BANDS).for_each(|band| drop(scope.spawn(move || read(band * 5 + guardian))));
+        });
+    }
+    cost.print(&format!("{name}, a returning guardian"), BANDS * 5);
 }
 
 /// Reads each mailbox as a returning guardian has it read, with the pages evicted throughout.
