@@ -64,6 +64,13 @@ pub async fn pass(address: &str, gate: u64, hosts: Range<usize>) -> u64 {
     ask(address, &Question::Ready(gate, hosts)).await
 }
 
+/// Prints when a phase starts, so that a script can time its faults, and returns the phase's name.
+pub fn announce(scenario: &Scenario, number: usize, start_s: u64) -> String {
+    let name = scenario.phase(number).map_or("set-up".into(), Phase::to_string);
+    eprintln!("phase {number} ({name}) starts at {start_s}");
+    name
+}
+
 /// Asks the first machine until it answers.
 pub async fn ask<T: DeserializeOwned>(address: &str, question: &Question) -> T {
     let attempt = async || {

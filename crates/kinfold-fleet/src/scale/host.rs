@@ -93,8 +93,7 @@ async fn phases(host: &Arc<Host>) -> anyhow::Result<()> {
         } else {
             let start_s = pass_gate(host, number as u64, number.checked_sub(1)).await;
             meter.edit(number, |figures| figures.start_s = start_s);
-            let name = scenario.phase(number).map_or("set-up".into(), Phase::to_string);
-            eprintln!("phase {number} ({name}) starts at {start_s}");
+            let name = gate::announce(scenario, number, start_s);
             let result = phase(host, Stage { number, start_ms: start_s * 1000 }).await;
             if let Err(error) = &result {
                 leave(host, number, error).await?;
