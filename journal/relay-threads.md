@@ -40,3 +40,19 @@ peers would drop it after 10 s.
 
 A side that closes a connection keeps reading until its peer hangs up. Closing a socket that has unread bytes resets
 it, and a phone that was being turned away could lose the `busy` that said when to return.
+
+## What a connection costs
+
+Both ends ran on one thread over loopback, and the figure is that thread's CPU time. Each is the best of 280 rounds
+on a busy machine, with one change at a time.
+
+| Change | A connection with one frame each way | One MiB in frames of 128 KiB | Kept |
+| --- | --- | --- | --- |
+| None | 521 µs | 1.39 ms | |
+| Check the handshake's signature with ed25519-dalek, as facts are, and not with ring | **483 µs** | 1.38 ms | Yes |
+| Build the dialler's TLS settings once | 520 µs | 1.41 ms | No |
+| Read 64 KiB ahead while bytes keep coming, where rustls asks for 4 KiB | 523 µs | **1.30 ms** | Yes |
+
+In one profile of `fleet bench`, the tasks of the phones' connections took 9.8% of all samples. The handshakes' curve
+arithmetic was 1.7 points of that, and waiting in `epoll` 0.4. So moving the sockets to the node's thread could gain
+a few percent at most.

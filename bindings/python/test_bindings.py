@@ -21,7 +21,17 @@ from kinfold import (
     SaveState,
     Scope,
 )
-from story import NOTE, NOW, PHOTO, acknowledge, approve, open_phone, seat_guardians, take_turns
+from story import (
+    NOTE,
+    NOW,
+    PHOTO,
+    WAKE,
+    acknowledge,
+    approve,
+    open_phone,
+    seat_guardians,
+    take_turns,
+)
 
 
 class MemoryVault(kinfold.Vault):
@@ -235,6 +245,9 @@ class WithGuardians(OnePhone):
         await acknowledge(self.phones, self.owner, await self.owner.put(NOTE, b"second"))
         self.assertEqual(await self.owner.save_state(photo), SaveState.PENDING)
         self.assertLess(self.owner.traffic().sent_bytes, 500_000)
+        report = await self.owner.sync(WAKE)
+        self.assertFalse(report.caught_up)
+        self.assertEqual({left.cause for left in report.shortfalls}, {kinfold.Cause.METERED})
         await self.owner.set_metered(False)
         await acknowledge(self.phones, self.owner, photo)
 

@@ -1,7 +1,9 @@
 //! A save becomes acknowledged, and stays whole and secret.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::{GUARDIANS, OWNER};
@@ -130,4 +132,27 @@ fn concurrent_values_are_all_exported() {
     let mut values = paths.map(|path| fs::read_to_string(out.join(path)).unwrap());
     values.sort();
     assert_eq!(values, [OWNER, "laptop"]);
+}
+
+#[test]
+fn a_metered_serve_says_that_a_large_value_waits() {
+    let mut world = World::empty();
+    world.found(1, &["tablet"]).unwrap();
+    world.ok(OWNER, &["put", "photo", "small", "--wait"]);
+    world.kill("tablet").unwrap();
+    assert!(world.plain(OWNER, &["put", "photo", "--wait"], &vec![7; 500_000]).status.success());
+
+    let mut command = world.command("tablet");
+    command.args(["serve", "--metered", "--until-stdin-ends"]);
+    let mut serve = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(serve.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    assert!(world.fails(Kind::Busy, "tablet", &["sync"]).contains("unmetered link"));
+    assert!(world.fails(Kind::Busy, "tablet", &["get", "other"]).contains("unmetered link"));
+    drop(serve.stdin.take());
+    serve.wait().unwrap();
+    assert_eq!(world.ok("tablet", &["get", "photo"])["version"]["may_be_outdated"], true);
+
+    assert_eq!(world.ok("tablet", &["sync"])["shortfalls"], json!([]));
+    assert_eq!(world.ok("tablet", &["get", "photo"])["version"]["may_be_outdated"], false);
+    assert_eq!(world.value("tablet", "photo").len(), 500_000);
 }

@@ -14,4 +14,4 @@ pub use bytes::Erased;
 pub use data_key::DataKey;
 pub use rng::Rng;
 pub use seal::{SealKey, Sealed};
-pub use signing::{Signature, SigningSecret};
+pub use signing::{Signature, SigningSecret, is_signed};

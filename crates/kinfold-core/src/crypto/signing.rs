@@ -95,11 +95,17 @@ impl Signature {
     /// order. The equation holds only for R's canonical bytes, so those can be compared instead.
     #[must_use]
     pub fn verify(&self, key: &[u8; 32], digest: &Hash) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&self.0.0);
-        !SMALL_ORDER.contains(signature.r_bytes())
-            && VerifyingKey::from_bytes(key)
-                .is_ok_and(|key| !key.is_weak() && key.verify(&digest.0, &signature).is_ok())
+        is_signed(key, &digest.0, &self.0.0)
     }
+}
+
+/// The check of [`Signature::verify`], for a message of any length, such as a TLS handshake's.
+#[must_use]
+pub fn is_signed(key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
+    let signature = ed25519_dalek::Signature::from_bytes(signature);
+    !SMALL_ORDER.contains(signature.r_bytes())
+        && VerifyingKey::from_bytes(key)
+            .is_ok_and(|key| !key.is_weak() && key.verify(message, &signature).is_ok())
 }
 
 #[cfg(test)]

@@ -31,6 +31,9 @@ pub trait Depot: Send + Sync {
     /// The first mailbox after `id`, in an order of the depot's choice.
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError>;
 
+    /// How many mailboxes have rows.
+    fn mailbox_count(&self) -> Result<u64, DiskError>;
+
     /// The keys and values of all rows, committed or not.
     fn held_bytes(&self) -> u64;
 }
@@ -80,6 +83,14 @@ impl Depot for StoreDepot {
         let from = id.map_or(Vec::new(), |id| [prefix(Bin::Mailbox(id)), vec![u8::MAX]].concat());
         let first = lock(&self.0).store.scan(&from, &[1], 1)?.pop();
         Ok(first.and_then(|(key, _)| Some(JournalId(*key.get(1..)?.first_chunk()?))))
+    }
+
+    fn mailbox_count(&self) -> Result<u64, DiskError> {
+        let (mut count, mut last) = (0, None);
+        while let Some(next) = self.next_mailbox(last)? {
+            (count, last) = (count + 1, Some(next));
+        }
+        Ok(count)
     }
 
     fn held_bytes(&self) -> u64 {

@@ -101,6 +101,11 @@ impl Mailboxes {
         Counters { links, channels, held_bytes, ..*lock(&self.counters) }
     }
 
+    /// How many journals it keeps. It takes time in proportion.
+    pub fn journal_count(&self) -> Result<u64> {
+        Ok(self.depot.mailbox_count()?)
+    }
+
     /// The backlog that has been sent and not confirmed.
     pub fn backlog_bytes(&self) -> usize {
         self.gate.bytes()

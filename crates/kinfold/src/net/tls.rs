@@ -4,11 +4,11 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 
 use kinfold_core::WIRE_VERSION;
-use kinfold_core::crypto::SigningSecret;
+use kinfold_core::crypto::{SigningSecret, is_signed};
 use kinfold_core::{Cause, Contact, PeerKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
@@ -133,6 +133,19 @@ fn parse_key(der: &[u8]) -> Option<PeerKey> {
     der.strip_prefix(PUBLIC_DER)?.try_into().ok().map(PeerKey)
 }
 
+fn check_signature(
+    message: &[u8],
+    key: &[u8],
+    signed: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, rustls::Error> {
+    match (signed.scheme, parse_key(key), signed.signature().try_into()) {
+        (SignatureScheme::ED25519, Some(key), Ok(bytes)) if is_signed(&key.0, message, bytes) => {
+            Ok(HandshakeSignatureValid::assertion())
+        }
+        _ => Err(CertificateError::BadSignature.into()),
+    }
+}
+
 /// The part that both verifiers share: the handshake is signed by the raw key that was shown.
 macro_rules! verify_raw_key_signatures {
     () => {
@@ -151,8 +164,7 @@ macro_rules! verify_raw_key_signatures {
             key: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            let algorithms = &PROVIDER.signature_verification_algorithms;
-            verify_tls13_signature_with_raw_key(message, &key[..].into(), signature, algorithms)
+            check_signature(message, key, signature)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

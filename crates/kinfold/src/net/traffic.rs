@@ -1,14 +1,14 @@
 //! Counts the bytes that cross sockets.
 
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use rustix::net::{SendFlags, sendmsg};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 /// A plain `writev` to a peer that has hung up would end any app that does not ignore `SIGPIPE`.
@@ -17,6 +17,9 @@ const NO_SIGPIPE: SendFlags = SendFlags::NOSIGNAL;
 /// Here it is an option of the socket, which tokio sets.
 #[cfg(target_vendor = "apple")]
 const NO_SIGPIPE: SendFlags = SendFlags::empty();
+
+/// rustls asks for 4 KiB at a time, which would be 256 system calls for each MiB.
+const READ_AHEAD_BYTES: usize = 64 << 10;
 
 /// Bytes of TCP payload, so with TLS's own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,13 +84,16 @@ impl Meter {
 pub struct Metered {
     stream: TcpStream,
     meter: Arc<Meter>,
+    /// What was read ahead, and how much of it was taken. It has room only while bytes keep coming.
+    ahead: Vec<u8>,
+    taken_bytes: usize,
 }
 
 impl Metered {
     /// Counts on a meter of its own, since only the handshake tells whose connection it is.
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, meter: Arc::new(Meter::new()) })
+        Ok(Self { stream, meter: Arc::new(Meter::new()), ahead: Vec::new(), taken_bytes: 0 })
     }
 
     /// Books the bytes so far as a handshake on `meter`, and counts there from now on.
@@ -111,9 +117,30 @@ impl AsyncRead for Metered {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.count(|meter| &meter.received_bytes, (buffer.filled().len() - before) as u64);
+        let this = &mut *self;
+        if this.taken_bytes == this.ahead.len() && this.ahead.capacity() > 0 {
+            this.ahead.clear();
+            this.taken_bytes = 0;
+            let read = pin!(this.stream.read_buf(&mut this.ahead)).poll(context);
+            this.count(|meter| &meter.received_bytes, this.ahead.len() as u64);
+            if this.ahead.is_empty() {
+                this.ahead = Vec::new();
+                return read.map_ok(drop);
+            }
+        }
+        if this.ahead.is_empty() {
+            let before = buffer.filled().len();
+            ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
+            this.count(|meter| &meter.received_bytes, (buffer.filled().len() - before) as u64);
+            if buffer.remaining() == 0 {
+                this.ahead.reserve_exact(READ_AHEAD_BYTES);
+            }
+        } else {
+            let rest = &this.ahead[this.taken_bytes..];
+            let bytes = rest.len().min(buffer.remaining());
+            buffer.put_slice(&rest[..bytes]);
+            this.taken_bytes += bytes;
+        }
         Poll::Ready(Ok(()))
     }
 }

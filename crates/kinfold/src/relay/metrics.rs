@@ -69,6 +69,7 @@ fn measure(service: &Service) -> Result<String> {
     let (host, directory) = (&opening.host, &service.settings.directory);
     add_fields(&mut text, "", opening.mailboxes.counters(), |name| GAUGES.contains(&name));
     add_fields(&mut text, "tcp_", host.meter.read(), |_| false);
+    add(&mut text, "journals", opening.mailboxes.journal_count()?, true);
     add(&mut text, "connections", host.connection_count(), true);
     add(&mut text, "inbound_bytes", host.arriving_bytes(), true);
     add(&mut text, "outbound_bytes", host.outbound_bytes.load(Relaxed), true);

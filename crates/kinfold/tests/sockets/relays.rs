@@ -170,12 +170,34 @@ async fn metrics_and_health_are_served_until_the_relay_closes() {
     assert!(get(address, "/health").await.starts_with("HTTP/1.1 200"));
     assert!(get(address, "/other").await.starts_with("HTTP/1.1 404"));
     let metrics = get(address, "/metrics").await;
-    for line in ["# TYPE kinfold_links gauge", "kinfold_links 6", "kinfold_connections 6"] {
+    for line in [
+        "# TYPE kinfold_links gauge",
+        "kinfold_links 6",
+        "kinfold_connections 6",
+        "kinfold_handshakes_failed_total 0",
+        "# TYPE kinfold_hurried_frame_seconds histogram",
+    ] {
         assert!(metrics.lines().any(|shown| shown == line), "{line} is not in {metrics}");
     }
     assert!(metrics.contains("# TYPE kinfold_facts_stored_total counter"));
+    assert!(metrics.contains(&format!("{{wire_version=\"{}\"}} 6", kinfold::WIRE_VERSION)));
+    let is_counted = async || get(address, "/metrics").await.contains("kinfold_journals 1\n");
+    eventually("the mailbox to be saved", async || is_counted().await.then_some(())).await;
 
     cluster.relays[0].close().await.unwrap();
     let again = RelayOptions { metrics: Some(address), ..cluster.relay_options(0) };
     assert!(Relay::start(again).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_relay_whose_disk_fails_opens_it_again_and_is_refilled() {
+    let serve = |options: &mut RelayOptions| options.metrics = Some(([127, 0, 0, 1], 0).into());
+    let cluster = Cluster::start_with(1, serve).await;
+    let (ann, _guardians, _) = cluster.family().await;
+    // The next file that it makes has no folder to go in.
+    std::fs::remove_dir_all(cluster.relay_options(0).data).unwrap();
+    save(&ann, "photo", &vec![7; 4 << 20]).await;
+    let address = cluster.relays[0].metrics_address().unwrap();
+    assert!(get(address, "/metrics").await.contains("kinfold_disk_failures_total 1\n"));
+    assert!(get(address, "/health").await.starts_with("HTTP/1.1 200"));
 }

@@ -99,6 +99,11 @@ impl Depot for FileDepot {
             .find_map(|shard| shard.lock().range(range).next().map(|(name, _)| JournalId(name.1))))
     }
 
+    fn mailbox_count(&self) -> Result<u64, DiskError> {
+        let count = |shard: &Mutex<Shard>| shard.lock().range(..Name(true, [0; 32])).count() as u64;
+        Ok(self.shared.shards.iter().map(count).sum())
+    }
+
     fn held_bytes(&self) -> u64 {
         self.shared.held_bytes.load(Relaxed)
     }
