@@ -150,6 +150,8 @@ class Data(OnePhone):
         invitation = await self.owner.invite(Role.GUARDIAN)
         pasted = f" {invitation.text[:40]}\r\n{invitation.text[40:]}\n".upper()
         self.assertEqual(kinfold.parse_invitation(pasted), invitation)
+        message = f"Hi! Here it is: {invitation.text}. Thanks, Ada"
+        self.assertEqual(kinfold.parse_invitation(message), invitation)
 
     async def test_a_home_opens_once(self) -> None:
         with self.assertRaises(KinfoldError.InUse):
@@ -334,6 +336,8 @@ class WithGuardians(OnePhone):
             [question] = await guardian.questions()
             assert isinstance(question.subject, kinfold.Subject.HOLDERS)
             self.assertIn("newcomer", question.subject.guardians)
+            self.assertEqual([holder.phone for holder in question.joining], [newcomer.key()])
+            self.assertEqual([holder.phone for holder in question.leaving], [leaver.key()])
             await guardian.approve(self.journal, question.id)
         await self.finish(change)
         self.assertCountEqual((await self.owner.holders()).guardians, keys)
@@ -354,6 +358,25 @@ class WithGuardians(OnePhone):
             await approve(guardian, recovery)
         await self.finish(recovery.id, phone)
         self.assertEqual([(w.journal, w.owner) for w in await phone.wards()], [(ward, "friend")])
+
+        async def friend_knows() -> bool:
+            troubles = {it.name: it.trouble for it in (await friend.status(ward)).members}
+            return troubles["Ada"] == kinfold.Trouble.REVOKED
+
+        await take_turns([phone, friend], friend_knows)
+
+    async def test_a_new_name_reaches_a_guardian(self) -> None:
+        await self.owner.shutdown()
+        home, relays = str(self.folder / "Ada"), os.environ["KINFOLD_RELAYS"].split(",")
+        options = kinfold.PhoneOptions(home=home, name="Robin", relays=relays, online=False)
+        renamed = await kinfold.open_phone(options, self.vault)
+        self.addAsyncCleanup(renamed.shutdown)
+
+        async def guardian_knows() -> bool:
+            status = await self.guardians[0].status(self.journal)
+            return kinfold.same_name(status.owner, "robin ")
+
+        await take_turns([renamed, self.guardians[0]], guardian_knows)
 
     async def test_a_copied_vault_loses_its_seat(self) -> None:
         await self.owner.shutdown()
