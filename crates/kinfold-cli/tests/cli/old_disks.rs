@@ -81,7 +81,7 @@ fn an_older_home_folder_loses_its_seat_until_it_is_seated_afresh() {
     world.until("di", &["status", OWNER], |now| now["phase"] == "active").unwrap();
 }
 
-/// With three relays, so that the phone asks one of them through a gateway.
+/// With three relays, so that the phone also asks one that is not its mailbox.
 #[test]
 fn a_home_from_before_its_first_seat_is_shown_to_need_a_new_one() {
     let mut world = World::founded(3);

@@ -9,6 +9,8 @@ use super::{Machine, gate, relay_secret};
 /// Runs a relay with its default limits until the hosts have finished.
 pub async fn run(machine: Machine) -> anyhow::Result<()> {
     let mut options = RelayOptions::new(&machine.data);
+    // One machine stands for thousands of phones.
+    options.address_connections_max = usize::MAX;
     let secret = relay_secret(&machine.scenario, machine.index);
     std::fs::write(&options.key_file, hex::encode(secret.to_bytes()))?;
     options.listen = machine.listen;
