@@ -99,7 +99,7 @@ impl Shows {
         let Status { epoch, phase, ref members, .. } = *status;
         ensure!(phase != Phase::Draft, "it is a draft again");
         let Some(epoch) = epoch else {
-            ensure!(members.is_empty(), "it shows a roster of no epoch");
+            ensure!(phase != Phase::Active && members.is_empty(), "it shows a roster of no epoch");
             return Ok(());
         };
         let roster: Vec<_> =
