@@ -1,4 +1,4 @@
-"""The whole story: create, invite, save, lose every device and two guardians, recover.
+"""The whole story: create, invite, save, lose every device and two guardians, recover, delete.
 
 Run it with `bindings/run python story`, which starts the relays.
 """
@@ -19,10 +19,13 @@ NOW = timedelta(0)
 NOTE, PHOTO = Key(name="note"), Key(name="beach.jpg", context="photos")
 
 
-async def open_phone(folder: Path, name: str, vault: kinfold.Vault | None = None) -> Phone:
+async def open_phone(
+    folder: Path, name: str, vault: kinfold.Vault | None = None, days_later: int = 0
+) -> Phone:
     """Opens a phone that is online only during `sync`."""
     home, relays = str(folder / name), os.environ["KINFOLD_RELAYS"].split(",")
     options = kinfold.PhoneOptions(home=home, name=name, relays=relays, online=False)
+    options.simulated_sleep_s = days_later * 24 * 3600
     return await kinfold.open_phone(options, vault)
 
 
@@ -75,6 +78,36 @@ async def approve(guardian: Phone, recovery: kinfold.Recovery) -> None:
     await guardian.approve(question.journal, question.id)
 
 
+async def ask_to_delete(owner: Phone, guardians: list[Phone]) -> None:
+    deletion = await owner.propose(kinfold.Operation.DELETE())
+
+    async def agreed() -> bool:
+        for guardian in guardians:
+            for question in await guardian.questions():
+                assert isinstance(question.subject, kinfold.Subject.DELETION)
+                await guardian.approve(question.journal, question.id)  # After a call to the owner.
+        return isinstance(await owner.wait_operation(deletion, NOW), OperationState.DONE)
+
+    await take_turns([owner, *guardians], agreed)
+
+
+async def see_deleted(
+    folder: Path, journal: kinfold.JournalId, owner: str, guardians: list[str]
+) -> None:
+    """The guardians finish a deletion by themselves, and the owner's phone hears of it later."""
+    phones: list[Phone] = []
+
+    async def deleted() -> bool:
+        statuses = [await phone.status(journal) for phone in phones]
+        return all((it.phase, it.bytes) == (kinfold.Phase.DELETED, 0) for it in statuses)
+
+    for names in (guardians, [owner]):
+        phones += [await open_phone(folder, name, days_later=31) for name in names]
+        await take_turns(phones, deleted)
+    for phone in phones:
+        await phone.shutdown()
+
+
 async def story(folder: Path) -> None:
     owner = await open_phone(folder, "Ada")
     guardians = [await open_phone(folder, name) for name in ("Ben", "Cy", "Di", "Eve", "Flo")]
@@ -123,8 +156,13 @@ async def story(folder: Path) -> None:
     assert await read_in_pieces(phone, NOTE) == b"saved before any guardian accepted"
     assert await read_in_pieces(phone, PHOTO) == picture
     print("three guardians restored the identity, the note and the photo")
+
+    await ask_to_delete(phone, guardians)
+    assert (await phone.status(journal)).deleting_s is not None
     for survivor in (phone, *guardians):
         await survivor.shutdown()
+    await see_deleted(folder, journal, "Ada's new phone", ["Di", "Eve", "Flo"])
+    print("30 days after their yeses, the guardians deleted the identity")
 
 
 if __name__ == "__main__":

@@ -141,3 +141,19 @@ fn a_waiting_period_holds_back_a_yes_that_can_be_withdrawn() {
     assert_eq!(world.ok("new", &["recover"])["progress"]["approvals"], 0);
     assert_eq!(world.ok("bob", &["decline", &text(&yes["code"])])["answer"], "declined");
 }
+
+#[test]
+fn a_deletion_needs_yeses_shows_while_it_waits_and_can_be_cancelled() {
+    let world = World::founded(2);
+    world.fails(Kind::Invalid, OWNER, &["delete-account", "--cancel"]);
+    let id = world.ok(OWNER, &["delete-account"])["operation"].to_string();
+    let asked = world.until("bob", &["requests"], |now| now["requests"][0].is_object()).unwrap();
+    assert_eq!(asked["requests"][0]["subject"], "deletion");
+    approve_open(&world, &GUARDIANS[..3]);
+    world.ok(OWNER, &["operations", "wait", &id]);
+    world.until("bob", &["status", OWNER], |now| now["deleting_s"].is_u64()).unwrap();
+
+    world.ok(OWNER, &["delete-account", "--cancel", "--wait"]);
+    world.until("bob", &["status", OWNER], |now| now["deleting_s"].is_null()).unwrap();
+    world.ok(OWNER, &["put", "note", "still here", "--wait"]);
+}

@@ -50,6 +50,13 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     recover(trial, &mut calm)
 }
 
+/// Ends the faults, and lets every phone wake `rounds` times with the relays up.
+pub(super) fn rest(trial: &mut Trial<'_>, rounds: usize) -> Result<()> {
+    let mut calm = heal(trial, false)?;
+    trial.world.set_relays(RelayState::Up, None);
+    (0..rounds).try_for_each(|_| calm.round(trial))
+}
+
 /// How phones wake in the calm.
 struct Calm {
     /// No two phones are online together, so everything goes through a mailbox.

@@ -144,6 +144,10 @@ fn set_clocks(trial: &mut Trial<'_>) -> Result<()> {
 /// Days pass in which nobody is online. Some phones are switched off and on again.
 fn sleep(trial: &mut Trial<'_>) -> Result<()> {
     let days = trial.life.dice.pick(&[1, 8, 16, 29, 31, 60, 89, 100]);
+    sleep_for(trial, days)
+}
+
+pub(super) fn sleep_for(trial: &mut Trial<'_>, days: u64) -> Result<()> {
     trial.record("sleep", 0, format_args!("{days} days"));
     for host in hosts(trial) {
         trial.world.disk(host).set_full(false);

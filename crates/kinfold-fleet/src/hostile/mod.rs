@@ -6,6 +6,7 @@
 mod calm;
 mod check;
 mod command;
+mod deletion;
 mod dice;
 mod ledger;
 mod lies;
@@ -39,6 +40,8 @@ pub enum Kind {
     Narrow,
     /// Mostly faults of one phone's disk, one on top of another
     Disks,
+    /// Every fault, while the owner deletes the identity
+    Deletes,
 }
 
 /// What a range of seeds did.
@@ -65,6 +68,9 @@ pub fn run_seed(kind: Kind, seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)
     let mut counts = BTreeMap::from([("seeds", 1)]);
     let trial = AssertUnwindSafe(|| {
         let mut trial = Trial::set_up(kind, seed, &mut counts, trace)?;
+        if kind == Kind::Deletes {
+            return deletion::run(&mut trial);
+        }
         storm::run(&mut trial)?;
         calm::run(&mut trial)
     });

@@ -126,7 +126,7 @@ impl Plan {
     /// Adds what sets `kind` apart. It has dice of its own, so the rest is drawn as for any kind.
     pub(super) fn adapt(&mut self, kind: Kind, dice: &mut Dice) {
         match kind {
-            Kind::Honest => {}
+            Kind::Honest | Kind::Deletes => {}
             Kind::Liars => {
                 let (thief, guardian) = (Role::Device, Role::Guardian);
                 self.turns = dice.pick(&[vec![thief], vec![guardian], vec![thief, guardian]]);

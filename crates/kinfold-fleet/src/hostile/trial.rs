@@ -11,6 +11,7 @@ use super::check::{
     Bounded, Durable, Forward, OneCommit, Presence, Recovery, Shown, Shows, Sight, Waits, Wake,
     Words,
 };
+use super::deletion::{self, Deletion};
 use super::dice::Dice;
 use super::ledger::{Ledger, Outcome, Values};
 use super::lies::Turned;
@@ -46,6 +47,7 @@ pub(super) struct Trial<'a> {
     /// Hosts whose disk has ever been wiped, damaged or put back.
     pub(super) put_back: BTreeSet<HostId>,
     pub(super) has_asked_to_compact: bool,
+    pub(super) deletion: Option<Deletion>,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
     one_commit: OneCommit,
@@ -112,6 +114,7 @@ impl<'a> Trial<'a> {
             resigned: BTreeMap::new(),
             put_back: BTreeSet::new(),
             has_asked_to_compact: false,
+            deletion: None,
             shows: Shows::default(),
             presence: Presence::default(),
             wakes: BTreeMap::new(),
@@ -200,6 +203,9 @@ impl<'a> Trial<'a> {
 
     /// Asks `phone` for all that it can show, and checks it. Returns its view if it has one.
     pub(super) fn look(&mut self, phone: HostId) -> Result<Option<Sight>> {
+        if self.may_be_deleted() {
+            return deletion::look(self, phone).map(|()| None).with_context(|| self.name(phone));
+        }
         self.ask_around(phone).with_context(|| self.name(phone))?;
         let journal = self.journal;
         let sight = self.world.call(phone, |node| {
@@ -268,7 +274,15 @@ impl<'a> Trial<'a> {
     /// reported anything.
     pub(super) fn check(&mut self) -> Result<bool> {
         for (host, deed) in std::mem::take(&mut self.world.weather.deeds) {
+            if let (Some(deletion), Deed::Synced(snapshot)) = (&mut self.deletion, &deed)
+                && let Some(status) = truth::status(&snapshot.to_disk(), self.journal)
+            {
+                let is_put_back = self.failed.get(&host) == Some(&Harm::Unseated);
+                let noted = deletion.note(host, &status, is_put_back, self.world.now_us());
+                noted.with_context(|| self.name(host))?;
+            }
             match deed {
+                _ if self.may_be_deleted() => {}
                 Deed::Synced(snapshot) => {
                     self.synced(host, snapshot.to_disk()).with_context(|| self.name(host))?
                 }
@@ -290,6 +304,8 @@ impl<'a> Trial<'a> {
         for (host, report) in reports {
             match report {
                 Report::Broken(why) => bail!("{}: {why}", self.name(host)),
+                Report::History(event)
+                    if self.may_be_deleted() && !matches!(event, Event::Commit { .. }) => {}
                 Report::History(event) => {
                     self.reported(host, &event)
                         .with_context(|| format!("{}: {event:?}", self.name(host)))?;
@@ -341,6 +357,10 @@ impl<'a> Trial<'a> {
         let knows_ages =
             !(self.life.rebooted.contains(&phone) && self.life.clock_set.contains(&phone));
         self.presence.claimed(&health, &suspects, knows_ages.then_some(self.world.now_us()))
+    }
+
+    fn may_be_deleted(&self) -> bool {
+        self.deletion.as_ref().is_some_and(|it| it.may_have_ended(self.world.now_us()))
     }
 
     fn waits(&self) -> Waits<'_> {
