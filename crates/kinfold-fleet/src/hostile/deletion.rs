@@ -28,6 +28,8 @@ pub(super) struct Deletion {
     rosters: Vec<(u64, BTreeSet<String>)>,
     /// The phones whose disks have said that the identity is deleted.
     ended: BTreeSet<HostId>,
+    /// Those that have said so to their app, which takes a write to the vault as well.
+    shown: BTreeSet<HostId>,
 }
 
 impl Deletion {
@@ -35,12 +37,12 @@ impl Deletion {
         now_us - self.called_us >= WAIT_US
     }
 
-    /// Checks what is durable on `phone`. If `is_put_back`, its vault may have gone back.
+    /// Checks what is durable on `phone`. `harm` is the worst that its disk has suffered.
     pub(super) fn note(
         &mut self,
         phone: HostId,
         status: &Status,
-        is_put_back: bool,
+        harm: Option<Harm>,
         now_us: u64,
     ) -> Result<()> {
         if status.phase == Phase::Deleted {
@@ -50,6 +52,8 @@ impl Deletion {
             );
             self.ended.insert(phone);
         }
+        let is_put_back =
+            harm == Some(Harm::Unseated) || (harm.is_some() && !self.shown.contains(&phone));
         let is_back = self.ended.contains(&phone) && status.phase != Phase::Deleted;
         ensure!(!is_back || is_put_back, "a deleted identity came back as {:?}", status.phase);
         if let Some(epoch) = status.epoch.filter(|_| status.deleting_s.is_some()) {
@@ -74,8 +78,13 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     let device = any_device(trial);
     let called_us = trial.world.now_us();
     trial.record("delete_account", device, format_args!(""));
-    trial.deletion =
-        Some(Deletion { called_us, objection: None, rosters: Vec::new(), ended: BTreeSet::new() });
+    trial.deletion = Some(Deletion {
+        called_us,
+        objection: None,
+        rosters: Vec::new(),
+        ended: BTreeSet::new(),
+        shown: BTreeSet::new(),
+    });
     trial.world.call(device, |node| node.propose(Operation::Delete));
     if trial.dice.percent(70) {
         calm::rest(trial, 3)?;
@@ -116,6 +125,9 @@ pub(super) fn look(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
         !matches!(shown, Some(Ok((Phase::Deleted, true)))),
         "it shows a deleted identity's data"
     );
+    if let (Some(Ok((Phase::Deleted, _))), Some(deletion)) = (shown, &mut trial.deletion) {
+        deletion.shown.insert(phone);
+    }
     Ok(())
 }
 

@@ -277,8 +277,8 @@ impl<'a> Trial<'a> {
             if let (Some(deletion), Deed::Synced(snapshot)) = (&mut self.deletion, &deed)
                 && let Some(status) = truth::status(&snapshot.to_disk(), self.journal)
             {
-                let is_put_back = self.failed.get(&host) == Some(&Harm::Unseated);
-                let noted = deletion.note(host, &status, is_put_back, self.world.now_us());
+                let harm = self.failed.get(&host).copied();
+                let noted = deletion.note(host, &status, harm, self.world.now_us());
                 noted.with_context(|| self.name(host))?;
             }
             match deed {
