@@ -10,8 +10,9 @@ python3 -m tools.promise_check --seed 1                       # 3 to 4 minutes, 
 python3 -m tools.promise_check --seed 2 --narrow              # overload
 python3 -m tools.promise_check --seed 3 --rot                 # some 270 damaged folders
 python3 -m tools.promise_check --seed 4 --upgrade-from OLD    # OLD is the program of an earlier release
-python3 -m tools.promise_check --seed 5 --relays 5            # gateways, trunks and the gate
+python3 -m tools.promise_check --seed 5 --relays 5            # relays also fall silent
 python3 -m tools.promise_check --seed 6 --relays 5 --slow     # slow relays and a crowd: 5 to 15 minutes
+python3 -m tools.promise_check.upgrade OLD NEW                # an update in place, with no faults
 python3 tools/odd_scripts.py --seeds 1 200                    # add --real for `fleet run`
 ```
 
@@ -22,13 +23,14 @@ Keep the shell that starts it alive. When it exits, any node that is paused just
 | Promise | A violation in the record |
 | --- | --- |
 | Acknowledged means durable | A save begun and acknowledged while two guardians were in reach, or after its device's removal was done. An acknowledged value that cannot be read after the disaster. |
-| One state, never backward | A settled list that lacks what that phone had shown or reported, unless a later write may have replaced it. A replaced value that returns. Bytes that nobody saved. A falling epoch. Devices that still differ once it is calm. |
+| One state, never backward | A settled list that lacks what that phone had shown or reported, unless a later write may have replaced it. A replaced value that returns. Bytes that nobody saved. On any phone in any phase: a falling epoch, a shorter chain or history, two rosters for one epoch, a draft again, or a removed phone that is active in no later epoch. Devices that still differ once it is calm. |
 | One commit for each prior state | Two proposals on one prior state in any phones' chains. Two operations done on one. One both done and refused. |
 | Recovery is whole or refused | A recovered phone's first or last list lacks an acknowledged save. A read before it is done. Two winners from one link. A phone with two yeses that holds one fact. |
 | A yes fits one proposal | A request that counts more yeses than guardians typed its code. A deal done on two yeses from before a rival commit and one from after. |
 | Many keys read back whole | In a list or export of imported keys: a wrong byte, size or order, fewer keys than before, or a gap in an acknowledged batch. |
 | Bounded memory, and `busy` loses nothing | A peak of over 64 MiB in a served phone or in a wake of the crowd, or 256 MiB in a relay. Any other row, under `--narrow`. |
-| Caught up means caught up | Under `--slow`, a `sync` that says so, while every relay is in reach, and lacks a fact that was acknowledged before it began. |
+| `wait` means acknowledged | A settled list after `wait` that lacks an earlier save of that device. |
+| Caught up means caught up | A `sync` that succeeds while its phone is cut off. Under `--slow`, a `sync` that says so, while every relay is in reach, and lacks a fact that was acknowledged before it began. |
 | Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, a save that one wake of each phone does not acknowledge, or a guardian that has been failed for 40 s with no `trouble` in its owner's `status`. |
 
 ## Method
@@ -47,6 +49,10 @@ their files bit-flipped, cut short or deleted. One backup of each guardian is fr
 Two phones at a time sleep: nothing serves them, clients open the home themselves, and `sync` wakes them
 for 50 ms to 5 s.
 
+Meanwhile a fourth owner, with guardians of its own, has its phones copied in every phase: draft, invited, recovering,
+catching up, active, seat lost and removed. Each copy comes back twice, as a data folder and as a whole home, after its phone has shown a newer
+epoch and value. The phone is then asked for its status, chain, values and history: offline, after a short wake, and while it is served.
+
 Once it is calm, every device reads every value. All phones then sleep and wake one at a time, and one
 round must acknowledge a note and a photo. Then each guardian in turn is left alone with its
 friends' wiped devices and wiped relays, and the devices must read everything again. Without that,
@@ -59,12 +65,10 @@ relays. The owners then recover, and read back every value.
 | Option | Changes |
 | --- | --- |
 | `--narrow` | Twice the clients, and on every node 2 transfers each way, a window of 128 KiB and 2 cached journals. It fails unless a relay answered `busy`. |
-| `--relays N` | With three or more, phones go through gateways. Each relay has a wire to each other. Every few seconds some or all of those are cut for up to 21 s, while the guardians restart together. It fails unless a relay had a trunk. |
+| `--relays N` | With three or more, some or all relays fall silent for up to 21 s every few seconds, while the guardians restart together. |
 | `--rot` | Every harm to a disk is a damaged file, and they come about ten times as often. |
 | `--upgrade-from` | The first 20 s run on the old program. Every node is then killed amid saves and changes, and started on the new one. The old backups stay in use. |
-| `--slow` | [Slow relays, and a crowd](#with-slow-relays). It needs four relays or more. |
-| `--calm-first` | With `--slow`, which restarts every relay after the storm. Before that restart, the calm is demanded once more. Each relay must then itself store new facts of the crowd, have nobody at its gate and gather for under 100 ms. |
-| `--old-phones`, `--old-relays` | All phones, or all relays, run on an older program throughout. |
+| `--slow` | [Slow relays, and a crowd](#with-slow-relays). It needs four relays or more. After the storm each relay must itself store new facts of the crowd, and have no backlog. |
 
 `odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
 5 up to 5 of 9, clocks 30 years out, and 0 to 3 relays. After `check_history.py` it asks what that
@@ -73,7 +77,7 @@ second reliably, since ordinary scripts seldom make such orphans. There were als
 
 ## Can it fail?
 
-- A run that passes then has ten lies told in its own record (14 with `--slow`), and fails unless each is caught.
+- A run that passes then has 13 lies told in its own record (16 with `--slow`), and fails unless each is caught.
 - A build that acknowledges at two guardians gave 85 violations of the first promise in 30 s. Its
   two final recoveries also never ended, which was not looked into.
 - A build whose wake ends once one mailbox has sent all that it has was caught in six claims (seed 409).
@@ -83,6 +87,8 @@ second reliably, since ordinary scripts seldom make such orphans. There were als
   guardian that had been put back, and no deal was asked for again after a rival commit (seed 108).
 
 ## Runs
+
+Up to 0.5.0 relays had gateways and trunks, and the check had the options `--calm-first`, `--old-phones` and `--old-relays`. The older runs below used them.
 
 On one 32-core Linux VM, shared and at a load of 20 to 60. Faults last 60 s, with three
 identities. Memory is the largest phone's and relay's peak.
