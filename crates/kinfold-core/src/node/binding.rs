@@ -268,6 +268,11 @@ impl Keeper {
         self.unbound.search.days_left > 0
     }
 
+    /// Whether it was ever found stale, so that it may have forgotten whole journals.
+    pub fn was_stale(&self) -> bool {
+        self.is_searching() || self.unbound.search.answered_day > 0
+    }
+
     pub fn begin_search(&mut self) {
         self.unbound.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
         self.unbound_changed = true;

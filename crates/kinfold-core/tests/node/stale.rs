@@ -174,3 +174,20 @@ fn a_recovery_that_is_not_done_shows_nothing_even_as_stale() {
     world.run();
     assert!(matches!(stale_values(&mut world, SPARE[0]), Err(Error::Busy(Busy::Recovering(_)))));
 }
+
+#[test]
+fn a_copy_from_before_the_journal_shows_no_epoch_until_it_is_seated_again() {
+    let (mut world, phone) = (World::new(1), SPARE[0]);
+    let copy = world.peers[phone].disk.snapshot();
+    for epoch in [1, 2] {
+        world.enlist(OWNER, Role::Device, &[phone]);
+        let status = world.status(phone);
+        assert_eq!((status.phase, status.epoch.is_none()), (Phase::Invited, epoch == 2));
+        world.propose(OWNER, Operation::AddDevice(world.peers[phone].key));
+        world.run_for(30_000);
+        let status = world.status(phone);
+        assert_eq!((status.phase, status.epoch), (Phase::Active, Some(epoch)));
+        world.peers[phone].disk.restore_everything(&copy);
+        world.restart(phone);
+    }
+}

@@ -98,7 +98,12 @@ impl Node {
         if role == Role::Device {
             self.check_free(Some(id))?;
         }
-        let record = self.add_record(id, Record::new(role))?;
+        let mut new = Record::new(role);
+        // It may have shown this journal before it was put back. A draft had nothing to show.
+        if self.keeper.was_stale() && identity.is_some() {
+            new.lose_seats();
+        }
+        let record = self.add_record(id, new)?;
         owner.clone_into(&mut record.owner);
         record.card_key = card_key.clone().or(record.card_key.take());
         // The journal's own word replaces the token's, once this phone has a seat.
