@@ -145,8 +145,8 @@ pub struct Limits {
     /// Backlog sent on one link and not yet confirmed: 2 MiB on a phone, 4 MiB on a relay. The
     /// peer's credit, which follows what its path delivers, is usually less.
     pub link_window_bytes: usize,
-    /// The same over all links: 4 MiB on a phone, 256 MiB on a relay. Past half of it, a new backlog
-    /// is answered `busy`. Saves, votes and receipts never wait for it.
+    /// The same over all links: 4 MiB on a phone, 256 MiB on a relay. Past seven eighths, a new
+    /// backlog is answered `busy`. Saves, votes and receipts never wait for it.
     pub window_bytes: usize,
     /// Links with such backlog: 512 on a phone, 16,384 on a relay. Past it, the same.
     pub transfers_max: usize,

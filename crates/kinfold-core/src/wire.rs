@@ -149,6 +149,8 @@ pub(crate) struct Done {
     pub shelved: Option<[u8; 8]>,
     /// The places in the asker's tags of the statements that the sender lacks.
     pub lacks: Vec<u16>,
+    /// The chunks that the sender would have asked for.
+    pub chunks: Chunks,
 }
 
 /// A seat in a roster, or in the guardian change that is proposed in an epoch.

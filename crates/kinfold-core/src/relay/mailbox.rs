@@ -10,7 +10,7 @@ use crate::sync::{
     Access, Intake, Push, Quota, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones,
     on_beat,
 };
-use crate::wire::{Ask, Message};
+use crate::wire::{Ask, Chunks, Message};
 use crate::{Counters, JournalId, PeerKey, Result, Role, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
@@ -200,7 +200,7 @@ impl Mailbox {
         answer(
             (journal, rows),
             (ask, access),
-            (false, takes_backlog),
+            (Chunks::All, takes_backlog),
             caller.session,
             caller.counters,
         )
@@ -235,6 +235,7 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
         }
         self.announce(journal, rows, caller)?;
+        journal.compact(rows)?;
         if taken.has_stored_facts && journal.take_back_tail(rows)? {
             self.tell_all(journal, now);
         }
@@ -274,7 +275,8 @@ impl Mailbox {
             let has_risen = may_change_access && reader.review(journal, rows)?;
             let is_caller = Arc::ptr_eq(inbox, caller.inbox);
             let seat = journal.epoch.seats().find(|(_, seat)| seat.phone() == reader.peer);
-            let waits = !*is_live || seat.is_some_and(|(role, _)| push.can_wait(role));
+            let waits =
+                (!*is_live && !push.overflows) || seat.is_some_and(|(role, _)| push.can_wait(role));
             let at_ms = if waits { on_beat(now_ms + UNHURRIED_MS) } else { now_ms };
             match reader.access {
                 Access::None => {}

@@ -32,12 +32,12 @@ pub(crate) fn describe(
     Ok((Detail { chain: journal.root.chain, salt, tips, chunks, shelves, tags }, items))
 }
 
-/// Answers `ask`, or begins to. `is_metered` is about this node's own link, and
+/// Answers `ask`, or begins to. `wanted` are the chunks that this node's own link allows, and
 /// `takes_backlog` says whether the asker may go on to give one.
 pub(crate) fn answer(
     (journal, rows): (&Journal, &mut Rows),
     (ask, access): (&Ask, Access),
-    (is_metered, takes_backlog): (bool, bool),
+    (wanted, takes_backlog): (Chunks, bool),
     session: &mut Session,
     counters: &mut Counters,
 ) -> Result<()> {
@@ -72,11 +72,12 @@ pub(crate) fn answer(
     let (mut facts, mut chunks, mut tells) = (None, None, false);
     if is_member {
         let (theirs, is_known) = detail.held(journal, rows)?;
-        chunks = chunks_to_send(journal, rows, &theirs, detail.chunks, is_metered)?;
+        chunks = chunks_to_send(journal, rows, &theirs, detail.chunks, wanted != Chunks::All)?;
         (facts, tells) = (Some(theirs), !is_known);
     }
     let transfer = Transfer::new(detail.chain, slots, facts, chunks).answering(Answer {
         lacks,
+        chunks: wanted,
         tells,
         has_told: false,
     });

@@ -11,8 +11,8 @@ use crate::limits::Limits;
 /// A node is behind if, for a whole period, all its work has waited for longer than this.
 const BEHIND_MS: u64 = 100;
 const PERIOD_MS: u64 = 200;
-/// While others are being refused, a peer has this long before it counts as a newcomer again.
-const TURN_MS: u64 = 3_000;
+/// While others are being refused, a peer has this long before it gives way.
+pub(super) const TURN_MS: u64 = 3_000;
 
 /// All links of a node share one, on any number of threads. A race only blurs a bound by one page.
 #[derive(Default)]
@@ -27,6 +27,15 @@ pub(crate) struct Gate {
     /// Since when all work has waited, and when it last did.
     waiting_since_ms: AtomicU64,
     waited_ms: AtomicU64,
+}
+
+/// Where one link stands with the gate.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Pass {
+    None,
+    Since(u64),
+    /// It has had its turn while others were refused, so it stays away for as long.
+    Spent,
 }
 
 impl Gate {
@@ -52,19 +61,24 @@ impl Gate {
             && self.waiting_since_ms.load(Relaxed) + PERIOD_MS <= waited_ms
     }
 
-    /// Whether a peer may be sent a page. Newcomers stop at half of the bytes, which leaves the rest
-    /// to those who were let in at `admitted_ms`: a few peers finish, rather than all being slow.
-    pub fn admits(&self, now_ms: u64, admitted_ms: &mut Option<u64>) -> bool {
+    /// Whether a link that has `own_bytes` here may send another page. It may take as much as it
+    /// leaves free, so that links that stall never hold it all. Newcomers stop short of the bound,
+    /// which leaves the rest to those who are in: a few peers finish, rather than all being slow.
+    pub fn admits(&self, now_ms: u64, own_bytes: usize, pass: &mut Pass) -> bool {
+        let free_bytes = self.bytes_max.saturating_sub(self.bytes());
         let is_contested = now_ms < self.contested_until_ms.load(Relaxed);
-        admitted_ms.take_if(|since_ms| is_contested && *since_ms + TURN_MS <= now_ms);
-        if admitted_ms.is_some() {
-            return !self.is_full();
-        }
-        let admits = 2 * self.bytes() < self.bytes_max
-            && self.links.load(Relaxed) < self.links_max
-            && !self.is_behind(now_ms);
-        *admitted_ms = admits.then_some(now_ms);
-        admits
+        *pass = match *pass {
+            Pass::Since(since_ms) if is_contested && since_ms + TURN_MS <= now_ms => Pass::Spent,
+            Pass::None
+                if free_bytes > self.bytes_max / 8
+                    && self.links.load(Relaxed) < self.links_max
+                    && !self.is_behind(now_ms) =>
+            {
+                Pass::Since(now_ms)
+            }
+            same => same,
+        };
+        matches!(pass, Pass::Since(_)) && own_bytes < free_bytes
     }
 
     /// Notes that a peer was answered `busy`.
@@ -96,16 +110,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn newcomers_stop_at_half_and_a_long_turn_ends_only_if_somebody_waits() {
-        let (gate, mut first, mut second) =
-            (Gate::new(&Limits { window_bytes: 100, ..Limits::phone() }), None, None);
-        assert!(gate.admits(0, &mut first));
-        gate.charge(0, 60);
-        assert!(!gate.admits(0, &mut second) && gate.admits(60_000, &mut first));
+    fn newcomers_stop_short_and_a_long_turn_ends_only_if_somebody_waits() {
+        let gate = Gate::new(&Limits { window_bytes: 100, ..Limits::phone() });
+        let [mut first, mut second] = [Pass::None; 2];
+        assert!(gate.admits(0, 0, &mut first));
+        gate.charge(0, 90);
+        assert!(!gate.admits(0, 0, &mut second) && !gate.admits(0, 10, &mut first));
+        assert!(gate.admits(60_000, 9, &mut first));
         gate.note_refusal(60_000);
-        assert!(!gate.admits(60_001, &mut first));
-        gate.charge(60, 0);
-        assert!(gate.admits(60_002, &mut second));
+        assert!(!gate.admits(60_001, 0, &mut first));
+        gate.charge(90, 0);
+        assert!(gate.admits(60_002, 0, &mut second) && first == Pass::Spent);
     }
 
     #[test]
@@ -114,7 +129,7 @@ mod tests {
         (1_000..2_000).for_each(|now_ms| gate.note_wait(now_ms, 900 * (now_ms % 2)));
         assert!(!gate.is_behind(2_000));
         (2_000..2_300).for_each(|now_ms| gate.note_wait(now_ms, 900));
-        assert!(gate.is_behind(2_300) && !gate.admits(2_300, &mut None));
+        assert!(gate.is_behind(2_300) && !gate.admits(2_300, 0, &mut Pass::None));
         assert!(!gate.is_behind(2_600));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use super::gate::{Pass, TURN_MS};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
@@ -38,7 +39,7 @@ pub(crate) struct Session {
     sending: Sending,
     receiving: Receiving,
     line: VecDeque<Waiting>,
-    admitted_ms: Option<u64>,
+    pass: Pass,
 }
 
 #[derive(Default)]
@@ -82,8 +83,10 @@ struct Waiting {
 pub(crate) enum Turn {
     /// Write a page of this journal with [`Session::continue_transfer`].
     Page(JournalId),
-    /// The gate is shut, so this transfer has ended. If it was an answer, it ended with `busy`.
-    Refused(JournalId, Transfer),
+    /// The gate is shut, so an answer has ended with `busy`.
+    Refused,
+    /// The same for a gift, which may be tried again after this long.
+    Withheld(JournalId, u32),
 }
 
 impl Session {
@@ -110,7 +113,7 @@ impl Session {
             sending,
             receiving,
             line,
-            admitted_ms: None,
+            pass: Pass::None,
         }
     }
 
@@ -221,12 +224,14 @@ impl Session {
     /// What the backlog is ready for, if anything.
     pub fn next_turn(&mut self, now_ms: u64, counters: &mut Counters) -> Option<Turn> {
         let Some(id) = self.line.front().map(|waiting| waiting.id) else {
-            self.admitted_ms.take_if(|_| self.sending.charged_bytes == 0);
+            if self.sending.charged_bytes == 0 {
+                self.pass = Pass::None;
+            }
             return None;
         };
         let Sending { charged_bytes, credit_bytes, credit_bytes_max, .. } = self.sending;
         let has_credit = charged_bytes < credit_bytes.min(credit_bytes_max).max(1);
-        if has_credit && self.gate.admits(now_ms, &mut self.admitted_ms) {
+        if has_credit && self.gate.admits(now_ms, charged_bytes, &mut self.pass) {
             return Some(Turn::Page(id));
         }
         if charged_bytes > 0 {
@@ -234,11 +239,16 @@ impl Session {
             return None;
         }
         let Waiting { transfer, .. } = self.line.pop_front()?;
-        self.gate.note_refusal(now_ms);
-        if transfer.is_answer() {
-            self.send_busy(id, counters);
+        let retry_ms = if self.pass == Pass::Spent { TURN_MS as u32 } else { BUSY_MS };
+        if self.pass != Pass::Spent {
+            self.gate.note_refusal(now_ms);
         }
-        Some(Turn::Refused(id, transfer))
+        if !transfer.is_answer() {
+            return Some(Turn::Withheld(id, retry_ms));
+        }
+        counters.busy_sent += 1;
+        self.send(id, &Message::Busy { retry_ms });
+        Some(Turn::Refused)
     }
 
     /// Writes the page that [`Turn::Page`] allowed. Returns the transfer if that was its last.

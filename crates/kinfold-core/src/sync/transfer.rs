@@ -9,7 +9,7 @@ use crate::journal::{Cut, Journal};
 use crate::limits::{FRAME_BYTES_FULL, SMALL_FACTS_MAX};
 use crate::rows::Rows;
 use crate::statement::{Body, Slot, Statement};
-use crate::wire::{Done, Message};
+use crate::wire::{Chunks, Done, Message};
 use crate::{Head, Lane, Result};
 
 /// What is left to send. Between pages the journal may change, or be read from the disk again.
@@ -29,6 +29,7 @@ pub(crate) struct Transfer {
 /// What an answer says besides what the asker lacks.
 pub(super) struct Answer {
     pub lacks: Vec<u16>,
+    pub chunks: Chunks,
     /// Whether the asker must be told the sender's heads, even if it is sent all that it lacks.
     pub tells: bool,
     pub has_told: bool,
@@ -116,8 +117,14 @@ impl Transfer {
         if let Some(answer) = &mut self.answer {
             let (root, lacks) = (&journal.root, std::mem::take(&mut answer.lacks));
             let shelved = self.facts.as_ref().map(|_| root.shelved.to_le_bytes());
-            Message::Done(Done { chain: root.chain, holds: journal.digest(), shelved, lacks })
-                .write(out);
+            Message::Done(Done {
+                chain: root.chain,
+                holds: journal.digest(),
+                shelved,
+                lacks,
+                chunks: answer.chunks,
+            })
+            .write(out);
         }
     }
 

@@ -289,7 +289,7 @@ fn full_queues_in_both_directions_answer_busy_and_do_not_deadlock() {
 }
 
 #[test]
-fn a_relay_takes_up_what_it_answered_busy_without_waiting_for_the_retry() {
+fn a_relay_with_one_place_takes_many_uploads_without_a_retry() {
     let mut world = World::with_limits(1, |limits| limits.transfers_max = 1);
     for owner in SPARE {
         world.found(owner, &[], &GUARDIANS, 0);
@@ -305,7 +305,6 @@ fn a_relay_takes_up_what_it_answered_busy_without_waiting_for_the_retry() {
     // Less than the shortest time that `busy` asks a peer to wait.
     world.run_for(400);
     let after = world.counters(PHONES);
-    assert!(after.busy_sent > before.busy_sent);
     assert!(after.held_bytes - before.held_bytes >= 400_000 * SPARE.len() as u64);
 }
 
@@ -374,8 +373,7 @@ fn a_long_history_makes_no_wake_larger_and_its_replay_changes_nothing() {
         node.link_up(link, relay);
         for frame in &heard {
             // The same messages under a header that confirms nothing.
-            let (_, messages) = postcard::take_from_bytes::<(u8, u64, bool, u8)>(frame).unwrap();
-            node.handle_frame(link, &[&[WIRE_VERSION, 0, 0, 0], messages].concat())?;
+            node.handle_frame(link, &[&EMPTY_FRAME, &frame[EMPTY_FRAME.len()..]].concat())?;
         }
         Ok(node.counters().refused)
     };

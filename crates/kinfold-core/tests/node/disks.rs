@@ -125,9 +125,8 @@ fn a_wiped_phone_or_relay_is_refilled_and_then_falls_silent() {
         world.run();
         world.assert_equal(&ROSTER);
         assert_eq!(world.settled(OWNER, "key-9"), [bytes(9, 81_000)]);
-        let journal = world.journal;
         let facts = [victim, 3].map(|host| {
-            let facts = world.call(host, |node| node.fact_ids(journal)).unwrap();
+            let facts = world.fact_ids(host);
             (std::collections::BTreeSet::from_iter(facts), world.counters(host).commits_applied)
         });
         assert_eq!(facts[0], facts[1]);
@@ -152,7 +151,7 @@ fn a_rotten_row_is_noticed_never_served_and_repaired() {
         world.restart(victim);
         let read = world.get(OWNER, "photo", Scope::Settled);
         assert!(read.is_err() || read == Ok(vec![bytes(1, 300_000)]));
-        while world.call(victim, |node| node.scrub(u64::MAX)) != Ok(true) {}
+        world.scrub(victim);
         world.run();
         world.assert_equal(&ROSTER);
         assert_eq!(world.settled(OWNER, "photo"), [bytes(1, 300_000)]);

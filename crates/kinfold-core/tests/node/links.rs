@@ -36,7 +36,7 @@ fn a_recovery_over_short_windows_shows_progress_and_resumes() {
         assert!(restored.len() < 20, "{restored:?}");
         restored.push(world.call(NEW, Node::recovery_progress).unwrap().restored_bytes);
         world.set_online(NEW, true);
-        world.run_frames(50);
+        world.run_frames(25);
         world.set_online(NEW, false);
         world.restart(NEW);
         world.run();
@@ -54,7 +54,7 @@ fn leave_dead_offers(world: &mut World) {
         world.frames.clear();
         world.set_online(OWNER, true);
         let offers = |(from, _, frame): &(_, _, Vec<u8>)| {
-            *from == OWNER && tap::describe(frame).contains("summary")
+            *from == OWNER && tap::describe(frame).contains("ask")
         };
         while !world.frames.iter().any(offers) {
             world.run_frames(1);
@@ -68,11 +68,12 @@ fn leave_dead_offers(world: &mut World) {
 fn offers_on_dead_links_do_not_keep_a_mailbox_from_a_live_one() {
     let mut world = World::new(1);
     world.only(&[]);
-    world.put(OWNER, "note", b"hi");
+    world.put(OWNER, "photo", &bytes(1, 100_000));
     leave_dead_offers(&mut world);
+    assert_eq!(world.counters(PHONES).facts_stored, 0);
     world.set_online(OWNER, true);
-    world.run_for(15_000);
-    assert_eq!(world.counters(PHONES).facts_stored, 1);
+    world.run_for(100);
+    assert_eq!(world.counters(PHONES).facts_stored, 3);
 }
 
 #[test]
@@ -106,7 +107,7 @@ fn dead_links_do_not_take_turns_at_a_relays_window() {
         while !world
             .frames
             .iter()
-            .any(|(from, _, frame)| *from == 2 && tap::describe(frame).contains("pull"))
+            .any(|(from, _, frame)| *from == 2 && tap::describe(frame).contains("ask"))
         {
             world.run_frames(1);
         }
@@ -190,7 +191,14 @@ fn holders_that_take_turns_being_away_cause_no_repair_traffic() {
     world.only(&[]);
     world.frames.clear();
     world.wake(&[2, 3, 4, 5, 6, OWNER, 6, 5, 4, 3, 2, SECOND]);
-    assert!(world.frames.iter().all(|(.., frame)| frame.len() < 64));
+    for (.., frame) in &world.frames {
+        let said = tap::describe(frame);
+        let mut words = said.split("; ").filter_map(|it| it.split(' ').next());
+        let compares = |it: &str| {
+            it.is_empty() || it.ends_with(':') || ["ask", "check", "holds"].contains(&it)
+        };
+        assert!(frame.len() < 256 && words.all(compares), "{said}");
+    }
 }
 
 #[test]
@@ -214,7 +222,7 @@ fn a_phone_outside_the_roster_is_given_nothing() {
 fn a_relay_gets_nothing_while_it_is_off_the_list_and_serves_again_once_it_is_back() {
     let mut world = World::new(1);
     let relays = world.peers[OWNER].config.relays.clone();
-    let stored = |world: &mut World| world.call(PHONES, |node| Ok(node.counters().facts_stored));
+    let stored = |world: &mut World| world.counters(PHONES).facts_stored;
     let list = |world: &mut World, relays: &[Contact]| {
         let set = |node: &mut Node| {
             node.set_relays(relays.to_vec());
@@ -223,15 +231,15 @@ fn a_relay_gets_nothing_while_it_is_off_the_list_and_serves_again_once_it_is_bac
         world.call(OWNER, set).unwrap();
     };
     world.only(&[OWNER]);
-    let before = stored(&mut world).unwrap();
+    let before = stored(&mut world);
     list(&mut world, &[]);
     world.put(OWNER, "note", b"hello");
     world.run();
-    assert_eq!(stored(&mut world), Ok(before));
+    assert_eq!(stored(&mut world), before);
 
     list(&mut world, &relays);
     world.run();
-    assert_eq!(stored(&mut world), Ok(before + 1));
+    assert_eq!(stored(&mut world), before + 1);
 }
 
 #[test]
@@ -248,8 +256,9 @@ fn a_long_fetch_gets_one_receipt_and_not_one_for_each_frame() {
 
 #[test]
 fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
-    const HAVE: u8 = 6;
-    const FACTS: u8 = 8;
+    const FOR: u8 = 3;
+    const ASK: u8 = 5;
+    const HAS: u8 = 7;
     let mut world = World::new(1);
     world.only(&[OWNER]);
     let save = world.put(OWNER, "photo", &bytes(1, 200_000));
@@ -258,18 +267,20 @@ fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
     // Guardian 6 reaches guardian 2 before the relay has answered.
     let (journal, liar, link) = (world.journal, world.peers[6].key, LinkId(u64::MAX));
     let send = |world: &mut World, message: Vec<u8>| {
-        let header = (WIRE_VERSION, 0u64, false, false, journal);
-        let frame = [postcard::to_allocvec(&header).unwrap(), message].concat();
+        let frame =
+            [&EMPTY_FRAME[..], &postcard::to_allocvec(&(FOR, journal)).unwrap(), &message].concat();
         world.call(2, |node| node.handle_frame(link, &frame)).unwrap();
     };
-    world.set_online(2, true);
-    world.peers[2].node.as_mut().unwrap().link_up(link, liar);
-    send(&mut world, vec![0; 11]);
-    send(&mut world, postcard::to_allocvec(&(HAVE, vec![Head { seq: 99, ..save }])).unwrap());
+    world.peers[2].online = true;
+    let node = world.peers[2].node.as_mut().unwrap();
+    node.set_online(true);
+    node.link_up(link, liar);
+    send(&mut world, [&[ASK][..], &[0; 11]].concat());
+    let offer = postcard::to_allocvec(&(HAS, vec![Head { seq: 99, ..save }], 0u64)).unwrap();
     for turn in 0..6 {
-        world.run();
-        assert!(turn > 0 || !world.acked(OWNER, save), "the liar never had the pull");
-        send(&mut world, vec![FACTS, 0, 0]);
+        send(&mut world, offer.clone());
+        world.run_for(1_000);
+        assert!(turn > 0 || !world.acked(OWNER, save), "the liar never had the turn");
     }
     assert!(world.acked(OWNER, save));
 }

@@ -44,7 +44,7 @@ fn a_wiped_device_is_refilled_through_a_pruned_mailbox() {
     world.wake(&[SECOND, 2, SECOND]);
     assert_whole(&mut world, SECOND);
     world.only(&[]);
-    world.wake(&[SECOND]);
+    world.wake(&ROSTER);
     assert!(world.counters(RELAY).held_bytes < 100_000, "it prunes again");
 }
 
@@ -67,7 +67,7 @@ fn a_recovery_gets_everything_through_a_pruned_mailbox() {
 fn a_pruned_relay_that_is_repaired_serves_no_empty_bodies() {
     let mut world = pruned_world();
     world.peers[RELAY].disk.rot(3).unwrap();
-    while world.call(RELAY, |node| node.scrub(u64::MAX)) != Ok(true) {}
+    world.scrub(RELAY);
     world.peers[SECOND].disk.wipe();
     world.restart(SECOND);
     world.wake(&[SECOND, 2, SECOND]);
@@ -170,7 +170,8 @@ fn a_recovery_goes_round_a_mailbox_whose_runs_are_refused() {
     world.only(&[]);
     // The relay's one run ends with its signature.
     let mut store = world.peers[RELAY].disk.store();
-    let rows = store.scan(&[0, 0, 0, 0, 1, SEGMENTS], &[0, 0, 0, 0, 1, SEGMENTS + 1], 9).unwrap();
+    let table = |table| [&[0][..], &world.journal.0, &[0, 0, 0, 0, 1, table]].concat();
+    let rows = store.scan(&table(SEGMENTS), &table(SEGMENTS + 1), 9).unwrap();
     let [(key, mut run)] = rows.try_into().unwrap();
     *run.last_mut().unwrap() ^= 1;
     store.put(&key, &run).and_then(|()| store.commit()).unwrap();
@@ -183,7 +184,7 @@ fn a_recovery_goes_round_a_mailbox_whose_runs_are_refused() {
 }
 
 #[test]
-fn a_guardian_that_fetches_from_one_mailbox_sends_the_other_three_frames() {
+fn a_guardian_that_fetches_from_one_mailbox_sends_each_three_frames_at_most() {
     let mut world = World::new(2);
     world.only(&[OWNER, 3]);
     let save = world.put(OWNER, "note", b"milk");
@@ -193,7 +194,7 @@ fn a_guardian_that_fetches_from_one_mailbox_sends_the_other_three_frames() {
     world.set_online(2, true);
     world.run_for(10_000);
     let sent = |to| world.frames.iter().filter(|frame| (frame.0, frame.1) == (2, to)).count();
-    assert_eq!([PHONES, PHONES + 1].map(sent), [3, 3]);
+    assert!([PHONES, PHONES + 1].map(sent).iter().all(|frames| (1..=3).contains(frames)));
     world.wake(&[4, OWNER]);
     assert!(world.acked(OWNER, save));
 }

@@ -6,7 +6,7 @@ use crate::world::*;
 
 const RELAY: usize = PHONES;
 
-/// A relay with a photo in one journal, whose window a guardian has filled and then vanished.
+/// A relay with a photo in one journal, whose window a guardian has filled on links that are dead.
 fn clogged() -> World {
     let mut world = World::with_limits(1, |limits| limits.window_bytes = 1 << 20);
     world.found(SPARE[0], &[], &GUARDIANS, 0);
@@ -14,18 +14,20 @@ fn clogged() -> World {
     world.only(&[OWNER]);
     world.put(OWNER, "photo", &bytes(1, 3_000_000));
     world.run();
-    wake_until_it_pulls(&mut world, 2);
-    world.vanish(2);
+    for _ in 0..4 {
+        wake_until_it_asks(&mut world, 2);
+        world.vanish(2);
+    }
     world
 }
 
-/// Returns the peer that has just got the phone's first pull.
-fn wake_until_it_pulls(world: &mut World, phone: usize) -> usize {
+/// Returns the peer that has just got the phone's first question.
+fn wake_until_it_asks(world: &mut World, phone: usize) -> usize {
     world.frames.clear();
     world.set_online(phone, true);
     loop {
         let mut sent = world.frames.iter().filter(|(from, ..)| *from == phone);
-        if let Some((_, to, _)) = sent.find(|(.., frame)| tap::describe(frame).contains("pull")) {
+        if let Some((_, to, _)) = sent.find(|(.., frame)| tap::describe(frame).contains("ask")) {
             return *to;
         }
         world.run_frames(1);
@@ -90,7 +92,7 @@ fn facts_that_come_after_their_pull_was_given_up_still_end_the_wait_for_a_busy_m
         world.put(OWNER, "photo", &bytes(1, 300_000));
         world.run();
         world.only(&[]);
-        let slow = wake_until_it_pulls(&mut world, 2);
+        let slow = wake_until_it_asks(&mut world, 2);
         let other = RELAY + RELAY + 1 - slow;
         world.peers[other].config.limits.transfers_max = 0;
         world.restart(other);
@@ -148,7 +150,7 @@ fn a_late_answer_to_a_pull_that_was_given_up_does_not_count_as_catching_up() {
     world.put(OWNER, "photo", &bytes(1, 3_000_000));
     world.run();
     world.only(&[]);
-    wake_until_it_pulls(&mut world, 2);
+    wake_until_it_asks(&mut world, 2);
     world.hold_frames(RELAY);
     world.run_for(12_000);
     world.release_frames();
@@ -166,7 +168,7 @@ fn a_save_that_a_busy_mailbox_holds_is_not_called_lost() {
     world.only(&[OWNER]);
     world.set_online(RELAY + 1, false);
     let backup = world.peers[OWNER].disk.snapshot();
-    let save = world.put(OWNER, "note", b"only in the mailbox");
+    let save = world.put(OWNER, "photo", &bytes(1, 100_000));
     world.run_for(2_000);
     world.only(&[]);
     world.peers[OWNER].disk.restore_data(&backup);
@@ -192,7 +194,10 @@ fn cut_off_from_a_photo() -> World {
     world.only(&[]);
     world.set_online(RELAY + 1, true);
     world.hold_frames(RELAY + 1);
-    wake_until_it_pulls(&mut world, 2);
+    wake_until_it_asks(&mut world, 2);
+    while !world.frames.iter().any(|(.., frame)| tap::describe(frame).contains("has")) {
+        world.run_frames(1);
+    }
     world.set_online(RELAY, false);
     world.run_for(100);
     world.release_frames();
@@ -241,7 +246,8 @@ fn pushes_that_fill_the_window_do_not_keep_a_backlog_waiting_for_as_long_as_they
         world.set_online(2, tick >= 40);
         world.run_for(250);
     }
-    assert!(world.status(2).bytes > 3_000_000);
+    // Half the window in each of six round trips.
+    assert!(world.status(2).bytes > 6 * 60_000);
 }
 
 #[test]

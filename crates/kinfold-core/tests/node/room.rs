@@ -14,9 +14,13 @@ const OVERSHOOT_BYTES: u64 = 4 << 10;
 fn stored_bytes(world: &mut World, host: usize) -> u64 {
     world.run_for(11_000);
     let snapshot = world.peers[host].disk.snapshot();
-    // The node's own rows are the first three.
-    let stored = snapshot.rows().filter(|(key, _)| **key >= [0, 0, 0, 0, 0, 3][..]);
-    let stored = stored.map(|(key, value)| (key.len() + value.len()) as u64).sum();
+    // A phone's own rows are the first three, and a relay's keys start with their bin.
+    let (first, prefix) = match host {
+        RELAY => (&[][..], StoreDepot::PREFIX_BYTES),
+        _ => (&[0, 0, 0, 0, 0, 3][..], 0),
+    };
+    let stored = snapshot.rows().filter(|(key, _)| **key >= *first);
+    let stored = stored.map(|(key, value)| (key.len() - prefix + value.len()) as u64).sum();
     assert_eq!(world.counters(host).held_bytes, stored);
     stored
 }
@@ -93,7 +97,7 @@ fn the_count_survives_a_repair_and_a_leavers_clearing_up() {
     spin(&mut world, OWNER, 3);
     for host in [3, RELAY] {
         world.peers[host].disk.rot(11).unwrap();
-        while world.call(host, |node| node.scrub(u64::MAX)) != Ok(true) {}
+        world.scrub(host);
         assert!(stored_bytes(&mut world, host) > 100_000);
     }
     let mut guardians = world.enlist(OWNER, Role::Guardian, &SPARE[..1]);

@@ -13,6 +13,8 @@ pub const GUARDIANS: [usize; 5] = [2, 3, 4, 5, 6];
 /// Phones with no seat at first.
 pub const SPARE: [usize; 7] = [7, 8, 9, 10, 11, 12, 13];
 pub const PHONES: usize = 14;
+/// A header that confirms nothing.
+pub const EMPTY_FRAME: [u8; 8] = [WIRE_VERSION, 0, 0, 0, 0, 0, 0, 0];
 
 pub struct Peer {
     pub disk: MemoryDisk,
@@ -297,6 +299,7 @@ impl World {
     }
 
     pub fn run_frames(&mut self, count: usize) {
+        assert!(self.now_ms < 86_400_000, "what the test waits for never happens");
         self.step(4_000, count);
     }
 
@@ -411,6 +414,22 @@ impl World {
                 self.call(guardian, |node| node.answer(question.journal, question.id, true))
                     .unwrap();
             }
+        }
+    }
+
+    /// Has a node read all its rows, and repair them if any is damaged.
+    pub fn scrub(&mut self, index: usize) {
+        if index >= PHONES {
+            return self.restart(index);
+        }
+        while self.call(index, |node| node.scrub(u64::MAX)) != Ok(true) {}
+    }
+
+    pub fn fact_ids(&mut self, index: usize) -> Vec<FactId> {
+        let journal = self.journal;
+        match &self.peers[index].relay {
+            Some(relay) => relay.fact_ids(journal).unwrap(),
+            None => self.call(index, |node| node.fact_ids(journal)).unwrap(),
         }
     }
 

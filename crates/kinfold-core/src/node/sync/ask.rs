@@ -33,6 +33,10 @@ impl Node {
             if std::mem::take(&mut channel.owes_change) {
                 state.session.send(id, &Message::Changed(digest));
             }
+            // The peer that has the turn has stalled, and may be the one that this phone listens to.
+            if (1..=now_ms).contains(&turn_ms) && !std::mem::replace(&mut channel.is_live, true) {
+                channel.doubt();
+            }
             channel.note_own(digest);
             channel.due.take_if(|_| !follows);
             let Some(due) = channel.due.filter(|_| !channel.is_at_work()) else { continue };
@@ -47,6 +51,11 @@ impl Node {
                 Some(at_ms) => self.timers.arm(Timer::Ask(id), at_ms),
                 None => self.ask(journal, link, is_new && turn_ms > now_ms)?,
             }
+        }
+        if let turn_ms = self.turn_free_ms(id)
+            && turn_ms > now_ms
+        {
+            self.timers.arm(Timer::Ask(id), turn_ms);
         }
         Ok(())
     }
@@ -101,14 +110,15 @@ impl Node {
         let id = journal.id;
         let Some(State::Fetching(question)) = self.end_question(id, link) else { return Ok(()) };
         let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
-        let lacking = journal.not_held(&mut self.rows, has)?;
+        let mut lacking = journal.not_held(&mut self.rows, has)?;
+        // This phone's own want of room is reported once, and not for each peer.
+        lacking.retain(|head| !question.is_full || question.leaves_out(head));
         let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
         self.note_lacking(id, link, lacking);
         self.blame_lacking(id, link, |head| match question.chunks {
             // A small fact may follow from chunks.
-            Chunks::None if !question.is_full => Cause::Metered,
+            Chunks::None => Cause::Metered,
             _ if question.leaves_out(head) => Cause::Metered,
-            _ if question.is_full => Cause::Full,
             _ => Cause::Missing,
         });
         self.mark_fetched(id);

@@ -53,7 +53,7 @@ impl Node {
             (None, None, Vec::new(), false);
         if let Some(has) = &asked.has {
             let held = journal.held_by(&mut self.rows, has, false)?;
-            chunks = chunks_to_send(journal, &mut self.rows, &held, Chunks::All, self.net.metered)?;
+            chunks = chunks_to_send(journal, &mut self.rows, &held, done.chunks, self.net.metered)?;
             for last in asked.facts.places().filter(|last| !held.has(*last)) {
                 let Some(log) = journal.root.branches.get(last.branch).map(|it| it.tip.log) else {
                     continue;

@@ -13,8 +13,8 @@ use crate::{Lane, LinkId, Result};
 impl Node {
     /// A phone that is asked also learns from that whether it should ask in turn.
     pub(super) fn on_ask(&mut self, journal: &Journal, link: LinkId, ask: &Ask) -> Result<()> {
-        let (id, is_metered, access_max) =
-            (journal.id, self.net.metered, self.access_max(journal.id));
+        let (id, chunks, access_max) =
+            (journal.id, self.chunks_to_ask(journal)?, self.access_max(journal.id));
         let takes_backlog = !self.net.gate.is_behind(self.now.monotonic_ms);
         let wake_began_ms = self.net.wake_began_ms;
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
@@ -28,7 +28,7 @@ impl Node {
         answer(
             (journal, &mut self.rows),
             (ask, access),
-            (is_metered, takes_backlog),
+            (chunks, takes_backlog),
             session,
             counters,
         )?;
@@ -142,9 +142,9 @@ impl Node {
             state.used_ms = now_ms;
             match turn {
                 Turn::Page(id) => self.with(id, |node, journal| node.send_page(journal, link))?,
-                Turn::Refused(_, transfer) if transfer.is_answer() => {}
-                Turn::Refused(id, _) => self.with(id, |node, journal| {
-                    node.on_busy(journal, link, crate::sync::BUSY_MS);
+                Turn::Refused => {}
+                Turn::Withheld(id, retry_ms) => self.with(id, |node, journal| {
+                    node.on_busy(journal, link, retry_ms);
                     Ok(())
                 })?,
             }
