@@ -110,6 +110,7 @@ impl Journal {
         }
         for item in self.root.recent.iter().filter(|item| item.slot.kind != Kind::Receipt) {
             let statement = rows.need(&self.slot_key(item.slot))?;
+            rows.delete(&self.slot_key(item.slot))?;
             new.keep_statement(rows, &statement)?;
         }
         for last in self.root.mailbox.pruned.places() {

@@ -127,7 +127,7 @@ impl Channel {
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        self.is_outdated = self.is_asking();
+        self.is_outdated = true;
         self.effort = Effort::default();
         self.doubt();
     }

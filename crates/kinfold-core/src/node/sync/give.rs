@@ -4,7 +4,7 @@ use super::channel::{Question, State};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send};
-use crate::wire::{Awaits, Chunks, Done};
+use crate::wire::{Awaits, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, Result};
 
 impl Node {
