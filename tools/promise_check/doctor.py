@@ -32,7 +32,7 @@ def acknowledge_without_quorum(record: Checker, entries: list[Entry]) -> None:
 
 
 def lose_a_value(record: Checker, _: list[Entry]) -> None:
-    end = record.events["restored"][0]
+    end = record.events["restored"][-1]
     owed = (w for w in record.acknowledged if w.acknowledged_s == w.call["end"])
     key = next(w.key for w in owed if w.call["owner"] == end["owner"] and "once/" in w.key)
     for view in record.answers["list"]:
