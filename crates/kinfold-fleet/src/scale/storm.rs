@@ -1,9 +1,10 @@
 //! Data that piles up while guardians are away, and their return.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kinfold::{JournalId, Node, Phone};
@@ -152,6 +153,10 @@ async fn come_back(
             meter.count(stage.number, Count::CaughtUp, 1);
             meter.count(stage.number, Count::CaughtUpEarly, claimed_early.into());
             host.post.write(Note::Reached(Mark::CaughtUp(stage.number, place)))?;
+        } else {
+            let shortfalls = phone.call(|node| Ok(node.outcome().shortfalls)).await?;
+            let causes = BTreeSet::from_iter(shortfalls.iter().map(|it| it.cause));
+            meter.trouble(&anyhow!("a guardian did not catch up: {causes:?}"));
         }
         host.post.write(Note::Reached(Mark::Returned(stage.number, place)))?;
         sleep(Duration::from_secs(storm.linger_s)).await;
