@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use super::lock;
+use crate::rows::Table;
 use crate::{DiskError, JournalId, KeyRange, PeerKey, Row, Store};
 
 /// One set of rows in a [`Depot`].
@@ -12,6 +13,16 @@ pub enum Bin {
     Mailbox(JournalId),
     /// The journals that name a phone (R15).
     Seats(PeerKey),
+}
+
+impl Bin {
+    /// If the row under `key` holds facts: how the keys of all facts of its log begin. Such rows are
+    /// appended in order, and most visits to a mailbox read none of them.
+    pub fn log_of(self, key: &[u8]) -> Option<&[u8]> {
+        let is_run =
+            matches!(self, Self::Mailbox(_)) && key.get(5) == Some(&(Table::Segment as u8));
+        key.get(..10).filter(|_| is_run)
+    }
 }
 
 /// A relay's disk. Any number of threads use it, but only one has a given bin open at a time.

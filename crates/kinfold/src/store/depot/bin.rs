@@ -17,9 +17,12 @@ use crate::store::page::{Page, encode, malformed, put_bytes};
 /// The head has at most this many layers, each of which costs a cold mailbox one read. Fewer would
 /// have rows rewritten more often: see journal/relay-store.md.
 const LAYERS_MAX: usize = 6;
-/// A larger head gives rows to leaves. This much is a backlog of about four days.
+/// A log's facts leave the head once it has this much of them, because a comparison or a receipt
+/// reads the whole head and needs none.
+const FACTS_BYTES_FULL: usize = 16 << 10;
+/// A larger head gives other rows to leaves too. Those may change again, so it waits for longer.
 const HEAD_BYTES_FULL: usize = 128 << 10;
-/// A leaf has rows of one table. If a table has fewer than this, they stay in the head.
+/// Such a leaf has rows of one table. If a table has fewer than this, they stay in the head.
 const LEAF_BYTES_MIN: usize = 32 << 10;
 const LEAF_BYTES_FULL: usize = 128 << 10;
 /// Keys that agree in this many bytes are of one table.
@@ -123,23 +126,34 @@ impl OpenBin {
     fn seal(&mut self) -> Vec<Vec<u8>> {
         let sealed_bytes: u64 = self.leaves.iter().map(|leaf| leaf.held_bytes).sum();
         let mut sealed = Vec::new();
-        if self.held_bytes - sealed_bytes <= HEAD_BYTES_FULL as u64 {
+        let head_bytes = (self.held_bytes - sealed_bytes) as usize;
+        if head_bytes <= FACTS_BYTES_FULL {
             return Vec::new();
         }
         let mut rows = self.head.rows(&[]).peekable();
         while let Some(&(first, _)) = rows.peek() {
             let end = self.leaves.get(self.leaf_from(first)).map(|next| &next.first[..]);
+            let (start, bytes_min) = match self.bin.log_of(first) {
+                Some(log) => (log, FACTS_BYTES_FULL),
+                None if head_bytes > HEAD_BYTES_FULL => {
+                    (first.get(..TABLE_BYTES).unwrap_or(first), LEAF_BYTES_MIN)
+                }
+                None => {
+                    rows.next();
+                    continue;
+                }
+            };
             let (mut page, mut last, mut held_bytes) = (Vec::new(), first, 0);
             while let Some((key, value)) = rows.next_if(|(key, _)| {
                 page.len() < LEAF_BYTES_FULL
-                    && key.iter().take(TABLE_BYTES).eq(first.iter().take(TABLE_BYTES))
+                    && key.starts_with(start)
                     && end.is_none_or(|end| *key < end)
             }) {
                 put_bytes(&mut page, key);
                 put_bytes(&mut page, value);
                 (last, held_bytes) = (key, held_bytes + (key.len() + value.len()) as u64);
             }
-            if page.len() >= LEAF_BYTES_MIN {
+            if page.len() >= bytes_min {
                 sealed.push((
                     Leaf { first: first.into(), last: last.into(), held_bytes, place: None },
                     page,
