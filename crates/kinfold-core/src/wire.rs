@@ -130,6 +130,8 @@ pub(crate) enum Chunks {
     Ancestors,
     /// Those, and what the last epoch's closings name.
     Closed,
+    /// None, and no other facts or private statements either, because the journal has ended.
+    OnlyCommits,
 }
 
 /// A head with a tag in place of its hash.

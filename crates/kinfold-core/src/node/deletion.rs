@@ -9,6 +9,7 @@ use crate::journal::{Journal, Kept};
 use crate::{Error, Event, JournalId, Result};
 
 /// A phone tells the mailboxes in each wake of one week, and then rests until a month has passed.
+const TELL_FOR_S: u64 = 7 * DAY_S;
 const TELL_EVERY_S: u64 = 30 * DAY_S;
 
 impl Node {
@@ -32,6 +33,13 @@ impl Node {
         }
         self.net.stirred.insert(id);
         Ok(())
+    }
+
+    /// Whether it is time for this phone to tell the mailboxes that the journal has ended.
+    pub(super) fn tells_of_end(&self, record: &Record) -> bool {
+        let rests =
+            |at_s: u64| (TELL_FOR_S..TELL_EVERY_S).contains(&self.steady_s().abs_diff(at_s));
+        record.told_of_end_s.is_some_and(|at_s| !rests(at_s))
     }
 
     /// Fails if this phone knows that the identity has been deleted.

@@ -21,7 +21,7 @@ pub(crate) fn chunks_to_send(
     is_metered: bool,
 ) -> Result<Option<Cut>> {
     match asked {
-        Chunks::None => return Ok(Some(Cut::default())),
+        Chunks::None | Chunks::OnlyCommits => return Ok(Some(Cut::default())),
         Chunks::All if !is_metered => return Ok(None),
         Chunks::All | Chunks::Ancestors | Chunks::Closed => {}
     }

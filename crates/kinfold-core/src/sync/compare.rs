@@ -57,7 +57,7 @@ pub(crate) fn answer(
         session.send_busy(id, counters);
         return Ok(());
     }
-    let is_member = access == Access::Full;
+    let is_member = access == Access::Full && detail.chunks != Chunks::OnlyCommits;
     let mut ours = items(journal, rows, detail.shelves.filter(|_| is_member))?;
     ours.retain(|item| is_member || item.slot.kind.is_public());
     let mut our_tags = Vec::from_iter(ours.iter().map(|item| tag_item(detail.salt, item)));

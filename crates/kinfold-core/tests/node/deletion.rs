@@ -160,3 +160,20 @@ fn whoever_deletes_their_identity_still_guards_their_wards() {
     assert!(world.acked(NEW, save));
     assert_eq!(world.call(OWNER, |node| node.status(ward)).unwrap().phase, Phase::Active);
 }
+
+#[test]
+fn a_phone_that_was_away_refills_a_wiped_relay_only_until_another_wakes() {
+    let mut world = deleting(1);
+    pass_days(&mut world, 30, &[2, 3, 4]);
+    pass_days(&mut world, 400, &[]);
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    pass_days(&mut world, 0, &[OWNER, 6]);
+    assert!(holds_photo(&world, RELAY));
+    let before = world.counters(2).bytes_received;
+    pass_days(&mut world, 0, &[2]);
+    assert!(!holds_photo(&world, RELAY));
+    assert!(world.counters(2).bytes_received - before < 5_000, "it fetches none of the data");
+    pass_days(&mut world, 0, &[OWNER, 6]);
+    assert_deleted(&mut world, &[OWNER, 6]);
+}

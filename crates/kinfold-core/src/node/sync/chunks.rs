@@ -10,6 +10,7 @@ impl Node {
     /// A first copy of a journal would need nearly all of them, so it gets none.
     pub(super) fn chunks_to_ask(&self, journal: &Journal) -> Result<Chunks> {
         Ok(match self.net.metered {
+            _ if !self.has_part(journal.id) => Chunks::OnlyCommits,
             false => Chunks::All,
             true if self.is_counted_on(journal)? => Chunks::Ancestors,
             true => Chunks::None,

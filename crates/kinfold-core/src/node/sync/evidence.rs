@@ -51,7 +51,7 @@ impl Node {
 
     /// What the present wake has come to. Ask after a flush.
     pub fn outcome(&self) -> Outcome {
-        let followed = self.keeper.records().keys().filter(|id| self.follows(**id));
+        let followed = self.keeper.records().keys().filter(|id| self.has_part(**id));
         let contact = |key| Contact { key, address: self.address_of(key) };
         judge(followed.map(|id| (*id, self.findings(*id))), self.is_idle(), contact)
     }

@@ -161,12 +161,17 @@ impl Node {
 
     /// Whether this phone syncs the journal when it wakes.
     fn follows(&self, id: JournalId) -> bool {
+        self.has_part(id) || self.keeper.record(id).is_ok_and(|record| self.tells_of_end(record))
+    }
+
+    /// Whether it has, or awaits, a seat in a journal that is founded.
+    fn has_part(&self, id: JournalId) -> bool {
         self.keeper.record(id).is_ok_and(|record| !record.retired && record.founding.is_none())
     }
 
     /// A phone that has left a journal serves only its commits.
     fn access_max(&self, id: JournalId) -> Access {
-        if self.follows(id) { Access::Full } else { Access::Commits }
+        if self.has_part(id) { Access::Full } else { Access::Commits }
     }
 
     /// Takes the messages of one frame about journal `id`.
