@@ -45,6 +45,29 @@ same two calls, and to 2 times with `value`. Python's went from 12 to 6 times wi
 left there is presumably ctypes and the asyncio loop; it was not profiled. A large value still pays
 for its copies into and out of UniFFI's buffer.
 
+## Python's small reads, again
+
+On 0.5.0 a small read in Python still took several times Rust's. Reading the generated code showed three costs, and the generator now
+replaces those helpers (`bindings/generator/src/calls.py`):
+
+1. Each argument was built in Rust's memory, with a foreign call to grow it and a context manager and a `memmove` for each field. The parts are now gathered in Python.
+2. A poll that found the call done woke the event loop through its socket to say so. That was a second turn of the loop for each call.
+3. Results were decoded through slices of a pointer, inside a generator. They are now copied once, and sliced as `bytes`.
+
+A large result was also copied into fresh memory to get its length in front. It now moves up within its own.
+
+These are CPU microseconds for each call, medians of three alternating rounds on one core, without link-time optimisation, at a load of 77 to 89.
+The changes were timed only together. Python's "before" is 0.6.0 just before them.
+
+| | Rust | Python before | Python after |
+| --- | --- | --- | --- |
+| Read 256 B with `get` and `read` | 40 | 292 | 149 |
+| Read 256 B with `value` | | 126 | 74 |
+| Read 16 MiB with `value` | 22,400 with `get` and `read` | 54,500 | 23,700 |
+
+So `value` takes 1.9 times Rust's read, and the two calls 3.7 times. Saves did not change beyond the noise. On several cores, Rust's own small read
+took from 24 to 184 microseconds from one run to the next, by how soon the other thread woke. That is why these are on one.
+
 ## Not taken
 
 - **Borrowed `&[u8]` arguments.** UniFFI passes them without a copy, but the borrow lasts only for the

@@ -43,8 +43,33 @@ driver a kind of call that is answered before it is durable, and it has none.
 What is left on small values is starting a process. `kinfold --version` takes 3.4 ms of CPU, and a
 `get` alone 6.3 ms (`perf stat`). `import` shares one flush among up to 2,048 files for that reason.
 
-In versions after 0.4.0 a large body goes by a file in memory and not through the socket, so that a suspended command holds nothing
-up: see [overload.md](overload.md#suspended-commands).
+## Without shared memory
+
+0.5.0 passed each large body through a file in memory, so that a suspended command held nothing up ([overload.md](overload.md#suspended-commands)). That hid
+1 MiB for each command from every resident size, and `ulimit -f` stopped a `get` into a pipe. The file is gone. A value now goes in pieces of 128 KiB, which fit a
+socket's buffer, and `serve` takes its turn only once a message is whole. The test with 84 suspended commands keeps its bound on memory, and stops them
+after the second piece as before. A suspended `import` or `list` leaves its one message in `serve`, where it can be seen.
+
+These are medians of seven runs in turn, in ms, at a load of 77. 0.5.0 had link-time optimisation and the new build had none.
+
+| 32 MiB | 0.5.0 alone | Now | 0.5.0 through `serve` | Now |
+| --- | --- | --- | --- | --- |
+| `get` | 112 | 121 | 85 | 103 |
+| `put --file` | 248 | 349 | 248 | 341 |
+
+A `put` is slower. It now reads the file twice, to notice a change, and its chunks pass through a spool. The three causes were not timed apart.
+
+## Importing unchanged files
+
+For 20,000 small files, 0.5.0 took 350 to 410 ms to save them and 4.0 to 4.7 s to find them unchanged. It made a call for each file.
+
+| Step | Saving, ms | Finding them unchanged, ms |
+| --- | --- | --- |
+| Up to 1 MiB of values in one call | 540 to 790 | 1,020 to 1,250 |
+| A read finds its save in the run that it keeps, where it had loaded that run again for each value | 570 to 830 | 510 to 760 |
+
+These are three runs each, in turn, at a load of 77 to 89. The figures of 0.5.0 are from a load of 43 to 52. A hash of each value in the index would spare
+the reads, but would add 32 bytes to every entry for one command's sake.
 
 ## What using it showed
 
