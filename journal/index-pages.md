@@ -59,3 +59,4 @@ SQLite's own index.
 A merge rewrites each page that gets a key, at most one for each. So a fact costs more in a larger
 index, as in any tree: 400,000 facts came at 268,000 a second where 100,000 came at 311,000 (`c61d1d5`).
 The index of 0.1.0 is dropped by the migration, and made again from the facts.
+Since 0.6.0 the pages are numbered and encrypted, and found through a directory: see [sealed-index.md](sealed-index.md).
