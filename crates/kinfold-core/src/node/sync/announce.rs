@@ -76,6 +76,7 @@ impl Node {
             let access = channel.reader.access.min(access_max);
             let is_open = !state.session.is_crowded() && channel.trouble != Some(Cause::Denied);
             if is_open && !push.bytes(access).is_empty() {
+                channel.has_pushed = true;
                 state.session.writer(id).extend_from_slice(push.bytes(access));
                 state.session.await_confirmation(Awaits::Soon, self.now.monotonic_ms);
             }

@@ -27,6 +27,8 @@ pub(super) struct Channel {
     pub is_unfit: bool,
     /// The peer is a phone that has yet to be told of news from elsewhere.
     pub owes_change: bool,
+    /// This phone has pushed something since the peer last said that it was full.
+    pub has_pushed: bool,
     /// Its last question was asked before this wake began.
     pub is_outdated: bool,
     pub effort: Effort,
@@ -108,6 +110,7 @@ impl Channel {
             trouble: None,
             is_unfit: false,
             owes_change: false,
+            has_pushed: false,
             is_outdated: false,
             effort: Effort::default(),
         }

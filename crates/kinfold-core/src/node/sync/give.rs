@@ -5,7 +5,7 @@ use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send};
 use crate::wire::{Awaits, Done};
-use crate::{Cause, Hash, JournalId, Lane, LinkId, Result};
+use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 
 impl Node {
     /// Sends a mailbox this device's saves that no guardian is known to hold, before it asks. So an
@@ -39,8 +39,13 @@ impl Node {
         done: &Done,
     ) -> Result<bool> {
         let (id, now_ms) = (journal.id, self.now.monotonic_ms);
+        let own = PeerKey(self.keeper.phone().public());
         let Some(channel) = self.net.channel(id, link) else { return Ok(false) };
         if done.shelved.is_none() || channel.reader.access < Access::Full {
+            // The commits are all that a phone without a seat can expect.
+            if journal.epoch.seats().any(|(_, seat)| seat.phone() == own) {
+                channel.trouble = Some(Cause::Denied);
+            }
             return self.give_commits(journal, link, done.chain).map(|()| false);
         }
         let mut slots = Vec::new();

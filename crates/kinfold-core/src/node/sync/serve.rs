@@ -50,7 +50,8 @@ impl Node {
         let id = journal.id;
         let Some((channel, state)) = self.net.ends(id, link) else { return };
         // What it dropped may have been a push, which only a comparison shows.
-        if !std::mem::replace(&mut channel.is_unfit, true) || !channel.is_at_work() {
+        if !std::mem::replace(&mut channel.is_unfit, true) | std::mem::take(&mut channel.has_pushed)
+        {
             channel.doubt();
         }
         if is_final {
