@@ -28,6 +28,7 @@ pub(in crate::hostile) struct Shown {
 #[derive(Default)]
 pub(in crate::hostile) struct Shows {
     last: BTreeMap<HostId, Shown>,
+    epochs: BTreeMap<HostId, u64>,
     /// The last epoch in which each phone said that it had no seat.
     removed: BTreeMap<HostId, u64>,
     rosters: BTreeMap<u64, Vec<(Role, String)>>,
@@ -77,6 +78,9 @@ impl Shows {
             self.status(phone, name, status)?;
         }
         let last = self.last.entry(phone).or_default();
+        if let (Some(from), Some(to)) = (last.commits, shown.commits) {
+            ensure!(from <= to, "its chain went from {from} commits to {to}");
+        }
         if let Some(values) = &shown.values {
             ledger.require_all_of(last.values.iter().chain([values]), values)?;
         }
@@ -84,13 +88,12 @@ impl Shows {
             let gone = before.difference(now).find(|fact| !may_be_compacted(**fact));
             ensure!(gone.is_none(), "its history no longer has {gone:?}");
         }
-        let Shown { status, commits, values, history, .. } = std::mem::take(last);
+        let Shown { commits, values, history, .. } = std::mem::take(last);
         *last = Shown {
-            status: shown.status.or(status),
             commits: shown.commits.or(commits),
             values: shown.values.or(values),
             history: shown.history.or(history),
-            everything: Vec::new(),
+            ..Shown::default()
         };
         Ok(())
     }
@@ -99,9 +102,11 @@ impl Shows {
         let Status { epoch, phase, ref members, .. } = *status;
         ensure!(phase != Phase::Draft, "it is a draft again");
         let Some(epoch) = epoch else {
-            ensure!(phase != Phase::Active && members.is_empty(), "it shows a roster of no epoch");
+            ensure!(members.is_empty(), "it shows a roster of no epoch");
             return Ok(());
         };
+        let before = self.epochs.insert(phone, epoch).unwrap_or(0);
+        ensure!(before <= epoch, "it is {phase:?} in epoch {epoch}, after epoch {before}");
         let roster: Vec<_> =
             members.iter().map(|member| (member.role, member.name.clone())).collect();
         if phase == Phase::Active {
