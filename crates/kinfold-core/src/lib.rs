@@ -49,7 +49,10 @@ pub use node::fuzzing;
 #[cfg(feature = "liar")]
 pub use node::liar;
 pub use node::{Node, Upload};
-pub use relay::{Bin, Blocking, Depot, Mailboxes, RelayNode, StoreDepot, TEND_MS, Visit};
+pub use relay::{
+    Bin, Blocking, Depot, Mailboxes, PhonePush, PushBudget, PushReason, RelayNode, StoreDepot,
+    TEND_MS, Turns, Visit, Waking,
+};
 pub use rendezvous::mailboxes;
 pub use token::{Acceptance, Card, Invitation, RecoveryLink, Request};
 pub use wire::WIRE_VERSION;

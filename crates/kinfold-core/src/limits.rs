@@ -105,6 +105,14 @@ pub const EPOCH_PROPOSALS_MAX: usize =
     DEVICES_MAX * DEVICE_PROPOSALS_MAX + HOLDERS_MAX * APPROVALS_MAX;
 /// The most recovery requests that one guardian passes on in one generation.
 pub const REQUESTS_MAX: usize = 16;
+/// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
+/// dropped, and their phones wake by themselves.
+pub const PUSH_NOTES_MAX: usize = 1 << 18;
+/// The most journals for which a relay remembers that one guardian's receipt is needed. One wake
+/// serves them all.
+pub const PUSH_WANTS_MAX: usize = 64;
+/// A relay stops pushing a phone for one thing after this many periods of its budget: a day.
+pub const PUSH_WANT_PERIODS_MAX: u64 = 24;
 /// The most operations that wait on one device. A further one is answered `busy`.
 pub const OPERATIONS_MAX: usize = 16;
 /// The operations that need no yes which each generation may have once its chain is half full.

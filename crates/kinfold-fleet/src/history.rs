@@ -56,6 +56,10 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         values: Option<BTreeMap<String, Vec<String>>>,
     },
+    /// A relay asked for this phone to be woken.
+    Pushed { phone: String },
+    /// A push brought the phone online, from now `until` then.
+    Woken { phone: String, until: f64 },
     /// What one process of a real run used from time 0 to its end.
     Stats { process: String, peak_rss_bytes: u64, cpu_seconds: f64, sent_bytes: u64 },
 }

@@ -34,6 +34,27 @@ fn every_step() {
 }
 
 #[test]
+fn pushes_wake_a_quorum_and_then_the_device_and_nobody_else() {
+    check("pushed", 2, true);
+    let history = history("pushed", Options { seed: 0, relaying: Relaying::new(2) });
+    let lines = str::from_utf8(&history).unwrap().lines();
+    let pushed: Vec<_> = lines.filter(|line| line.contains("\"pushed\"")).collect();
+    assert!(pushed.len() == 4 && pushed[3].contains("ann-1"), "{pushed:#?}");
+}
+
+#[test]
+fn pushes_alone_carry_a_rotation() {
+    let script = std::fs::read_to_string(root().join("scripts/pushed.jsonl")).unwrap();
+    let put = r#""put", "identity": "ann", "phone": "ann-1""#;
+    let script = script.replace(put, r#""rotate", "identity": "ann", "phone": "ann-1""#);
+    let script = Script::parse(&script.replace("2400", "20000")).unwrap();
+    let mut history = Writer::new(Vec::new());
+    sim::run(&script, Options { seed: 0, relaying: Relaying::new(2) }, &mut history).unwrap();
+    let history = String::from_utf8(history.finish().unwrap()).unwrap();
+    assert!(history.contains("\"done\"") && !history.contains("gus-1"), "{history}");
+}
+
+#[test]
 fn one_seed_gives_one_history() {
     let history = |seed| history("two-recoveries", Options { seed, relaying: Relaying::new(2) });
     assert_eq!(history(1), history(1));

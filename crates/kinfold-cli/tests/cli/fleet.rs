@@ -75,3 +75,9 @@ mod never_together {
         super::check("never-together", "run", "2");
     }
 }
+
+/// Its guardians are online only when a push wakes them.
+#[test]
+fn pushes_in_a_real_run() {
+    check("pushed", "run", "2");
+}

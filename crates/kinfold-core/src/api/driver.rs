@@ -114,7 +114,7 @@ pub enum Output {
     Send(LinkId, Vec<u8>),
     /// Close the link after its frames. The node has forgotten it.
     Close(LinkId),
-    /// On a relay: this phone is not connected, and an agreement or recovery waits for it.
+    /// On a relay: this phone should be woken by a push.
     UrgentMail(PeerKey),
 }
 

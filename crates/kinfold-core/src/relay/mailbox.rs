@@ -11,7 +11,7 @@ use crate::sync::{
     on_beat,
 };
 use crate::wire::{Ask, Chunks, Message};
-use crate::{Counters, JournalId, PeerKey, Result, Role, Time};
+use crate::{Counters, JournalId, Result, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
@@ -46,8 +46,6 @@ pub(super) struct Caller<'a> {
     pub inbox: &'a Arc<Inbox>,
     pub session: &'a mut Session,
     pub counters: &'a mut Counters,
-    /// Gets the phones that an agreement waits for, and that are not connected.
-    pub urgent: &'a mut Vec<PeerKey>,
 }
 
 impl Mailbox {
@@ -214,6 +212,7 @@ impl Mailbox {
     ) -> Result<()> {
         let (relay, now) = (caller.relay, caller.now);
         let access = self.listener(journal, rows, caller)?.reader.access;
+        let waking = relay.waking.get().map(|waking| (waking, journal.root.settled.clone()));
         let intake = Intake {
             journal,
             rows,
@@ -233,6 +232,9 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Full { is_final: taken.is_full });
         } else if taken.has_missed || caller.session.parked.iter().any(|(id, _)| *id == self.id) {
             caller.session.send(self.id, &Message::Missed);
+        }
+        if let Some((waking, settled)) = waking {
+            waking.note_news(journal, &settled, caller.session.peer, now.monotonic_ms);
         }
         self.announce(journal, rows, caller)?;
         journal.compact(rows)?;
@@ -256,12 +258,6 @@ impl Mailbox {
         for news in &news {
             caller.counters.count(news);
             caller.relay.list(self.id, named_phones(journal, rows, news)?)?;
-        }
-        if news.iter().any(News::is_step) {
-            let is_away =
-                |phone: &PeerKey| self.listeners.iter().all(|it| it.reader.peer != *phone);
-            let seats = journal.epoch.seats().filter(|(role, _)| *role != Role::Friend);
-            caller.urgent.extend(seats.map(|(_, seat)| seat.phone()).filter(is_away));
         }
         let (digest, now_ms) = (journal.digest(), caller.now.monotonic_ms);
         let may_change_access = news.iter().any(News::may_change_access);

@@ -13,16 +13,18 @@ mod node;
 mod seats;
 mod sweep;
 mod visit;
+mod waking;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub use self::depot::{Bin, Depot, StoreDepot};
 use self::inbox::Inbox;
 use self::mailbox::Mailbox;
 pub use self::node::RelayNode;
 pub use self::visit::{Blocking, Visit};
+pub use self::waking::{PhonePush, PushBudget, PushReason, Turns, Waking};
 use crate::limits::Limits;
 use crate::sync::Gate;
 use crate::{Counters, JournalId, Result, Time};
@@ -45,6 +47,7 @@ pub struct Mailboxes {
     visits: Mutex<Visits>,
     channels: AtomicUsize,
     counters: Mutex<Counters>,
+    waking: OnceLock<Arc<Waking>>,
 }
 
 #[derive(Default)]
@@ -68,7 +71,13 @@ impl Mailboxes {
             visits: Default::default(),
             channels: Default::default(),
             counters: Default::default(),
+            waking: OnceLock::new(),
         })
+    }
+
+    /// Has the mailboxes tell `waking` whom they wait for. Call it once, before the first visit.
+    pub fn wake_phones(&self, waking: Arc<Waking>) {
+        self.waking.get_or_init(|| waking);
     }
 
     /// Makes all that was stored durable, and forgets some of what may go. Call it every

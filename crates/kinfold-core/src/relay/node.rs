@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
 use super::mailbox::Replica;
-use super::{Blocking, Mailboxes, StoreDepot, TEND_MS, Visit, lock};
+use super::{Blocking, Mailboxes, PushBudget, StoreDepot, TEND_MS, Turns, Visit, Waking, lock};
 use crate::limits::Limits;
 use crate::timers::Timers;
 use crate::{Counters, FactId, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
@@ -21,6 +21,7 @@ pub struct RelayNode {
     /// By link, or with `None` for tending the mailboxes.
     timers: Timers<Option<LinkId>>,
     now: Time,
+    waking: Option<(Arc<Waking>, Turns)>,
 }
 
 struct Alarm {
@@ -39,7 +40,14 @@ impl RelayNode {
     pub fn open(store: Box<dyn Store>, limits: Limits, now: Time) -> Result<Self> {
         let mailboxes = Mailboxes::new(Box::new(StoreDepot::new(store)?), limits, usize::MAX);
         let (visits, ready, timers) = Default::default();
-        Ok(Self { mailboxes, visits, ready, timers, now })
+        Ok(Self { mailboxes, visits, ready, timers, now, waking: None })
+    }
+
+    /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link.
+    pub fn wake_phones(&mut self, budget: PushBudget, turns: Turns) {
+        let waking = Waking::new(budget, self.counters().held_bytes > 0, self.now);
+        self.mailboxes.wake_phones(waking.clone());
+        self.waking = Some((waking, turns));
     }
 
     /// What all its links share.
@@ -86,7 +94,6 @@ impl RelayNode {
             let Some(visit) = self.visits.get_mut(&link) else { continue };
             Self::work(visit, now)?;
             outputs.extend(visit.take_frames(now).into_iter().map(|it| Output::Send(link, it)));
-            outputs.extend(visit.take_urgent().into_iter().map(Output::UrgentMail));
             self.timers.cancel(Some(link));
             if visit.is_over() {
                 self.visits.remove(&link);
@@ -94,6 +101,11 @@ impl RelayNode {
             } else if let Some(at_ms) = visit.next_timer() {
                 self.timers.arm(Some(link), at_ms);
             }
+        }
+        if let Some((waking, turns)) = &self.waking {
+            outputs.extend(
+                waking.take(*turns, now).into_iter().map(|it| Output::UrgentMail(it.phone)),
+            );
         }
         if self.mailboxes.wants_tending() {
             self.timers.arm(None, now.monotonic_ms + TEND_MS);
@@ -103,7 +115,9 @@ impl RelayNode {
 
     /// The monotonic time at which to flush again.
     pub fn next_timer(&self) -> Option<u64> {
-        if lock(&self.ready).is_empty() { self.timers.next() } else { Some(self.now.monotonic_ms) }
+        let now_ms = (!lock(&self.ready).is_empty()).then_some(self.now.monotonic_ms);
+        let push_ms = self.waking.as_ref().and_then(|(waking, _)| waking.next_ms());
+        [now_ms, self.timers.next(), push_ms].into_iter().flatten().min()
     }
 
     /// The facts that it holds of journal `id`.

@@ -7,6 +7,7 @@ use std::task::Waker;
 
 use super::cache::Shared;
 use super::mailbox::Caller;
+use super::waking::Heard;
 use super::{Inbox, Mailbox, Mailboxes, lock};
 use crate::limits::LINK_CHANNELS_MAX;
 use crate::statement::{Kind, Statement};
@@ -36,7 +37,7 @@ pub struct Visit {
     used_ms: u64,
     is_over: bool,
     counters: Counters,
-    urgent: Vec<PeerKey>,
+    heard: Option<Heard>,
 }
 
 /// Whether the calling thread may wait for the disk, for a lock or for a slow check.
@@ -64,7 +65,7 @@ impl Visit {
             used_ms: now_ms,
             is_over: false,
             counters: Counters::default(),
-            urgent: Vec::new(),
+            heard: relay.waking.get().map(|waking| waking.note_link(peer, now_ms)),
         };
         if visit.number.is_none() {
             visit.turn_away();
@@ -74,6 +75,7 @@ impl Visit {
 
     /// Takes one frame. A malformed one ends the visit.
     pub fn receive(&mut self, frame: &[u8], now: Time) {
+        self.heard.iter().for_each(|heard| heard.set(now.monotonic_ms));
         self.counters.frames_received += 1;
         self.counters.bytes_received += frame.len() as u64;
         let Some(batches) = self.session.receive(frame, now.monotonic_ms).filter(|_| !self.is_over)
@@ -122,11 +124,6 @@ impl Visit {
             lock(&self.relay.counters).add(std::mem::take(&mut self.counters));
         }
         frames
-    }
-
-    /// The phones that an agreement has come to wait for, and that are not connected.
-    pub fn take_urgent(&mut self) -> Vec<PeerKey> {
-        std::mem::take(&mut self.urgent)
     }
 
     /// The monotonic time at which to work again.
@@ -196,9 +193,9 @@ impl Visit {
         now: Time,
         work: impl FnOnce(&mut Mailbox, &mut Caller) -> Result<()>,
     ) -> Result<()> {
-        let Self { relay, inbox, session, counters, urgent, .. } = self;
+        let Self { relay, inbox, session, counters, .. } = self;
         self.used_ms = now.monotonic_ms;
-        match work(mailbox, &mut Caller { relay, now, inbox, session, counters, urgent }) {
+        match work(mailbox, &mut Caller { relay, now, inbox, session, counters }) {
             Err(Error::Disk(DiskError::Damaged(_))) => {
                 session.stop_transfers(id);
                 session.send_busy(id, counters);

@@ -30,6 +30,7 @@ pub fn generate(scenario: &Scenario) -> anyhow::Result<Script> {
         people: Vec::new(),
         holders: Vec::new(),
     };
+    scenario.pushes.into_iter().for_each(|pushes| generator.step(0.0, Action::Pushes(pushes)));
     generator.population();
     generator.losses();
     generator.operations();

@@ -6,6 +6,8 @@ use anyhow::{Context, ensure};
 use kinfold_core::limits::{DEVICES_MAX, HOLDERS_MAX, VALUE_BYTES_MAX};
 use serde::Deserialize;
 
+use crate::script::Pushes;
+
 /// The most steps, and the most windows, in a generated script, which is built in memory.
 const ITEMS_MAX: f64 = 20e6;
 
@@ -55,6 +57,8 @@ pub struct Scenario {
     pub operations: Operations,
     /// What goes wrong.
     pub faults: Faults,
+    /// The push service. Without one, relays ask for no pushes.
+    pub pushes: Option<Pushes>,
 }
 
 /// The mix of operations. Those that are neither guardian changes nor recoveries are rotations.
@@ -128,6 +132,7 @@ impl Default for Scenario {
             reads: 2.0,
             operations: Operations::default(),
             faults: Faults::default(),
+            pushes: None,
         }
     }
 }
@@ -226,6 +231,7 @@ impl Scenario {
                 "`down_day` must be from 0 to `up_day`"
             );
         }
+        self.pushes.map(Pushes::check).transpose().map_err(anyhow::Error::msg)?;
         self.check_sizes()
     }
 

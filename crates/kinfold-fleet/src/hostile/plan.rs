@@ -210,7 +210,13 @@ impl Plan {
     pub(super) fn settings(&self, seed: u64) -> Settings {
         let limits = self.phone_limits();
         let phone = Config { direct: self.direct, limits, ..Config::default() };
-        Settings { seed, relays: self.relays, phone, relay_limits: self.relay_limits() }
+        Settings {
+            seed,
+            relays: self.relays,
+            phone,
+            relay_limits: self.relay_limits(),
+            push_budget: None,
+        }
     }
 
     pub(super) fn phone_limits(&self) -> Limits {

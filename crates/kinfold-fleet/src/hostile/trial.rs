@@ -462,7 +462,10 @@ impl<'a> Trial<'a> {
                 }
                 return Ok(());
             }
-            Event::Held { .. } | Event::Stats { .. } => return Ok(()),
+            Event::Held { .. }
+            | Event::Pushed { .. }
+            | Event::Woken { .. }
+            | Event::Stats { .. } => return Ok(()),
         };
         self.record(kind, phone, format_args!("{event:?}"));
         let Some(entry) = self.ledger.0.get_mut(line) else { return Ok(()) };

@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use anyhow::Context;
-use kinfold::{Config, Direct, Hook, Listener, Phone, PhoneOptions};
+use kinfold::{Config, Direct, Hook, Listener, PeerKey, Phone, PhoneOptions};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -82,7 +82,11 @@ struct Shared {
 #[derive(Default)]
 struct Radio {
     online: bool,
+    /// It is in one of its own windows, and in this many that pushes gave it.
+    in_window: bool,
+    woken: i32,
     lost: bool,
+    key: Option<PeerKey>,
     connected: Option<Phone>,
 }
 
@@ -128,8 +132,29 @@ impl Handset {
 
     /// Begins or ends a window. An end takes effect before this returns, however busy the host is.
     pub fn set_online(&self, online: bool) {
+        self.tune(|radio| radio.in_window = online);
+    }
+
+    /// Begins or ends a window that a push gave it.
+    pub fn set_woken(&self, woken: bool) {
+        self.tune(|radio| radio.woken += if woken { 1 } else { -1 });
+    }
+
+    /// Its key, once it has been open.
+    pub fn key(&self) -> Option<PeerKey> {
+        self.shared.radio.lock().key
+    }
+
+    /// Whether it is gone for good.
+    pub fn is_lost(&self) -> bool {
+        self.shared.radio.lock().lost
+    }
+
+    fn tune(&self, change: impl FnOnce(&mut Radio)) {
         let mut radio = self.shared.radio.lock();
-        radio.online = online && !radio.lost;
+        change(&mut radio);
+        let online = (radio.in_window || radio.woken > 0) && !radio.lost;
+        radio.online = online;
         if let Some(phone) = radio.connected.take_if(|_| !online) {
             self.shared.site.begin(async move { phone.disconnect().await });
         }
@@ -348,7 +373,9 @@ impl Task {
             on_event: Some(Hook::new(move |event| shared.note(event))),
             ..PhoneOptions::new(&self.home)
         };
-        Ok(self.phone.insert(Phone::open(options).await?).clone())
+        let phone = self.phone.insert(Phone::open(options).await?).clone();
+        self.shared.radio.lock().key = Some(phone.key());
+        Ok(phone)
     }
 
     async fn close(&mut self) -> anyhow::Result<()> {

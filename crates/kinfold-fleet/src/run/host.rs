@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use anyhow::Context;
-use kinfold::{Config, Listener};
+use kinfold::{Config, Listener, PeerKey};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Builder;
@@ -16,8 +16,8 @@ use super::child;
 use super::clock::Clock;
 use super::handset::{self, Handset, Site};
 use super::usage::{Meter, Usage};
-use crate::history::Writer;
-use crate::script::Step;
+use crate::history::{Event, Writer};
+use crate::script::{Step, Window};
 
 /// Phones that share one network thread. Spare threads wake each other for every frame.
 const PHONES_PER_THREAD: usize = 500;
@@ -30,6 +30,8 @@ pub enum Order {
     Phone(String, handset::Order),
     /// During set-up, brings the phone of this name online or takes it offline.
     Online(String, bool),
+    /// A push for the phone with this key, if that is here, and the window that it gives.
+    Push(PeerKey, Option<Window>),
     /// Follows the schedule, and then stops every phone.
     Start(Clock),
     /// Writes out the history, and reports [`Report::Finished`].
@@ -117,6 +119,16 @@ pub fn serve() -> anyhow::Result<()> {
             Order::Load(_) => anyhow::bail!("a second script came"),
             Order::Phone(name, order) => handsets[&name].send(order),
             Order::Online(name, online) => handsets[&name].set_online(online),
+            Order::Push(key, window) => {
+                if let Some((phone, _)) = handsets.iter().find(|(_, it)| it.key() == Some(key)) {
+                    log.record(Event::Pushed { phone: phone.clone() });
+                    let window = window.filter(|window| window.end < load.end);
+                    let (phone, handsets, log) = (phone.clone(), handsets.clone(), log.clone());
+                    runtime.spawn(async move {
+                        wake(&handsets[&phone], phone.clone(), window?, &log).await
+                    });
+                }
+            }
             Order::Start(clock) => {
                 meter = Meter::start()?;
                 let clock = *log.clock.get_or_init(|| clock);
@@ -132,6 +144,20 @@ pub fn serve() -> anyhow::Result<()> {
         }
     }
     std::process::exit(0)
+}
+
+/// Keeps a phone online for as long as `window` lasts, from whenever this busy host gets to it.
+async fn wake(handset: &Handset, phone: String, window: Window, log: &Log) -> Option<()> {
+    let clock = log.clock.get()?;
+    tokio::time::sleep(clock.until(window.start)).await;
+    let until = clock.now() + (window.end - window.start);
+    if !handset.is_lost() {
+        log.record(Event::Woken { phone, until });
+        handset.set_woken(true);
+        tokio::time::sleep(clock.until(until)).await;
+        handset.set_woken(false);
+    }
+    Some(())
 }
 
 /// Gives each cue at its time, and returns the worst lag. It has a thread of its own and waits for
@@ -153,7 +179,7 @@ fn follow(schedule: Vec<Cue>, end: f64, clock: Clock, handsets: &Handsets) -> f6
 }
 
 impl Log {
-    fn record(&self, event: crate::history::Event) {
+    fn record(&self, event: Event) {
         let mut writer = self.writer.lock();
         let now = self.clock.get().map_or(0.0, |clock| clock.now().max(0.0));
         if let Err(error) = writer.write(now, event) {

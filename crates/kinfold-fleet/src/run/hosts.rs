@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use kinfold::Config;
+use kinfold::{Config, PeerKey};
 
 use super::child::Child;
 use super::clock::Clock;
@@ -14,7 +14,7 @@ use super::folder::Folder;
 use super::handset;
 use super::host::{Change, Cue, Load, Order, Report, Tenant};
 use crate::history::Event;
-use crate::script::{Identity, Script};
+use crate::script::{Identity, Script, Window};
 
 /// Identities set up together. All their phones are open at once, which bounds the sockets.
 const SETUP_BATCH: usize = 64;
@@ -112,6 +112,11 @@ impl<'a> Hosts<'a> {
     pub fn begin(&mut self, clock: Clock) -> anyhow::Result<()> {
         self.awaited = self.host_of.keys().map(|&name| name.into()).collect();
         self.children.iter_mut().try_for_each(|child| child.send(&Order::Start(clock)))
+    }
+
+    /// Passes on a push, with the window that it gives unless it is lost. Only hosts know the keys.
+    pub fn push(&mut self, phone: PeerKey, window: Option<Window>) -> anyhow::Result<()> {
+        self.children.iter_mut().try_for_each(|child| child.send(&Order::Push(phone, window)))
     }
 
     /// Handles the next report, if one comes within `patience`.

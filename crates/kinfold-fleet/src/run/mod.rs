@@ -9,6 +9,7 @@ mod folder;
 pub mod handset;
 pub(crate) mod host;
 mod hosts;
+mod pushes;
 pub(crate) mod relays;
 pub mod usage;
 
@@ -19,21 +20,25 @@ use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use itertools::Itertools;
 use kinfold::Config;
+use kinfold::crypto::Rng;
 
 pub use self::child::raise_file_limit;
 use self::clock::Clock;
 use self::folder::Folder;
 use self::hosts::Hosts;
+use self::pushes::PushService;
 use self::relays::Relays;
 use self::usage::Meter;
 use crate::history::{self, Writer};
 use crate::relaying::Relaying;
-use crate::script::{Action, Script};
+use crate::script::{Action, Pushes, Script};
 
 /// The pause between set-up and time 0, in which the last phones of the set-up close.
 const LEAD_IN: Duration = Duration::from_millis(500);
 /// How often the progress bar moves.
 const TICK: Duration = Duration::from_millis(250);
+/// How often pushes are passed on.
+const PUSH_TICK: Duration = Duration::from_millis(10);
 
 /// Where and how to run a script.
 #[derive(Clone, Debug, clap::Args)]
@@ -63,7 +68,9 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     raise_file_limit()?;
     let folder = Folder::claim(&options.dir)?;
     let mut history = Writer::create(&options.history)?;
-    let mut relays = Relays::start(&folder, options.relaying.relays.into())?;
+    let service = script.has_pushes().then(PushService::start).transpose()?;
+    let mail = service.as_ref().map(|service| service.settings(options.speed));
+    let mut relays = Relays::start(&folder, options.relaying.relays.into(), mail)?;
     let mailboxes = options.relaying.mailboxes.into();
     let config = Config { relays: relays.contacts().to_vec(), mailboxes, ..Config::default() };
     let mut hosts = Hosts::start(script, &folder, &config, options.hosts.into())?;
@@ -74,7 +81,7 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
 
     relays.start_meters()?;
     let meter = Meter::start()?;
-    play(script, Clock::starting_in(LEAD_IN, options.speed), &mut hosts, &mut relays)?;
+    play(script, Clock::starting_in(LEAD_IN, options.speed), &mut hosts, &mut relays, service)?;
 
     let (mut stats, lag) = hosts.finish()?;
     stats.extend(relays.finish()?);
@@ -86,22 +93,30 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     Ok(lag)
 }
 
-/// Carries letters until the script ends, and does its `relays` lines on the way.
+/// Carries letters and pushes until the script ends, and does its `relays` lines on the way.
 fn play(
     script: &Script,
     clock: Clock,
     hosts: &mut Hosts,
     relays: &mut Relays,
+    service: Option<PushService>,
 ) -> anyhow::Result<()> {
     let bar = progress("script seconds", script.end() as u64)?;
+    let (mut pushes, mut rng) = (Pushes::LOST, Rng::new([0; 32]));
+    let tick = if service.is_some() { PUSH_TICK } else { TICK };
     hosts.begin(clock)?;
     for step in script.steps.iter().filter(|step| step.action.phone().is_none()) {
         while clock.now() < step.at {
-            hosts.serve(clock.until(step.at).min(TICK))?;
+            hosts.serve(clock.until(step.at).min(tick))?;
+            for phone in service.iter().flat_map(PushService::phones) {
+                hosts.push(phone, pushes.draw(&mut rng, clock.now()))?;
+            }
             bar.set_position(clock.now() as u64);
         }
-        if let Action::Relays { state, index } = step.action {
-            relays.set(state, index)?;
+        match step.action {
+            Action::Relays { state, index } => relays.set(state, index)?,
+            Action::Pushes(changed) => pushes = changed,
+            _ => {}
         }
     }
     Ok(())

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Context;
-use kinfold::{Contact, PeerKey, Relay, RelayOptions};
+use kinfold::{Contact, PeerKey, Relay, RelayOptions, UrgentMail};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 
@@ -18,6 +18,7 @@ use crate::script::RelayState;
 pub struct Relays {
     slots: Vec<Slot>,
     contacts: Vec<Contact>,
+    mail: Option<UrgentMail>,
 }
 
 /// One relay, through all its deaths.
@@ -32,7 +33,7 @@ struct Slot {
 /// What the runner tells a relay's process, which answers each with its [`Usage`].
 #[derive(Serialize, Deserialize)]
 enum Order {
-    Serve { home: PathBuf, listen: SocketAddr, relays: Vec<Contact> },
+    Serve { home: PathBuf, listen: SocketAddr, relays: Vec<Contact>, mail: Option<UrgentMail> },
     StartMeter,
     ReadMeter,
 }
@@ -43,8 +44,9 @@ pub fn serve() -> anyhow::Result<()> {
     let (mut meter, mut _relay) = (Meter::default(), None);
     for order in child::orders() {
         match order {
-            Order::Serve { home, listen, relays } => {
-                let options = RelayOptions { listen, relays, ..RelayOptions::new(home) };
+            Order::Serve { home, listen, relays, mail } => {
+                let options =
+                    RelayOptions { listen, relays, urgent_mail: mail, ..RelayOptions::new(home) };
                 _relay = Some(runtime.block_on(Relay::start(options))?);
             }
             Order::StartMeter => meter = Meter::start()?,
@@ -57,8 +59,8 @@ pub fn serve() -> anyhow::Result<()> {
 
 impl Relays {
     /// Starts `count` relays on loopback.
-    pub fn start(folder: &Folder, count: usize) -> anyhow::Result<Self> {
-        let mut relays = Self { slots: Vec::new(), contacts: Vec::new() };
+    pub fn start(folder: &Folder, count: usize, mail: Option<UrgentMail>) -> anyhow::Result<Self> {
+        let mut relays = Self { slots: Vec::new(), contacts: Vec::new(), mail };
         for index in 0..count {
             let (home, port) = (folder.relay(index), TcpSocket::new_v4()?);
             port.set_reuseaddr(true)?;
@@ -92,7 +94,7 @@ impl Relays {
                 folder::remove(&RelayOptions::new(&slot.home).data)?;
             }
             if state != RelayState::Down && slot.process.is_none() {
-                slot.spawn(index, self.contacts.clone())?;
+                slot.spawn(index, self.contacts.clone(), self.mail.clone())?;
             }
         }
         Ok(())
@@ -107,11 +109,16 @@ impl Relays {
 }
 
 impl Slot {
-    fn spawn(&mut self, index: usize, relays: Vec<Contact>) -> anyhow::Result<()> {
+    fn spawn(
+        &mut self,
+        index: usize,
+        relays: Vec<Contact>,
+        mail: Option<UrgentMail>,
+    ) -> anyhow::Result<()> {
         let (child, answers) = Child::spawn("relay", index)?;
         self.process = Some((child, Box::new(answers)));
         let (home, listen) = (self.home.clone(), self.port.local_addr()?);
-        self.ask(&Order::Serve { home, listen, relays }).map(drop)
+        self.ask(&Order::Serve { home, listen, relays, mail }).map(drop)
     }
 
     /// Sends SIGKILL, so that the relay neither commits nor says goodbye.

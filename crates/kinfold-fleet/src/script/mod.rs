@@ -11,6 +11,7 @@ use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 
+use kinfold_core::crypto::Rng;
 use serde::{Deserialize, Serialize};
 
 /// A line's number, from 1 and counting blank lines. It names a step in the history.
@@ -90,6 +91,8 @@ pub enum Action {
     Fault { phone: String, fault: Fault },
     /// Relay `index`, or every relay, changes state.
     Relays { state: RelayState, index: Option<usize> },
+    /// The push service changes. Before the first such step, it loses every push.
+    Pushes(Pushes),
     /// The script ends.
     End,
 }
@@ -130,6 +133,44 @@ pub enum Fault {
     Backup { everything: bool },
     /// It starts again from the newest copy.
     Restore { everything: bool },
+}
+
+/// What becomes of the pushes that relays ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Pushes {
+    /// How many in a hundred wake their phone. The rest are lost.
+    pub percent: u8,
+    /// The longest that one takes to arrive.
+    pub within_s: u32,
+    /// How long the phone then stays online.
+    pub wake_s: u32,
+}
+
+impl Default for Pushes {
+    fn default() -> Self {
+        Self { percent: 70, within_s: 60, wake_s: 10 }
+    }
+}
+
+impl Pushes {
+    /// A service that is down.
+    pub const LOST: Self = Self { percent: 0, within_s: 0, wake_s: 0 };
+
+    /// The window that a push at `time` gives its phone, unless it is lost.
+    pub fn draw(self, rng: &mut Rng, time: f64) -> Option<Window> {
+        let start = time + rng.below(u64::from(self.within_s) * 1000 + 1) as f64 / 1000.0;
+        let end = start + f64::from(self.wake_s);
+        (rng.below(100) < self.percent.into()).then_some(Window { start, end })
+    }
+
+    /// Says what is wrong with it.
+    pub fn check(self) -> Result<Self, String> {
+        let is_sound = self.percent <= 100 && self.wake_s > 0;
+        is_sound
+            .then_some(self)
+            .ok_or_else(|| "`percent` must be from 0 to 100, and `wake_s` above 0".into())
+    }
 }
 
 /// What a `relays` line does.
@@ -173,6 +214,11 @@ impl Script {
     /// The time of the last line.
     pub fn end(&self) -> f64 {
         self.steps.last().map_or(0.0, |step| step.at)
+    }
+
+    /// Whether its relays ask for pushes.
+    pub fn has_pushes(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.action, Action::Pushes(_)))
     }
 
     /// The step on `line`, if that line is one.
@@ -223,7 +269,7 @@ impl Action {
     pub fn phone(&self) -> Option<&str> {
         match self {
             Self::Call { phone, .. } | Self::Fault { phone, .. } => Some(phone),
-            Self::Relays { .. } | Self::End => None,
+            Self::Relays { .. } | Self::Pushes(_) | Self::End => None,
         }
     }
 }

@@ -6,7 +6,9 @@ use std::io::BufRead;
 use kinfold_core::limits::{DEVICES_MAX, HOLDERS_MAX};
 
 use super::fields::{Checked, Fields, Names, repeated};
-use super::{Action, Call, Fault, Identity, Line, PhoneSpec, Script, ScriptError, Step, Window};
+use super::{
+    Action, Call, Fault, Identity, Line, PhoneSpec, Pushes, Script, ScriptError, Step, Window,
+};
 
 /// The latest time of a step, about 300 years, so that nanoseconds fit in 64 bits.
 const AT_MAX_S: f64 = 1e10;
@@ -141,6 +143,15 @@ impl Parser {
             "backup" => Fault::Backup { everything: everything()? },
             "restore" => Fault::Restore { everything: everything()? },
             "end" => return Ok(Action::End),
+            "pushes" => {
+                let usual = Pushes::default();
+                let pushes = Pushes {
+                    percent: fields.optional("percent")?.unwrap_or(usual.percent),
+                    within_s: fields.optional("within_s")?.unwrap_or(usual.within_s),
+                    wake_s: fields.optional("wake_s")?.unwrap_or(usual.wake_s),
+                };
+                return pushes.check().map(Action::Pushes);
+            }
             "relays" => {
                 let (state, index) = (fields.required("state")?, fields.optional("index")?);
                 return Ok(Action::Relays { state, index });

@@ -70,6 +70,14 @@ fn action_fields(action: &Action) -> (&'static str, Fields) {
             let index = index.map(|index| ("index", json!(index)));
             (vec![("state", json!(state))], ("relays", Vec::from_iter(index)))
         }
+        Action::Pushes(pushes) => {
+            let fields = [
+                ("percent", pushes.percent.into()),
+                ("within_s", pushes.within_s),
+                ("wake_s", pushes.wake_s),
+            ];
+            (vec![], ("pushes", fields.map(|(name, value)| (name, json!(value))).into()))
+        }
         Action::End => (vec![], ("end", vec![])),
     };
     (verb, [subject, rest].concat())

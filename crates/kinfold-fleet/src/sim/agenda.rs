@@ -30,6 +30,10 @@ impl<T> Agenda<T> {
         Some(entry.remove())
     }
 
+    pub(super) fn next_us(&self) -> Option<u64> {
+        self.items.first_key_value().map(|((at_us, _), _)| *at_us)
+    }
+
     /// Moves the clock on. Nothing may be due before `to_us`.
     pub(super) fn skip_to(&mut self, to_us: u64) {
         self.now_us = self.now_us.max(to_us);

@@ -9,16 +9,17 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::bail;
-use kinfold_core::Config;
+use kinfold_core::crypto::Rng;
+use kinfold_core::{Config, Hash, PushBudget};
 
 use self::agenda::Agenda;
 pub(crate) use self::agenda::{MILLISECOND_US, SECOND_US};
 pub(crate) use self::host::HostId;
 pub(crate) use self::network::Weather;
 pub(crate) use self::world::{Report, Settings, World};
-use crate::history::Writer;
+use crate::history::{Event, Writer};
 use crate::relaying::Relaying;
-use crate::script::{Script, Window};
+use crate::script::{Action, Pushes, Script, Window};
 
 /// Later times count as this one, about 146,000 years, so that sums of times cannot overflow.
 const TIME_US_MAX: u64 = 1 << 62;
@@ -65,32 +66,31 @@ pub fn run(
 ) -> anyhow::Result<()> {
     let Relaying { relays, mailboxes } = options.relaying;
     let phone = Config { report_held: true, mailboxes: mailboxes.into(), ..Config::default() };
-    let settings =
-        Settings { seed: options.seed, relays: relays.into(), phone, ..Settings::default() };
+    let settings = Settings {
+        seed: options.seed,
+        relays: relays.into(),
+        phone,
+        push_budget: script.has_pushes().then(PushBudget::default),
+        ..Settings::default()
+    };
     let mut world = World::new(&script.phones, settings, Calm);
     world.set_up(&script.identities)?;
-    let mut player = Player { zero_us: world.now_us(), world, history };
-
-    // Each phone's next change: whether it comes online, and in which of its windows.
-    let mut edges = Agenda::default();
-    for (phone, spec) in script.phones.iter().enumerate() {
-        if let Some(first) = spec.windows.first() {
-            edges.add(start_us(first), (phone, 0, true));
-        }
-    }
+    let mut player = Player {
+        zero_us: world.now_us(),
+        world,
+        script,
+        history,
+        edges: Agenda::default(),
+        open_windows: vec![0; script.phones.len()],
+        pushes: Pushes::LOST,
+        rng: Rng::new(Hash::of("kinfold simulated pushes", &options.seed).0),
+    };
+    (0..script.phones.len()).for_each(|phone| player.await_window(phone, 0));
     for step in &script.steps {
-        let at_us = microseconds(step.at, f64::ceil);
-        while let Some((phone, index, online)) = edges.next_before(at_us + 1) {
-            player.run_until(edges.now_us())?;
-            player.world.set_online(phone, online);
-            let windows = &script.phones[phone].windows;
-            if online && windows[index].end.is_finite() {
-                edges.add(microseconds(windows[index].end, f64::floor), (phone, index, false));
-            } else if let Some(next) = windows.get(index + 1) {
-                edges.add(start_us(next), (phone, index + 1, true));
-            }
+        player.run_until(microseconds(step.at, f64::ceil))?;
+        if let Action::Pushes(pushes) = step.action {
+            player.pushes = pushes;
         }
-        player.run_until(at_us)?;
         player.world.perform(step);
     }
     player.write_reports()
@@ -105,28 +105,88 @@ struct Player<'a, W: Write> {
     world: World<Calm>,
     /// When set-up ended.
     zero_us: u64,
+    script: &'a Script,
     history: &'a mut Writer<W>,
+    edges: Agenda<(HostId, Edge)>,
+    /// For each phone, the windows that it is in: one of its own, and those that pushes gave it.
+    open_windows: Vec<u32>,
+    pushes: Pushes,
+    rng: Rng,
+}
+
+/// The start or the end of a phone's own window with that index, or of one that a push gave it.
+enum Edge {
+    Start(usize),
+    End(usize),
+    Woken { until: f64 },
+    Asleep,
 }
 
 impl<W: Write> Player<'_, W> {
+    /// Lets all happen that comes before `script_us`, and passes the edges at that time too.
     fn run_until(&mut self, script_us: u64) -> anyhow::Result<()> {
         loop {
             self.write_reports()?;
-            if self.world.step_before(self.zero_us + script_us).is_none() {
-                return Ok(());
+            let until_us = self.edges.next_us().map_or(script_us, |edge_us| edge_us.min(script_us));
+            if self.world.step_before(self.zero_us + until_us).is_none() {
+                let Some((phone, edge)) = self.edges.next_before(script_us + 1) else {
+                    return Ok(());
+                };
+                self.pass(phone, edge)?;
             }
         }
     }
 
+    fn await_window(&mut self, phone: HostId, index: usize) {
+        if let Some(window) = self.script.phones[phone].windows.get(index) {
+            self.edges.add(start_us(window), (phone, Edge::Start(index)));
+        }
+    }
+
+    fn pass(&mut self, phone: HostId, edge: Edge) -> anyhow::Result<()> {
+        let (end, closing) = match edge {
+            Edge::Start(index) => (self.script.phones[phone].windows[index].end, Edge::End(index)),
+            Edge::Woken { .. } if self.world.is_lost(phone) => return Ok(()),
+            Edge::Woken { until } => {
+                let phone = self.world.name(phone).into();
+                self.history.write(self.now(), Event::Woken { phone, until })?;
+                (until, Edge::Asleep)
+            }
+            Edge::End(_) | Edge::Asleep => {
+                self.open_windows[phone] -= 1;
+                self.world.set_online(phone, self.open_windows[phone] > 0);
+                if let Edge::End(index) = edge {
+                    self.await_window(phone, index + 1);
+                }
+                return Ok(());
+            }
+        };
+        self.open_windows[phone] += 1;
+        self.world.set_online(phone, true);
+        if end.is_finite() {
+            self.edges.add(microseconds(end, f64::floor), (phone, closing));
+        }
+        Ok(())
+    }
+
     fn write_reports(&mut self) -> anyhow::Result<()> {
-        let t = (self.world.now_us() - self.zero_us) as f64 / SECOND_US as f64;
+        let t = self.now();
         for (host, report) in self.world.take_reports() {
+            if let Report::History(Event::Pushed { .. }) = report
+                && let Some(window) = self.pushes.draw(&mut self.rng, t)
+            {
+                self.edges.add(start_us(&window), (host, Edge::Woken { until: window.end }));
+            }
             match report {
                 Report::History(event) => self.history.write(t, event)?,
                 Report::Broken(why) => bail!("at {t} s, {}: {why}", self.world.name(host)),
             }
         }
         Ok(())
+    }
+
+    fn now(&self) -> f64 {
+        (self.world.now_us() - self.zero_us) as f64 / SECOND_US as f64
     }
 }
 

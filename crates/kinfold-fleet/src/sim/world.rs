@@ -9,7 +9,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{
     Config, Contact, Counters, DiskError, Endpoint, Error, FactId, Hash, JournalId, Node, Output,
-    PeerKey, RelayNode, Result,
+    PeerKey, PushBudget, RelayNode, Result, Turns,
 };
 
 use super::agenda::{MILLISECOND_US, SECOND_US};
@@ -37,6 +37,7 @@ pub(crate) struct World<W> {
     rng: Rng,
     letters: VecDeque<Letter>,
     reports: Vec<(HostId, Report)>,
+    keys: BTreeMap<PeerKey, HostId>,
 }
 
 /// What all hosts of a world share.
@@ -46,6 +47,8 @@ pub(crate) struct Settings {
     /// Each phone's settings, but for its name, its address and the relays.
     pub(crate) phone: Config,
     pub(crate) relay_limits: Limits,
+    /// With one, relays ask for pushes.
+    pub(crate) push_budget: Option<PushBudget>,
 }
 
 /// What a host has to tell.
@@ -57,7 +60,13 @@ pub(crate) enum Report {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { seed: 0, relays: 2, phone: Config::default(), relay_limits: Limits::relay() }
+        Self {
+            seed: 0,
+            relays: 2,
+            phone: Config::default(),
+            relay_limits: Limits::relay(),
+            push_budget: None,
+        }
     }
 }
 
@@ -79,8 +88,9 @@ impl<W: Weather> World<W> {
             hosts.push(Host { name, relay_key: Some(key), ..Host::default() });
             network.add_port(RELAY_MBIT, 0.0);
         }
-        let (letters, reports) = Default::default();
-        let mut world = Self { weather, settings, hosts, phones, network, rng, letters, reports };
+        let (letters, reports, keys) = Default::default();
+        let mut world =
+            Self { weather, settings, hosts, phones, network, rng, letters, reports, keys };
         world.set_relays(RelayState::Up, None);
         world
     }
@@ -153,7 +163,7 @@ impl<W: Weather> World<W> {
             Action::Call { phone, .. } => self.give(self.phones[phone], Input::Step(step.clone())),
             Action::Fault { phone, fault } => self.befall(self.phones[phone], *fault),
             Action::Relays { state, index } => self.set_relays(*state, *index),
-            Action::End => {}
+            Action::Pushes(_) | Action::End => {}
         }
     }
 
@@ -499,7 +509,17 @@ impl<W: Weather> World<W> {
                 Output::Dial(contact) => self.network.dial(id, &contact, &mut self.weather),
                 Output::Send(link, frame) => self.network.send(id, link, frame, &mut self.weather),
                 Output::Close(link) => self.network.close(id, link),
-                Output::UrgentMail(_) => {}
+                Output::UrgentMail(key) => {
+                    let pushed = |phone: &HostId| {
+                        (
+                            *phone,
+                            Report::History(Event::Pushed {
+                                phone: self.hosts[*phone].name.clone(),
+                            }),
+                        )
+                    };
+                    self.reports.extend(self.keys.get(&key).map(pushed));
+                }
             }
         }
         true
@@ -520,8 +540,11 @@ impl<W: Weather> World<W> {
         let host = &mut self.hosts[id];
         let (store, now) = (host.disk.store(), host.time(self.network.now_us()));
         let key = if let Some(key) = host.relay_key {
-            host.relay =
-                Some(Box::new(RelayNode::open(store, self.settings.relay_limits.clone(), now)?));
+            let mut relay = RelayNode::open(store, self.settings.relay_limits.clone(), now)?;
+            if let Some(budget) = self.settings.push_budget {
+                relay.wake_phones(budget, Turns::of(key, &self.settings.phone.relays));
+            }
+            host.relay = Some(Box::new(relay));
             key
         } else {
             let (name, address) = (host.name.clone(), Some(address(id)));
@@ -535,6 +558,7 @@ impl<W: Weather> World<W> {
             host.node.insert(Box::new(node)).card()?.contact.key
         };
         host.repair = false;
+        self.keys.insert(key, id);
         if host.online {
             self.network.attach(id, key);
         }

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 
-use kinfold_core::{Blocking, PeerKey, Visit};
+use kinfold_core::{Blocking, Visit};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -114,17 +114,7 @@ impl Guest {
     /// Queues what the visit has to say, and returns whether the connection goes on.
     fn answer(&mut self, connection: &Connection) -> bool {
         let frames = self.visit.take_frames(self.service.clock.now());
-        self.visit.take_urgent().into_iter().for_each(|phone| self.announce(phone));
         frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over()
-    }
-
-    fn announce(&self, phone: PeerKey) {
-        if let Some(hook) = &self.service.options.on_urgent_mail {
-            hook.call(&phone);
-        }
-        if self.service.urgent_mail.as_ref().is_some_and(|queue| queue.try_send(phone).is_err()) {
-            tracing::debug!(?phone, "too much urgent mail to announce");
-        }
     }
 }
 

@@ -5,11 +5,12 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use kinfold_core::{Mailboxes, PeerKey, TEND_MS};
+use kinfold_core::{Mailboxes, TEND_MS};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use super::urgent::Pusher;
 use super::waits::Waits;
 use super::{RelayOptions, guest};
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
@@ -24,7 +25,7 @@ pub struct Service {
     pub settings: Settings,
     pub clock: Clock,
     pub waits: Waits,
-    pub urgent_mail: Option<tokio::sync::mpsc::Sender<PeerKey>>,
+    pub pusher: Option<Pusher>,
     /// Cancelling it cuts every connection at once.
     pub killed: CancellationToken,
     pub stop: Sender<Stop>,
@@ -97,6 +98,7 @@ impl Keeper {
     /// else has the mailboxes by then.
     fn serve(&mut self, mailboxes: Arc<Mailboxes>) -> Result<Result<()>> {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
+        service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
         let opening = Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), _user });
         *service.opening.lock() = Ok(Arc::downgrade(&opening));

@@ -78,6 +78,10 @@ fn measure(service: &Service) -> Result<String> {
     add(&mut text, "relays", directory.relays().len(), true);
     add(&mut text, "relay_list_version", directory.version().unwrap_or(0), true);
 
+    if let Some(pusher) = &service.pusher {
+        add_fields(&mut text, "", &*pusher.counts, |_| false);
+        add(&mut text, "push_phones", pusher.waking.phones(), true);
+    }
     let handshakes = service.handshakes.lock().clone();
     add(&mut text, "handshakes_failed", handshakes.failed, false);
     add(&mut text, "connections_over_address_bound", handshakes.over_address_bound, false);

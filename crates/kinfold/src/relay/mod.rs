@@ -68,7 +68,7 @@ impl Relay {
         };
         let listener = Listener::bind_for(entry, options.listen)?;
         let bounds = Bounds { connections_max: options.connections_max, ..Bounds::RELAY };
-        let (stop, stops) = mpsc::channel();
+        let ((stop, stops), clock) = (mpsc::channel(), Clock::new(0));
         let service = Arc::new(Service {
             settings: Settings {
                 runtime: tokio::runtime::Handle::current(),
@@ -77,9 +77,9 @@ impl Relay {
                 directory: Arc::new(directory),
                 meter: Arc::new(Meter::new()),
             },
-            clock: Clock::new(0),
+            pusher: urgent::Pusher::start(&options, clock.now())?,
+            clock,
             waits: Waits::new(options.disk_threads_max),
-            urgent_mail: options.urgent_mail.clone().map(UrgentMail::start),
             killed: CancellationToken::new(),
             opening: Mutex::new(Err(Error::Closed)),
             handshakes: listener.handshakes(),
@@ -91,6 +91,7 @@ impl Relay {
         });
         let serve = |incoming| metrics::serve(incoming, service.clone());
         let metrics = service.options.metrics.map(|at| Port::open(at, serve)).transpose()?.into();
+        tokio::spawn(urgent::plan(Arc::downgrade(&service)));
         if let Some((path, operator)) = list {
             tokio::spawn(follow_list(Arc::downgrade(&service), path, operator));
         }

@@ -23,7 +23,7 @@ pub struct RelayOptions {
     pub listen: SocketAddr,
     /// Where to serve `/metrics` and `/health` over HTTP, to anyone who can connect: nowhere.
     pub metrics: Option<SocketAddr>,
-    /// Not used, since relays do not talk to each other. Older files that have it still load.
+    /// All relays of the app, among which each phone's pushes are divided. `relay_list` replaces it.
     pub relays: Vec<Contact>,
     /// A [`RelayList`](crate::RelayList) file. It is read again each second,
     /// and handed to phones.
@@ -46,9 +46,9 @@ pub struct RelayOptions {
     /// The node's bounds: [`Limits::relay`].
     #[serde(deserialize_with = "relay_limits")]
     pub limits: Limits,
-    /// A command to run when a phone has urgent mail: none.
+    /// How to have phones woken: not at all.
     pub urgent_mail: Option<UrgentMail>,
-    /// Gets the key of each phone that has urgent mail, with no rate limit.
+    /// Gets the key of each phone to wake, within the budget of `urgent_mail` or else the default.
     #[serde(skip)]
     pub on_urgent_mail: Option<Hook<PeerKey>>,
 }
@@ -83,8 +83,8 @@ impl RelayOptions {
         if self.address_connections_max == 0 {
             return invalid("`address_connections_max` must be at least 1");
         }
-        if self.urgent_mail.as_ref().is_some_and(|mail| mail.command.is_empty()) {
-            return invalid("`urgent_mail` needs a `command`");
+        if let Some(mail) = &self.urgent_mail {
+            mail.check(self.on_urgent_mail.is_some()).or_else(invalid)?;
         }
         check_relays(&self.relays)
     }
@@ -94,6 +94,10 @@ impl RelayOptions {
             data: folder.join(self.data),
             key_file: folder.join(self.key_file),
             relay_list: self.relay_list.map(|path| folder.join(path)),
+            urgent_mail: self.urgent_mail.map(|mail| UrgentMail {
+                token_file: mail.token_file.map(|path| folder.join(path)),
+                ..mail
+            }),
             ..self
         }
     }
@@ -161,6 +165,8 @@ mod tests {
             ("key_file = 'data/key'", "key_file"),
             ("connections_max = 0", "connections_max"),
             ("[urgent_mail]", "command"),
+            ("[urgent_mail]\nurl = 'localhost/wake'", "url"),
+            ("[urgent_mail]\nurl = 'http://localhost/wake'\npushes = 0", "pushes"),
         ] {
             let error = load(text).1.unwrap_err().to_string();
             assert!(error.contains(culprit) && error.contains("relay.toml"), "{error}");

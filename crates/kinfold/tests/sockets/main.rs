@@ -4,6 +4,7 @@
 
 mod cluster;
 mod phone;
+mod pushes;
 mod relays;
 mod saves;
 mod waits;

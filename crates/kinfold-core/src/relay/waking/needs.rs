@@ -1,0 +1,98 @@
+//! Whom a journal waits for, after a mailbox has stored something.
+
+use super::{Need, Note, Waking};
+use crate::journal::{Cut, Journal, News};
+use crate::roster::Seat;
+use crate::statement::{Body, Kind};
+use crate::sync::newcomer_phones;
+use crate::{PeerKey, Role};
+
+impl Waking {
+    /// Notes what follows from the news that `source` brought. `settled` is from before them.
+    pub(in crate::relay) fn note_news(
+        &self,
+        journal: &Journal,
+        settled: &Cut,
+        source: PeerKey,
+        now_ms: u64,
+    ) {
+        let mut needs = Vec::new();
+        let moves_saves = |news: &News| match news {
+            News::Statement(statement) => statement.slot().kind.vouches(),
+            _ => true,
+        };
+        if journal.news.iter().any(moves_saves) {
+            receipts(journal, &mut needs);
+            acknowledgements(journal, settled, &mut needs);
+        }
+        journal.news.iter().for_each(|news| agreement(journal, news, &mut needs));
+        needs.retain(|(phone, need)| *phone != source || *need == Need::NoReceipt);
+        if !needs.is_empty() {
+            self.note(needs.into_iter().map(|(to, need)| Note::Need(to, journal.id, need, now_ms)));
+        }
+    }
+}
+
+/// Asks as many guardians as the pending saves lack receipts, and keeps the rest as spares.
+fn receipts(journal: &Journal, needs: &mut Vec<(PeerKey, Need)>) {
+    let (root, circle) = (&journal.root, &journal.epoch.circle);
+    let pending =
+        || journal.live_branches().map(|(tip, _)| tip).filter(|tip| !root.settled.has(*tip));
+    let mut lacking = Vec::new();
+    for (seat, cover) in circle.guardians.iter().zip(&root.covers) {
+        if pending().all(|tip| cover.has(tip)) || journal.is_revoked(seat.key) {
+            needs.push((seat.phone(), Need::NoReceipt));
+        } else {
+            lacking.push((journal.count(cover), seat.phone()));
+        }
+    }
+    // Those that hold the least lack the oldest save. Every mailbox comes to the same order.
+    lacking.sort_by_key(|(facts, _)| *facts);
+    let holders = |tip| root.covers.iter().filter(|cover| cover.has(tip)).count();
+    let wanted = circle.quorum().saturating_sub(pending().map(holders).min().unwrap_or(0));
+    needs.extend(lacking.into_iter().enumerate().map(|(place, (_, phone))| {
+        (phone, if place < wanted { Need::Receipt } else { Need::SpareReceipt })
+    }));
+}
+
+/// A device is told once all that it wrote in one log is settled.
+fn acknowledgements(journal: &Journal, before: &Cut, needs: &mut Vec<(PeerKey, Need)>) {
+    for (tip, branch) in journal.live_branches() {
+        if journal.root.settled.has(tip) && !before.has(tip) {
+            let author = journal.epoch.devices.iter().find(|it| it.number == branch.tip.log.seat);
+            needs.extend(author.map(|device| (device.seat.phone(), Need::Acknowledgement)));
+        }
+    }
+}
+
+/// Guardians are woken for each step, and devices for what a person may want to know or stop.
+fn agreement(journal: &Journal, news: &News, needs: &mut Vec<(PeerKey, Need)>) {
+    let epoch = &journal.epoch;
+    let (guardians, devices) = match news {
+        // Only a new set of guardians has anything to do after a commit.
+        News::Epoch { number: number @ 1.., .. } => (epoch.dealt == *number, true),
+        News::Statement(statement) => match &statement.body {
+            Body::Proposal(proposal) => {
+                let newcomers = newcomer_phones(epoch, proposal).into_iter();
+                needs.extend(newcomers.map(|phone| (phone, Need::Agreement)));
+                (true, proposal.question().is_some())
+            }
+            Body::Stance(stance) => (!stance.requests.is_empty(), true),
+            Body::Revoked | Body::Unready(_) => (false, true),
+            _ => {
+                let kind = statement.slot().kind;
+                let is_step = matches!(kind, Kind::Vote | Kind::Ready | Kind::Closing);
+                (is_step && statement.epoch == epoch.number, false)
+            }
+        },
+        _ => (false, false),
+    };
+    let is_woken = |(role, seat): &(Role, &Seat)| match role {
+        Role::Guardian => guardians && !journal.is_revoked(seat.key),
+        Role::Device => devices,
+        Role::Friend => false,
+    };
+    if guardians || devices {
+        needs.extend(epoch.seats().filter(is_woken).map(|(_, it)| (it.phone(), Need::Agreement)));
+    }
+}

@@ -1,0 +1,99 @@
+//! A relay's pushes, against a push service on loopback and a command.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Ipv4Addr, TcpListener};
+use std::sync::{Arc, Mutex};
+
+use kinfold::{Phone, UrgentMail};
+use serde_json::Value;
+
+use crate::cluster::{Cluster, eventually, found, save};
+
+/// Each request's headers and body.
+type Requests = Arc<Mutex<Vec<(String, Value)>>>;
+
+/// A service that answers with these statuses in turn, and then reads on and never answers.
+fn service(statuses: &'static [u16]) -> (String, Requests) {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let (url, requests) =
+        (format!("http://{}/wake", listener.local_addr().unwrap()), Requests::default());
+    let (log, mut unanswered) = (requests.clone(), Vec::new());
+    std::thread::spawn(move || {
+        for (index, stream) in listener.incoming().enumerate() {
+            let (mut stream, mut head) = (BufReader::new(stream.unwrap()), String::new());
+            while stream.read_line(&mut head).unwrap() > 2 {}
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+            let mut body = vec![0; length.unwrap().parse().unwrap()];
+            stream.read_exact(&mut body).unwrap();
+            log.lock().unwrap().push((head, serde_json::from_slice(&body).unwrap()));
+            match statuses.get(index) {
+                Some(status) => write!(
+                    stream.get_mut(),
+                    "HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: 0\r\n\r\n"
+                )
+                .unwrap(),
+                None => unanswered.push(stream),
+            }
+        }
+    });
+    (url, requests)
+}
+
+/// An owner that is online, and guardians that have never been.
+async fn waiting_save(mail: UrgentMail) -> (Cluster, Phone, Vec<Phone>) {
+    let cluster = Cluster::start_with(1, |options| options.urgent_mail = Some(mail.clone())).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    for guardian in &guardians {
+        guardian.disconnect().await.unwrap();
+    }
+    found(&ann, &guardians).await;
+    ann.put(&"note".into(), b"hello").await.unwrap();
+    ann.connect().await.unwrap();
+    (cluster, ann, guardians)
+}
+
+#[tokio::test]
+async fn a_batch_is_posted_with_its_token_and_again_under_the_same_id() {
+    let ((url, requests), token) = (service(&[503, 200]), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&token, "\u{feff}opensesame\r\n").unwrap();
+    let mail = UrgentMail {
+        url: Some(url),
+        token_file: Some(token.path().into()),
+        ..UrgentMail::default()
+    };
+    let (_cluster, _ann, guardians) = waiting_save(mail).await;
+    let two = async || requests.lock().unwrap().first_chunk::<2>().cloned();
+    let [(head, first), (_, second)] = eventually("a second try", two).await;
+    assert!(head.starts_with("POST /wake ") && head.contains("Bearer opensesame\r\n"), "{head}");
+    assert_eq!(first, second);
+    let pushes = first["pushes"].as_array().unwrap();
+    let is_guardian =
+        |push: &Value| guardians.iter().any(|it| push["phone"] == it.key().to_string());
+    assert_eq!(pushes.len(), 3);
+    assert!(pushes.iter().all(|push| is_guardian(push) && push["reason"] == "receipt"), "{first}");
+}
+
+#[tokio::test]
+async fn a_service_that_hangs_holds_up_neither_saves_nor_the_relays_end() {
+    let (url, requests) = service(&[]);
+    let (cluster, ann, guardians) =
+        waiting_save(UrgentMail { url: Some(url), ..UrgentMail::default() }).await;
+    eventually("a request", async || requests.lock().unwrap().pop()).await;
+    for guardian in &guardians {
+        guardian.connect().await.unwrap();
+    }
+    save(&ann, "later", b"two").await;
+    cluster.relays[0].close().await.unwrap();
+}
+
+#[tokio::test]
+async fn the_command_runs_once_for_each_push() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let command = ["sh", "-c", r#"echo "$1" >> "$0""#, log.path().to_str().unwrap()];
+    let mail = UrgentMail { command: command.map(String::from).into(), ..UrgentMail::default() };
+    let (_cluster, _ann, guardians) = waiting_save(mail).await;
+    let three =
+        async || std::fs::read_to_string(&log).ok().filter(|text| text.lines().count() >= 3);
+    let logged = eventually("three runs", three).await;
+    assert_eq!(guardians.iter().filter(|it| logged.contains(&it.key().to_string())).count(), 3);
+}
