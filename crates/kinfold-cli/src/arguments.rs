@@ -9,8 +9,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    care, chain, data, folders, operations, orphans, people, recovery, relay, requests, running,
-    space, stale, status,
+    care, chain, data, folders, operations, orphans, passes, people, recovery, relay, requests,
+    running, space, stale, status,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -160,6 +160,10 @@ pub enum Command {
 
     /// Run a relay
     Relay(relay::Run),
+    /// Print the journal's id for the relays' operator, or issue or use a pass for it
+    Pass(passes::Passes),
+    /// Drop a journal from a relay, and refuse it there from now on
+    Ban(passes::Ban),
     /// Sign or check the list of relays that phones follow
     #[command(subcommand)]
     RelayList(relay::List),
@@ -221,6 +225,8 @@ impl Command {
             Self::Scrub => care::scrub(globals),
             Self::Resign(command) => command.run(globals),
             Self::Wards => care::wards(globals),
+            Self::Pass(command) => command.run(globals),
+            Self::Ban(command) => command.run(globals),
             Self::RelayList(command) => command.run(),
         };
         globals.output.show(report?).map(succeed)

@@ -21,6 +21,7 @@ mod looks;
 pub mod memory;
 mod node;
 mod packed;
+mod pass;
 mod proposal;
 #[cfg(feature = "puppets")]
 pub mod puppets;
@@ -49,9 +50,10 @@ pub use node::fuzzing;
 #[cfg(feature = "liar")]
 pub use node::liar;
 pub use node::{Node, Upload};
+pub use pass::Pass;
 pub use relay::{
-    Bin, Blocking, Depot, Mailboxes, PhonePush, PushBudget, PushReason, RelayNode, StoreDepot,
-    TEND_MS, Turns, Visit, Waking,
+    Bin, Blocking, Depot, Mailboxes, PassTerms, PhonePush, PushBudget, PushReason, RelayNode,
+    StoreDepot, TEND_MS, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
 pub use token::{Acceptance, Card, Invitation, RecoveryLink, Request};

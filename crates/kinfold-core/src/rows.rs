@@ -74,6 +74,8 @@ pub(crate) enum Table {
     Released = 27,
     /// Number 0, on a device, by upload and position: a chunk of a value that is not whole yet.
     Spool = 28,
+    /// Number 0: on a phone, by journal id, its passes. In a mailbox, the operator's pass.
+    Passes = 29,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -43,7 +43,13 @@ fn messages() {
     let ask = |tips, claim| {
         let (chunks, shelves, tags) = (Chunks::Ancestors, Some(Section(2)), vec![[6; 4]]);
         let detail = Some(Detail { chain: 3, salt: [5; 4], tips, chunks, shelves, tags });
-        Message::Ask(Box::new(Ask { holds: [4; 8], is_live: true, claim, detail }))
+        Message::Ask(Box::new(Ask {
+            holds: [4; 8],
+            is_live: true,
+            wants_pass: false,
+            claim,
+            detail,
+        }))
     };
     let marks = vec![Mark { log: HEAD.log, seq: HEAD.seq, tag: [7; 4] }];
     let messages = [
@@ -73,6 +79,11 @@ fn messages() {
             next: Some(JOURNAL),
         },
         Message::Disown(statement(Body::SeatLost)),
+        Message::Pass(crate::Pass::issue(
+            JOURNAL,
+            &crate::crypto::SigningSecret::from_bytes([1; 32]),
+        )),
+        Message::Unadmitted { is_banned: true },
     ];
     insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
 }

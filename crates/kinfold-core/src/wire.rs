@@ -1,7 +1,7 @@
 //! The sync protocol's frames and messages. Phones and relays speak the same ones.
 //!
 //! A phone *asks* a peer about a journal, and says what it holds. The peer sends what the phone
-//! lacks, and ends with exactly one of `Holds`, `Done`, `Denied` and `Busy`. The phone then *gives*
+//! lacks, and ends with exactly one of `Holds`, `Done`, `Denied`, `Unadmitted` and `Busy`. The phone then *gives*
 //! what the peer lacks. While the link lasts, both push small news unasked.
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use crate::journal::Holding;
 use crate::limits::{HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
-use crate::{JournalId, LogId, Request, SeatKey};
+use crate::{JournalId, LogId, Pass, Request, SeatKey};
 
 /// The version of this format. It starts every frame.
 pub const WIRE_VERSION: u8 = 3;
@@ -88,6 +88,12 @@ pub(crate) enum Message {
     },
     /// A word about a seat, from a phone that may not read the journal.
     Disown(Statement),
+    /// From a phone, before a genesis. From a mailbox, to a member that wants one.
+    Pass(Pass),
+    /// Ends an answer: the relay has no mailbox for this journal, and founds none without a pass.
+    Unadmitted {
+        is_banned: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -95,6 +101,8 @@ pub(crate) struct Ask {
     pub holds: Digest,
     /// Whether the asker wants news pushed. Otherwise it hears only `Changed`, and late.
     pub is_live: bool,
+    /// Whether the asker has no pass from this mailbox yet.
+    pub wants_pass: bool,
     /// The asker's own request to recover, which lets it read the commits.
     pub claim: Option<Request>,
     /// Without it, the asker wants only the digest.

@@ -56,6 +56,12 @@ impl Phone {
         Ok(self.0.abandon_identity().await?)
     }
 
+    /// Takes the pass that the operator signed for the journal that `create_identity` returned. With
+    /// it, relays give the journal mailboxes. No other phone needs to be given one.
+    pub async fn set_pass(&self, text: String) -> Result<()> {
+        Ok(self.0.set_pass(&parse(&text)?).await?)
+    }
+
     /// On the owner's device: offers a seat.
     pub async fn invite(&self, role: Role) -> Result<Invitation> {
         Ok(self.0.invite(role).await?.into())

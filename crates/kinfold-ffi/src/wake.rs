@@ -36,6 +36,10 @@ pub enum Cause {
     AnotherKey,
     /// The relay speaks another version of the wire format.
     AnotherVersion,
+    /// The relay gives the journal no mailbox without a pass, and took none that this phone has.
+    NoPass,
+    /// The relay's operator has banned the journal.
+    Banned,
     /// The peer has no room for the journal. With no peer, this phone has none.
     Full,
     /// The peer does not hold the journal, or does not know this phone's seat in it.

@@ -36,7 +36,7 @@ pub use hook::Hook;
 pub use kinfold_core::*;
 pub use net::{Listener, Traffic, process_traffic};
 pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
-pub use relay::{Relay, RelayOptions, UrgentMail};
+pub use relay::{Admission, Relay, RelayOptions, UrgentMail};
 pub use relay_list::{RELAYS_MAX, RelayList};
 
 /// Runs the manual's Rust example.

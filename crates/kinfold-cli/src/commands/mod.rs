@@ -6,6 +6,7 @@ pub mod data;
 pub mod folders;
 pub mod operations;
 pub mod orphans;
+pub mod passes;
 pub mod people;
 pub mod recovery;
 pub mod relay;

@@ -1,9 +1,9 @@
 //! `relay` and `relay-list`.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use kinfold::{Contact, PeerKey, Relay, RelayList, RelayOptions, open_key_file};
+use kinfold::{Admission, Contact, PeerKey, Relay, RelayList, RelayOptions, open_key_file};
 use serde_json::json;
 
 use super::running::Daemon;
@@ -22,6 +22,12 @@ pub struct Run {
     /// Where to answer /metrics and /health [default: nowhere]
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    /// The key that signs passes and relay lists
+    #[arg(long, value_name = "KEY")]
+    operator: Option<PeerKey>,
+    /// Need no pass, so that anyone who can connect may use the disk
+    #[arg(long)]
+    open: bool,
     /// Only print the relay's contact, making its key if it has none
     #[arg(long)]
     contact: bool,
@@ -31,10 +37,9 @@ pub struct Run {
 
 impl Run {
     pub fn run(self, globals: &Globals) -> Result<()> {
-        let mut options = match &self.config {
-            Some(path) => RelayOptions::load(path)?,
-            None => RelayOptions::new(globals.home()?.join("relay")),
-        };
+        let mut options = options(self.config.as_deref(), globals)?;
+        options.operator = self.operator.or(options.operator);
+        options.admission = self.open.then_some(Admission::Open).or(options.admission);
         options.listen = self.listen.unwrap_or(options.listen);
         options.metrics = self.metrics.or(options.metrics);
         if self.contact {
@@ -50,6 +55,14 @@ impl Run {
             Ok(relay.close().await?)
         })
     }
+}
+
+/// The settings in `config`, or else the defaults for a relay in the home.
+pub fn options(config: Option<&Path>, globals: &Globals) -> Result<RelayOptions> {
+    Ok(match config {
+        Some(path) => RelayOptions::load(path)?,
+        None => RelayOptions::new(globals.home()?.join("relay")),
+    })
 }
 
 #[derive(clap::Subcommand)]

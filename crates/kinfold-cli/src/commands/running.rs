@@ -121,7 +121,13 @@ impl Sync {
             let more = reasons.split_off(REASONS_MAX).len();
             reasons.push(format!("and {more} more, which --json lists"));
         }
-        Err(if full { Kind::Full } else { Kind::Busy }.because(reasons.join("; ")))
+        let is_refusal = |cause| matches!(cause, Cause::NoPass | Cause::Banned);
+        let kind = match full {
+            _ if wake.shortfalls.iter().all(|it| is_refusal(it.cause)) => Kind::Refused,
+            true => Kind::Full,
+            false => Kind::Busy,
+        };
+        Err(kind.because(reasons.join("; ")))
     }
 }
 

@@ -74,6 +74,7 @@ calls! { session, phone;
     card() -> Card = phone.card();
     create_identity() -> JournalId = phone.create_identity();
     abandon_identity() -> () = phone.abandon_identity();
+    set_pass(pass: Pass) -> () = phone.set_pass(&pass);
     invite(role: Role) -> Invitation = phone.invite(role);
     accept(invitation: Invitation) -> Acceptance = phone.accept(&invitation);
     admit(acceptance: Acceptance) -> () = phone.admit(&acceptance);

@@ -11,6 +11,7 @@ mod fleet;
 mod fleet_runner;
 mod local;
 mod old_disks;
+mod passes;
 mod people;
 mod recovering;
 mod saving;

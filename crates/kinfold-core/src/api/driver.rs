@@ -179,6 +179,8 @@ pub struct Counters {
     pub busy_sent: u64,
     pub busy_received: u64,
     pub full_sent: u64,
+    /// On a relay: answers that a journal needs a pass, or is banned.
+    pub unadmitted_sent: u64,
     pub frames_sent: u64,
     pub frames_received: u64,
     pub bytes_sent: u64,
@@ -208,6 +210,7 @@ impl Counters {
         self.refused += link.refused;
         self.busy_sent += link.busy_sent;
         self.full_sent += link.full_sent;
+        self.unadmitted_sent += link.unadmitted_sent;
         self.frames_sent += link.frames_sent;
         self.frames_received += link.frames_received;
         self.bytes_sent += link.bytes_sent;

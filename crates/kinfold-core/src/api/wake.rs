@@ -44,6 +44,10 @@ pub enum Cause {
     AnotherKey,
     /// The relay speaks another version of the wire format.
     AnotherVersion,
+    /// The relay gives the journal no mailbox without a pass, and took none that this phone has.
+    NoPass,
+    /// The relay's operator has banned the journal.
+    Banned,
     /// The peer has no room for the journal. With no peer, this phone has none.
     Full,
     /// The peer does not hold the journal, or does not know this phone's seat in it.
@@ -76,6 +80,10 @@ impl fmt::Display for Shortfall {
             Cause::NotARelay => write!(f, "what answers for {peer} is not a relay"),
             Cause::AnotherKey => write!(f, "what answers for {peer} has another key"),
             Cause::AnotherVersion => write!(f, "{peer} speaks another version of the wire format"),
+            Cause::NoPass => {
+                write!(f, "{peer} needs a pass from its operator before it holds this journal")
+            }
+            Cause::Banned => write!(f, "the operator of {peer} has banned this journal"),
             Cause::Full => write!(f, "{peer} is full"),
             Cause::Denied => write!(f, "{peer} holds no such journal for this phone"),
             Cause::Metered => {

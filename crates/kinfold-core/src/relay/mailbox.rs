@@ -11,7 +11,7 @@ use crate::sync::{
     on_beat,
 };
 use crate::wire::{Ask, Chunks, Message};
-use crate::{Counters, JournalId, Result, Time};
+use crate::{Counters, JournalId, Pass, Result, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
@@ -22,6 +22,8 @@ pub(super) struct Mailbox {
     listeners: Vec<Listener>,
     /// Whether the cache has it in its line of loaded ones.
     is_in_line: bool,
+    /// A good pass that a phone has shown, ahead of its genesis.
+    pass: Option<Box<Pass>>,
 }
 
 pub(super) struct Replica {
@@ -50,7 +52,7 @@ pub(super) struct Caller<'a> {
 
 impl Mailbox {
     pub fn new(id: JournalId) -> Self {
-        Self { id, replica: None, listeners: Vec::new(), is_in_line: false }
+        Self { id, replica: None, listeners: Vec::new(), is_in_line: false, pass: None }
     }
 
     pub fn is_loaded(&self) -> bool {
@@ -108,6 +110,12 @@ impl Mailbox {
                 match message {
                     Message::Ask(ask) => mailbox.answer(replica, caller, &ask)?,
                     Message::Full { is_final: false } => {}
+                    Message::Pass(pass) => {
+                        if mailbox.lacks_pass(&replica.journal, caller.relay) {
+                            mailbox.pass =
+                                caller.relay.passes.accepts(&pass, mailbox.id).then(|| pass.into());
+                        }
+                    }
                     Message::Full { is_final: true } => {
                         for mut transfer in caller.session.stop_transfers(mailbox.id) {
                             transfer.write_end(&replica.journal, caller.session.writer(mailbox.id));
@@ -184,6 +192,18 @@ impl Mailbox {
         let access = listener.reader.access;
         caller.inbox.forget_change(self.id);
         caller.session.parked.retain(|(id, _)| *id != self.id);
+        let is_banned = relay.passes.is_banned(self.id);
+        if is_banned || self.lacks_pass(journal, relay) {
+            caller.counters.unadmitted_sent += 1;
+            caller.session.send(self.id, &Message::Unadmitted { is_banned });
+            return Ok(());
+        }
+        if ask.wants_pass
+            && access == Access::Full
+            && let Some(pass) = relay.passes.of_mailbox(rows, self.id)?
+        {
+            caller.session.send(self.id, &Message::Pass(pass));
+        }
         if access == Access::Full
             && relay.serve_member(journal, rows, caller.session.peer, ask, now)?
         {
@@ -213,6 +233,12 @@ impl Mailbox {
         let (relay, now) = (caller.relay, caller.now);
         let access = self.listener(journal, rows, caller)?.reader.access;
         let waking = relay.waking.get().map(|waking| (waking, journal.root.settled.clone()));
+        if relay.passes.is_banned(self.id) || self.lacks_pass(journal, relay) {
+            // The phone then asks, and hears why.
+            goods.for_each(drop);
+            caller.session.send(self.id, &Message::Missed);
+            return Ok(());
+        }
         let intake = Intake {
             journal,
             rows,
@@ -225,6 +251,9 @@ impl Mailbox {
         };
         let taken = intake.take(goods)?;
         caller.counters.refused += taken.refused;
+        if let Some(pass) = self.pass.take_if(|_| journal.root.chain > 0) {
+            relay.passes.keep(rows, &pass)?;
+        }
         if taken.is_full && relay.may_find_room(now) {
             caller.session.send_busy(self.id, caller.counters);
         } else if taken.is_short_of_room {
@@ -286,6 +315,11 @@ impl Mailbox {
             }
         }
         Ok(())
+    }
+
+    /// Whether it has yet to be founded, and may not be.
+    fn lacks_pass(&self, journal: &Journal, relay: &Mailboxes) -> bool {
+        journal.root.chain == 0 && self.pass.is_none() && relay.passes.is_needed_by(self.id)
     }
 
     /// Has every listener compare again.

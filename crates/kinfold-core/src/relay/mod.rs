@@ -10,6 +10,7 @@ mod inbox;
 mod mailbox;
 mod migrate;
 mod node;
+mod passes;
 mod seats;
 mod sweep;
 mod visit;
@@ -23,6 +24,7 @@ pub use self::depot::{Bin, Depot, StoreDepot};
 use self::inbox::Inbox;
 use self::mailbox::Mailbox;
 pub use self::node::RelayNode;
+pub use self::passes::PassTerms;
 pub use self::visit::{Blocking, Visit};
 pub use self::waking::{PhonePush, PushBudget, PushReason, Turns, Waking};
 use crate::limits::Limits;
@@ -42,6 +44,7 @@ pub struct Mailboxes {
     depot: Box<dyn Depot>,
     gate: Arc<Gate>,
     cache: cache::Cache,
+    passes: passes::Passes,
     seats: seats::Locks,
     sweep: Mutex<sweep::Sweep>,
     visits: Mutex<Visits>,
@@ -66,6 +69,7 @@ impl Mailboxes {
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,
             depot,
+            passes: Default::default(),
             seats: Default::default(),
             sweep: Default::default(),
             visits: Default::default(),

@@ -1,6 +1,6 @@
 //! A machine that is a relay.
 
-use kinfold::{Counters, Relay, RelayOptions};
+use kinfold::{Admission, Counters, Relay, RelayOptions};
 
 use super::meter::Meter;
 use super::records::Column;
@@ -13,7 +13,7 @@ pub async fn run(machine: Machine) -> anyhow::Result<()> {
     options.address_connections_max = usize::MAX;
     let secret = relay_secret(&machine.scenario, machine.index);
     std::fs::write(&options.key_file, hex::encode(secret.to_bytes()))?;
-    options.listen = machine.listen;
+    (options.listen, options.admission) = (machine.listen, Some(Admission::Open));
     options.relays = machine.relays.clone();
     let relay = Relay::start(options).await?;
     tokio::select! {

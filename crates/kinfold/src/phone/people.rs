@@ -2,8 +2,8 @@
 
 use kinfold_core::{
     Acceptance, Card, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId,
-    Operation, OperationId, OperationState, PeerKey, Question, RecoveryLink, RecoveryProgress,
-    Request, Role, Status, View,
+    Operation, OperationId, OperationState, Pass, PeerKey, Question, RecoveryLink,
+    RecoveryProgress, Request, Role, Status, View,
 };
 
 use super::{Phone, forward};
@@ -17,6 +17,8 @@ impl Phone {
         fn create_identity() -> JournalId;
         /// Gives up a draft, or an identity in which this phone has no seat, and its data with it.
         fn abandon_identity() -> ();
+        /// Takes the operator's pass for this phone's journal, with which relays give it mailboxes.
+        fn set_pass(pass: &Pass) -> ();
         /// An invitation to take a seat in this phone's identity. Several people can use one.
         fn invite(role: Role) -> Invitation;
         /// Accepts an invitation. The acceptance goes back to the owner by hand.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use super::admission::Admitting;
 use super::urgent::Pusher;
 use super::waits::Waits;
 use super::{RelayOptions, guest};
@@ -72,7 +73,9 @@ impl Keeper {
         let mut backoff = Duration::ZERO;
         loop {
             let start = Instant::now();
-            let error = match open(&self.service.options).map(|it| self.serve(it)) {
+            let admit = |it: Arc<Mailboxes>| Ok((Admitting::begin(&self.service, &it)?, it));
+            let opened = open(&self.service.options).and_then(admit);
+            let error = match opened.map(|(admitting, it)| self.serve(it, admitting)) {
                 Ok(Ok(ended)) => return ended,
                 Err(error) if self.started.is_some() => return Err(error),
                 Ok(Err(error)) | Err(error) => error,
@@ -96,7 +99,7 @@ impl Keeper {
 
     /// Returns how the relay ends, or the disk error after which it goes on. Either way, nothing
     /// else has the mailboxes by then.
-    fn serve(&mut self, mailboxes: Arc<Mailboxes>) -> Result<Result<()>> {
+    fn serve(&mut self, mailboxes: Arc<Mailboxes>, mut admitting: Admitting) -> Result<Result<()>> {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
         service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
@@ -114,7 +117,8 @@ impl Keeper {
                 Err(RecvTimeoutError::Disconnected) => break Stop::Close,
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            if let Err(error) = mailboxes.tend(service.clock.now()) {
+            let followed = admitting.follow(&service, &mailboxes);
+            if let Err(error) = followed.and_then(|()| mailboxes.tend(service.clock.now())) {
                 break Stop::Disk(error);
             }
         };

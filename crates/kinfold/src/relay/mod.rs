@@ -1,5 +1,6 @@
 //! A relay: mailboxes for journals.
 
+mod admission;
 mod guest;
 mod histogram;
 mod keeper;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+pub use self::admission::Admission;
 use self::keeper::{Keeper, Service, Stop};
 pub use self::options::RelayOptions;
 pub use self::urgent::UrgentMail;
@@ -55,6 +57,7 @@ impl Relay {
     /// Opens the mailboxes and starts to listen.
     pub async fn start(options: RelayOptions) -> Result<Self> {
         options.check()?;
+        options.pass_issuer()?;
         let credentials = Credentials::new(&open_key_file(&options.key_file)?);
         let directory = Directory::new(options.relays.clone(), options.operator);
         let list = options.relay_list.clone().zip(options.operator);

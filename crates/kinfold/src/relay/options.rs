@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::net::{Bounds, Entry};
 use crate::relay_list::check_relays;
-use crate::{Error, Hook, Result, UrgentMail, files};
+use crate::{Admission, Error, Hook, Result, UrgentMail, files};
 
 /// The settings of one [`Relay::start`](crate::Relay::start). Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,13 +23,19 @@ pub struct RelayOptions {
     pub listen: SocketAddr,
     /// Where to serve `/metrics` and `/health` over HTTP, to anyone who can connect: nowhere.
     pub metrics: Option<SocketAddr>,
-    /// All relays of the app, among which each phone's pushes are divided. `relay_list` replaces it.
+    /// Relays whose passes count here, besides those of `relay_list`.
     pub relays: Vec<Contact>,
     /// A [`RelayList`](crate::RelayList) file. It is read again each second,
     /// and handed to phones.
     pub relay_list: Option<PathBuf>,
-    /// The key that signs `relay_list`.
+    /// The key that signs passes and `relay_list`.
     pub operator: Option<PeerKey>,
+    /// Who may found a mailbox. If it is not set, anyone may on loopback, and elsewhere a pass is needed.
+    pub admission: Option<Admission>,
+    /// The journals that need no pass, which the relay notes by itself: `key_file` with `.admitted` added.
+    pub admitted_file: Option<PathBuf>,
+    /// The journals that are banned, read again each second: `key_file` with `.banned` added.
+    pub banned_file: Option<PathBuf>,
     /// The store's cache: 64 MiB.
     pub cache_bytes: usize,
     /// Connections from phones, each a file descriptor: 16,384. A further one
@@ -94,6 +100,8 @@ impl RelayOptions {
             data: folder.join(self.data),
             key_file: folder.join(self.key_file),
             relay_list: self.relay_list.map(|path| folder.join(path)),
+            admitted_file: self.admitted_file.map(|path| folder.join(path)),
+            banned_file: self.banned_file.map(|path| folder.join(path)),
             urgent_mail: self.urgent_mail.map(|mail| UrgentMail {
                 token_file: mail.token_file.map(|path| folder.join(path)),
                 ..mail
@@ -113,6 +121,9 @@ impl Default for RelayOptions {
             relays: Vec::new(),
             relay_list: None,
             operator: None,
+            admission: None,
+            admitted_file: None,
+            banned_file: None,
             cache_bytes: 64 << 20,
             connections_max: Bounds::RELAY.connections_max,
             address_connections_max: Entry::RELAY.address_connections_max,

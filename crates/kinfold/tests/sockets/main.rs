@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster;
+mod passes;
 mod phone;
 mod pushes;
 mod relays;

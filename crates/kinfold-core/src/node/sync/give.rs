@@ -4,7 +4,7 @@ use super::channel::{Question, State};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send};
-use crate::wire::{Awaits, Done};
+use crate::wire::{Awaits, Digest, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 
 impl Node {
@@ -112,7 +112,7 @@ impl Node {
         link: LinkId,
         chain: u64,
     ) -> Result<()> {
-        let both = (journal.root.chain.to_le_bytes(), chain.to_le_bytes());
+        let both = both_chains(journal, chain);
         if let Some(channel) = self.net.channel(journal.id, link)
             && chain < journal.root.chain
             && channel.reader.access > Access::None
@@ -121,6 +121,17 @@ impl Node {
             self.start_giving(journal, link, Transfer::new(chain, Vec::new(), None, None))?;
         }
         Ok(())
+    }
+
+    /// Whether [`Self::give_commits`] has been tried, to no effect so far.
+    pub(super) fn has_given_commits(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        chain: u64,
+    ) -> bool {
+        let channel = self.net.channel(journal.id, link);
+        channel.is_some_and(|it| it.effort.gave == Some(both_chains(journal, chain)))
     }
 
     /// Ends the giving on `link`. The next answer shows what came of it.
@@ -152,4 +163,9 @@ impl Node {
     fn has_written(&self, id: JournalId, log: crate::LogId) -> bool {
         self.keeper.record(id).is_ok_and(|it| it.device.written.iter().any(|head| head.log == log))
     }
+}
+
+/// What stands for the holdings of this phone and its peer when only commits are given.
+fn both_chains(journal: &Journal, theirs: u64) -> (Digest, Digest) {
+    (journal.root.chain.to_le_bytes(), theirs.to_le_bytes())
 }

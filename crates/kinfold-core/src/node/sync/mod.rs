@@ -14,6 +14,7 @@ mod evidence;
 mod give;
 mod link;
 mod outcome;
+mod passes;
 mod relays;
 mod search;
 mod serve;
@@ -223,6 +224,8 @@ impl Node {
             Message::Has(has) => self.on_has(journal, link, has)?,
             Message::Done(done) => self.on_done(journal, link, &done)?,
             Message::Denied { chain } => self.on_denied(journal, link, chain)?,
+            Message::Unadmitted { is_banned } => self.on_unadmitted(journal, link, is_banned)?,
+            Message::Pass(pass) => self.on_pass(journal.id, link, pass)?,
             Message::Changed(digest) => self.on_changed(journal, link, digest),
             Message::Missed => {
                 self.net.channel(journal.id, link).into_iter().for_each(Channel::doubt)

@@ -1,0 +1,102 @@
+//! Which journals may have a mailbox.
+//!
+//! A relay that requires passes takes a genesis only with one. It hands each member a pass in turn,
+//! so that any of them can found the mailbox again, here or on another relay.
+
+use std::collections::BTreeSet;
+use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
+
+use super::Mailboxes;
+use crate::crypto::SigningSecret;
+use crate::rows::{RowKey, Rows, Table};
+use crate::{JournalId, Pass, PeerKey, Result, Time};
+
+/// What a relay needs in order to require passes.
+pub struct PassTerms {
+    /// The key that signs passes.
+    pub operator: PeerKey,
+    /// The relay's own key, with which it signs for a journal that came without the operator's pass.
+    pub secret: SigningSecret,
+    /// The journals that need no pass here, because the relay held them before it required any.
+    pub admitted: Vec<JournalId>,
+}
+
+#[derive(Default)]
+pub(super) struct Passes {
+    terms: OnceLock<PassTerms>,
+    /// The relays whose passes count.
+    relays: RwLock<BTreeSet<PeerKey>>,
+    banned: RwLock<BTreeSet<JournalId>>,
+}
+
+impl Mailboxes {
+    /// From now on, founding a mailbox needs a pass. Call it once, before the first visit.
+    pub fn require_passes(&self, mut terms: PassTerms) {
+        terms.admitted.sort_unstable();
+        self.passes.terms.get_or_init(|| terms);
+    }
+
+    /// Takes the passes of these relays too, in place of the last that it was told of.
+    pub fn trust_relays(&self, relays: impl IntoIterator<Item = PeerKey>) {
+        *self.passes.relays.write().unwrap_or_else(PoisonError::into_inner) =
+            BTreeSet::from_iter(relays);
+    }
+
+    /// Refuses exactly these journals, with or without a pass, and forgets their mailboxes.
+    pub fn ban(&self, journals: BTreeSet<JournalId>, now: Time) -> Result<()> {
+        let new = Vec::from_iter(journals.difference(&read(&self.passes.banned)).copied());
+        *self.passes.banned.write().unwrap_or_else(PoisonError::into_inner) = journals;
+        new.into_iter().try_for_each(|id| {
+            // Only a mailbox that is loaded knows the phones whose lists name it.
+            self.look_into(id, now, |_, _| Ok(()))?;
+            self.forget(id, now)
+        })
+    }
+
+    /// The journal after `id` that has a mailbox, in no set order. `None` stands for both ends.
+    pub fn next_journal(&self, id: Option<JournalId>) -> Result<Option<JournalId>> {
+        Ok(self.depot.next_mailbox(id)?)
+    }
+}
+
+impl Passes {
+    pub fn is_banned(&self, id: JournalId) -> bool {
+        read(&self.banned).contains(&id)
+    }
+
+    pub fn is_needed_by(&self, id: JournalId) -> bool {
+        self.terms.get().is_some_and(|terms| terms.admitted.binary_search(&id).is_err())
+    }
+
+    pub fn accepts(&self, pass: &Pass, id: JournalId) -> bool {
+        let counts = |PassTerms { operator, secret, .. }: &PassTerms| {
+            [*operator, PeerKey(secret.public())].contains(&pass.issuer)
+                || read(&self.relays).contains(&pass.issuer)
+        };
+        pass.journal == id && self.terms.get().is_some_and(counts) && pass.is_genuine()
+    }
+
+    /// Keeps the pass with which a mailbox was founded, if it is the operator's. That one outlasts
+    /// every change to the list of relays.
+    pub fn keep(&self, rows: &mut Rows, pass: &Pass) -> Result<()> {
+        match self.terms.get().is_some_and(|terms| terms.operator == pass.issuer) {
+            true => rows.put(&row(), pass),
+            false => Ok(()),
+        }
+    }
+
+    /// The pass for the members of a mailbox. An open relay has none, or strangers could get one.
+    pub fn of_mailbox(&self, rows: &mut Rows, id: JournalId) -> Result<Option<Pass>> {
+        let Some(terms) = self.terms.get() else { return Ok(None) };
+        let kept = rows.get::<Pass>(&row())?.filter(|pass| pass.issuer == terms.operator);
+        Ok(Some(kept.unwrap_or_else(|| Pass::issue(id, &terms.secret))))
+    }
+}
+
+fn row() -> RowKey {
+    RowKey::new(0, Table::Passes)
+}
+
+fn read<T>(lock: &RwLock<T>) -> RwLockReadGuard<'_, T> {
+    lock.read().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,168 @@
+//! Only a journal with a pass gets a mailbox, and it never loses that right by accident.
+
+use std::time::Duration;
+
+use kinfold::crypto::SigningSecret;
+use kinfold::{Admission, Cause, JournalId, Pass, PeerKey, Phone, Relay, RelayOptions, SaveState};
+
+use crate::cluster::*;
+
+fn operator() -> SigningSecret {
+    SigningSecret::from_bytes([1; 32])
+}
+
+fn require_passes(options: &mut RelayOptions) {
+    (options.admission, options.operator) =
+        (Some(Admission::Pass), Some(PeerKey(operator().public())));
+}
+
+async fn causes(phone: &Phone) -> Vec<Cause> {
+    let report = phone.sync(PATIENCE).await.unwrap();
+    assert!(report.idle, "{report:?}");
+    report.shortfalls.iter().map(|shortfall| shortfall.cause).collect()
+}
+
+async fn held_bytes(relay: &Relay) -> u64 {
+    relay.counters().await.unwrap().held_bytes
+}
+
+/// The phones are never online together, so only a mailbox can bring this about.
+async fn acknowledge(owner: &Phone, guardians: &[Phone]) {
+    let save = owner.put(&"note".into(), b"hello").await.unwrap();
+    for phone in [owner].into_iter().chain(guardians).chain([owner]) {
+        assert_eq!(causes(phone).await, []);
+    }
+    assert_eq!(owner.save_state(&save).await, Ok(SaveState::Acknowledged));
+}
+
+/// Starts the only relay again, requiring passes, and perhaps with no data.
+async fn restart(cluster: &mut Cluster, wipes: bool) {
+    let mut options = cluster.relay_options(0);
+    cluster.relays[0].close().await.unwrap();
+    if wipes {
+        std::fs::remove_dir_all(&options.data).unwrap();
+    }
+    require_passes(&mut options);
+    cluster.relays[0] = Relay::start(options).await.unwrap();
+}
+
+/// Another relay, which knows of the first or not, and takes its place for `phone`.
+async fn move_to_new_relay(
+    cluster: &Cluster,
+    index: usize,
+    phone: &Phone,
+    knows_first: bool,
+) -> Relay {
+    let mut options = cluster.relay_options(index);
+    require_passes(&mut options);
+    options.relays = if knows_first { cluster.contacts.clone() } else { Vec::new() };
+    let relay = Relay::start(options).await.unwrap();
+    phone.set_relays(vec![relay.contact()]).await.unwrap();
+    relay
+}
+
+#[tokio::test]
+async fn a_journal_stores_nothing_until_it_has_the_operators_pass() {
+    let cluster = Cluster::start_with(1, require_passes).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    let journal = found(&ann, &guardians).await;
+    ann.put(&"film".into(), &vec![7; 1 << 20]).await.unwrap();
+    assert_eq!(causes(&ann).await, [Cause::NoPass]);
+
+    assert!(ann.set_pass(&Pass::issue(JournalId([2; 32]), &operator())).await.is_err());
+    let mut relabelled = Pass::issue(JournalId([2; 32]), &operator());
+    relabelled.journal = journal;
+    assert!(ann.set_pass(&relabelled).await.is_err());
+    ann.connect().await.unwrap();
+    ann.set_pass(&Pass::issue(journal, &SigningSecret::from_bytes([2; 32]))).await.unwrap();
+    assert_eq!(causes(&ann).await, [Cause::NoPass]);
+    assert_eq!(held_bytes(&cluster.relays[0]).await, 0);
+    assert!(ann.traffic().sent_bytes < 100_000);
+
+    // It needs no new connection.
+    ann.set_pass(&Pass::issue(journal, &operator())).await.unwrap();
+    tokio::time::timeout(PATIENCE, ann.wait_caught_up()).await.unwrap().unwrap();
+    ann.disconnect().await.unwrap();
+    acknowledge(&ann, &guardians).await;
+}
+
+#[tokio::test]
+async fn guardians_refill_wiped_and_new_relays_and_a_new_phone_recovers_with_no_pass() {
+    let mut cluster = Cluster::start_with(1, require_passes).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    let journal = found(&ann, &guardians).await;
+    ann.set_pass(&Pass::issue(journal, &operator())).await.unwrap();
+    acknowledge(&ann, &guardians).await;
+    ann.close().await.unwrap();
+    restart(&mut cluster, true).await;
+
+    let new = cluster.phone("new").await;
+    let (_, request) =
+        new.recover(&guardians[0].recovery_link(journal).await.unwrap()).await.unwrap();
+    assert_eq!(causes(&new).await, [Cause::Denied]);
+    for guardian in &guardians[..3] {
+        let question = guardian.hand_request(&request).await.unwrap();
+        guardian.answer(journal, question, true).await.unwrap();
+    }
+    for phone in guardians[..3].iter().chain([&new]).cycle().take(32) {
+        causes(phone).await;
+    }
+    acknowledge(&new, &guardians[..3]).await;
+    assert_eq!(new.history(&"note".into(), None, 9).await.unwrap().len(), 2);
+
+    let _relay = move_to_new_relay(&cluster, 1, &new, false).await;
+    assert_eq!(causes(&new).await, []);
+}
+
+#[tokio::test]
+async fn a_journal_from_before_passes_keeps_its_mailboxes_and_a_later_one_gets_none() {
+    let mut cluster = Cluster::start(1).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    found(&ann, &guardians).await;
+    acknowledge(&ann, &guardians).await;
+    // An open relay gives no pass that others would take.
+    let _relay = move_to_new_relay(&cluster, 1, &ann, true).await;
+    assert_eq!(causes(&ann).await, [Cause::NoPass]);
+    ann.set_relays(cluster.contacts.clone()).await.unwrap();
+
+    // The relay is wiped before any phone has woken.
+    restart(&mut cluster, false).await;
+    restart(&mut cluster, true).await;
+    acknowledge(&ann, &guardians).await;
+    for (index, knows_first) in [(2, true), (3, false)] {
+        let _relay = move_to_new_relay(&cluster, index, &guardians[index], knows_first).await;
+        assert_eq!(causes(&guardians[index]).await.is_empty(), knows_first);
+    }
+    let stranger = cluster.phone("stranger").await;
+    found(&stranger, &guardians).await;
+    assert_eq!(causes(&stranger).await, [Cause::NoPass]);
+}
+
+#[tokio::test]
+async fn a_ban_frees_the_mailbox_and_outlasts_a_wipe_until_it_is_lifted() {
+    let mut cluster = Cluster::start_with(1, require_passes).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    let journal = found(&ann, &guardians).await;
+    ann.set_pass(&Pass::issue(journal, &operator())).await.unwrap();
+    acknowledge(&ann, &guardians).await;
+    let until = async |wanted: &[Cause]| {
+        let look = async {
+            while causes(&ann).await != wanted {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(PATIENCE, look).await.unwrap();
+    };
+
+    ann.connect().await.unwrap();
+    assert_eq!(cluster.relay_options(0).set_banned(journal, true), Ok(true));
+    until(&[Cause::Banned]).await;
+    ann.disconnect().await.unwrap();
+    assert_eq!(causes(&guardians[0]).await, [Cause::Banned]);
+    assert_eq!(held_bytes(&cluster.relays[0]).await, 0);
+    restart(&mut cluster, true).await;
+    assert_eq!(causes(&ann).await, [Cause::Banned]);
+    assert_eq!(cluster.relay_options(0).set_banned(journal, false), Ok(true));
+    until(&[]).await;
+    acknowledge(&ann, &guardians).await;
+}
