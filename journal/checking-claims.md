@@ -58,7 +58,8 @@ All but `old-home-shows-old-values` were run before wire 3.
 | A device was level with a metered holder that had not taken its large save. | 3 in 1,000 |
 | So it was with a phone that only asked to recover, with a guardian that had left, and with peers that had all said `full`. | About 1 in 400 |
 | A data folder that was put back gave an old challenge's proofs the time of the new one. | 3 in 1,200 |
-| A home that was put back to before it knew a journal, and then invited again, showed epoch 0. | 1 in 600, and each run of the promise check that got so far |
+| A home that was put back to before it knew a journal, and then invited again, showed epoch 0. | 1 in 600, and four runs of the promise check |
+| After wire 3: a word that a peer had sent before the wake began counted as evidence. | About 1 in 2,000 |
 
 The false wakes share one cause: a peer counted as level because nothing more was under way with it, and not because it had shown that it held the same.
 

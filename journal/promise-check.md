@@ -655,6 +655,26 @@ and an identity that is not yet founded keeps its acceptances when the folder is
 [the manual](../docs/guardians.md#when-a-guardian-change-waits) says. Until then a present guardian who accepted anew keeps its old seat in a change
 that does not name it. That was read, not reproduced.
 
+## Before 0.6.0
+
+Each run now also puts back 24 copies, from every phase. All ran on a machine with two to four times as much work as cores.
+
+| Seed | Program | Options | Calls | Acknowledged | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 901 | 0.5.0 | | 13,271 | 1,636 | Old values and old epochs came back, as the new part was meant to show. |
+| 903 | Before wire 3 | | 11,809 | 1,469 | 1: epoch 0 again |
+| 904 | Wire 3, with a relay's first store | `--relays 3` | 11,916 | 1,353 | 2 of epoch 0 again. A relay with a flipped bit exited 5 times. |
+| 905 | `96e68be` | `--rot` | 9,295 | 1,087 | None, with 170 damaged folders |
+| 906 | `a4c7679` | `--relays 5 --slow` | 21,244 | 1,479 | 15: epoch 0 again |
+| 907 | `a4c7679` | `--narrow` | 12,923 | 1,558 | 2: epoch 0 again |
+| 908 | `37b5711` | | 9,868 | 1,076 | None |
+
+"Epoch 0 again" is one fault. A guardian's home was put back to before its first seat. Invited again, it showed epoch 0 of a journal
+whose later epochs it had shown. It was mended before `37b5711`, and only seed 908 ran after that. The update in place from 0.5.0 passed on `96e68be`.
+
+The new part had three mistakes of its own. Its saves were counted against the others' cuts, it went on asking guardians after its recovery had
+committed, and one lie was told about a value that its owner never had.
+
 ## Where the checks were wrong
 
 - Finding 12 was first tried with 226 starts on one damaged page, and none provoked it. Only one page
