@@ -22,7 +22,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 SECTOR_BYTES = 512
-CALLS = "openat,write,pwrite64,ftruncate,fsync,fdatasync,rename,unlink"
+CALLS = "openat,write,pwrite64,ftruncate,fsync,fdatasync,renameat,renameat2,unlink"
 CALL = re.compile(r"\d+ +(\w+)\((.*)\) += \d")
 # strace prints both paths and data as \xNN.
 TEXT = re.compile(r'[<"]((?:\\x..)*)[>"]')
@@ -69,6 +69,8 @@ class Folder:
             self.reported = max(self.reported, int(said[2]))
             return True
         path, names = Path(texts[call == "openat"].decode()), self.names(dice, 1)
+        if call.startswith("rename"):
+            path /= texts[1].decode()
         number = arguments.rpartition(" ")[2]
         if path == self.path and call == "fsync":
             self.synced, self.unsynced = dict(names), []
@@ -78,8 +80,8 @@ class Folder:
             if path.name in names:
                 return False
             self.unsynced.append({path.name: File()})
-        elif call == "rename":
-            self.unsynced.append({path.name: None, Path(texts[1].decode()).name: names[path.name]})
+        elif call.startswith("rename"):
+            self.unsynced.append({path.name: None, texts[3].decode(): names[path.name]})
         elif call == "unlink":
             self.unsynced.append({path.name: None})
         elif call == "pwrite64":

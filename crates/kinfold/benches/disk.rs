@@ -1,10 +1,10 @@
-//! What the store and the vault cost under the loads of a phone and a relay, with real syncs.
+//! What the store and the vault cost under a phone's loads, with real syncs.
 //!
-//! `cargo bench -p kinfold --bench disk`. The files go in `TMPDIR`, which must be on a real disk.
+//! `cargo bench -p kinfold --bench disk [-- large]`. The files go in `TMPDIR`, which must be on a real disk.
 
 use std::error::Error;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::Instant;
 
@@ -18,13 +18,14 @@ use tempfile::tempdir;
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const PHONE_CACHE_BYTES: usize = 1 << 20;
-const RELAY_CACHE_BYTES: usize = 64 << 20;
 const JOURNALS: u64 = 30;
 static VALUE: [u8; 128 << 10] = [0x5a; 128 << 10];
 
 fn main() -> Result {
+    if std::env::args().any(|word| word == "large") {
+        return large();
+    }
     phone()?;
-    relay()?;
     import()?;
     vault()
 }
@@ -64,22 +65,52 @@ fn phone() -> Result {
     })
 }
 
-fn relay() -> Result {
+/// A guardian's 1.5 GB in runs of one fact each, which is the most rows that it can have.
+fn large() -> Result {
+    const ROWS: u64 = 3_350_000;
     let dir = tempdir()?;
-    let mut store = FileStore::open(dir.path(), RELAY_CACHE_BYTES)?;
-    let journals = 100_000;
-    (0..journals).try_for_each(|journal| store.put(&key(journal, 0), &VALUE[..1500]))?;
-    store.commit()?;
-    let mut rng = Rng::new([0; 32]);
-    measure("relay: commit of 200 journals", 200, |round| {
-        for _ in 0..200 {
-            let journal = rng.below(journals);
-            store.get(&key(journal, 0))?;
-            store.put(&key(journal, 0), &VALUE[..1400 + rng.below(200) as usize])?;
-            store.put(&key(journal, 1 + round), &VALUE[..600])?;
+    let open = || FileStore::open(dir.path(), PHONE_CACHE_BYTES);
+    let print_size = |rows: u64| -> Result {
+        let (bytes, held) = (disk_bytes(dir.path())?, rows * (key(0, 0).len() as u64 + 436));
+        println!(
+            "{:<36}{:>9} MB, {:.2} times its rows",
+            "on disk",
+            bytes / 1_000_000,
+            bytes as f64 / held as f64
+        );
+        Ok(())
+    };
+    let mut store = open()?;
+    measure("large: fill, 5,000 rows a commit", 1, |_| {
+        for row in 0..ROWS {
+            store.put(&key(row % JOURNALS, row / JOURNALS), &VALUE[..436])?;
+            if row % 5000 == 4999 {
+                store.commit()?;
+            }
         }
-        Ok(store.commit()?)
-    })
+        Ok(())
+    })?;
+    drop(store);
+    print_size(ROWS)?;
+    let tree = fs::File::options().write(true).open(dir.path().join("store-tree"))?;
+    tree.write_all_at(&[0; 8192], 1_000_000_000)?;
+    measure("large: scrub up to some damage", 1, |_| {
+        Ok(open()?.visit(&[], &[u8::MAX], &mut |_, _| true).err().map(drop).ok_or("no damage")?)
+    })?;
+    let mut store = open()?;
+    measure("large: salvage", 1, |_| Ok(store.salvage().and_then(|_| store.commit())?))?;
+    measure("large: drop 10 of 30 journals", 1, |_| {
+        Ok(store.delete(&key(0, 0), &key(10, 0)).and_then(|()| store.commit())?)
+    })?;
+    let mut steps = 1;
+    measure("large: tidy", 1, |_| {
+        while !store.tidy()? {
+            steps += 1;
+        }
+        Ok(())
+    })?;
+    println!("{:<36}{steps:>9}", "its steps");
+    print_size(ROWS / 3 * 2)
 }
 
 fn import() -> Result {

@@ -2,16 +2,20 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use kinfold_core::DiskError;
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{FlockOperation, flock, renameat};
 
 /// A folder, locked until this is dropped or the process dies.
 pub(crate) struct Folder {
     path: PathBuf,
     lock: File,
+    /// The folder itself, once a sync has needed it.
+    handle: OnceLock<File>,
 }
 
 impl Folder {
@@ -21,7 +25,7 @@ impl Folder {
         create_folders(&path).at(&path)?;
         let lock = open_private(&path.join("lock")).at(&path)?;
         match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => Ok(Self { path, lock }),
+            Ok(()) => Ok(Self { path, lock, handle: OnceLock::new() }),
             Err(rustix::io::Errno::WOULDBLOCK) => Err(DiskError::InUse(path.display().to_string())),
             Err(error) => Err(io::Error::from(error)).at(&path),
         }
@@ -38,7 +42,8 @@ impl Folder {
 
     /// Renames a file, replacing any of the new name, and makes that survive a power loss.
     pub(crate) fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
-        fs::rename(self.path.join(from), self.path.join(to)).at(&self.path)?;
+        let handle = self.handle()?;
+        renameat(handle, from, handle, to).map_err(io::Error::from).at(&self.path)?;
         self.sync()
     }
 
@@ -52,7 +57,16 @@ impl Folder {
 
     /// Makes the folder's list of files survive a power loss.
     pub(crate) fn sync(&self) -> Result<(), DiskError> {
-        sync_folder(&self.path).at(&self.path)
+        self.handle()?.sync_all().at(&self.path)
+    }
+
+    fn handle(&self) -> Result<&File, DiskError> {
+        match self.handle.get() {
+            Some(handle) => Ok(handle),
+            None => {
+                File::open(&self.path).map(|file| self.handle.get_or_init(|| file)).at(&self.path)
+            }
+        }
     }
 }
 
@@ -87,6 +101,22 @@ pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
 /// Opens a file to read and write. A missing one is made, readable by its owner alone.
 pub(crate) fn open_private(path: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+/// Fills the blocks in `range` with zeros, so that later writes there allocate nothing.
+///
+/// Linux caches a file in units as large as the write or the read-ahead that brought them in, and a
+/// sync works through each unit that was touched. So these go one block at a time.
+pub(crate) fn lay_out(file: &File, range: Range<u64>) -> io::Result<()> {
+    const BLOCK: [u8; 4096] = [0; 4096];
+    range.step_by(BLOCK.len()).try_for_each(|offset| file.write_all_at(&BLOCK, offset))
+}
+
+/// Asks the system to read no more of `file` than it is asked for.
+pub(crate) fn without_read_ahead(file: File) -> io::Result<File> {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+    Ok(file)
 }
 
 fn create_folders(path: &Path) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! Phones and relays on loopback, with real crypto and fsyncs.
 //!
-//!     cargo bench -p kinfold --bench network [-- latency | wake | overload | recovery | connections]
+//!     cargo bench -p kinfold --bench network [-- latency | wake | flash | overload | recovery | connections]
 
 #![allow(clippy::unwrap_used)]
 
@@ -8,6 +8,7 @@
 #[path = "../../tests/sockets/cluster.rs"]
 mod cluster;
 mod connections;
+mod flash;
 mod latency;
 mod overload;
 mod process;
@@ -31,6 +32,9 @@ fn main() {
         }
         if wanted("wake") {
             wake::run().await;
+        }
+        if wanted("flash") {
+            flash::run().await;
         }
         if wanted("overload") {
             overload::run().await;

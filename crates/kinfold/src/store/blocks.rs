@@ -14,8 +14,6 @@ use crate::folder::{At, is_bad_sector, open_private};
 
 /// No write shares a block with anything else, so a torn one harms no neighbour.
 pub(super) const BLOCK_BYTES: usize = 4096;
-/// Writes to neighbouring blocks are gathered until they are this long.
-const GATHERED_BYTES_FULL: usize = 128 << 10;
 
 /// Where some bytes are, and what they must be. Whoever names them holds their checksum, so a
 /// write that was lost or went astray is noticed just like a flipped bit.
@@ -30,8 +28,6 @@ pub(super) struct Address {
 pub(super) struct Blocks {
     file: File,
     path: PathBuf,
-    gathered: Vec<u8>,
-    gathered_offset: u64,
 }
 
 impl Address {
@@ -48,10 +44,10 @@ impl Address {
 impl Blocks {
     pub fn open(path: PathBuf) -> Result<Self, DiskError> {
         let file = open_private(&path).at(&path)?;
-        Ok(Self { file, path, gathered: Vec::new(), gathered_offset: 0 })
+        Ok(Self { file, path })
     }
 
-    /// The bytes at `address`. They must have been [flushed](Self::flush).
+    /// The bytes at `address`.
     pub fn read(&self, address: &Address) -> Result<Vec<u8>, DiskError> {
         let mut bytes = vec![0; address.bytes as usize];
         let mut rest = &mut bytes[..];
@@ -71,33 +67,24 @@ impl Blocks {
         read_exactly(&self.file, &self.path, buffer, offset(block))
     }
 
-    /// Queues a write of `bytes` to `extents`, whose rest becomes zeros.
-    pub fn write(&mut self, bytes: &[u8], extents: Vec<Extent>) -> Result<Address, DiskError> {
-        let mut rest = bytes;
-        for extent in &extents {
-            let follows = self.gathered_offset + self.gathered.len() as u64 == offset(extent.start);
-            if !follows || self.gathered.len() >= GATHERED_BYTES_FULL {
-                self.write_gathered()?;
-                self.gathered_offset = offset(extent.start);
-            }
-            let (part, end) = (extent.len() * BLOCK_BYTES, self.gathered.len());
-            let (written, later) = rest.split_at(rest.len().min(part));
-            self.gathered.extend_from_slice(written);
-            self.gathered.resize(end + part, 0);
-            rest = later;
+    /// Writes `bytes` to `extents`, whose rest becomes zeros. It leaves those zeros in `bytes` too.
+    pub fn write(&self, bytes: &mut Vec<u8>, extents: Vec<Extent>) -> Result<Address, DiskError> {
+        let address = Address { checksum: xxh3_64(bytes), bytes: bytes.len() as u32, extents };
+        bytes.resize(address.extents.iter().map(Extent::len).sum::<usize>() * BLOCK_BYTES, 0);
+        let mut rest = &bytes[..];
+        for extent in &address.extents {
+            let part;
+            (part, rest) = rest.split_at(extent.len() * BLOCK_BYTES);
+            self.file.write_all_at(part, offset(extent.start)).at(&self.path)?;
         }
-        Ok(Address { checksum: xxh3_64(bytes), bytes: bytes.len() as u32, extents })
+        Ok(address)
     }
 
-    /// Finishes the queued writes.
-    pub fn flush(&mut self) -> Result<(), DiskError> {
-        self.write_gathered()?;
-        self.gathered = Vec::new();
-        Ok(())
+    pub fn write_block(&self, block: u32, bytes: &[u8; BLOCK_BYTES]) -> Result<(), DiskError> {
+        self.file.write_all_at(bytes, offset(block)).at(&self.path)
     }
 
-    pub fn sync(&mut self) -> Result<(), DiskError> {
-        self.flush()?;
+    pub fn sync(&self) -> Result<(), DiskError> {
         self.file.sync_data().at(&self.path)
     }
 
@@ -106,18 +93,12 @@ impl Blocks {
         Ok(self.file.metadata().at(&self.path)?.len() / BLOCK_BYTES as u64)
     }
 
-    pub fn truncate(&mut self, end: u32) -> Result<(), DiskError> {
+    pub fn truncate(&self, end: u32) -> Result<(), DiskError> {
         self.file.set_len(offset(end)).at(&self.path)
     }
 
     pub fn damaged(&self, fault: &str) -> DiskError {
         DiskError::Damaged(format!("{} {fault}", self.path.display()))
-    }
-
-    fn write_gathered(&mut self) -> Result<(), DiskError> {
-        let written = self.file.write_all_at(&self.gathered, self.gathered_offset);
-        self.gathered.clear();
-        written.at(&self.path)
     }
 }
 

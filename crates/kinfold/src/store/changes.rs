@@ -4,21 +4,24 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use super::page::{put_bytes, put_number, take_bytes, take_number};
+use super::patch;
 
 /// Rows by key. `None` is a row that was deleted.
 pub(super) type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// About what a change takes in memory besides its key and value.
 const OVERHEAD_BYTES: usize = 96;
-const DELETED: usize = 0;
-const WHOLE: usize = 1;
+/// What follows a change's key, in the log and in a relay's layers: nothing, a value, or a patch.
+pub(super) const DELETED: usize = 0;
+pub(super) const WHOLE: usize = 1;
+pub(super) const PATCHED: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Recent {
     /// Those in the log, and those since.
     changes: Changes,
-    /// The keys that changed since the last commit.
-    uncommitted: BTreeMap<Vec<u8>, ()>,
+    /// The keys that changed since the last commit, each with its value in the log if it has one.
+    uncommitted: Changes,
     /// About what those take in memory.
     pub uncommitted_bytes: usize,
 }
@@ -38,9 +41,11 @@ impl Recent {
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         let before = self.changes.insert(key.to_vec(), value.map(<[u8]>::to_vec));
         self.uncommitted_bytes += value.map_or(0, <[u8]>::len);
-        match self.uncommitted.insert(key.to_vec(), ()) {
-            Some(()) => self.uncommitted_bytes -= before.flatten().map_or(0, |value| value.len()),
-            None => self.uncommitted_bytes += key.len() + OVERHEAD_BYTES,
+        if self.uncommitted.contains_key(key) {
+            self.uncommitted_bytes -= before.flatten().map_or(0, |value| value.len());
+        } else {
+            self.uncommitted.insert(key.to_vec(), before.flatten());
+            self.uncommitted_bytes += key.len() + OVERHEAD_BYTES;
         }
     }
 
@@ -54,32 +59,42 @@ impl Recent {
     }
 
     /// The changes since the last commit as a record of the log, after which they count as committed.
-    /// Each is a key, and then [`DELETED`], or [`WHOLE`] and a value.
+    /// Each key is given as the length that it shares with the one before, and the rest.
     pub fn commit(&mut self) -> Vec<u8> {
         let mut record = Vec::with_capacity(std::mem::take(&mut self.uncommitted_bytes));
-        for (key, ()) in std::mem::take(&mut self.uncommitted) {
-            put_bytes(&mut record, &key);
-            match self.changes.get(&key).and_then(Option::as_ref) {
-                None => put_number(&mut record, DELETED),
-                Some(value) => {
-                    put_number(&mut record, WHOLE);
-                    put_bytes(&mut record, value);
-                }
-            }
+        let mut last_key = Vec::new();
+        for (key, old) in std::mem::take(&mut self.uncommitted) {
+            let shared = patch::common_bytes(&last_key, &key);
+            put_number(&mut record, shared);
+            put_bytes(&mut record, &key[shared..]);
+            let value = self.changes.get(&key).and_then(Option::as_ref);
+            let patch = old.zip(value).and_then(|(old, value)| patch::make(&old, value));
+            put_number(
+                &mut record,
+                if patch.is_some() { PATCHED } else { value.map_or(DELETED, |_| WHOLE) },
+            );
+            patch.as_ref().or(value).into_iter().for_each(|bytes| put_bytes(&mut record, bytes));
+            last_key = key;
         }
         record
     }
 
     /// Applies a record of the log. `None` if it is malformed.
     pub fn replay(&mut self, mut record: &[u8]) -> Option<()> {
+        let mut key = Vec::new();
         while !record.is_empty() {
-            let key = take_bytes(&mut record)?;
-            let value = match take_number(&mut record)? {
-                DELETED => None,
-                WHOLE => Some(take_bytes(&mut record)?.to_vec()),
-                _ => return None,
-            };
-            self.changes.insert(key.to_vec(), value);
+            key.truncate(take_number(&mut record)?);
+            key.extend_from_slice(take_bytes(&mut record)?);
+            match take_number(&mut record)? {
+                DELETED => drop(self.changes.insert(key.clone(), None)),
+                WHOLE => {
+                    drop(self.changes.insert(key.clone(), Some(take_bytes(&mut record)?.to_vec())))
+                }
+                _ => {
+                    let value = self.changes.get_mut(&key)?.as_mut()?;
+                    *value = patch::apply(value, take_bytes(&mut record)?)?;
+                }
+            }
         }
         Some(())
     }

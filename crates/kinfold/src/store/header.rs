@@ -53,16 +53,15 @@ impl Header {
         newest.ok_or_else(|| blocks.damaged("has no sound header"))
     }
 
-    /// Queues a write of one copy.
-    pub fn write(&self, blocks: &mut Blocks, block: u32) -> Result<(), DiskError> {
-        let mut bytes = [&MAGIC[..], &FORMAT.to_le_bytes(), &encode(self)].concat();
-        assert!(
-            bytes.len() <= CHECKED_BYTES,
-            "a page of 1 MiB has 257 extents of 10 bytes at most"
-        );
-        bytes.resize(CHECKED_BYTES, 0);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        blocks.write(&bytes, Vec::from_iter(Some(block..block + 1))).map(drop)
+    /// Writes one copy.
+    pub fn write(&self, blocks: &Blocks, block: u32) -> Result<(), DiskError> {
+        // The root is the longest part. It has 257 extents at most, of 10 bytes each.
+        let (start, mut bytes) =
+            ([&MAGIC[..], &FORMAT.to_le_bytes(), &encode(self)].concat(), [0; BLOCK_BYTES]);
+        bytes[..start.len()].copy_from_slice(&start);
+        let checksum = xxh3_64(&bytes[..CHECKED_BYTES]);
+        bytes[CHECKED_BYTES..].copy_from_slice(&checksum.to_le_bytes());
+        blocks.write_block(block, &bytes)
     }
 
     fn decode(bytes: &[u8; BLOCK_BYTES]) -> Result<Option<Self>, DiskError> {

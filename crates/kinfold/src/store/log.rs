@@ -17,7 +17,7 @@ use super::blocks::unless_full;
 use super::changes::Recent;
 use super::page::malformed;
 use super::tree::LOG_BYTES_MAX;
-use crate::folder::{At, Folder, is_bad_sector, open_private};
+use crate::folder::{At, Folder, is_bad_sector, lay_out, open_private, without_read_ahead};
 
 pub(super) const FILE: &str = "store-log";
 const PREFIX_BYTES: usize = 12;
@@ -41,7 +41,7 @@ impl Log {
         let path = folder.path().join(FILE);
         let (mut recent, mut record, mut end, mut seed) =
             (Recent::default(), Vec::new(), 0, edition);
-        let mut reader = match File::open(&path) {
+        let mut reader = match File::open(&path).and_then(without_read_ahead) {
             Err(why) if why.kind() == ErrorKind::NotFound => None,
             opened => Some(BufReader::with_capacity(STEP_BYTES as usize, opened.at(&path)?)),
         };
@@ -88,12 +88,11 @@ impl Log {
         }
         let (end, checksum) = (self.end_with(record), xxh3_64_with_seed(record, self.seed));
         let count = record.len() as u32;
-        let mut bytes = [&count.to_le_bytes()[..], &checksum.to_le_bytes(), record].concat();
-        if end > length {
-            bytes.resize((end.next_multiple_of(STEP_BYTES) - self.end) as usize, 0);
-        }
+        let bytes = [&count.to_le_bytes()[..], &checksum.to_le_bytes(), record].concat();
+        let longer = if end > length { end.next_multiple_of(STEP_BYTES) } else { length };
+        lay_out(&file, length..longer).at(&self.path)?;
         file.write_all_at(&bytes, self.end).and_then(|()| file.sync_data()).at(&self.path)?;
-        self.file = Some((file, length.max(self.end + bytes.len() as u64)));
+        self.file = Some((file, longer));
         (self.end, self.seed) = (end, checksum);
         Ok(())
     }

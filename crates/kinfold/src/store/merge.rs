@@ -50,7 +50,7 @@ impl Tree {
         }
         merge.add_rows_before(None)?;
         self.header.root = merge.finish()?;
-        self.blocks.flush()
+        Ok(())
     }
 }
 
@@ -158,8 +158,9 @@ impl Merge<'_> {
     /// Writes the draft of `height`, if it has any entry, and adds it to the one above.
     fn close(&mut self, height: u8) -> Result<(), DiskError> {
         let mut draft = std::mem::take(self.draft(height));
-        if let Some(first) = take_bytes(&mut &draft.bytes[..]) {
-            let address = self.tree.write(&draft.bytes)?;
+        if draft.entries > 0 {
+            let address = self.tree.write(&mut draft.bytes)?;
+            let first = take_bytes(&mut &draft.bytes[..]).ok_or_else(malformed)?;
             self.add_child(&Child { first, last: &draft.last, address, height })?;
         }
         draft.bytes.clear();

@@ -26,10 +26,9 @@ mod sqlite;
 mod tidy;
 mod tree;
 
-use std::ops::ControlFlow;
 use std::path::Path;
 
-use kinfold_core::{DiskError, KeyRange, Row, Store};
+use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor};
 
 use self::blocks::readable;
 use self::changes::Recent;
@@ -38,7 +37,7 @@ use self::import::Import;
 use self::log::Log;
 use self::merge::Edit;
 use self::tidy::Tidying;
-use self::tree::{LARGE_BYTES, Tree, Visit};
+use self::tree::{LARGE_BYTES, Tree};
 use crate::folder::{At, Folder};
 
 const TREE: &str = "store-tree";
@@ -153,25 +152,6 @@ impl FileStore {
         })
     }
 
-    /// Visits the rows with `from <= key < to`, in order.
-    fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visit<'_>) -> Result<(), DiskError> {
-        let (recent, mut from) = (&self.recent, from);
-        for newer in recent.rows(from, to).map(Some).chain([None]) {
-            let mut older = |key: &[u8], value: &[u8]| match recent.get(key) {
-                None => visit(key, value),
-                Some(_) => ControlFlow::Continue(()),
-            };
-            let flow = self.tree.scan(from, newer.map_or(to, |(key, _)| key), &mut older)?;
-            match newer {
-                Some((key, value)) if flow.is_continue() && visit(key, value).is_continue() => {
-                    from = key;
-                }
-                _ => break,
-            }
-        }
-        Ok(())
-    }
-
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
         self.recent.set(key, value);
         if self.recent.uncommitted_bytes >= UNCOMMITTED_BYTES_FULL.max(self.cache_bytes / 2) {
@@ -218,23 +198,32 @@ impl Store for FileStore {
                 return Ok(value.clone());
             }
             let mut found = None;
-            let _ = store.tree.scan(key, &[key, &[0]].concat(), &mut |_, value| {
+            store.tree.scan(key, &[key, &[0]].concat(), &mut |_, value| {
                 found = Some(value.to_vec());
-                ControlFlow::Break(())
+                false
             })?;
             Ok(found)
         })
     }
 
     fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
-        let mut rows = Vec::new();
-        self.run(|store| {
-            store.visit(from, if count == 0 { from } else { to }, &mut |key, value| {
-                rows.push((key.to_vec(), value.to_vec()));
-                if rows.len() < count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            })
-        })?;
-        Ok(rows)
+        scan(self, from, to, count)
+    }
+
+    fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
+        self.run(|Self { tree, recent, .. }| {
+            let mut from = from;
+            for newer in recent.rows(from, to).map(Some).chain([None]) {
+                let mut older =
+                    |key: &[u8], value: &[u8]| recent.get(key).is_some() || visit(key, value);
+                let goes_on = tree.scan(from, newer.map_or(to, |(key, _)| key), &mut older)?;
+                match newer {
+                    Some((key, value)) if goes_on && visit(key, value) => from = key,
+                    _ => break,
+                }
+            }
+            Ok(())
+        })
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
@@ -251,7 +240,7 @@ impl Store for FileStore {
             store.visit(from, to, &mut |key, value| {
                 keys.push(key.to_vec());
                 bytes += key.len() + value.len();
-                if bytes < LARGE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                bytes < LARGE_BYTES
             })?;
             match bytes < LARGE_BYTES {
                 true => keys.iter().try_for_each(|key| store.set(key, None)),
@@ -319,6 +308,21 @@ impl Drop for FileStore {
             let _ = self.folder.lock_file().set_len(0);
         }
     }
+}
+
+/// The first `count` rows of a visit.
+fn scan(
+    store: &mut dyn Store,
+    from: &[u8],
+    to: &[u8],
+    count: usize,
+) -> Result<Vec<Row>, DiskError> {
+    let mut rows = Vec::new();
+    store.visit(from, if count == 0 { from } else { to }, &mut |key, value| {
+        rows.push((key.to_vec(), value.to_vec()));
+        rows.len() < count
+    })?;
+    Ok(rows)
 }
 
 /// Puts an empty tree in place, whole or not at all.

@@ -70,7 +70,7 @@ impl Tree {
         let mut end = 0;
         for used in self.space()?.extents() {
             for block in end..used.start {
-                self.blocks.write(&[], Vec::from_iter(Some(block..block + 1)))?;
+                self.blocks.write_block(block, &[0; BLOCK_BYTES])?;
             }
             end = used.end;
         }

@@ -1,11 +1,10 @@
 //! The rows as of the last checkpoint: a B+ tree whose pages are never changed in place.
 
 use std::collections::HashMap;
-use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kinfold_core::DiskError;
+use kinfold_core::{DiskError, Visitor};
 
 use super::blocks::{Address, BLOCK_BYTES, Blocks, blocks_for, unless_full};
 use super::header::Header;
@@ -41,9 +40,6 @@ struct Cache {
     bytes_max: usize,
 }
 
-/// Takes a row, and says whether it wants the next.
-pub(super) type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
-
 impl Tree {
     /// Opens the file. The tree is empty until [`Self::read_header`].
     pub fn open(path: PathBuf, cache_bytes: usize) -> Result<Self, DiskError> {
@@ -63,22 +59,16 @@ impl Tree {
     }
 
     /// Writes afresh a header that may be readable and yet not on disk.
-    pub fn rewrite_header(&mut self) -> Result<(), DiskError> {
-        self.header.write(&mut self.blocks, self.header_block)?;
-        unless_full(self.blocks.flush())?;
+    pub fn rewrite_header(&self) -> Result<(), DiskError> {
+        unless_full(self.header.write(&self.blocks, self.header_block))?;
         self.blocks.sync()
     }
 
-    /// Visits the rows with `from <= key < to`, in order.
-    pub fn scan(
-        &mut self,
-        from: &[u8],
-        to: &[u8],
-        visit: &mut Visit<'_>,
-    ) -> Result<ControlFlow<()>, DiskError> {
+    /// Visits the rows with `from <= key < to`, in order, and says whether `visit` wanted them all.
+    pub fn scan(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<bool, DiskError> {
         match self.root().filter(|_| from < to) {
             Some(root) => self.scan_below(&root, from, to, visit),
-            None => Ok(ControlFlow::Continue(())),
+            None => Ok(true),
         }
     }
 
@@ -99,8 +89,8 @@ impl Tree {
         Ok(page)
     }
 
-    /// Queues a write of a new page.
-    pub fn write(&mut self, bytes: &[u8]) -> Result<Address, DiskError> {
+    /// Writes a new page, and pads `bytes`.
+    pub fn write(&mut self, bytes: &mut Vec<u8>) -> Result<Address, DiskError> {
         let extents = self.space()?.allocate(blocks_for(bytes.len()));
         self.blocks.write(bytes, extents)
     }
@@ -132,11 +122,11 @@ impl Tree {
             self.release(&list)?;
         }
         let space = self.space()?;
-        let list = encode(&space.extents());
+        let mut list = encode(&space.extents());
         let extent = space.allocate_together(blocks_for(list.len()));
         let (blocks, released_blocks) = (space.end(), space.released_blocks);
         space.save();
-        self.header.space = Some(self.blocks.write(&list, vec![extent])?);
+        self.header.space = Some(self.blocks.write(&mut list, vec![extent])?);
         self.blocks.sync()?;
 
         // The more pages a checkpoint rewrites, the more commits should share the next one.
@@ -151,10 +141,9 @@ impl Tree {
             ..self.header.clone()
         };
         self.header_block = 1 - self.header_block;
-        self.header.write(&mut self.blocks, self.header_block)?;
+        self.header.write(&self.blocks, self.header_block)?;
         self.blocks.sync()?;
-        self.header.write(&mut self.blocks, 1 - self.header_block)?;
-        self.blocks.flush()
+        self.header.write(&self.blocks, 1 - self.header_block)
     }
 
     fn scan_below(
@@ -162,23 +151,23 @@ impl Tree {
         top: &Child<'_>,
         from: &[u8],
         to: &[u8],
-        visit: &mut Visit<'_>,
-    ) -> Result<ControlFlow<()>, DiskError> {
+        visit: &mut Visitor,
+    ) -> Result<bool, DiskError> {
         let page = self.page(&top.address)?;
         if top.height == 0 {
             let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
-            return Ok(rows.take_while(|(key, _)| *key < to).try_for_each(|(k, v)| visit(k, v)));
+            return Ok(rows.take_while(|(key, _)| *key < to).all(|(key, value)| visit(key, value)));
         }
         for child in page.children_near(from, top.height) {
             let child = child?;
             if child.first >= to {
                 break;
             }
-            if child.last >= from && self.scan_below(&child, from, to, visit)?.is_break() {
-                return Ok(ControlFlow::Break(()));
+            if child.last >= from && !self.scan_below(&child, from, to, visit)? {
+                return Ok(false);
             }
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(true)
     }
 }
 

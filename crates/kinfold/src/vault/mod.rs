@@ -21,7 +21,7 @@ use std::path::Path;
 use self::origin::Origin;
 pub use self::sealed::SealedVault;
 use self::slot::Slot;
-use crate::folder::{At, Folder, open_private};
+use crate::folder::{At, Folder, lay_out, open_private, without_read_ahead};
 use kinfold_core::{DiskError, Vault, VaultContents};
 
 const PREFIX: &str = "vault.";
@@ -66,7 +66,7 @@ impl FileVault {
         let origin = Origin::of(&file).at(&path)?;
         let half_bytes = (Slot::length(blob) * 5 / 4).next_multiple_of(BLOCK_BYTES);
         // Real blocks, not a hole, so that later writes fit on a full disk.
-        file.write_all_at(&vec![0; 2 * half_bytes], 0).at(&path)?;
+        lay_out(&file, 0..2 * half_bytes as u64).at(&path)?;
         let current = Current { file, origin, half_bytes };
         self.write(&current, serial, blob)?;
         current.file.sync_all().at(&path)?;
@@ -87,7 +87,7 @@ impl Vault for FileVault {
         self.current = None;
         let Some(&serial) = self.serials.last() else { return Ok(VaultContents::Empty) };
         let path = self.folder.path().join(name_of(serial));
-        let file = open_private(&path).at(&path)?;
+        let file = open_private(&path).and_then(without_read_ahead).at(&path)?;
         let origin = Origin::of(&file).at(&path)?;
         let half_bytes = file.metadata().at(&path)?.len() as usize / 2;
         let Some(mut slot) = Slot::read_newest(&file, &path, half_bytes)? else {

@@ -247,7 +247,10 @@ fn a_large_bin_is_not_read_whole() {
         store.put(&key(12, row), &pattern(row, 1000)).unwrap();
         if row % 100 == 99 {
             store.commit().unwrap();
-            assert_eq!(store.is_resident(), row < 100);
+            assert!(!store.is_resident());
+        } else if row == 5 {
+            store.commit().unwrap();
+            assert!(store.is_resident());
         }
     }
     drop(store);

@@ -7,6 +7,7 @@ mod passes;
 mod phone;
 mod pushes;
 mod relays;
+mod room;
 mod saves;
 mod waits;
 mod wakes;

@@ -198,12 +198,7 @@ impl Store for OpenBin {
     }
 
     fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
-        let mut rows = Vec::new();
-        self.visit(from, if count == 0 { from } else { to }, &mut |key, value| {
-            rows.push((key.to_vec(), value.to_vec()));
-            rows.len() < count
-        })?;
-        Ok(rows)
+        crate::store::scan(self, from, to, count)
     }
 
     fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {

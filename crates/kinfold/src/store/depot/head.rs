@@ -6,12 +6,9 @@
 
 use std::ops::Range;
 
+use crate::store::changes::{DELETED, PATCHED, WHOLE};
 use crate::store::page::{put_bytes, put_number, take_bytes, take_number};
 use crate::store::patch;
-
-const DELETED: usize = 0;
-const WHOLE: usize = 1;
-const PATCHED: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Head {

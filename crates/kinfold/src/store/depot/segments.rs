@@ -13,7 +13,7 @@ use kinfold_core::DiskError;
 use parking_lot::{Mutex, RwLock};
 
 use super::index::Piece;
-use crate::folder::{At, Folder, open_private};
+use crate::folder::{At, Folder, open_private, without_read_ahead};
 use crate::store::blocks::read_exactly;
 
 /// About what a record takes besides its piece. Moving the piece would not free that.
@@ -144,12 +144,8 @@ impl Segments {
 impl Segment {
     fn open(folder: &Folder, start: u64) -> Result<Self, DiskError> {
         let path = folder.path().join(name_of(start));
-        let file = open_private(&path).at(&path)?;
-        // What lies beside a piece belongs to other bins, so reading ahead only wastes the disk.
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)
-            .map_err(Into::into)
-            .at(&path)?;
+        // What lies beside a piece belongs to other bins.
+        let file = open_private(&path).and_then(without_read_ahead).at(&path)?;
         let bytes = AtomicU64::new(file.metadata().at(&path)?.len());
         let (live_bytes, is_unsynced) = Default::default();
         Ok(Self { start, file, path, bytes, live_bytes, is_unsynced })
