@@ -31,7 +31,7 @@ pub(crate) struct Gate {
 
 /// Where one link stands with the gate.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Pass {
+pub(crate) enum Permit {
     None,
     Since(u64),
     /// It has had its turn while others were refused, so it stays away for as long.
@@ -64,21 +64,23 @@ impl Gate {
     /// Whether a link that has `own_bytes` here may send another page. It may take as much as it
     /// leaves free, so that links that stall never hold it all. Newcomers stop short of the bound,
     /// which leaves the rest to those who are in: a few peers finish, rather than all being slow.
-    pub fn admits(&self, now_ms: u64, own_bytes: usize, pass: &mut Pass) -> bool {
+    pub fn admits(&self, now_ms: u64, own_bytes: usize, permit: &mut Permit) -> bool {
         let free_bytes = self.bytes_max.saturating_sub(self.bytes());
         let is_contested = now_ms < self.contested_until_ms.load(Relaxed);
-        *pass = match *pass {
-            Pass::Since(since_ms) if is_contested && since_ms + TURN_MS <= now_ms => Pass::Spent,
-            Pass::None
+        *permit = match *permit {
+            Permit::Since(since_ms) if is_contested && since_ms + TURN_MS <= now_ms => {
+                Permit::Spent
+            }
+            Permit::None
                 if free_bytes > self.bytes_max / 8
                     && self.links.load(Relaxed) < self.links_max
                     && !self.is_behind(now_ms) =>
             {
-                Pass::Since(now_ms)
+                Permit::Since(now_ms)
             }
             same => same,
         };
-        matches!(pass, Pass::Since(_)) && own_bytes < free_bytes
+        matches!(permit, Permit::Since(_)) && own_bytes < free_bytes
     }
 
     /// Notes that a peer was answered `busy`.
@@ -112,7 +114,7 @@ mod tests {
     #[test]
     fn newcomers_stop_short_and_a_long_turn_ends_only_if_somebody_waits() {
         let gate = Gate::new(&Limits { window_bytes: 100, ..Limits::phone() });
-        let [mut first, mut second] = [Pass::None; 2];
+        let [mut first, mut second] = [Permit::None; 2];
         assert!(gate.admits(0, 0, &mut first));
         gate.charge(0, 90);
         assert!(!gate.admits(0, 0, &mut second) && !gate.admits(0, 10, &mut first));
@@ -120,7 +122,7 @@ mod tests {
         gate.note_refusal(60_000);
         assert!(!gate.admits(60_001, 0, &mut first));
         gate.charge(90, 0);
-        assert!(gate.admits(60_002, 0, &mut second) && first == Pass::Spent);
+        assert!(gate.admits(60_002, 0, &mut second) && first == Permit::Spent);
     }
 
     #[test]
@@ -129,7 +131,7 @@ mod tests {
         (1_000..2_000).for_each(|now_ms| gate.note_wait(now_ms, 900 * (now_ms % 2)));
         assert!(!gate.is_behind(2_000));
         (2_000..2_300).for_each(|now_ms| gate.note_wait(now_ms, 900));
-        assert!(gate.is_behind(2_300) && !gate.admits(2_300, 0, &mut Pass::None));
+        assert!(gate.is_behind(2_300) && !gate.admits(2_300, 0, &mut Permit::None));
         assert!(!gate.is_behind(2_600));
     }
 }

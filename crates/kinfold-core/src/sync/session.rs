@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::gate::{Pass, TURN_MS};
+use super::gate::{Permit, TURN_MS};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
@@ -39,7 +39,7 @@ pub(crate) struct Session {
     sending: Sending,
     receiving: Receiving,
     line: VecDeque<Waiting>,
-    pass: Pass,
+    permit: Permit,
 }
 
 #[derive(Default)]
@@ -113,7 +113,7 @@ impl Session {
             sending,
             receiving,
             line,
-            pass: Pass::None,
+            permit: Permit::None,
         }
     }
 
@@ -225,13 +225,13 @@ impl Session {
     pub fn next_turn(&mut self, now_ms: u64, counters: &mut Counters) -> Option<Turn> {
         let Some(id) = self.line.front().map(|waiting| waiting.id) else {
             if self.sending.charged_bytes == 0 {
-                self.pass = Pass::None;
+                self.permit = Permit::None;
             }
             return None;
         };
         let Sending { charged_bytes, credit_bytes, credit_bytes_max, .. } = self.sending;
         let has_credit = charged_bytes < credit_bytes.min(credit_bytes_max).max(1);
-        if has_credit && self.gate.admits(now_ms, charged_bytes, &mut self.pass) {
+        if has_credit && self.gate.admits(now_ms, charged_bytes, &mut self.permit) {
             return Some(Turn::Page(id));
         }
         if charged_bytes > 0 {
@@ -239,8 +239,8 @@ impl Session {
             return None;
         }
         let Waiting { transfer, .. } = self.line.pop_front()?;
-        let retry_ms = if self.pass == Pass::Spent { TURN_MS as u32 } else { BUSY_MS };
-        if self.pass != Pass::Spent {
+        let retry_ms = if self.permit == Permit::Spent { TURN_MS as u32 } else { BUSY_MS };
+        if self.permit != Permit::Spent {
             self.gate.note_refusal(now_ms);
         }
         if !transfer.is_answer() {

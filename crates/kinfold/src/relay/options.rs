@@ -23,7 +23,8 @@ pub struct RelayOptions {
     pub listen: SocketAddr,
     /// Where to serve `/metrics` and `/health` over HTTP, to anyone who can connect: nowhere.
     pub metrics: Option<SocketAddr>,
-    /// Relays whose passes count here, besides those of `relay_list`.
+    /// All relays of the app, among which each phone's pushes are divided unless there is a
+    /// `relay_list`. The passes of both lists' relays count here.
     pub relays: Vec<Contact>,
     /// A [`RelayList`](crate::RelayList) file. It is read again each second,
     /// and handed to phones.
