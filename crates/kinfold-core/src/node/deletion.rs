@@ -5,7 +5,7 @@
 
 use super::record::Record;
 use super::{DAY_S, Node};
-use crate::journal::{Journal, Kept};
+use crate::journal::Journal;
 use crate::{Error, Event, JournalId, Result};
 
 /// A phone tells the mailboxes in each wake of one week, and then rests until a month has passed.
@@ -21,9 +21,7 @@ impl Node {
         }
         // Its data folder has been put back.
         if journal.fact_count() > 0 {
-            let (old, new) = (journal.root.number, self.totals.allocate());
-            let rebuilt = Journal::rebuild(&mut self.rows, old, new, Kept::COMMITS)?;
-            *journal = rebuilt.unwrap_or_else(|| Journal::empty(id));
+            self.keep_only_commits(journal)?;
         }
         let told_s = self.keeper.record(id)?.told_of_end_s;
         if self.net.has_fetched(id)

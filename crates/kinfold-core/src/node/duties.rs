@@ -23,6 +23,11 @@ impl Node {
         if journal.epoch.has_ended() || self.keeper.record(journal.id)?.is_deleted() {
             return self.keep_deleted(journal);
         }
+        let record = self.keeper.record(journal.id)?;
+        // It left, and then its data folder was put back. Nobody would ever tell it to let go again.
+        if record.retired && record.role != Role::Device && journal.fact_count() > 0 {
+            self.keep_only_commits(journal)?;
+        }
         self.follow_roster(journal)?;
         self.notice_forgotten_seat(journal)?;
         self.net.stirred.insert(journal.id);

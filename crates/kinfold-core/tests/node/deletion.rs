@@ -177,3 +177,18 @@ fn a_phone_that_was_away_refills_a_wiped_relay_only_until_another_wakes() {
     pass_days(&mut world, 0, &[OWNER, 6]);
     assert_deleted(&mut world, &[OWNER, 6]);
 }
+
+#[test]
+fn a_holder_that_had_left_keeps_nothing_from_a_data_folder_that_is_put_back() {
+    let mut world = deleting(1);
+    let (journal, copy) = (world.journal, world.peers[FRIEND].disk.snapshot());
+    world.call(FRIEND, |node| node.resign(journal)).unwrap();
+    world.run_for(60_000);
+    assert!(!holds_photo(&world, FRIEND));
+    world.only(&[]);
+    world.peers[FRIEND].node = None;
+    world.peers[FRIEND].disk.restore_data(&copy);
+    world.restart(FRIEND);
+    pass_days(&mut world, 0, &[FRIEND]);
+    assert!(!holds_photo(&world, FRIEND));
+}

@@ -81,9 +81,7 @@ impl Node {
             // Only the commits stay, so this phone can no longer show the view that it showed.
             record.behind = true;
             if journal.root.number != 0 {
-                let (old, new) = (journal.root.number, self.totals.allocate());
-                let rebuilt = Journal::rebuild(&mut self.rows, old, new, Kept::COMMITS)?;
-                *journal = rebuilt.ok_or_else(crate::rows::missing)?;
+                self.keep_only_commits(journal)?;
             }
             self.due.extend(self.own_journal());
         } else {
@@ -92,6 +90,14 @@ impl Node {
             self.due.extend(self.journals());
         }
         self.review_access(journal)
+    }
+
+    /// Drops every fact and statement of the journal.
+    pub(in crate::node) fn keep_only_commits(&mut self, journal: &mut Journal) -> Result<()> {
+        let (old, new) = (journal.root.number, self.totals.allocate());
+        let rebuilt = Journal::rebuild(&mut self.rows, old, new, Kept::COMMITS)?;
+        *journal = rebuilt.unwrap_or_else(|| Journal::empty(journal.id));
+        Ok(())
     }
 
     /// Whether all of the new guardians hold the data, or a quorum has for 30 days.
