@@ -7,7 +7,7 @@ use crate::proposal::{Motion, ProposalId};
 use crate::rows::Rows;
 use crate::statement::{Body, Statement};
 use crate::statement::{Kind, Section};
-use crate::wire::{Header, Message, short_name};
+use crate::wire::{Done, Header, Message, short_name};
 use crate::{FactId, Hash, Head, JournalId, LogId, Node, Result, SeatKey, Store};
 
 /// A statement that binds a guardian (R13).
@@ -71,7 +71,9 @@ pub fn lineages(frame: &[u8], journal: JournalId) -> Vec<Lineage> {
 
 /// Whether a frame says what its sender holds of `journal`.
 pub fn has_summary(frame: &[u8], journal: JournalId) -> bool {
-    messages(frame, journal).any(|message| matches!(message, Message::Has(_) | Message::Done(_)))
+    messages(frame, journal).any(|message| {
+        matches!(message, Message::Has(_) | Message::Done(Done { shelved: Some(_), .. }))
+    })
 }
 
 /// The closings of `epoch` that `node` has stored, whether or not they have left it.

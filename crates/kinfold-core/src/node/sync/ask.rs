@@ -143,13 +143,10 @@ impl Node {
     }
 
     pub(super) fn on_denied(&mut self, journal: &Journal, link: LinkId, chain: u64) -> Result<()> {
-        let is_requester = self.keeper.own().request_for(journal.id).is_some();
         self.end_question(journal.id, link);
         self.note_lacking(journal.id, link, Vec::new());
         let Some(channel) = self.net.channel(journal.id, link) else { return Ok(()) };
         (channel.theirs, channel.trouble) = (None, Some(Cause::Denied));
-        // A requester whose mailbox lacks the journal can learn its fate only from the guardians.
-        channel.is_unfit |= is_requester;
         self.give_commits(journal, link, chain)
     }
 

@@ -23,7 +23,7 @@ pub(super) struct Channel {
     pub theirs: Option<Digest>,
     /// Why the last comparison ended short of level.
     pub trouble: Option<Cause>,
-    /// The peer cannot serve as a mailbox: it has no room, denied a request or forged a run.
+    /// The peer cannot serve as a mailbox: it has no room, or forged a run.
     pub is_unfit: bool,
     /// The peer is a phone that has yet to be told of news from elsewhere.
     pub owes_change: bool,

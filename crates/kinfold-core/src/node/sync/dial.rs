@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Net;
+use super::channel::Channel;
 use super::evidence::PeerEvidence;
 use crate::journal::Journal;
 use crate::node::Node;
@@ -111,7 +112,16 @@ impl Node {
         }
         let topic = &self.net.topics[&id];
         let mut wanted = topic.mailboxes.clone();
-        let is_unfit = |link| topic.channels.iter().any(|it| it.link == link && it.is_unfit);
+        // A phone that its mailbox goes on denying can learn its fate only from the others.
+        let is_denied = |it: &Channel| {
+            it.trouble == Some(Cause::Denied)
+                && !it.is_at_work()
+                && it.due.is_none()
+                && !self.is_only_invited(id)
+        };
+        let is_unfit = |link| {
+            topic.channels.iter().any(|it| it.link == link && (it.is_unfit || is_denied(it)))
+        };
         let failed = |key| {
             self.net.peers.get(key).is_none_or(|peer| match peer.links.last() {
                 Some(link) => is_unfit(*link),

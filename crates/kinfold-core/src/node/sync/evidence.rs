@@ -189,7 +189,7 @@ impl Node {
     }
 
     /// Until the owner uses its acceptance, there is nothing for an invited phone to fetch.
-    fn is_only_invited(&self, id: JournalId) -> bool {
+    pub(super) fn is_only_invited(&self, id: JournalId) -> bool {
         self.keeper.own().request_for(id).is_none()
             && self.keeper.record(id).is_ok_and(|record| record.unseated.is_some())
     }
