@@ -24,8 +24,6 @@ pub const RIVALS: [Seat; 2] = [9, 10];
 pub const RESTORER: Seat = 11;
 /// The size of a quorum.
 pub const THRESHOLD: usize = 3;
-/// The device that doubles as a guardian of others, for the first people of each band.
-const GUARDING_DEVICE: Seat = 2;
 /// With fewer hosts, two phones of an identity would share one.
 const HOSTS_MIN: usize = 8;
 const GROUP_HOSTS: usize = 9;
@@ -44,7 +42,7 @@ pub struct Person {
     pub index: u32,
 }
 
-/// One seat of one identity. A phone goes by the seat that it has as a device or rescuer.
+/// One seat of one identity. A guardian's phone goes by its seat with the first person of its band.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Place {
     /// The identity.
@@ -108,15 +106,20 @@ impl Layout {
         band * self.band..(band + 1) * self.band
     }
 
-    /// The phone in a seat.
+    /// The phone in a seat. A guardian's is nobody's device, because a recovery revokes all seats of
+    /// the lost phones, and the fleet's people do not ask for new ones.
     pub fn phone(&self, place: Place) -> Place {
         if !ALL_GUARDIANS.contains(&place.seat) {
             return place;
         }
-        let home = (place.person.home + place.seat - GUARDING_DEVICE) % self.positions().end;
-        let first = place.person.index / self.band * self.band;
-        Person { home, index: first + u32::from(place.seat - GUARDIANS.start) }
-            .seat(GUARDING_DEVICE)
+        Person { index: place.person.index / self.band * self.band, ..place.person }
+            .seat(place.seat)
+    }
+
+    /// The phones of a person, with those of its band's guardians if it is the first there.
+    pub fn phones_of(&self, person: Person) -> impl Iterator<Item = Place> {
+        let places = DEVICES.chain(ALL_GUARDIANS).map(move |seat| person.seat(seat));
+        places.filter(|place| self.phone(*place) == *place)
     }
 
     /// The guardian's phone on this host that has seat `seat` for the people of a band.

@@ -73,7 +73,7 @@ impl Nursery {
             let node = Node::open_phone(disk.store(), disk.vault(), config, seed, now, false)?;
             Ok((place, disk, node))
         };
-        let places = people.iter().flat_map(|person| DEVICES.map(|seat| person.seat(seat)));
+        let places = people.iter().flat_map(|person| layout.phones_of(*person));
         let phones: Vec<_> = places.map(open).collect::<anyhow::Result<_>>()?;
         let numbers = phones.iter().map(|(place, ..)| *place).zip(0..).collect();
         let relay = RelayNode::open(MemoryDisk::default().store(), Limits::relay(), now)?;

@@ -179,11 +179,9 @@ impl Host {
             line.is_some_and(|&line| ledger.operations[&(ward.person.seat(0), line)].fate.is_none())
         };
         if self.layout.wards(place).iter().any(changing) {
-            // A phone also sees the questions about its own identity, which are not for it.
-            let own = self.journal(place.person)?;
             let approve = move |node: &mut kinfold::Node| {
                 let mut open = node.questions()?;
-                open.retain(|it| it.journal != own && it.answer == Answer::Open);
+                open.retain(|it| it.answer == Answer::Open);
                 open.retain(|it| matches!(it.subject, Subject::Holders { .. }));
                 open.iter().try_for_each(|it| node.answer(it.journal, it.id, true))
             };

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::layout::{DEVICES, GUARDIANS, Layout, Place, THRESHOLD};
+use super::layout::{ALL_GUARDIANS, DEVICES, GUARDIANS, Layout, Place, THRESHOLD};
 use super::scenario::{CHANGE_SHARE, Load, PEAK_FACTS_S, PEAK_OPERATIONS_S, RECOVERY_SHARE};
 use crate::script::Window;
 
@@ -72,7 +72,9 @@ pub fn arrivals(rng: &mut ChaCha8Rng, rate_s: f64, span: Window) -> Vec<f64> {
 impl Schedule<'_> {
     /// The wakes of this host's phones, for the people with these numbers, in order of time.
     pub fn wakes(&self, people: Range<u32>) -> Vec<Wake> {
-        let phones = DEVICES.flat_map(|seat| self.layout.mine(seat, people.clone()));
+        let seats = DEVICES.chain(ALL_GUARDIANS);
+        let places = seats.flat_map(|seat| self.layout.mine(seat, people.clone()));
+        let phones = places.filter(|place| self.layout.phone(*place) == *place);
         let mut wakes: Vec<_> = phones.flat_map(|phone| self.wakes_of(phone)).collect();
         wakes.sort_by(|a, b| a.window.start.total_cmp(&b.window.start));
         wakes
@@ -111,7 +113,8 @@ impl Schedule<'_> {
         let online_share = self.load.window_s() / self.load.period_s();
         let pace = self.load.speed / online_share;
         let busy = if phone.person.index % 10 == 9 { BUSY_FACTOR } else { 0.5 };
-        let saves_s = PEAK_FACTS_S * pace * busy / DEVICES.len() as f64;
+        let share = if DEVICES.contains(&phone.seat) { busy / DEVICES.len() as f64 } else { 0.0 };
+        let saves_s = PEAK_FACTS_S * pace * share;
         let operations_s = if phone.seat == 0 { PEAK_OPERATIONS_S * pace } else { 0.0 };
         let kinds = [
             (Deed::Save, saves_s),
@@ -144,7 +147,8 @@ mod tests {
             Schedule { layout: &layout, load: &load, seed: Hash([1; 32]) }.wakes(0..100_000);
         let deeds = || wakes.iter().flat_map(|wake| &wake.deeds);
         let near = |count: usize, rate_s: f64| (count as f64 / 200.0 / rate_s - 1.0).abs() < 0.06;
-        assert!(near(wakes.iter().filter(|wake| wake.window.start >= 0.0).count(), 277.8));
+        let of_devices = wakes.iter().filter(|wake| DEVICES.contains(&wake.phone.seat));
+        assert!(near(of_devices.filter(|wake| wake.window.start >= 0.0).count(), 277.8));
         assert!(near(deeds().filter(|(_, deed)| *deed == Deed::Save).count(), 1389.0));
         assert!(near(deeds().filter(|(_, deed)| *deed != Deed::Save).count(), 11.1));
     }
