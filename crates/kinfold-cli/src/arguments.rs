@@ -9,7 +9,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    care, chain, data, folders, operations, orphans, passes, people, recovery, relay, requests,
+    care, chain, data, folders, moving, operations, orphans, passes, people, recovery, relay, requests,
     running, space, stale, status,
 };
 use crate::control::Client;
@@ -144,6 +144,9 @@ pub enum Command {
     Link(recovery::Link),
     /// Recover an identity on this phone, or show how far that has come
     Recover(recovery::Recover),
+    /// Move this phone to a new one, with all its seats and data
+    #[command(subcommand)]
+    Move(moving::Move),
 
     /// Print an identity's commit chain
     Chain(chain::Export),
@@ -219,6 +222,7 @@ impl Command {
             Self::Object(chosen) => chosen.object(globals),
             Self::Link(command) => command.run(globals),
             Self::Recover(command) => command.run(globals),
+            Self::Move(command) => command.run(globals),
             Self::Chain(command) => command.run(globals),
             Self::Verify(command) => command.run(),
             Self::Health(command) => command.run(globals),

@@ -49,12 +49,12 @@ pub use looks::{same_code, same_name};
 pub use node::fuzzing;
 #[cfg(feature = "liar")]
 pub use node::liar;
-pub use node::{Node, Upload};
+pub use node::{Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
     Bin, Blocking, Depot, Mailboxes, PassTerms, PhonePush, PushBudget, PushReason, RelayNode,
     StoreDepot, TEND_MS, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
-pub use token::{Acceptance, Card, Invitation, RecoveryLink, Request};
+pub use token::{Acceptance, Card, Invitation, MoveRequest, RecoveryLink, Request};
 pub use wire::WIRE_VERSION;

@@ -20,6 +20,10 @@ pub const INDEX_BATCH_BYTES: usize = 1 << 20;
 pub const INDEX_SPILLS_MAX: usize = 16;
 /// Values are cut into chunks of this size. Shorter ones go in one fact of the main lane.
 pub const CHUNK_BYTES: usize = 64 << 10;
+/// A page of a parcel takes no further row once it has this much. One row may add 1 MiB.
+pub const PARCEL_PAGE_BYTES_FULL: usize = 1 << 20;
+/// The longest page of a parcel that is read from a file. The first holds a whole vault.
+pub const PARCEL_PAGE_BYTES_MAX: usize = 60 << 20;
 /// The largest value. A longer one is refused.
 pub const VALUE_BYTES_MAX: u64 = 128 << 20;
 /// The longest key name, in UTF-8.

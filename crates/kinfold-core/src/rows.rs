@@ -142,6 +142,12 @@ impl Growth {
     }
 }
 
+impl From<&[u8]> for RowKey {
+    fn from(key: &[u8]) -> Self {
+        Self(key.to_vec())
+    }
+}
+
 impl RowKey {
     pub fn journal(number: u64) -> Self {
         let mut key = Vec::with_capacity(64);

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::cards::CardKey;
-use crate::crypto::{Signature, SigningSecret};
+use crate::crypto::{SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::roster::Seat;
 use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, text};
@@ -82,6 +82,18 @@ pub struct Request {
     pub(crate) generation: u64,
     pub(crate) seat: Seat,
     signature: Signature,
+}
+
+/// A new phone's wish to take the place of an old one. Whoever has it can move a phone there, so
+/// only the old phone should see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveRequest(pub(crate) SealKey);
+
+impl MoveRequest {
+    /// The short code that both phones show.
+    pub fn code(&self) -> String {
+        text::short_code(&Hash::of("kinfold 1 move request", self))
+    }
 }
 
 impl Acceptance {
@@ -194,3 +206,4 @@ text_form!(Invitation, "invitation", from_version_1);
 text_form!(Acceptance, "acceptance", acceptance_from_version_1);
 text_form!(RecoveryLink, "link", from_version_1);
 text_form!(Request, "request", decode);
+text_form!(MoveRequest, "move", decode);

@@ -4,6 +4,7 @@ pub mod care;
 pub mod chain;
 pub mod data;
 pub mod folders;
+pub mod moving;
 pub mod operations;
 pub mod orphans;
 pub mod passes;
@@ -28,9 +29,13 @@ const SYNC_HINT: &str = "Run `kinfold sync` to pass it on.";
 
 /// The journal of the identity whose device this phone is.
 fn own_journal(phone: &mut Client) -> Result<JournalId> {
-    phone.own_journal()?.ok_or_else(|| {
-        Kind::NotFound.because("this phone has no identity; see `kinfold create` and `recover`")
-    })
+    if let Some(journal) = phone.own_journal()? {
+        return Ok(journal);
+    }
+    Err(Kind::NotFound.because(match moving::advice(phone.situation()?) {
+        Some((state, advice)) => format!("this phone has no identity, as it is {state} {advice}"),
+        None => "this phone has no identity; see `kinfold create` and `recover`".into(),
+    }))
 }
 
 /// Every journal that the phone holds.

@@ -60,7 +60,7 @@ pub fn create(globals: &Globals) -> Result<Report> {
 
 pub fn abandon(globals: &Globals) -> Result<Report> {
     let mut phone = globals.phone()?;
-    let journal = super::own_journal(&mut phone)?;
+    let journal = phone.own_journal()?;
     phone.abandon_identity()?;
     Ok(Report::new(json!({ "journal": journal })).line("This phone has no identity now."))
 }

@@ -4,7 +4,7 @@ use indicatif::HumanBytes;
 use kinfold::{Answer, Member, Phase, Role, Status, Trouble};
 use serde_json::json;
 
-use super::{id, journal_of, operations, statuses};
+use super::{id, journal_of, moving, operations, statuses};
 use crate::arguments::Globals;
 use crate::failure::Result;
 use crate::output::{Report, counted, span, table, when, word};
@@ -27,11 +27,11 @@ impl ShowStatus {
             statuses(&mut phone)?.into_iter().partition(|status| Some(status.journal) == own);
         let open = operations::open(&mut phone)?;
         let requests = phone.questions()?.iter().filter(|q| q.answer == Answer::Open).count();
-        let serving = !phone.is_alone();
+        let (serving, situation) = (!phone.is_alone(), phone.situation()?);
 
         let report = Report::new(json!({
             "name": card.name, "phone": card.contact.key, "serving": serving, "relays": relays,
-            "own": own.first(), "held": held, "open_requests": requests,
+            "own": own.first(), "held": held, "open_requests": requests, "situation": situation,
             "operations": open.iter().map(|(id, s)| operations::to_json(*id, s)).collect::<Vec<_>>(),
         }));
         let rows = held.iter().map(|status| {
@@ -50,6 +50,7 @@ impl ShowStatus {
                 if serving { "serving" } else { "offline" },
                 counted(relays.len(), "relay"),
             ))
+            .lines(moving::advice(situation).map(|(state, advice)| format!("{state:9} {advice}")))
             .lines(own.iter().flat_map(journal))
             .lines(held.first().map(|_| String::new()))
             .lines(held)

@@ -95,6 +95,13 @@ calls! { session, phone;
     answer(journal: JournalId, id: Hash, yes: bool) -> () = phone.answer(journal, id, yes);
     object(id: Hash) -> () = phone.object(id);
 
+    situation() -> Situation = phone.situation();
+    request_move() -> MoveRequest = phone.request_move();
+    move_out(request: MoveRequest) -> () = phone.move_out(&request);
+    parcel_page(index: u64) -> Option<ByteBuf> =
+        phone.call(move |node| Ok(node.parcel_page(index)?.map(ByteBuf::from)));
+    move_in(page: ByteBuf) -> bool = phone.move_in(&page);
+
     own_journal() -> Option<JournalId> = phone.own_journal();
     journals() -> Vec<JournalId> = phone.journals();
     status(journal: JournalId) -> Status = phone.status(journal);
@@ -143,6 +150,7 @@ impl Call {
                 | Self::list { .. }
                 | Self::list_stale { .. }
                 | Self::export_chain { .. }
+                | Self::parcel_page { .. }
         )
     }
 }

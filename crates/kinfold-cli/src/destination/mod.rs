@@ -50,6 +50,17 @@ pub enum Why {
     PathTaken,
 }
 
+/// Writes one file, which appears only once it is whole.
+pub fn write_file(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
+    let whole = std::path::absolute(path).at(path)?;
+    let (Some(folder), Some(name)) = (whole.parent(), whole.file_name().and_then(|it| it.to_str()))
+    else {
+        return Err(Kind::Invalid.because("this is not a file's name in UTF-8")).at(path);
+    };
+    let folder = Dir::open_ambient_dir(folder, cap_std::ambient_authority()).at(folder)?;
+    replace(&folder, name, fill).map(drop)
+}
+
 impl Destination {
     /// Opens `path`, making it if need be. It must be empty unless `overwrite`.
     pub fn open(path: &Path, overwrite: bool) -> Result<Self> {

@@ -10,6 +10,7 @@ mod data;
 mod fleet;
 mod fleet_runner;
 mod local;
+mod moving;
 mod old_disks;
 mod passes;
 mod people;

@@ -5,6 +5,7 @@
 //! completes, from an old data folder or an old vault.
 
 mod contents_2;
+mod moving;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, Zeroizing};
 
+pub(super) use self::moving::{Moving, Opened};
 use super::DAY_S;
 use super::clock::Clock;
 use super::record::{Grounds, Own, Record};
@@ -42,6 +44,7 @@ pub(super) struct Keeper {
     /// The clock as the vault holds it, and whether it waits for the vault's next write.
     clock_stored: Clock,
     clock_changed: bool,
+    is_spent: bool,
 }
 
 /// What is left of a search. It counts days with an answer, so no sleep or wrong clock ends it.
@@ -72,6 +75,7 @@ struct Unbound {
     search: Search,
     /// `None` until it is first set.
     clock: Option<Clock>,
+    moving: Moving,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -103,20 +107,24 @@ pub(super) enum OldRepair {
     Ended,
 }
 
+impl Unbound {
+    fn new(rng: &mut Rng) -> Self {
+        Self {
+            phone: SigningSecret::generate(rng),
+            local: DataKey::generate(rng),
+            seats: BTreeMap::new(),
+            seal_keys: BTreeMap::new(),
+            repair: OldRepair::Never,
+            search: Search::default(),
+            clock: None,
+            moving: Moving::No,
+        }
+    }
+}
+
 impl Keeper {
     fn new(vault: Box<dyn Vault>, rng: &mut Rng) -> Self {
-        let (phone, local) = (SigningSecret::generate(rng), DataKey::generate(rng));
-        let (seats, repair, search) = (BTreeMap::new(), OldRepair::Never, Search::default());
-        let unbound = Unbound {
-            phone,
-            local,
-            seats,
-            seal_keys: BTreeMap::new(),
-            repair,
-            search,
-            clock: None,
-        };
-        Self::with(vault, unbound, Bound::default(), encode(&Bound::default()))
+        Self::with(vault, Unbound::new(rng), Bound::default(), encode(&Bound::default()))
     }
 
     /// Reads the vault, and says whether it is a copy. An empty one makes a new phone.
@@ -149,6 +157,7 @@ impl Keeper {
                 return Err(Error::Invalid(why));
             }
         };
+        let copied = keeper.unbound.moving.take_is_copy() || copied;
         if copied {
             keeper.begin_search();
         }
@@ -204,6 +213,7 @@ impl Keeper {
             self.store_vault()?;
         }
         let binds = std::mem::take(&mut self.own_changed) || !self.changed.is_empty();
+        let binds = binds && !self.moving().is_frozen();
         if binds {
             let before = self.bound.stamp;
             self.bound.stamp = Stamp { count: before.count.saturating_add(1), nonce: rng.u64() };
@@ -274,6 +284,7 @@ impl Keeper {
     }
 
     pub fn begin_search(&mut self) {
+        self.unbound.moving.note_stale();
         self.unbound.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
         self.unbound_changed = true;
     }
@@ -369,6 +380,7 @@ impl Keeper {
             has_old_binding: false,
             unbound_changed: false,
             clock_changed: false,
+            is_spent: false,
         }
     }
 
@@ -390,14 +402,24 @@ impl Keeper {
 
     fn store_vault(&mut self) -> Result<()> {
         (self.clock_stored, self.clock_changed) = (self.clock(), false);
-        let start = (VAULT_VERSION, &self.unbound);
-        // A vector that grew would leave copies of the secrets behind.
-        let start_bytes = postcard::experimental::serialized_size(&start).unwrap_or(0);
-        let mut blob = Erased(Vec::with_capacity(start_bytes + self.stored.len()));
-        encode_into(&mut blob.0, &start);
-        blob.0.extend_from_slice(&self.stored);
+        let blob = self.blob(&(VAULT_VERSION, &self.unbound));
         Ok(self.vault.store(&blob.0)?)
     }
+
+    /// `start`, and then the bound part as it was last stored.
+    fn blob(&self, start: &impl Serialize) -> Erased {
+        // A vector that grew would leave copies of the secrets behind.
+        let start_bytes = postcard::experimental::serialized_size(start).unwrap_or(0);
+        let mut blob = Erased(Vec::with_capacity(start_bytes + self.stored.len()));
+        encode_into(&mut blob.0, start);
+        blob.0.extend_from_slice(&self.stored);
+        blob
+    }
+}
+
+/// Makes the store count as behind any vault.
+pub(super) fn unbind(rows: &mut Rows) -> Result<()> {
+    rows.delete_range(&binding_key_2(), &binding_key_2().end())
 }
 
 fn binding_key() -> RowKey {

@@ -41,6 +41,11 @@ impl Clock {
         Self { steady_ms: self.steady_ms.saturating_add(passed_ms), ..Self::start(now) }
     }
 
+    /// This clock on another machine, whose own clocks say nothing about the time since.
+    pub fn carried_to(self, now: Time) -> Self {
+        Self { steady_ms: self.steady_ms, ..Self::start(now) }
+    }
+
     /// Whether `boot` continues the one that this clock was read in.
     pub fn is_same_boot(self, boot: Boot) -> bool {
         boot.id == self.boot.id && boot.up_ms >= self.boot.up_ms

@@ -12,6 +12,7 @@ mod holder;
 #[cfg(feature = "liar")]
 pub mod liar;
 mod migrate;
+mod moving;
 mod open;
 mod owner;
 mod questions;
@@ -21,6 +22,7 @@ mod revocations;
 mod seal_keys;
 mod seats;
 mod shares;
+mod situation;
 mod status;
 mod sync;
 mod timers;
@@ -32,7 +34,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use self::binding::Keeper;
+pub use self::moving::Taken;
 pub use self::owner::Upload;
+pub use self::situation::Situation;
 use self::timers::{Timer, Timers};
 use crate::crypto::{DataKey, Rng};
 use crate::journal::Journal;
@@ -80,6 +84,7 @@ pub struct Node {
     index_unsynced: bool,
     indexing: Option<owner::Indexing>,
     spools: owner::Spools,
+    parcel: moving::Parcel,
     data_keys: Vec<(u64, DataKey)>,
     reader: owner::Reader,
     events: Vec<Event>,
@@ -111,8 +116,11 @@ impl Node {
     /// Does every step that is possible now, syncs the store and then the vault, and only then
     /// returns what may leave (R13).
     pub fn flush(&mut self) -> Result<Vec<Output>> {
+        self.check_not_spent()?;
         self.seal_own()?;
-        self.sweep_spools()?;
+        if !self.keeper.moving().is_frozen() {
+            self.sweep_spools()?;
+        }
         self.do_upkeep()?;
         let mut commit = false;
         loop {
@@ -178,6 +186,7 @@ impl Node {
         id: JournalId,
         work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
+        self.check_not_moving()?;
         let tick = self.cache_order.last_key_value().map_or(0, |(tick, _)| tick + 1);
         let mut journal = match self.cache.remove(&id) {
             Some((used, journal)) => {
@@ -222,10 +231,11 @@ impl Node {
     }
 
     fn commit(&mut self) -> Result<()> {
+        self.check_not_spent()?;
         self.timers.cancel(Timer::Commit);
         self.save_summaries()?;
         self.totals.is_untidy |= std::mem::take(&mut self.rows.has_dropped);
-        if self.totals != self.totals_stored {
+        if self.totals != self.totals_stored && !self.keeper.moving().is_frozen() {
             self.rows.put(&RowKey::new(0, Table::Totals), &self.totals)?;
             self.totals_stored.clone_from(&self.totals);
         }

@@ -30,6 +30,9 @@ impl Node {
             node.lose_all_seats()?;
             node.keeper.store_now(&mut node.rng)?;
         }
+        if node.keeper.moving().is_frozen() {
+            return node.open_frozen(repair).map(|()| node);
+        }
         let is_migrated = node.open_store(repair)?;
         let standing = node.keeper.compare(&mut node.rows)?;
         if is_migrated
@@ -85,6 +88,7 @@ impl Node {
             index_unsynced: false,
             indexing: None,
             spools: Default::default(),
+            parcel: Default::default(),
             data_keys: Vec::new(),
             reader: Default::default(),
             events: Vec::new(),
@@ -95,7 +99,7 @@ impl Node {
     }
 
     /// Says whether the store was 0.5.0's.
-    fn open_store(&mut self, repair: bool) -> Result<bool> {
+    pub(super) fn open_store(&mut self, repair: bool) -> Result<bool> {
         let lost = if repair { self.rows.salvage()? } else { None };
         let key = RowKey::new(0, Table::Version);
         let version = self.rows.get::<u32>(&key)?;

@@ -44,8 +44,9 @@ impl Node {
     /// Whether the next flush has a step to do. Only a repair goes on while the phone is offline.
     pub(super) fn has_upkeep(&self) -> bool {
         let scrubs = self.upkeep.is_scrubbing || self.unscrubbed_s() >= DAY_S;
+        let is_kept = self.upkeep.until_ms.is_some() && !self.keeper.moving().is_frozen();
         !self.totals.repairs.is_empty()
-            || (self.upkeep.until_ms.is_some() && (self.totals.is_untidy || scrubs))
+            || (is_kept && (self.totals.is_untidy || scrubs))
     }
 
     /// Whether the wake must not end yet.

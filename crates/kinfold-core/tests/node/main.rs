@@ -15,6 +15,7 @@ mod index;
 mod life;
 mod links;
 mod mailboxes;
+mod moving;
 mod offers;
 mod orphans;
 mod outdated;

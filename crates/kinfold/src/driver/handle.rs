@@ -24,7 +24,7 @@ const CALL_BYTES_MIN: usize = 16 << 10;
 
 /// Dropping it closes the node.
 pub struct Handle {
-    pub key: PeerKey,
+    pub key: Arc<Mutex<PeerKey>>,
     pub directory: Arc<Directory>,
     pub meter: Arc<Meter>,
     inbox: Inbox,
@@ -51,14 +51,17 @@ impl Handle {
         let killed = CancellationToken::new();
         let switch = killed.child_token();
         let (directory, meter) = (settings.directory.clone(), settings.meter.clone());
-        let shared = (sender.clone(), killed.clone(), switch.clone());
-        let (opened, key) = oneshot::channel();
+        let key = Arc::new(Mutex::new(PeerKey::default()));
+        let shared = (sender.clone(), killed.clone(), switch.clone(), key.clone());
+        let (opened, is_open) = oneshot::channel();
         let run = move || {
-            let (sender, killed, switch) = shared;
+            let (sender, killed, switch, key) = shared;
             let live = open(&mut home, &settings, &clock, false)?;
-            let opened = answer(opened, Ok(live.credentials.key));
+            *key.lock() = live.credentials.key;
+            let opened = answer(opened, Ok(()));
             let driver = Driver {
                 answers: vec![Box::new(|failure| opened(failure.filter(|it| !is_repairable(it))))],
+                key,
                 home,
                 settings,
                 inbox: Inbox { sender, thread: thread::current() },
@@ -77,8 +80,8 @@ impl Handle {
             .name("kinfold-node".into())
             .spawn(move || end.send_replace(Some(run())))
             .map_err(cannot("start a thread"))?;
-        let mut handle = Self {
-            key: PeerKey::default(),
+        let handle = Self {
+            key,
             directory,
             meter,
             inbox: Inbox { sender, thread: running.thread().clone() },
@@ -87,8 +90,8 @@ impl Handle {
             switch: Mutex::new(switch),
             ended,
         };
-        match key.await {
-            Ok(Ok(key)) => handle.key = key,
+        match is_open.await {
+            Ok(Ok(())) => {}
             Ok(Err(error)) => {
                 handle.kill().await;
                 return Err(error);

@@ -10,10 +10,12 @@ mod inbox;
 mod live;
 mod waiters;
 
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use kinfold_core::{Contact, DiskError, Node, Time};
+use kinfold_core::{Contact, DiskError, Node, PeerKey, Time};
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub use self::clock::Clock;
@@ -54,6 +56,8 @@ type Answer = Box<dyn FnOnce(Option<&DiskError>)>;
 
 /// The thread's state. Calls get it for their turn.
 pub struct Driver {
+    /// The key of the node that was opened last.
+    key: Arc<Mutex<PeerKey>>,
     home: Home,
     settings: Settings,
     inbox: Inbox,
@@ -100,6 +104,15 @@ impl Driver {
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
         self.settings.directory.set_relays(relays);
         self.relays_changed();
+    }
+
+    /// Opens the node again at once if a move has replaced its vault. It has committed all before.
+    pub fn reopen_if_spent(&mut self) {
+        if self.node.as_ref().is_ok_and(|live| live.node.is_spent()) {
+            let error = DiskError::Failed("a move has replaced the vault".into());
+            self.node = Err(Down { error, retry: Instant::now() });
+            self.reopen_if_due();
+        }
     }
 
     /// Takes `list` if it is newer and the operator signed it.
@@ -254,6 +267,7 @@ impl Driver {
         match open(&mut self.home, &self.settings, &self.clock, repair) {
             Ok(mut live) => {
                 live.node.set_metered(self.metered);
+                *self.key.lock() = live.credentials.key;
                 self.node = Ok(live);
                 self.openings += 1;
                 self.waiters.recheck();

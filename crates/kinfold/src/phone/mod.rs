@@ -3,6 +3,7 @@
 mod data;
 mod events;
 mod home;
+mod moving;
 mod options;
 mod people;
 mod put;
@@ -75,9 +76,9 @@ impl Phone {
         Ok(Self { handle: Arc::new(handle), notices, put_room: Arc::new(PutRoom::new()) })
     }
 
-    /// The key by which relays and other phones know this one.
+    /// The key by which relays and other phones know this one. A move changes it on both phones.
     pub fn key(&self) -> PeerKey {
-        self.handle.key
+        *self.handle.key.lock()
     }
 
     /// Watches the phone from now on.

@@ -30,6 +30,7 @@ pub(super) fn read(version: u32, bytes: &[u8]) -> Option<(super::Unbound, super:
         repair,
         search,
         clock: None,
+        moving: super::Moving::No,
     };
     let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
     Some((unbound, super::Bound { stamp, records, own: own.into(), grounds: BTreeMap::new() }))

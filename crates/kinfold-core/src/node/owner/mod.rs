@@ -39,6 +39,7 @@ impl Node {
     }
 
     pub(super) fn own(&self) -> Result<JournalId> {
+        self.check_not_moving()?;
         self.own_journal().ok_or_else(|| Error::NotFound("this phone has no identity yet".into()))
     }
 

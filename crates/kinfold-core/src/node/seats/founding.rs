@@ -15,6 +15,8 @@ use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, 
 impl Node {
     /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
     pub fn create_identity(&mut self) -> Result<JournalId> {
+        self.check_not_moving()?;
+        self.check_not_restored()?;
         self.check_free(None)?;
         let founding = self.keeper.new_secret(&mut self.rng);
         let id = JournalId::of(founding);

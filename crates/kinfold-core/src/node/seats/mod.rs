@@ -34,6 +34,9 @@ impl Node {
     /// Gives up a draft, or an identity in which this phone has no seat, so that it can take up
     /// another. It shows that identity's data no more, and saves that only it holds are lost.
     pub fn abandon_identity(&mut self) -> Result<()> {
+        if self.abandon_restored()? {
+            return Ok(());
+        }
         match self.with(self.own()?, |node, journal| node.phase(journal))? {
             Phase::Draft | Phase::Removed | Phase::SeatLost | Phase::Invited | Phase::Deleted => {
                 self.leave_own("this phone abandoned the identity")
@@ -136,6 +139,7 @@ impl Node {
     }
 
     fn add_record(&mut self, id: JournalId, record: Record) -> Result<&mut Record> {
+        self.check_not_moving()?;
         let (records, most) = (self.keeper.records(), self.config.limits.journals_max);
         if !records.contains_key(&id) && records.values().filter(|r| !r.retired).count() >= most {
             return Err(Error::Refused(format!(

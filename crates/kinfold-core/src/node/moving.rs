@@ -1,0 +1,210 @@
+//! Moving a phone to another, with all its seats and data (R19).
+//!
+//! The old phone makes a *parcel*: a page with its vault, sealed to the new phone, and then pages
+//! with the rows of its store. The new phone ends up with both, and opens as the old one would have.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::Node;
+use super::binding::{Moving, Opened};
+use crate::crypto::Sealed;
+use crate::ids::{decode, encode};
+use crate::limits::PARCEL_PAGE_BYTES_FULL;
+use crate::rows::RowKey;
+use crate::{DiskError, Error, MoveRequest, Result};
+
+/// Each page starts with this. Its last byte is the version.
+const MAGIC: &[u8] = b"KFMOVE\n\x01";
+
+/// Where a page belongs. Pages of two readings never mix, since the store may have changed between.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Place {
+    reading: u64,
+    index: u64,
+}
+
+/// Some rows, and whether they are the last.
+type Batch = (Vec<(ByteBuf, ByteBuf)>, bool);
+
+/// How far this node has read or taken a parcel.
+#[derive(Default)]
+pub(super) struct Parcel {
+    /// On the old phone: the next page, and its first row unless all have been read.
+    reading: Option<(Place, Option<RowKey>)>,
+    /// On the new phone: the next page, and the first.
+    taking: Option<(Place, Opened)>,
+}
+
+/// What a page of a parcel came to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Taken {
+    /// Give the next page.
+    More,
+    /// Open the node again, and give it the same page.
+    Again,
+    /// The move is done. Open the node again.
+    Done,
+}
+
+impl Node {
+    /// On the new phone: the request to hand to the old one. It stays the same until it is used.
+    pub fn request_move(&mut self) -> Result<MoveRequest> {
+        self.check_vacant()?;
+        Ok(self.keeper.ask(&mut self.rng))
+    }
+
+    /// On the old phone: gives all its keys to the phone that made `request`, for good. Open the
+    /// node again afterwards. From then on it can only give out [the parcel](Self::parcel_page).
+    pub fn move_out(&mut self, request: &MoveRequest) -> Result<()> {
+        if matches!(self.keeper.moving(), Moving::Left { to, .. } if to == request) {
+            return Ok(());
+        }
+        self.check_not_moving()?;
+        if self.keeper.moving().request() == Some(*request) {
+            let why = "this phone made that request itself: it is for the old phone";
+            return Err(Error::Refused(why.into()));
+        }
+        if self.keeper.records().is_empty() {
+            return Err(Error::Refused("this phone holds nothing to move".into()));
+        }
+        self.seal_own()?;
+        self.commit()?;
+        self.keeper.leave(*request, &mut self.rng)
+    }
+
+    /// On a phone that has moved out: the pages of its parcel in turn, and then `None`. Page 0
+    /// starts again, however often that is needed.
+    pub fn parcel_page(&mut self, index: u64) -> Result<Option<Vec<u8>>> {
+        self.check_not_spent()?;
+        let Moving::Left { key, vault, .. } = self.keeper.moving() else {
+            return Err(Error::Refused("this phone has not moved out, so it has no parcel".into()));
+        };
+        if index == 0 {
+            let place = Place { reading: self.rng.u64(), index };
+            self.parcel.reading = Some((place.next(), Some(RowKey::journal(0))));
+            return Ok(Some(place.page(&encode(vault))));
+        }
+        let reading = self.parcel.reading.clone().filter(|(place, _)| place.index == index);
+        let (place, from) = reading.ok_or_else(out_of_turn)?;
+        let Some(from) = from else { return Ok(None) };
+        let (mut rows, mut bytes, mut next) = (Vec::new(), 0, None);
+        self.rows.visit(&from, &RowKey::journal(u64::MAX), &mut |key, value| {
+            if bytes >= PARCEL_PAGE_BYTES_FULL {
+                next = Some(RowKey::from(key));
+                return false;
+            }
+            bytes += key.len() + value.len();
+            rows.push((ByteBuf::from(key), ByteBuf::from(value)));
+            true
+        })?;
+        let batch: Batch = (rows, next.is_none());
+        self.parcel.reading = Some((place.next(), next));
+        Ok(Some(place.page(&key.encrypt(&encode(&place), &encode(&batch)))))
+    }
+
+    /// On the new phone: takes the pages of a parcel in turn. Page 0 starts again.
+    pub fn move_in(&mut self, page: &[u8]) -> Result<Taken> {
+        self.check_not_spent()?;
+        let (place, body) = Place::of(page)?;
+        let asking = self.keeper.moving().asking().cloned().ok_or_else(|| {
+            Error::Refused(match self.keeper.moving() {
+                Moving::Arrived { .. } => "this phone has moved in already".into(),
+                _ => "this phone has not asked for a move".into(),
+            })
+        })?;
+        if place.index == 0 {
+            let opened = asking.open(&decode::<Sealed>(body).ok_or_else(damaged)?)?;
+            if !self.keeper.moving().is_frozen() {
+                self.check_vacant()?;
+                return self.keeper.begin_arrival(asking, &mut self.rng).map(|()| Taken::Again);
+            }
+            self.rows.delete_range(&RowKey::journal(0), &RowKey::journal(u64::MAX))?;
+            self.parcel.taking = Some((place.next(), opened));
+            return Ok(Taken::More);
+        }
+        let taking = self.parcel.taking.as_mut().filter(|(next, _)| *next == place);
+        let (next, opened) = taking.ok_or_else(out_of_turn)?;
+        let batch = opened.key.decrypt(&encode(&place), body).and_then(|plain| decode(&plain));
+        let (rows, is_last): Batch = batch.ok_or_else(damaged)?;
+        for (key, value) in rows {
+            self.rows.put_bytes(&RowKey::from(&key[..]), &value)?;
+        }
+        *next = place.next();
+        if !is_last {
+            return Ok(Taken::More);
+        }
+        self.rows.commit()?;
+        self.keeper.arrive(&asking, opened, self.now).map(|()| Taken::Done)
+    }
+
+    /// Whether a step of a move has replaced the vault, so that the node must be opened again.
+    pub fn is_spent(&self) -> bool {
+        self.keeper.is_spent()
+    }
+
+    pub(super) fn check_not_spent(&self) -> Result<()> {
+        match self.is_spent() {
+            true => Err(DiskError::Failed("a move has replaced the vault".into()).into()),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn check_not_moving(&self) -> Result<()> {
+        Err(Error::Refused(match self.keeper.moving() {
+            Moving::Left { .. } => "this phone has moved to another".into(),
+            Moving::Arriving(_) => "this phone is moving in: give it the parcel again".into(),
+            _ => return self.check_not_spent(),
+        }))
+    }
+
+    /// A store amid a move has no keys to mend it with, so it only notes that all is to be mended.
+    pub(super) fn open_frozen(&mut self, repair: bool) -> Result<()> {
+        if repair {
+            self.open_store(true)?;
+            self.begin_repairs(None)?;
+            super::binding::unbind(&mut self.rows)?;
+            self.rows.commit()?;
+            self.totals.repairs.clear();
+        }
+        Ok(())
+    }
+
+    /// Fails if a move to this phone would replace anything that it needs.
+    fn check_vacant(&self) -> Result<()> {
+        if let Moving::Left { .. } = self.keeper.moving() {
+            return self.check_not_moving();
+        }
+        let has_seats = self.keeper.records().values().any(|record| !record.seats.is_empty());
+        if has_seats || self.own_journal().is_some() {
+            let why = "a move would replace this phone's own identity or seats: abandon the \
+                       identity and resign the seats first, or move to a new home";
+            return Err(Error::Refused(why.into()));
+        }
+        Ok(())
+    }
+}
+
+impl Place {
+    fn of(page: &[u8]) -> Result<(Self, &[u8])> {
+        let other = || Error::Invalid("this is not a parcel of this version of Kinfold".into());
+        let rest = page.strip_prefix(MAGIC).ok_or_else(other)?;
+        postcard::take_from_bytes(rest).map_err(|_| damaged())
+    }
+
+    fn next(self) -> Self {
+        Self { index: self.index + 1, ..self }
+    }
+
+    fn page(self, body: &[u8]) -> Vec<u8> {
+        [MAGIC, &encode(&self), body].concat()
+    }
+}
+
+fn damaged() -> Error {
+    Error::Invalid("this parcel is damaged: get it from the old phone again".into())
+}
+
+fn out_of_turn() -> Error {
+    Error::Refused("that is not the parcel's next page: start again from the first".into())
+}

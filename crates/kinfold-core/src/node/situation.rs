@@ -1,0 +1,98 @@
+//! What an app has found in its home, which decides what it should offer first.
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+use super::binding::Moving;
+use crate::rows::{RowKey, Table};
+use crate::{Error, IdentityId, JournalId, Result};
+
+/// What a phone is, taken as a whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Situation {
+    /// It holds nothing. It can create an identity, accept an invitation, recover or be moved to.
+    New,
+    /// It has an identity, or holds journals for others.
+    InUse,
+    /// Its data folder came back from a backup, and its keys did not. Move here from the old phone
+    /// if that still works. Otherwise recover, or have another device add this one.
+    Restored {
+        /// The identity of which the old phone was a device. Until this phone gets that back or
+        /// abandons it, it refuses to create another.
+        identity: Option<IdentityId>,
+    },
+    /// A move to it was interrupted. Give it the parcel again.
+    MovingIn,
+    /// It has moved to another phone, and can only give out the parcel.
+    MovedOut,
+}
+
+impl Node {
+    /// What this phone is. Ask it before offering to create an identity.
+    pub fn situation(&mut self) -> Result<Situation> {
+        match self.keeper.moving() {
+            Moving::Left { .. } => return Ok(Situation::MovedOut),
+            Moving::Arriving(_) => return Ok(Situation::MovingIn),
+            _ => {}
+        }
+        let identity = self.restored_identity()?.map(|(_, identity)| identity);
+        Ok(if identity.is_none() && !self.keeper.records().is_empty() {
+            Situation::InUse
+        } else if self.keyless_journals()?.is_empty() {
+            Situation::New
+        } else {
+            Situation::Restored { identity }
+        })
+    }
+
+    pub(super) fn check_not_restored(&mut self) -> Result<()> {
+        let Some((_, identity)) = self.restored_identity()? else { return Ok(()) };
+        Err(Error::Refused(format!(
+            "this phone was restored from a backup of identity {identity:.12}, without its keys: \
+             move here from the old phone, recover that identity, or abandon it"
+        )))
+    }
+
+    /// Gives up the identity that a backup brought, and says whether there was one.
+    pub(super) fn abandon_restored(&mut self) -> Result<bool> {
+        let mut found = false;
+        while let Some((id, _)) = self.restored_identity()? {
+            found = true;
+            self.with(id, |node, journal| {
+                (journal.root.local.newest_key, journal.dirty) = (None, true);
+                journal.save(&mut node.rows)
+            })?;
+        }
+        Ok(found)
+    }
+
+    /// On a phone with no identity: one whose keys the data folder had, and the vault does not.
+    fn restored_identity(&mut self) -> Result<Option<(JournalId, IdentityId)>> {
+        if self.own_journal().is_some() {
+            return Ok(None);
+        }
+        for id in self.keyless_journals()? {
+            let identity = self.with(id, |_, journal| {
+                let is_own = journal.root.local.newest_key.is_some() && journal.root.chain > 0;
+                Ok((is_own && !journal.epoch.has_ended()).then_some(journal.epoch.identity))
+            })?;
+            if let Some(identity) = identity {
+                return Ok(Some((id, identity)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The journals that are in the store and not in the vault.
+    fn keyless_journals(&mut self) -> Result<Vec<JournalId>> {
+        let (mut found, roots) = (Vec::new(), RowKey::new(0, Table::Root));
+        let mut from = roots.clone();
+        while let Some((key, ())) = self.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
+            let id = key.after(&roots).try_into().map(JournalId).ok();
+            found.extend(id.filter(|id| !self.keeper.records().contains_key(id)));
+            from = key.end();
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,250 @@
+//! Moving a phone to another (R19), and a phone that is restored without its vault.
+
+use kinfold_core::memory::{Fault, MemoryDisk, Point};
+use kinfold_core::*;
+
+use crate::world::*;
+
+/// Makes a step of a move as the library does: a node that it has spent is opened again.
+fn step<T>(world: &mut World, phone: usize, step: impl FnOnce(&mut Node) -> Result<T>) -> Result<T> {
+    let mut made = None;
+    let flushed = world.call(phone, |node| {
+        made = Some(step(node)?).map(|value| (value, node.is_spent()));
+        Ok(())
+    });
+    match made {
+        Some((value, true)) => Ok(value),
+        made => flushed.map(|()| made.unwrap().0),
+    }
+}
+
+fn parcel(world: &mut World, old: usize) -> Result<Vec<Vec<u8>>> {
+    (0..).map_while(|index| world.call(old, |node| node.parcel_page(index)).transpose()).collect()
+}
+
+fn take(world: &mut World, new: usize, pages: &[Vec<u8>]) -> Result<bool> {
+    let mut taken = Taken::More;
+    for page in pages {
+        taken = step(world, new, |node| node.move_in(page))?;
+        if taken == Taken::Again {
+            taken = step(world, new, |node| node.move_in(page))?;
+        }
+    }
+    Ok(taken == Taken::Done)
+}
+
+fn leave(world: &mut World, old: usize, new: usize) -> Result<Vec<Vec<u8>>> {
+    let request = world.call(new, Node::request_move)?;
+    step(world, old, |node| node.move_out(&request))?;
+    parcel(world, old)
+}
+
+/// A whole move, or the rest of one.
+fn finish(world: &mut World, old: usize, new: usize) -> Result<()> {
+    if situation(world, new) != Situation::InUse {
+        let pages = leave(world, old, new)?;
+        assert!(take(world, new, &pages)?);
+    }
+    Ok(())
+}
+
+fn situation(world: &mut World, phone: usize) -> Situation {
+    world.call(phone, Node::situation).unwrap()
+}
+
+fn has_seat(disk: &MemoryDisk, journal: JournalId) -> bool {
+    let (disk, config) = (disk.snapshot().to_disk(), Config::default());
+    let node = Node::open_phone(disk.store(), disk.vault(), config, [0; 32], Time::default(), false);
+    node.unwrap().status(journal).is_ok_and(|status| status.phase != Phase::SeatLost)
+}
+
+#[test]
+fn three_guardians_move_while_the_owner_is_away_and_then_restore_everything() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 2_500_000));
+    world.only(&ROSTER);
+    world.only(&[]);
+    let moved = [SPARE[0], SPARE[1], SPARE[2]];
+    for (old, new) in GUARDIANS.into_iter().zip(moved) {
+        let key = world.peers[old].key;
+        finish(&mut world, old, new).unwrap();
+        assert_eq!((world.peers[new].key, situation(&mut world, old)), (key, Situation::MovedOut));
+        world.wake(&[old, new]);
+    }
+    let save = world.put(OWNER, "note", b"later");
+    world.wake(&[OWNER, moved[0], moved[1], moved[2], OWNER]);
+    assert!(world.acked(OWNER, save));
+    let status = world.status(OWNER);
+    assert!(status.epoch == Some(0) && status.members.iter().all(|it| it.trouble.is_none()));
+
+    let (phone, relay) = (SPARE[3], PHONES);
+    world.peers[relay].disk.wipe();
+    world.restart(relay);
+    let recovery = world.recover(phone, &moved);
+    world.only(&[phone, moved[0], moved[1], moved[2]]);
+    world.run_for(60_000);
+    assert!(world.done(phone, recovery));
+    assert_eq!(world.settled(phone, "photo"), [bytes(1, 2_500_000)]);
+    assert_eq!(world.settled(phone, "note"), [b"later"]);
+}
+
+#[test]
+fn a_draft_moves_with_its_pending_saves_and_its_acceptances() {
+    let (mut world, new) = (World::unfounded(1, |_| {}), SPARE[0]);
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    let save = world.put(OWNER, "note", b"pending");
+    let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
+    finish(&mut world, OWNER, new).unwrap();
+    assert!(matches!(world.call(OWNER, Node::create_identity), Err(Error::Refused(_))));
+    assert!(matches!(world.get(OWNER, "note", Scope::Latest), Err(Error::Refused(_))));
+    let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+    world.call(new, |node| node.found(&[], &holders)).unwrap();
+    world.only(&[&GUARDIANS[..], &[new]].concat());
+    assert!(world.acked(new, save));
+    assert_eq!(world.settled(new, "note"), [b"pending"]);
+}
+
+#[test]
+fn a_move_that_fails_at_any_sync_leaves_at_most_one_signer_and_can_be_finished() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let save = world.put(OWNER, "photo", &bytes(2, 1_200_000));
+    let (old, new, journal) = (OWNER, SPARE[0], world.journal);
+    let before = [old, new].map(|phone| (phone, world.peers[phone].disk.snapshot()));
+    for (victim, lands) in [(old, false), (old, true), (new, false), (new, true)] {
+        for after in 0.. {
+            for (phone, snapshot) in &before {
+                world.peers[*phone].disk.restore_blocks(snapshot);
+                world.restart(*phone);
+            }
+            let error = DiskError::Failed("the power failed".into());
+            world.peers[victim].disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands }));
+            let is_whole = finish(&mut world, old, new).is_ok();
+            world.peers[victim].disk.set_fault(None);
+            assert!(![old, new].iter().all(|it| has_seat(&world.peers[*it].disk, journal)));
+            finish(&mut world, old, new).unwrap();
+            assert!(!has_seat(&world.peers[old].disk, journal));
+            assert_eq!(world.get(new, "photo", Scope::Latest).unwrap(), [bytes(2, 1_200_000)]);
+            if is_whole {
+                assert!(after > 1);
+                break;
+            }
+        }
+    }
+    world.only(&[&GUARDIANS[..], &[new]].concat());
+    assert!(world.acked(new, save));
+}
+
+#[test]
+fn no_copy_of_either_phone_signs_after_a_move() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let (old, new, twin) = (GUARDIANS[0], SPARE[0], SPARE[1]);
+    let before = world.peers[old].disk.snapshot();
+    let pages = leave(&mut world, old, new).unwrap();
+    let asked = world.peers[new].disk.snapshot();
+    assert!(!take(&mut world, new, &pages[..1]).unwrap());
+    let arriving = world.peers[new].disk.snapshot();
+    assert!(take(&mut world, new, &pages).unwrap());
+    assert!(matches!(take(&mut world, new, &pages), Err(Error::Refused(_))));
+    assert_eq!(world.status(new).phase, Phase::Active);
+
+    for (copy, takes) in [(before, false), (asked, true), (arriving, true)] {
+        world.peers[twin].disk.restore_everything(&copy);
+        world.restart(twin);
+        assert_eq!(take(&mut world, twin, &pages).is_ok(), takes);
+        assert_eq!(world.status(twin).phase, Phase::SeatLost);
+    }
+    // A copy of the phone that has left is as good as the original.
+    world.peers[twin].disk.restore_everything(&world.peers[old].disk.snapshot());
+    world.restart(twin);
+    assert_eq!(situation(&mut world, twin), Situation::MovedOut);
+    assert_eq!(parcel(&mut world, twin).unwrap().len(), pages.len());
+}
+
+#[test]
+fn a_store_that_rots_or_is_lost_amid_a_move_is_fetched_again() {
+    let mut world = World::new(1);
+    let save = world.put(OWNER, "note", b"safe");
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, save));
+    let mut phones = (GUARDIANS[0], SPARE[0]);
+    for pick in 0..world.peers[phones.0].disk.size().0 as u64 + 1 {
+        let (old, new) = phones;
+        world.only(&[]);
+        leave(&mut world, old, new).unwrap();
+        if pick == 0 {
+            world.peers[old].disk.wipe();
+            world.restart(old);
+        } else {
+            world.peers[old].disk.rot(pick);
+            assert!(matches!(parcel(&mut world, old), Err(Error::Disk(DiskError::Damaged(_)))));
+        }
+        finish(&mut world, old, new).unwrap();
+        world.only(&[OWNER, new]);
+        world.assert_equal(&[OWNER, new]);
+        world.peers[old].disk = MemoryDisk::default();
+        world.restart(old);
+        phones = (new, old);
+    }
+}
+
+#[test]
+fn wrong_phones_and_wrong_pages_are_refused_and_nothing_is_lost() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "photo", &bytes(3, 1_200_000));
+    let [new, other, ..] = SPARE;
+    assert!(matches!(world.call(SECOND, Node::request_move), Err(Error::Refused(_))));
+    assert!(matches!(parcel(&mut world, OWNER), Err(Error::Refused(_))));
+    let (pages, again) = (leave(&mut world, OWNER, new).unwrap(), parcel(&mut world, OWNER).unwrap());
+    assert!(matches!(leave(&mut world, OWNER, other), Err(Error::Refused(_))));
+    assert!(matches!(take(&mut world, other, &pages), Err(Error::Invalid(_))));
+    assert_eq!(situation(&mut world, other), Situation::New);
+
+    let mut flipped = pages[1].clone();
+    flipped[100] ^= 1;
+    for wrong in [&flipped, &pages[2], &again[1], &b"hello".to_vec()] {
+        assert!(take(&mut world, new, &[pages[0].clone(), wrong.clone()]).is_err());
+        assert_eq!(situation(&mut world, new), Situation::MovingIn);
+    }
+    assert!(matches!(world.call(new, Node::create_identity), Err(Error::Refused(_))));
+    let request = world.call(new, Node::request_move).unwrap();
+    assert!(take(&mut world, new, &pages).unwrap());
+    assert!(matches!(world.call(new, |node| node.move_out(&request)), Err(Error::Refused(_))));
+    assert_eq!(world.get(new, "photo", Scope::Latest).unwrap(), [bytes(3, 1_200_000)]);
+}
+
+#[test]
+fn a_restored_phone_says_so_and_creates_no_second_identity_unasked() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"safe");
+    world.only(&ROSTER);
+    let identity = world.status(OWNER).identity;
+    let [recovers, abandons, moves, guardian, fresh, ..] = SPARE;
+    for (phone, of) in [(recovers, OWNER), (abandons, OWNER), (moves, OWNER), (guardian, 2)] {
+        world.peers[phone].disk = MemoryDisk::default();
+        world.peers[phone].disk.restore_data(&world.peers[of].disk.snapshot());
+        for _ in 0..2 {
+            world.restart(phone);
+            let identity = identity.filter(|_| of == OWNER);
+            assert_eq!(situation(&mut world, phone), Situation::Restored { identity });
+        }
+    }
+    assert_eq!(situation(&mut world, fresh), Situation::New);
+
+    assert!(matches!(world.call(abandons, Node::create_identity), Err(Error::Refused(_))));
+    world.call(abandons, Node::abandon_identity).unwrap();
+    world.restart(abandons);
+    world.call(abandons, Node::create_identity).unwrap();
+    assert_eq!(situation(&mut world, abandons), Situation::InUse);
+
+    finish(&mut world, OWNER, moves).unwrap();
+    assert_eq!(world.settled(moves, "note"), [b"safe"]);
+
+    let recovery = world.recover(recovers, &GUARDIANS);
+    world.only(&[&GUARDIANS[..], &[recovers]].concat());
+    world.run_for(60_000);
+    assert!(world.done(recovers, recovery));
+    assert_eq!(world.settled(recovers, "note"), [b"safe"]);
+}
