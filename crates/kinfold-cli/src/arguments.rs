@@ -9,8 +9,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    care, chain, data, folders, moving, operations, orphans, passes, people, recovery, relay, requests,
-    running, space, stale, status,
+    care, chain, data, folders, moving, operations, orphans, passes, people, recovery, relay,
+    requests, running, space, stale, status,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};

@@ -62,9 +62,10 @@ pub fn advice(situation: Situation) -> Option<(&'static str, &'static str)> {
             "restored",
             "from a backup, without its identity's keys: see `kinfold move`, `recover` and `abandon`",
         ),
-        Situation::Restored { identity: None } => {
-            ("restored", "from a backup, without its keys: see `kinfold move`, or ask for new seats")
-        }
+        Situation::Restored { identity: None } => (
+            "restored",
+            "from a backup, without its keys: see `kinfold move`, or ask for new seats",
+        ),
         Situation::MovingIn => ("moving", "in: run `kinfold move in` again"),
         Situation::MovedOut => ("moved", "out: delete this home once the new phone has moved in"),
     })

@@ -45,8 +45,7 @@ impl Node {
     pub(super) fn has_upkeep(&self) -> bool {
         let scrubs = self.upkeep.is_scrubbing || self.unscrubbed_s() >= DAY_S;
         let is_kept = self.upkeep.until_ms.is_some() && !self.keeper.moving().is_frozen();
-        !self.totals.repairs.is_empty()
-            || (is_kept && (self.totals.is_untidy || scrubs))
+        !self.totals.repairs.is_empty() || (is_kept && (self.totals.is_untidy || scrubs))
     }
 
     /// Whether the wake must not end yet.

@@ -6,7 +6,11 @@ use kinfold_core::*;
 use crate::world::*;
 
 /// Makes a step of a move as the library does: a node that it has spent is opened again.
-fn step<T>(world: &mut World, phone: usize, step: impl FnOnce(&mut Node) -> Result<T>) -> Result<T> {
+fn step<T>(
+    world: &mut World,
+    phone: usize,
+    step: impl FnOnce(&mut Node) -> Result<T>,
+) -> Result<T> {
     let mut made = None;
     let flushed = world.call(phone, |node| {
         made = Some(step(node)?).map(|value| (value, node.is_spent()));
@@ -54,7 +58,8 @@ fn situation(world: &mut World, phone: usize) -> Situation {
 
 fn has_seat(disk: &MemoryDisk, journal: JournalId) -> bool {
     let (disk, config) = (disk.snapshot().to_disk(), Config::default());
-    let node = Node::open_phone(disk.store(), disk.vault(), config, [0; 32], Time::default(), false);
+    let node =
+        Node::open_phone(disk.store(), disk.vault(), config, [0; 32], Time::default(), false);
     node.unwrap().status(journal).is_ok_and(|status| status.phase != Phase::SeatLost)
 }
 
@@ -118,7 +123,12 @@ fn a_move_that_fails_at_any_sync_leaves_at_most_one_signer_and_can_be_finished()
                 world.restart(*phone);
             }
             let error = DiskError::Failed("the power failed".into());
-            world.peers[victim].disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands }));
+            world.peers[victim].disk.set_fault(Some(Fault {
+                point: Point::Sync,
+                after,
+                error,
+                lands,
+            }));
             let is_whole = finish(&mut world, old, new).is_ok();
             world.peers[victim].disk.set_fault(None);
             assert!(![old, new].iter().all(|it| has_seat(&world.peers[*it].disk, journal)));
@@ -197,7 +207,8 @@ fn wrong_phones_and_wrong_pages_are_refused_and_nothing_is_lost() {
     let [new, other, ..] = SPARE;
     assert!(matches!(world.call(SECOND, Node::request_move), Err(Error::Refused(_))));
     assert!(matches!(parcel(&mut world, OWNER), Err(Error::Refused(_))));
-    let (pages, again) = (leave(&mut world, OWNER, new).unwrap(), parcel(&mut world, OWNER).unwrap());
+    let (pages, again) =
+        (leave(&mut world, OWNER, new).unwrap(), parcel(&mut world, OWNER).unwrap());
     assert!(matches!(leave(&mut world, OWNER, other), Err(Error::Refused(_))));
     assert!(matches!(take(&mut world, other, &pages), Err(Error::Invalid(_))));
     assert_eq!(situation(&mut world, other), Situation::New);
