@@ -61,7 +61,7 @@ impl Node {
                 members,
                 deleting_s: journal
                     .deletion()
-                    .filter(|_| phase != Phase::Deleted)
+                    .filter(|_| !matches!(phase, Phase::Deleted | Phase::Removed))
                     .map(|it| node.wall_of(now_s + it.left_s(now_s))),
             })
         })
