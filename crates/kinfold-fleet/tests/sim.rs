@@ -47,7 +47,7 @@ fn pushes_alone_carry_a_rotation() {
     let script = std::fs::read_to_string(root().join("scripts/pushed.jsonl")).unwrap();
     let put = r#""put", "identity": "ann", "phone": "ann-1""#;
     let script = script.replace(put, r#""rotate", "identity": "ann", "phone": "ann-1""#);
-    let script = Script::parse(&script.replace("2400", "20000")).unwrap();
+    let script = Script::parse(&script.replace("3500", "20000")).unwrap();
     let mut history = Writer::new(Vec::new());
     sim::run(&script, Options { seed: 0, relaying: Relaying::new(2) }, &mut history).unwrap();
     let history = String::from_utf8(history.finish().unwrap()).unwrap();

@@ -32,9 +32,9 @@ struct Pace {
     grace_ms: u64,
     /// For a push to wake its phone, before another relay tries: 90 s.
     turn_ms: u64,
-    /// From a guardian's last wake to its next push for a save: 25 minutes. Without it, the turns
-    /// of a period would go within minutes, and leave none for later saves or for an agreement.
-    rest_ms: u64,
+    /// From one beat of a phone to its next: 30 minutes. A phone that cannot be pushed at once
+    /// waits for its beat, or all that were once woken together would stay together.
+    beat_ms: u64,
 }
 
 #[derive(Default)]
@@ -43,6 +43,9 @@ struct Phone {
     wants: Vec<Want>,
     /// This relay's pushes in the last period, oldest first.
     pushed_ms: Vec<u64>,
+    /// The beats before which it gets no push at all, and none for a receipt.
+    turn_beat_ms: u64,
+    rest_beat_ms: u64,
     place: Option<Place>,
 }
 
@@ -64,7 +67,7 @@ impl Plan {
             period_ms: period_ms + grace_ms,
             grace_ms,
             turn_ms: (period_ms / 40).min(90_000),
-            rest_ms: period_ms / u64::from(budget.pushes.max(1)) * 5 / 6,
+            beat_ms: period_ms / u64::from(budget.pushes.max(1)),
         };
         let (phones, timers, line) = Default::default();
         let restarted_s = is_restart.then_some(now.wall_s);
@@ -160,13 +163,25 @@ impl Plan {
         };
         let gap_ms = u64::from(self.budget.phone_gap_s).max(1) * 1000;
         let free_ms = turn_ms.max(phone.pushed_ms.last().map_or(0, |at_ms| at_ms + gap_ms));
+        // Without a rest, a guardian's turns would go within minutes and leave none for later saves.
+        let rested_ms = heard_ms.map_or(0, |at_ms| at_ms + pace.beat_ms / 2);
+        let beat_from = |from_ms: u64| {
+            from_ms + (end_ms as i64 - from_ms as i64).rem_euclid(pace.beat_ms.max(1) as i64) as u64
+        };
+        // A turn that comes free just after a beat may still use it.
+        let late_ms = pace.beat_ms / 5;
+        if turn_ms > now_ms.max(phone.turn_beat_ms + late_ms) {
+            phone.turn_beat_ms = beat_from(turn_ms.saturating_sub(late_ms));
+        }
+        if rested_ms > now_ms.max(phone.rest_beat_ms) {
+            phone.rest_beat_ms = beat_from(rested_ms);
+        }
         // It may have used this period's turns. Periods end at all times, which spreads the pushes.
         let has_forgotten =
             self.restarted_s.is_some_and(|at_s| (period.start_s..period.end_s).contains(&at_s));
         let ready_ms = |want: &Want| {
-            let rested_ms =
-                heard_ms.filter(|_| want.reason == PushReason::Receipt).map(|it| it + pace.rest_ms);
-            let wanted_ms = want.due_ms.max(rested_ms.unwrap_or(0)).max(start_ms);
+            let rested_ms = if want.reason == PushReason::Receipt { phone.rest_beat_ms } else { 0 };
+            let wanted_ms = want.due_ms.max(rested_ms).max(phone.turn_beat_ms).max(start_ms);
             match has_forgotten && want.reason != PushReason::Agreement {
                 true => end_ms,
                 false => free_ms.max(wanted_ms + period.earlier_turns * pace.turn_ms),

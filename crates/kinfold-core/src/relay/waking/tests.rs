@@ -85,7 +85,8 @@ fn a_guardian_rests_between_saves_but_not_for_an_agreement() {
         }
     };
     let pushes = pushes(&relay, 10..HOUR_S);
-    assert_eq!(pushes.iter().find_map(first(0)), Some((25 * 60, PushReason::Receipt)));
+    let (at, reason) = pushes.iter().find_map(first(0)).unwrap();
+    assert!((15 * 60..=45 * 60).contains(&at) && reason == PushReason::Receipt);
     assert_eq!(pushes.iter().find_map(first(1)), Some((15, PushReason::Agreement)));
 }
 
@@ -124,6 +125,19 @@ fn after_a_restart_the_pushes_for_saves_are_spread_over_an_hour() {
     assert!(all.contains(&(5, PhonePush { phone: phone(6000), reason: PushReason::Agreement })));
     let in_minute = |minute| all.iter().filter(|(at, _)| at / 60 == minute).count();
     assert!((0..60).map(in_minute).all(|count| count < 150));
+}
+
+#[test]
+fn guardians_that_were_woken_together_do_not_stay_together() {
+    let relay = relay(PushBudget::default());
+    for number in 0..3000 {
+        drop(relay.note_link(phone(number), 0));
+        need(&relay, number, if number % 2 == 0 { Need::Receipt } else { Need::Agreement }, 10);
+    }
+    let all = pushes(&relay, 10..4 * HOUR_S);
+    let in_minute = |minute| all.iter().filter(|(at, _)| at / 60 == minute).count();
+    // The agreements have their first pushes at once, and a fifth of them are just past a beat.
+    assert!(all.len() > 20_000 && (10..240).map(in_minute).all(|count| count < 500));
 }
 
 #[test]
