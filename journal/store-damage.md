@@ -1,5 +1,7 @@
 # Noticing damage: a checksum on every page
 
+This describes the store up to 0.5.0. For today's, see [store-tree.md](store-tree.md) and [repair-in-steps.md](repair-in-steps.md).
+
 ## Problem
 
 A flipped bit must never be served (R14). Facts carry hashes, but a flip in a key or in the tree

@@ -1,5 +1,7 @@
 # The store: SQLite, with a log that stays between opens
 
+This store was replaced in 0.6.0: see [store-tree.md](store-tree.md).
+
 ## Problem
 
 A phone opens its store for each wake, reads about 60 rows, and often writes nothing. A test machine
