@@ -26,7 +26,7 @@ pub struct PhoneOptions {
     /// Only for an app's tests: the phone acts as if the machine had slept this much longer, so
     /// that a test need not sit out a wait of 30 days.
     pub simulated_sleep_s: u32,
-    /// The store's cache: 1 MiB. Other people's journals use a quarter of it.
+    /// The store's cache: 1 MiB.
     pub cache_bytes: usize,
     /// Gets every event, before the frames of its flush leave.
     pub on_event: Option<Hook<Event>>,
