@@ -12,16 +12,21 @@ pub trait Endpoint {
     fn flush(&mut self) -> Result<Vec<Output>>;
     fn next_timer(&self) -> Option<u64>;
     fn counters(&self) -> Counters;
+    /// A relay never dials.
+    fn dial_failed(&mut self, peer: PeerKey);
 }
 
 macro_rules! endpoints {
-    ($($node:ident),*) => {$(
+    ($($node:ident: $dial_failed:expr),*) => {$(
         impl Endpoint for $node {
             fn set_time(&mut self, now: Time) {
                 self.set_time(now);
             }
             fn link_up(&mut self, link: LinkId, peer: PeerKey) {
                 self.link_up(link, peer);
+            }
+            fn dial_failed(&mut self, peer: PeerKey) {
+                $dial_failed(self, peer);
             }
             fn link_down(&mut self, link: LinkId) {
                 self.link_down(link);
@@ -42,4 +47,4 @@ macro_rules! endpoints {
     )*};
 }
 
-endpoints!(Node, RelayNode);
+endpoints!(Node: Node::dial_failed, RelayNode: |_, _| {});

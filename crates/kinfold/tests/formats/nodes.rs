@@ -7,7 +7,7 @@ use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold_core::limits::Limits;
 use kinfold_core::{
-    Config, Contact, DiskError, Hash, LinkId, Node, Output, PeerKey, RelayNode, Time, Vault,
+    Config, Contact, DiskError, Hash, Node, Passed, PeerKey, RelayNode, Switchboard, Time, Vault,
     VaultContents, tap,
 };
 
@@ -67,34 +67,23 @@ pub fn open_relay(home: &Path) -> RelayNode {
 
 /// One wake of `phone`, until it is over. Returns what the two said.
 pub fn exchange(phone: &mut Node, relay: &mut RelayNode, now: &mut Time) -> String {
-    let link = LinkId(SERIAL.fetch_add(1, Ordering::Relaxed));
+    let (mut board, mut said) = (Switchboard::default(), String::new());
+    let key = phone.card().unwrap().contact.key;
     phone.set_hurry(true);
     phone.set_online(true);
-    phone.link_up(link, RELAY);
-    relay.link_up(link, phone.card().unwrap().contact.key);
-    let mut said = String::new();
-    let mut pass = |outputs: Vec<Output>, to: &mut dyn FnMut(&[u8])| {
-        let frames = outputs.into_iter().filter_map(|output| match output {
-            Output::Send(_, frame) => Some(frame),
-            _ => None,
-        });
-        let frames: Vec<_> = frames.collect();
-        frames.iter().for_each(|frame| to(frame));
-        said.extend(frames.iter().map(|frame| tap::describe(frame)));
-        frames.len()
-    };
     loop {
-        phone.set_time(*now);
-        relay.set_time(*now);
-        let up = pass(phone.flush().unwrap(), &mut |it| relay.handle_frame(link, it).unwrap());
-        let down = pass(relay.flush().unwrap(), &mut |it| phone.handle_frame(link, it).unwrap());
-        if up + down == 0 && phone.outcome().is_over {
-            break;
-        } else if up + down == 0 {
-            now.monotonic_ms = phone.next_timer().unwrap().max(now.monotonic_ms + 1);
+        let record = |passed| {
+            if let Passed::Frame(.., frame) = passed {
+                said += &tap::describe(&frame);
+            }
+        };
+        match board.turn(&mut [(key, phone), (RELAY, relay)], *now, record).unwrap() {
+            true => {}
+            false if phone.outcome().is_over => break,
+            false => now.monotonic_ms = phone.next_timer().unwrap().max(now.monotonic_ms + 1),
         }
     }
     phone.set_online(false);
-    relay.link_down(link);
+    board.hang_up(&mut [(key, phone), (RELAY, relay)]);
     said
 }

@@ -9,8 +9,8 @@ use super::forger::Forger;
 use crate::limits::{CHUNK_BYTES, Limits};
 use crate::memory::{MemoryDisk, Snapshot};
 use crate::{
-    Chain, Config, Contact, Endpoint, Holders, IdentityId, JournalId, LinkId, Node, Operation,
-    OperationState, Output, PeerKey, RelayNode, Result, Role, Time,
+    Chain, Config, Contact, Holders, IdentityId, JournalId, Node, Operation, OperationState,
+    Passed, PeerKey, RelayNode, Result, Role, Subscriber, Switchboard, Time,
 };
 
 const OWNER: usize = 0;
@@ -193,56 +193,36 @@ impl Stage {
 
     /// Lets `awake` dial each other and talk for two seconds.
     fn wake(&mut self, awake: &[usize]) -> Result<()> {
-        // Each end of each link, with the node at the far end and the scene that records this one.
-        let mut ends: BTreeMap<(usize, LinkId), (usize, usize)> = BTreeMap::new();
         self.now = self.now.after_sleep(60);
         let phones = awake.iter().filter(|index| **index != RELAY);
         phones.clone().for_each(|index| self.node(*index).set_online(true));
+        let cast = Vec::from_iter((0..=RELAY).filter(|it| awake.contains(it)).map(|index| {
+            let disk = self.nodes.get(index).map_or(&self.relay.1, |(_, disk, _)| disk);
+            (index, self.key(index), disk.clone())
+        }));
+        // The scene that records each end of each link.
+        let (mut board, mut ends) = (Switchboard::default(), BTreeMap::new());
         let until_ms = self.now.monotonic_ms + 2_000;
         while self.now.monotonic_ms < until_ms {
-            let (now, mut quiet) = (self.now, true);
-            for from in awake.iter().copied() {
-                self.end(from).set_time(now);
-                let outputs = self.end(from).flush()?;
-                self.nodes
-                    .get(from)
-                    .into_iter()
-                    .for_each(|(node, ..)| self.story.forger.steal(node));
-                quiet &= outputs.is_empty();
-                for output in outputs {
-                    match output {
-                        Output::Dial(Contact { key, .. }) => {
-                            match awake.iter().find(|index| self.key(**index) == key) {
-                                Some(to) => ends.extend(self.connect(from, *to)),
-                                None => self.node(from).dial_failed(key),
-                            }
-                        }
-                        Output::Send(link, frame) => {
-                            let to = ends[&(from, link)].0;
-                            self.end(to).handle_frame(link, &frame)?;
-                            self.story.scenes[ends[&(to, link)].1].frames.push(frame);
-                        }
-                        Output::Close(link) => self.end(ends[&(from, link)].0).link_down(link),
-                        _ => {}
+            let (now, scenes) = (self.now, &mut self.story.scenes);
+            let record = |passed| match passed {
+                Passed::Link(link, [a, b]) => {
+                    for (end, other) in [(a, b), (b, a)] {
+                        ends.insert((end, link), scenes.len());
+                        let (node, disk, peer) =
+                            (cast[end].0, cast[end].2.snapshot(), cast[other].1);
+                        scenes.push(Scene { node, now, disk, peer, frames: Vec::new() });
                     }
                 }
-            }
-            self.now.monotonic_ms += if quiet { 200 } else { 1 };
+                Passed::Frame(link, to, frame) => scenes[ends[&(to, link)]].frames.push(frame),
+            };
+            let nodes = &mut subscribers(&mut self.nodes, &mut self.relay.0, awake);
+            self.now.monotonic_ms += if board.turn(nodes, now, record)? { 1 } else { 200 };
+            self.nodes.iter().for_each(|(node, ..)| self.story.forger.steal(node));
         }
-        ends.into_keys().for_each(|(index, link)| self.end(index).link_down(link));
+        board.hang_up(&mut subscribers(&mut self.nodes, &mut self.relay.0, awake));
         phones.for_each(|index| self.node(*index).set_online(false));
         Ok(())
-    }
-
-    fn connect(&mut self, from: usize, to: usize) -> [((usize, LinkId), (usize, usize)); 2] {
-        let link = LinkId(self.story.scenes.len() as u64);
-        [(from, to), (to, from)].map(|(node, other)| {
-            let disk = self.nodes.get(node).map_or(&self.relay.1, |(_, disk, _)| disk);
-            let (peer, disk) = (self.key(other), disk.snapshot());
-            self.end(node).link_up(link, peer);
-            self.story.scenes.push(Scene { node, now: self.now, disk, peer, frames: Vec::new() });
-            ((node, link), (other, self.story.scenes.len() - 1))
-        })
     }
 
     fn holders(&self, guardians: [usize; 5]) -> Holders {
@@ -257,10 +237,16 @@ impl Stage {
     fn key(&self, index: usize) -> PeerKey {
         self.nodes.get(index).map_or(RELAY_KEY, |(.., key)| *key)
     }
+}
 
-    fn end(&mut self, index: usize) -> &mut dyn Endpoint {
-        if index == RELAY { &mut self.relay.0 } else { self.node(index) }
-    }
+fn subscribers<'a>(
+    phones: &'a mut [(Node, MemoryDisk, PeerKey)],
+    relay: &'a mut RelayNode,
+    awake: &[usize],
+) -> Vec<Subscriber<'a>> {
+    let phones = phones.iter_mut().map(|(node, _, key)| -> Subscriber { (*key, node) });
+    let all = phones.chain([(RELAY_KEY, relay as _)]).enumerate();
+    all.filter(|(index, _)| awake.contains(index)).map(|(_, it)| it).collect()
 }
 
 fn open(index: usize, disk: &MemoryDisk, now: Time, repair: bool, limits: Limits) -> Result<Node> {
