@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use kinfold::limits::Limits;
 use kinfold::memory::MemoryDisk;
 use kinfold::{
-    Config, Contact, Hash, Holders, LinkId, Node, Output, PeerKey, Phase, RelayNode, Role, Time,
-    VaultContents,
+    Config, Contact, Hash, Holders, Node, PeerKey, Phase, RelayNode, Role, Subscriber, Switchboard,
+    Time, VaultContents,
 };
 
 use super::clock;
@@ -32,7 +32,6 @@ pub struct Band {
 
 struct Nursery {
     layout: Layout,
-    /// A phone's link has the number of its place in this list.
     phones: Vec<(Place, MemoryDisk, Node)>,
     numbers: BTreeMap<Place, usize>,
     relay: RelayNode,
@@ -112,51 +111,22 @@ impl Nursery {
     /// Keeps every phone online until none has anything left to say.
     fn talk(&mut self) -> anyhow::Result<()> {
         self.phones.iter_mut().for_each(|(.., node)| node.set_online(true));
+        let mut board = Switchboard::default();
         for _ in 0..LULLS_MAX {
+            let mut nodes: Vec<Subscriber> = vec![(RELAY, &mut self.relay)];
+            for (.., node) in &mut self.phones {
+                nodes.push((node.card()?.contact.key, node));
+            }
             let mut spoke = false;
-            while self.exchange()? {
+            while board.turn(&mut nodes, self.now, drop)? {
                 spoke = true;
             }
             if !spoke && self.phones.iter().all(|(.., node)| node.is_idle()) {
                 return Ok(());
             }
             self.now.monotonic_ms += LULL_MS;
-            self.relay.set_time(self.now);
-            self.phones.iter_mut().for_each(|(.., node)| node.set_time(self.now));
         }
         anyhow::bail!("a band's phones did not come to rest")
-    }
-
-    /// Gives each phone a turn, and then the relay. Returns whether any had something to say.
-    fn exchange(&mut self) -> anyhow::Result<bool> {
-        let mut outputs = Vec::new();
-        for (number, (.., node)) in self.phones.iter_mut().enumerate() {
-            outputs.extend(node.flush()?.into_iter().map(|output| (number, output)));
-        }
-        let mut spoke = !outputs.is_empty();
-        for (number, output) in outputs {
-            let (link, node) = (LinkId(number as u64), &mut self.phones[number].2);
-            match output {
-                Output::Dial(_) => {
-                    node.link_up(link, RELAY);
-                    self.relay.link_up(link, node.card()?.contact.key);
-                }
-                Output::Send(_, frame) => self.relay.handle_frame(link, &frame)?,
-                Output::Close(_) => self.relay.link_down(link),
-                _ => {}
-            }
-        }
-        for output in self.relay.flush()? {
-            spoke = true;
-            match output {
-                Output::Send(link, frame) => {
-                    self.phones[link.0 as usize].2.handle_frame(link, &frame)?;
-                }
-                Output::Close(link) => self.phones[link.0 as usize].2.link_down(link),
-                _ => {}
-            }
-        }
-        Ok(spoke)
     }
 
     fn check(&mut self, person: Person, invitations: &Invitations) -> anyhow::Result<()> {
