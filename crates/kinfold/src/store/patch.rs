@@ -7,6 +7,8 @@ use super::page::{put_bytes, put_number, take_bytes, take_number};
 
 /// A shorter stretch saves nothing.
 const STRETCH_BYTES_MIN: usize = 5;
+/// After this many new bytes in a row, the rest is taken to be new too, as ciphertext is.
+const SEARCH_BYTES_MAX: usize = 192;
 /// Longer values are runs or pages, which seldom resemble the last.
 const VALUE_BYTES_MAX: usize = 16 << 10;
 
@@ -26,8 +28,10 @@ pub(super) fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
                 (bytes >= STRETCH_BYTES_MIN).then_some((at, bytes, shift))
             })
         };
-        let (at, bytes, next) =
-            (done..new.len()).find_map(stretch_at).unwrap_or((new.len(), 0, shift));
+        let (at, bytes, next) = (done..new.len())
+            .take(SEARCH_BYTES_MAX)
+            .find_map(stretch_at)
+            .unwrap_or((new.len(), 0, shift));
         put_bytes(&mut patch, &new[done..at]);
         put_number(&mut patch, bytes);
         put_number(&mut patch, (next - shift).unsigned_abs() * 2 + usize::from(next < shift));
