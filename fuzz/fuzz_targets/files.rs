@@ -45,13 +45,13 @@ fn run(input: &[u8]) {
     }
 }
 
-/// Rows from a few bytes to several pages long, and three that go in the bulk file.
+/// Rows from a few bytes to several pages long, and three that have a page to themselves.
 fn rows() -> Vec<Row> {
     let bytes = |n: usize| if n % 13 == 12 { 33_000 + n } else { (n % 12).pow(3) * 8 };
     (0..48u8).map(|n| (vec![n; 3], vec![n; bytes(n.into())])).collect()
 }
 
-/// The first commit is large enough to reach the database, and the others stay in its logs.
+/// The first commit is large enough to reach the tree, and the others stay in the log.
 fn write(data: &Path, vault: &Path) -> Result<(), DiskError> {
     let rows = rows();
     for batch in [&rows[..40], &rows[40..44], &rows[44..]] {
