@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::thread::available_parallelism;
 
 use kinfold_core::limits::Limits;
 use kinfold_core::{Contact, PeerKey};
@@ -37,7 +38,8 @@ pub struct RelayOptions {
     pub admitted_file: Option<PathBuf>,
     /// The journals that are banned, read again each second: `key_file` with `.banned` added.
     pub banned_file: Option<PathBuf>,
-    /// The store's cache: 64 MiB.
+    /// The mailboxes' rows in memory: 128 MiB for each core, up to 1 GiB. In a storm that lasts from a
+    /// guardian's first question until her receipts.
     pub cache_bytes: usize,
     /// Connections from phones, each a file descriptor: 16,384. A further one
     /// fails its handshake.
@@ -125,7 +127,7 @@ impl Default for RelayOptions {
             admission: None,
             admitted_file: None,
             banned_file: None,
-            cache_bytes: 64 << 20,
+            cache_bytes: available_parallelism().map_or(1, |it| it.get().min(8)) * (128 << 20),
             connections_max: Bounds::RELAY.connections_max,
             address_connections_max: Entry::RELAY.address_connections_max,
             proxy_protocol: false,
