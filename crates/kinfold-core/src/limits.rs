@@ -187,7 +187,7 @@ impl Limits {
     pub fn relay() -> Self {
         Self {
             total_bytes_max: 1 << 40,
-            cached_journals_max: 8192,
+            cached_journals_max: 32_768,
             links_max: 200_000,
             channels_max: 1_000_000,
             link_window_bytes: 4 << 20,
