@@ -185,11 +185,26 @@ BUGS: dict[str, list[Edit]] = {
     "halt-for-one-liar": [
         Edit("journal/liars.rs", "rows.put(&self.liar_key(liar), &())?;", "self.halt();")
     ],
+    # R19: the old phone keeps its keys and its seats.
+    "both-phones-sign": [
+        Edit(
+            "node/binding/moving.rs",
+            "self.blank(Moving::Left { to, key, vault }, rng)",
+            "self.unbound.moving = Moving::Left { to, key, vault }; self.is_spent = true; "
+            "self.store_vault()",
+        ),
+        Edit("node/mod.rs", "self.check_not_moving()?; let tick", "let tick"),
+    ],
+    # R19: a copy of the new phone takes the same parcel again, seats and all.
+    "parcel-taken-twice": [
+        Edit("node/binding/moving.rs", "is_copy: asking.is_copy", "is_copy: false")
+    ],
     # R16: an idle link keeps its place at a full relay for good.
     "never-give-way": [Edit("relay/inbox.rs", "it + SPARE_AFTER_MS <= now_ms", "false")],
 }
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
+KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves"}
 
 
 def copy_source(to: Path) -> None:

@@ -1,4 +1,4 @@
-"""The whole story: create, invite, save, lose every device and two guardians, recover, delete.
+"""The whole story: create, invite, save, change phones, lose some, recover, delete.
 
 Run it with `bindings/run python story`, which starts the relays.
 """
@@ -78,6 +78,37 @@ async def approve(guardian: Phone, recovery: kinfold.Recovery) -> None:
     await guardian.approve(question.journal, question.id)
 
 
+async def move(folder: Path, old: Phone, name: str) -> Phone:
+    """The request goes by hand, and the pages over any link that the app has between the phones."""
+    new = await open_phone(folder, f"{name}'s new phone")
+    assert isinstance(await new.situation(), kinfold.Situation.NEW)
+    request = await new.request_move()
+    assert kinfold.parse_move_request(request.text).code == request.code  # The user compares it.
+    await old.move_out(request.text)
+    index = 0
+    while (page := await old.parcel_page(index)) is not None and not await new.move_in(page):
+        index += 1
+    assert isinstance(await new.situation(), kinfold.Situation.IN_USE)
+    assert isinstance(await old.situation(), kinfold.Situation.MOVED_OUT)
+    await old.shutdown()
+    shutil.rmtree(folder / name)
+    return new
+
+
+async def restore(folder: Path, backup: Path, identity: kinfold.IdentityId) -> Phone:
+    """A backup brings the home back, and not the vault."""
+    shutil.copytree(backup, folder / "Ada's new phone" / "data")
+    phone = await open_phone(folder, "Ada's new phone")
+    situation = await phone.situation()
+    assert isinstance(situation, kinfold.Situation.RESTORED)
+    assert situation.identity == identity
+    try:
+        await phone.create_identity()
+    except KinfoldError.Refused:
+        return phone
+    raise AssertionError("a restored phone made a second identity")
+
+
 async def ask_to_delete(owner: Phone, guardians: list[Phone]) -> None:
     deletion = await owner.propose(kinfold.Operation.DELETE())
 
@@ -125,12 +156,20 @@ async def story(folder: Path) -> None:
     await acknowledge([owner, *guardians], owner, note, photo)
     print(f"identity {identity[:8]}: a note and a photo are acknowledged")
 
-    for name, lost in (("Ada", owner), ("Ben", guardians.pop(0)), ("Cy", guardians.pop(0))):
+    for name, lost in (("Ben", guardians.pop(0)), ("Cy", guardians.pop(0))):
         await lost.shutdown()
         shutil.rmtree(folder / name)
+    names = ["Di", "Eve", "Flo"]
+    guardians = [await move(folder, old, name) for old, name in zip(guardians, names, strict=True)]
+    await acknowledge([owner, *guardians], owner, await owner.put(Key(name="later"), b"too"))
+    print("three guardians changed phones, and saves are still acknowledged")
+
+    await owner.shutdown()
+    (folder / "Ada" / "data").rename(folder / "backup")
+    shutil.rmtree(folder / "Ada")
     print("the owner's phone and two guardians are gone")
 
-    phone = await open_phone(folder, "Ada's new phone")
+    phone = await restore(folder, folder / "backup", identity)
     link = await guardians[0].recovery_link(journal)
     recovery = await phone.recover(link.text)
     for guardian in guardians[:2]:
@@ -161,7 +200,7 @@ async def story(folder: Path) -> None:
     assert (await phone.status(journal)).deleting_s is not None
     for survivor in (phone, *guardians):
         await survivor.shutdown()
-    await see_deleted(folder, journal, "Ada's new phone", ["Di", "Eve", "Flo"])
+    await see_deleted(folder, journal, "Ada's new phone", [f"{name}'s new phone" for name in names])
     print("30 days after their yeses, the guardians deleted the identity")
 
 

@@ -8,6 +8,7 @@ mod data;
 mod error;
 mod events;
 mod health;
+mod moving;
 mod names;
 mod operations;
 mod phone;

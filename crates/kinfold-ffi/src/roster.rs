@@ -50,7 +50,7 @@ impl Phone {
         Ok(self.0.create_identity().await?)
     }
 
-    /// Gives up a draft, or an identity in which this phone has no seat, so that it can take up
+    /// Gives up a draft, or a restored identity or one in which this phone has no seat, to take up
     /// another. It shows that identity's data no more, and saves that only it holds are lost.
     pub async fn abandon_identity(&self) -> Result<()> {
         Ok(self.0.abandon_identity().await?)

@@ -11,6 +11,7 @@ mod dice;
 mod ledger;
 mod lies;
 mod life;
+mod moving;
 mod plan;
 mod storm;
 mod trial;
@@ -42,6 +43,8 @@ pub enum Kind {
     Disks,
     /// Every fault, while the owner deletes the identity
     Deletes,
+    /// Every fault, while people move to new phones
+    Moves,
 }
 
 /// What a range of seeds did.

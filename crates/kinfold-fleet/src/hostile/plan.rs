@@ -127,6 +127,10 @@ impl Plan {
     pub(super) fn adapt(&mut self, kind: Kind, dice: &mut Dice) {
         match kind {
             Kind::Honest | Kind::Deletes => {}
+            Kind::Moves => {
+                let count = self.moves.len() * dice.pick(&[1, 2, 4]) / 10;
+                self.moves.extend(vec![Move::NewPhone; count]);
+            }
             Kind::Liars => {
                 let (thief, guardian) = (Role::Device, Role::Guardian);
                 self.turns = dice.pick(&[vec![thief], vec![guardian], vec![thief, guardian]]);

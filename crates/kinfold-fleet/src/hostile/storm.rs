@@ -41,6 +41,7 @@ pub(super) enum Move {
     Chore,
     Lie,
     Relapse,
+    NewPhone,
 }
 
 impl Move {
@@ -97,6 +98,10 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             }
             Move::Tear => tear(trial)?,
             Move::Relapse => relapse(trial),
+            Move::NewPhone => {
+                let phone = aim(trial, phones);
+                super::moving::run(trial, phone)?;
+            }
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -325,6 +330,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let on = trial.dice.percent(50);
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
+        Move::NewPhone => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);

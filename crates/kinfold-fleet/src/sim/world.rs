@@ -9,7 +9,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{
     Config, Contact, Counters, DiskError, Endpoint, Error, FactId, Hash, JournalId, Node, Output,
-    PeerKey, PushBudget, RelayNode, Result, Turns,
+    PeerKey, PushBudget, RelayNode, Result, Time, Turns,
 };
 
 use super::agenda::{MILLISECOND_US, SECOND_US};
@@ -219,6 +219,21 @@ impl<W: Weather> World<W> {
         let host = &self.hosts[id];
         host.backup.iter().for_each(|backup| host.disk.restore_blocks(backup));
         self.befall(id, Fault::Crash);
+    }
+
+    /// Gives `work` a phone's node, disk and settings. It then starts again, on whatever that disk has.
+    pub(crate) fn take_in_hand<T>(
+        &mut self,
+        id: HostId,
+        work: impl FnOnce(Option<Box<Node>>, &MemoryDisk, (Config, Time)) -> T,
+    ) -> T {
+        let (now_us, host) = (self.now_us(), &mut self.hosts[id]);
+        let (mut node, now) = (host.node.take(), host.time(now_us));
+        node.iter_mut().for_each(|node| node.set_time(now));
+        let result = work(node, &host.disk, (config(&self.settings, id, host), now));
+        self.weather.watch(id, &host.disk);
+        self.befall(id, Fault::Crash);
+        result
     }
 
     /// Makes a call on a host's node. There is a result only if the flush after it succeeded.
@@ -547,9 +562,7 @@ impl<W: Weather> World<W> {
             host.relay = Some(Box::new(relay));
             key
         } else {
-            let (name, address) = (host.name.clone(), Some(address(id)));
-            let (config, seed) =
-                (Config { name, address, ..self.settings.phone.clone() }, self.rng.bytes());
+            let (config, seed) = (config(&self.settings, id, host), self.rng.bytes());
             let mut node =
                 Node::open_phone(store, host.disk.vault(), config, seed, now, host.repair)?;
             node.set_metered(host.metered);
@@ -583,4 +596,8 @@ impl<W: Weather> World<W> {
             self.network.tell(id, at_us, Arrival::Turn);
         }
     }
+}
+
+fn config(settings: &Settings, id: HostId, host: &Host) -> Config {
+    Config { name: host.name.clone(), address: Some(address(id)), ..settings.phone.clone() }
 }
