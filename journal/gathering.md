@@ -27,7 +27,7 @@ a guardian and packets at three times the price, which `tc` charges without usin
 
 The model is kinder than the machines were: 0.2.0 has 93% at their price, not 7.8%. It has the gate, which
 that run lacked, and the storm lasts 48 s, not 200. A relay's own CPU is not charged either. So the run at
-520 µs is the fairer one. The results are in [figures.md](../docs/figures.md#100-relays-on-one-machine).
+520 µs is the fairer one. The results are in 0.5.0's `docs/figures.md`.
 
 | Packets at relays, for each guardian | 360 µs | 520 µs | 750 µs |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 **2,025,000 identities on 6,075,000 phones ran on 1,000 machines. No promise broke, and the loads were
 carried. The storm was not: 7.8% of guardians caught up within 30 s,** where all had on 10 and on 100.
-The figures are in [figures.md](../docs/figures.md#many-machines).
+The figures of the runs before 0.6.0 are in 0.5.0's `docs/figures.md`.
 
 | Run | Code | Faults |
 | --- | --- | --- |
