@@ -76,6 +76,9 @@ write that first brought them in, and charges for the whole unit. Written in blo
 probably the same effect. The patches were not measured alone. The guardian's record was 60 KB without them, and the
 totals put it near 45 with them.
 
+The first patches cost 6.5% of the main benchmark's CPU. They searched every byte of an encrypted row for a match that it could not
+have. The search now gives up after 192 bytes, and compares five bytes before it measures a match. It takes 0.5%.
+
 ## The main benchmark
 
 In `fleet bench`, 18,000 saves took 113,700 syncs, against 137,600 for 0.5.0. Of those, 54,000 are the saves' own, which R13 needs.
@@ -93,4 +96,4 @@ took 32 s, over seven starts of which six were killed, and went from 1,738 MiB t
 ## Tests
 
 A model test against a map, kills at any moment, and a flip in every block. `tools/check_power_loss.py --seeds 30` built
-3,038 folders that a power loss could leave, and each had a whole commit that was no older than the last one reported.
+6,738 folders that a power loss could leave, and each had a whole commit that was no older than the last one reported.

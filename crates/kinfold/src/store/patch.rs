@@ -23,9 +23,11 @@ pub(super) fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
     while done < new.len() {
         let shifts = [shift, shift - 1, shift + 1, shift - 2, last_shift];
         let stretch_at = |at: usize| {
+            let start: &[u8; STRETCH_BYTES_MIN] = new[at..].first_chunk()?;
             shifts.into_iter().find_map(|shift| {
-                let bytes = common_bytes(old.get(at.checked_add_signed(shift)?..)?, &new[at..]);
-                (bytes >= STRETCH_BYTES_MIN).then_some((at, bytes, shift))
+                let old = old.get(at.checked_add_signed(shift)?..)?;
+                (old.first_chunk() == Some(start))
+                    .then(|| (at, common_bytes(old, &new[at..]), shift))
             })
         };
         let (at, bytes, next) = (done..new.len())
