@@ -275,7 +275,7 @@ fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
     let node = world.peers[2].node.as_mut().unwrap();
     node.set_online(true);
     node.link_up(link, liar);
-    send(&mut world, [&[ASK][..], &[0; 11]].concat());
+    send(&mut world, [&[ASK][..], &[0; 12]].concat());
     let offer = postcard::to_allocvec(&(HAS, vec![Head { seq: 99, ..save }], 0u64)).unwrap();
     for turn in 0..6 {
         send(&mut world, offer.clone());
