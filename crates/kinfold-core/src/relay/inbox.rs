@@ -7,6 +7,7 @@ use std::task::Waker;
 use super::lock;
 use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
+use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
 use crate::wire::{Digest, Message};
 
@@ -20,6 +21,10 @@ pub(super) struct Inbox(Mutex<State>);
 struct State {
     pushes: Vec<(JournalId, Arc<Push>, Access)>,
     push_bytes: usize,
+    /// Receipts that no save of this phone waits for, and when they are due. Each costs it a
+    /// signature's check, so they wait to be replaced by later ones, even while other news leaves.
+    receipts: BTreeMap<(JournalId, Slot), Arc<Push>>,
+    receipts_ms: Option<u64>,
     /// The journals with news that is not pushed, each with its digest and when that is due.
     changed: BTreeMap<JournalId, (Digest, u64)>,
     /// When the pushes are due, and the first of the digests.
@@ -57,6 +62,18 @@ impl Inbox {
         }
     }
 
+    /// Posts a receipt for a member that has no saves of its own in the journal.
+    pub fn note_receipt(&self, id: JournalId, slot: Slot, news: (&Arc<Push>, Digest), at_ms: u64) {
+        let ((push, digest), mut state) = (news, lock(&self.0));
+        if state.receipts.len() >= PUSHES_MAX || state.changed.contains_key(&id) {
+            return state.change(id, digest, at_ms);
+        }
+        let before = state.due_ms();
+        state.receipts.insert((id, slot), push.clone());
+        state.receipts_ms.get_or_insert(at_ms);
+        state.wake_if_sooner(before);
+    }
+
     /// Posts only that there is news.
     pub fn change(&self, id: JournalId, digest: Digest, at_ms: u64) {
         lock(&self.0).change(id, digest, at_ms);
@@ -75,14 +92,22 @@ impl Inbox {
             let later_ms = on_beat(now_ms + UNHURRIED_MS);
             state.pushes_ms = state.pushes_ms.map(|at_ms| at_ms.max(later_ms));
             state.changed_ms = state.changed_ms.map(|at_ms| at_ms.max(later_ms));
+            state.receipts_ms = state.receipts_ms.map(|at_ms| at_ms.max(later_ms));
             return;
         }
         let is_due = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| at_ms <= now_ms);
         let changes = is_due(state.changed_ms);
-        if changes || is_due(state.pushes_ms) {
+        let receipts = changes || is_due(state.receipts_ms);
+        if receipts || is_due(state.pushes_ms) {
             (state.pushes_ms, state.push_bytes) = (None, 0);
             for (id, push, access) in state.pushes.drain(..) {
                 session.writer(id).extend_from_slice(push.bytes(access));
+            }
+        }
+        if receipts {
+            state.receipts_ms = None;
+            for ((id, _), push) in std::mem::take(&mut state.receipts) {
+                session.writer(id).extend_from_slice(push.bytes(Access::Full));
             }
         }
         if changes {
@@ -122,7 +147,10 @@ impl State {
     }
 
     fn due_ms(&self) -> Option<u64> {
-        [self.pushes_ms, self.changed_ms, self.is_evicted.then_some(0)].into_iter().flatten().min()
+        [self.pushes_ms, self.receipts_ms, self.changed_ms, self.is_evicted.then_some(0)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn wake_if_sooner(&self, before_ms: Option<u64>) {

@@ -11,7 +11,7 @@ use crate::sync::{
     on_beat,
 };
 use crate::wire::{Ask, Chunks, Message};
-use crate::{Counters, JournalId, Pass, Result, Time};
+use crate::{Counters, JournalId, Pass, Result, Role, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
@@ -309,6 +309,13 @@ impl Mailbox {
                     inbox.change(self.id, digest, now_ms);
                 }
                 _ if is_caller => {}
+                Access::Full
+                    if *is_live
+                        && let Some(slot) = push.receipt
+                        && seat.is_some_and(|(role, _)| role != Role::Device) =>
+                {
+                    inbox.note_receipt(self.id, slot, (&push, digest), at_ms);
+                }
                 access if *is_live => inbox.push(self.id, (&push, digest), access, at_ms),
                 Access::Commits if push.bytes(Access::Commits).is_empty() => {}
                 _ => inbox.change(self.id, digest, at_ms),

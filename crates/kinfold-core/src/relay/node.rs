@@ -39,8 +39,13 @@ impl RelayNode {
     /// Opens a relay. It never dials, and holds no keys.
     pub fn open(store: Box<dyn Store>, limits: Limits, now: Time) -> Result<Self> {
         let mailboxes = Mailboxes::new(Box::new(StoreDepot::new(store)?), limits, usize::MAX);
+        Ok(Self::of(mailboxes, now))
+    }
+
+    /// The same on any depot.
+    pub fn of(mailboxes: Arc<Mailboxes>, now: Time) -> Self {
         let (visits, ready, timers) = Default::default();
-        Ok(Self { mailboxes, visits, ready, timers, now, waking: None })
+        Self { mailboxes, visits, ready, timers, now, waking: None }
     }
 
     /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link.

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use kinfold::store::FileStore;
+use kinfold::store::{FileStore, open_mailboxes};
 use kinfold::vault::FileVault;
 use kinfold_core::limits::Limits;
 use kinfold_core::{
@@ -56,13 +56,7 @@ pub fn open(home: &Path, opening: Opening) -> Node {
 
 /// Opens a relay, after moving into it the mailboxes that 0.5.0 left in `home`.
 pub fn open_relay(home: &Path) -> RelayNode {
-    let store = |name| Box::new(FileStore::open(&home.join(name), 1 << 20).unwrap());
-    let relay = RelayNode::open(store("mailboxes"), Limits::relay(), NOW).unwrap();
-    if home.join("data").exists() {
-        relay.mailboxes().migrate_from_2(store("data")).unwrap();
-        std::fs::remove_dir_all(home.join("data")).unwrap();
-    }
-    relay
+    RelayNode::of(open_mailboxes(&home.join("data"), Limits::relay(), 1 << 20).unwrap(), NOW)
 }
 
 /// One wake of `phone`, until it is over. Returns what the two said.
