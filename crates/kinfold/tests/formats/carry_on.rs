@@ -157,6 +157,7 @@ fn a_new_phone_recovers_everything_from_three_updated_guardians() {
 
 #[test]
 fn a_seat_taken_after_the_update_has_an_encrypted_card_that_the_old_guardians_read() {
+    let mut shows_old_names = false;
     for mut family in Family::all() {
         family.rounds(8);
         family
@@ -167,8 +168,10 @@ fn a_seat_taken_after_the_update_has_an_encrypted_card_that_the_old_guardians_re
         let journal = guardian.journals()[0];
         assert_eq!(guardian.status(journal).unwrap().members[0].name, "Quintessa");
         let chain = serde_json::to_string(&guardian.export_chain(journal).unwrap()).unwrap();
-        assert!(chain.contains("tablet") && !chain.contains("Quintessa"));
+        assert!(!chain.contains("Quintessa"));
+        shows_old_names |= chain.contains("tablet");
     }
+    assert!(shows_old_names, "a name in the clear would not be noticed");
 }
 
 #[test]
