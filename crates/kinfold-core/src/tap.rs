@@ -76,6 +76,15 @@ pub fn has_summary(frame: &[u8], journal: JournalId) -> bool {
     })
 }
 
+/// Whether a frame says that its sender holds nothing of `journal`.
+pub fn has_nothing(frame: &[u8], journal: JournalId) -> bool {
+    messages(frame, journal).any(|message| match message {
+        Message::Denied { chain } => chain == 0,
+        Message::Changed(digest) => digest == Journal::empty(journal).digest(),
+        _ => false,
+    })
+}
+
 /// The closings of `epoch` that `node` has stored, whether or not they have left it.
 pub fn stored_closings(node: &mut Node, journal: JournalId, epoch: u64) -> Result<Vec<Said>> {
     Ok(node.closings(journal, epoch)?.into_iter().filter_map(read).collect())

@@ -423,6 +423,9 @@ impl<'a> Trial<'a> {
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
         self.presence.spoke(self.world.name(from), self.world.now_us());
+        if self.world.node(from).is_none() && tap::has_nothing(frame, self.journal) {
+            self.wakes.values_mut().for_each(|wake| wake.emptied(from));
+        }
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from));
         }

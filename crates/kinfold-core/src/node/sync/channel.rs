@@ -83,6 +83,9 @@ pub(super) struct Effort {
     pub shelved: Option<Hash>,
     /// What both held when this phone last gave.
     pub gave: Option<(Digest, Digest)>,
+    /// The peer has not taken receipts that it was given. So a head of its that this phone could
+    /// not fetch may be a fork, and is no longer taken to be ahead.
+    pub suspects_fork: bool,
     /// The facts that both held when this phone began to wait for another to give.
     pub waited: Option<Hash>,
     /// How often in a row the peer has been busy.

@@ -1,8 +1,9 @@
 //! Giving a peer what its answer showed that it lacks.
 
-use super::channel::{Question, State};
+use super::channel::{Channel, Question, State};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
+use crate::statement::Kind;
 use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send};
 use crate::wire::{Awaits, Digest, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
@@ -54,10 +55,19 @@ impl Node {
                 (journal.item(&mut self.rows, item.slot)? == Some(*item)).then_some(item.slot),
             );
         }
+        let both = (journal.digest(), done.holds);
+        let Some(Channel { effort, .. }) = self.net.channel(id, link) else { return Ok(false) };
+        if effort.gave == Some(both)
+            && !effort.suspects_fork
+            && slots.iter().any(|slot| slot.kind == Kind::Receipt)
+        {
+            (effort.gave, effort.suspects_fork) = (None, true);
+        }
+        let suspects_fork = effort.suspects_fork;
         let (mut theirs, mut chunks, mut lacking, mut is_withheld) =
             (None, None, Vec::new(), false);
         if let Some(has) = &asked.has {
-            let held = journal.held_by(&mut self.rows, has, false)?;
+            let held = journal.held_by(&mut self.rows, has, suspects_fork)?;
             chunks = chunks_to_send(journal, &mut self.rows, &held, done.chunks, self.net.metered)?;
             for last in asked.facts.places().filter(|last| !held.has(*last)) {
                 let Some(log) = journal.root.branches.get(last.branch).map(|it| it.tip.log) else {
@@ -78,7 +88,6 @@ impl Node {
         let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
 
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(false) };
-        let both = (journal.digest(), done.holds);
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
         if !has_any || channel.effort.gave == Some(both) {
             let cause = if channel.is_unfit { Cause::Full } else { Cause::Denied };

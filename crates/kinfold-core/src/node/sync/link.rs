@@ -12,8 +12,7 @@ pub(super) struct Link {
     pub journals: Vec<JournalId>,
     /// How many of them wait for an answer.
     pub asked: usize,
-    /// When it came up, and when a frame last arrived.
-    pub since_ms: u64,
+    /// When a frame last arrived.
     pub frame_ms: Option<u64>,
     /// When a channel of it last took a message or sent facts. Asking in vain for another is no use.
     pub used_ms: u64,
@@ -41,7 +40,6 @@ impl Node {
             session: Session::new(peer, &self.net.gate, &self.config.limits, now_ms),
             journals: Vec::new(),
             asked: 0,
-            since_ms: now_ms,
             frame_ms: None,
             used_ms: now_ms,
             useful_ms: now_ms,

@@ -1,6 +1,6 @@
 //! Answering other phones, and taking what any peer sends.
 
-use super::channel::{Channel, State};
+use super::channel::Channel;
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::Timer;
@@ -16,7 +16,6 @@ impl Node {
         let (id, chunks, access_max) =
             (journal.id, self.chunks_to_ask(journal)?, self.access_max(journal.id));
         let takes_backlog = !self.net.gate.is_behind(self.now.monotonic_ms);
-        let wake_began_ms = self.net.wake_began_ms;
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
         channel.reader.claim(journal, &mut self.rows, ask.claim.as_ref())?;
         let access = channel.reader.access.min(access_max);
@@ -36,10 +35,6 @@ impl Node {
             channel.expect(0, false);
         }
         if access == Access::Full && ask.holds == journal.digest() {
-            // What it asked before the wake began is no evidence of this wake.
-            if matches!(channel.state, State::New) && wake_began_ms < Some(state.since_ms) {
-                channel.state = State::Idle;
-            }
             self.mark_fetched(id);
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::{MemoryDisk, Snapshot};
-use kinfold_core::{FactId, Hash, JournalId, Phase, tap};
+use kinfold_core::{FactId, Hash, JournalId, Phase, Role, tap};
 
 use crate::hostile::trial::Stage;
 use crate::hostile::truth;
@@ -44,6 +44,11 @@ impl Wake {
         self.in_flight.entry((from, Hash::of("frame", &frame))).or_insert(disk.snapshot());
     }
 
+    /// A relay that has just forgotten a mailbox still has it on its disk, until its next sync.
+    pub(in crate::hostile) fn emptied(&mut self, peer: HostId) {
+        self.began.remove(&peer);
+    }
+
     pub(in crate::hostile) fn arrived(
         &mut self,
         from: HostId,
@@ -69,7 +74,8 @@ impl Wake {
     ) -> Result<bool> {
         let began = self.began.get(&phone).filter(|_| world.life(phone) == self.life);
         let Some(began) = began.map(Snapshot::to_disk) else { return Ok(false) };
-        let active = |disk| truth::status(disk, journal).filter(|it| it.phase == Phase::Active);
+        let active =
+            |disk: &MemoryDisk| truth::status(disk, journal).filter(|it| it.phase == Phase::Active);
         let (Some(_), Some(status)) = (active(&began), active(world.disk(phone))) else {
             return Ok(false);
         };
@@ -84,7 +90,9 @@ impl Wake {
             let lacking = before.facts.intersection(&then.facts).filter(|it| !held.contains(it));
             let (lacking, name) = (lacking.count(), world.name(*peer));
             let has_commit = before.closings.min(then.closings) >= status.threshold;
-            if heard.has_summarized {
+            // Nobody may take facts from a phone that has been removed.
+            let phase = truth::status(world.disk(*peer), journal).map(|it| it.phase);
+            if heard.has_summarized && phase != Some(Phase::Removed) {
                 ensure!(lacking == 0, "caught up without {lacking} facts that {name} showed it");
                 ensure!(!has_commit, "caught up without a commit that {name} showed it");
             }
@@ -97,6 +105,15 @@ impl Wake {
 
         let had = truth::facts(&began, journal);
         let mut unsent: BTreeSet<_> = pending.iter().filter(|fact| had.contains(fact)).collect();
+        // A mailbox may forget what a quorum holds.
+        unsent.retain(|fact| {
+            let others = self.began.keys().filter(|host| **host != phone);
+            let holders = others.filter(|host| {
+                active(world.disk(**host)).is_some_and(|it| it.role == Role::Guardian)
+                    && truth::facts(world.disk(**host), journal).contains(fact)
+            });
+            holders.count() < status.threshold
+        });
         for (peer, heard) in &self.heard {
             if unsent.is_empty() || world.life(*peer) != heard.life {
                 return Ok(true);
