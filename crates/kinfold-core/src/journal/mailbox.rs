@@ -87,10 +87,15 @@ impl Journal {
 
     /// Whether a member with these facts and these tips lacks forgotten facts, or has a fork there.
     pub fn has_forgotten_for(&self, holds: &Cut, tips: &[(LogId, u64)], bulk: bool) -> bool {
+        let is_known_fork = |log: LogId, seq: u64| {
+            self.branches().any(|(tip, it)| (it.tip.log, tip.seq) == (log, seq) && holds.has(tip))
+        };
         self.root.mailbox.pruned.places().any(|last| {
             let branch = &self.root.branches[last.branch];
             let is_below = |(log, seq): &(LogId, u64)| {
-                *log == branch.tip.log && (branch.start + 1..last.seq).contains(seq)
+                *log == branch.tip.log
+                    && (branch.start + 1..last.seq).contains(seq)
+                    && !is_known_fork(*log, *seq)
             };
             (bulk || branch.tip.log.lane == Lane::Main)
                 && (!holds.has(last) || tips.iter().any(is_below))
