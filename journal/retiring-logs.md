@@ -82,6 +82,18 @@ journal's bases by bisection, so it reads no other facts.
 The simulator's check that a closing names all that its guardian had vouched for failed 490 of 2,000 seeds, rightly: that
 is the rule that changed. It now follows ancestors, and allows an orphan only below a base for its seat.
 
+## What ten years showed
+
+[The benchmark](../docs/figures.md#ten-years) found three costs that grew with the years, and none of them was in bytes.
+
+- Each epoch added its receipts to the credit of every seat that had ever been, so a commit's cost grew with the square of the history. Only removals and deals do that now.
+- Ranking a write read one row for each dead log.
+- The look for space to free read pages of the index again and again, and took 18% of the CPU. It now reads each once.
+
+Time still grows. A device looks through its whole index each week, and that has ten times the keys by year ten. A new guardian or a recovered
+device checks every commit since the genesis. Those are the likely causes of the mean wake's growth, but the last run was not profiled. With a newcomer in every guardian change, and not in one of three, the ratios were alike: 1.2 and 1.5 for the median
+wakes of a guardian and a device, and 1.9 and 2.7 for the means.
+
 ## What is left
 
 - A generation still has 48 logs, retired or not. A thief gets new seats and bases unasked, and the bound on what he can make

@@ -47,7 +47,7 @@ def main(source: str, picture: str) -> None:
     for axes, (title, unit, names) in zip(grid.flat, PANELS, strict=True):
         for column, name in names.items():
             axes.plot(numbers, [int(year[column]) / unit for year in years], ".-", label=name)
-        axes.set(title=title, xlabel="Year", xticks=numbers, ylim=(0, 1.25 * axes.dataLim.y1))
+        axes.set(title=title, xlabel="Year", xticks=numbers, ylim=(0, 1.6 * axes.dataLim.y1))
         axes.grid(alpha=0.3)
         if len(names) > 1:
             axes.legend()

@@ -1,0 +1,47 @@
+# The storm on few relays
+
+**Result:** 48 relay cores carry the full storm from cold disks. The aim was 16. With 32 the relays collapse.
+
+## What was tried
+
+All runs were on virtual machines, with a round trip of 100 ms. [figures.md](../docs/figures.md#a-storm) has the two at full pace.
+
+| Relays | Guardians a second | Change | Within 10 s |
+| --- | --- | --- | --- |
+| 3 of one core; caches dropped a quarter of the way in, and one killed halfway | 40 | None | 29% |
+| 3 of one core, cold, none killed | 40 | Facts in leaves; two relays with mimalloc | 98.9% |
+| The same with warm caches and no saves meanwhile | 40 | | 100% |
+| 3 of 4 cores, cold, one killed | 66 | | 100% |
+| 8 of 6 cores, cold, one killed | 673 | A cache of 128 MiB for each core | 99.5% |
+| 8 of 4 cores, cold, one killed | 673 | | 3.3% |
+
+The first two rows differ in the kill too, so they do not show what the changes gained. The relays' CPU for a guardian hardly moved.
+
+## What the profiles showed
+
+- **A guardian visits 60 mailboxes and takes facts from 30.** Each visit read the whole backlog, and so did her receipt once the cache had
+  turned over: a relay had read 7 GB from files of 1.2 GB. A log's facts now leave a mailbox's head at 16 KiB.
+- **The system's allocator took a sixth of a relay's time.** mimalloc moved most of that into its own functions. In the same storm, a relay with it used
+  about 4% less CPU than one without, which is within the machines' differences. With huge pages it tripled the benchmark's memory, so those are off.
+- **The rest is flat.** Signatures are 9% of the process, opening mailboxes 19%, saving them 10% and system calls 19%. A one-core relay's process got 40% of
+  its machine. The rest went to the network's tunnel, the kernel and the hypervisor.
+
+## On one machine
+
+[The benchmark](../docs/figures.md#one-relay) misses its aims of 300 guardians a second on one core and 1,800 on eight, and meets that of 300 from a cold disk. At a twentieth of the
+size and before the changes above, a guardian cost one core 4.4 ms. At full size after them she cost 8.4. Both runs shared their cores with other work, and two runs of the same
+small build gave 4.4 and 7.5. So whether the leaves made the warm case dearer is not known.
+
+## The collapse
+
+With 32 cores the machines were full within 10 s. The relays sent 8.8 million `busy` answers, and their output fell from 180 MB/s each to
+30 to 60 for most of the storm. Waiting guardians keep their connections and ask again, and each new one costs a handshake before the gate sees it. The gate can also
+shut between loading a guardian's mailboxes and sending her pages, which wastes the loads. Which of these matters most was not measured. Turning
+connections away before the handshake, and deciding once for each frame, are the next things to try.
+
+## Wrong guesses
+
+- That the benchmark on one machine would predict these. Its puppets use one mailbox and no real network, and cost a relay about a third as much.
+- That a busy second mailbox kept level phones from catching up. The wake's outcome excuses it. The harness now records each late guardian's causes.
+- That stuck recoveries were a bug in wire 3. A recovery now revokes the lost phones' seats, and the harness's guardians were also devices, so
+  recovering everybody removed the guardians. They have phones of their own now, which adds 7% to the wakes.
