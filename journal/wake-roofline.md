@@ -32,9 +32,9 @@ Pairs of runs at the same moment, because the machine's load changed the figure 
 | Wire 3 and the new relay | Relays send 137 MiB where they sent 217, and take 25 CPU s where they took 31.5 | Yes |
 | The new phone store, encrypted index and cards, daily proofs and a vault half as large again | Phones take 86 s where they took 82, so these ate wire 3's gain on phones | Yes: they are the round's fixes |
 | Stop looking for a patch in ciphertext | The search had been 5% of the profile | Yes |
-| No huge pages for the allocator | Zeroing them had been 8%, and a relay's peak fell from 780 to 140 MiB | Yes |
+| No huge pages for the allocator | Zeroing them had been 8%, and a relay's peak fell from 780 to 140 MiB | Until mimalloc went |
 | Receipts that no save waits for stay on the relay for a second, even while other news leaves | 126.4 against 122.7, in one pair on a saturated disk | Yes |
-| The system's allocator in place of mimalloc | 81.9 against 75.9, and 88.8 against 84.1. Phones gain 9% and relays lose 7%. | No. The program's work in production is to be a relay, and apps bring their own allocator. |
+| The system's allocator in place of mimalloc | 81.9 against 75.9, and 88.8 against 84.1. Phones gain 9% and relays lose 7%. | Yes. With mimalloc, a serving phone also passed its test's bound on memory in a third of runs. mimalloc is last in `942ed23`, and the relays' figures were taken with it. |
 | Never give freed pages back | 132.8 against 126.4, with twice the memory | No |
 | Thin link-time optimisation in place of whole-program | A build takes 60 s on a quiet machine. The other took 9 minutes on a busy one. Their speeds were not compared. | Yes |
 

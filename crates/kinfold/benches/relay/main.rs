@@ -42,10 +42,6 @@ const UPLOADS: u64 = 12;
 const RELAY_CORES_MAX: usize = 8;
 const EVICT_EVERY: Duration = Duration::from_millis(100);
 
-/// As in the `kinfold` program.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 struct Bench {
     home: PathBuf,
     cores: Vec<usize>,

@@ -262,6 +262,17 @@ impl Node {
                 return self.refuse_change(journal, operation, why);
             }
         }
+        // The objection that began it makes each of the owner's devices propose the same.
+        if matches!(operation.intent, Intent::CancelCompactions)
+            && journal.root.compactions.waiting.is_empty()
+            && let Some(last) = journal.epoch.number.checked_sub(1)
+            && let winner = journal.winner(&mut self.rows, last)?
+            && matches!(winner.change(), Some(Change::CancelCompactions))
+        {
+            self.set_state(id, OperationState::Committed(winner.prior));
+            self.set_state(id, OperationState::Done(winner.prior));
+            return Ok(());
+        }
         let Some(device) = device else {
             let why = "this phone has been removed as a device since it was queued".into();
             return self.refuse_change(journal, operation, why);
