@@ -4,19 +4,19 @@
 class _UniffiRustBufferBuilder(_UniffiRustBufferBuilder):
     """Gathers the parts in Python, and goes to Rust once, for a buffer of the right size."""
 
-    def __init__(self):
-        self.parts = []
+    def __init__(self) -> None:
+        self.parts: list[bytes] = []
 
-    def _pack_into(self, size, format, value):
+    def _pack_into(self, size: int, format: str, value: float) -> None:
         self.parts.append(struct.pack(format, value))
 
-    def write(self, value):
+    def write(self, value: bytes) -> None:
         self.parts.append(value if type(value) is bytes else bytes(value))
 
-    def discard(self):
+    def discard(self) -> None:
         pass
 
-    def finalize(self):
+    def finalize(self) -> _UniffiRustBuffer:
         size = sum(map(len, self.parts))
         # A large value is copied only once.
         parts = self.parts if size > 4096 * len(self.parts) else [b"".join(self.parts)]
@@ -29,17 +29,18 @@ class _UniffiRustBufferBuilder(_UniffiRustBufferBuilder):
         return buffer
 
 
-def _uniffi_lower(cls, value):
+def _uniffi_lower(cls: typing.Any, value: object) -> _UniffiRustBuffer:
     builder = _UniffiRustBufferBuilder()
     cls.write(value, builder)
     return builder.finalize()
 
 
-def _uniffi_lift(cls, buffer):
+def _uniffi_lift(cls: typing.Any, buffer: _UniffiRustBuffer) -> object:
     try:
         size = buffer.len
-        # Slices of `bytes` are quicker than those of a pointer, but a large value is copied only once.
-        stream = _UniffiRustBufferStream(buffer.data[:size] if size < 1 << 20 else buffer.data, size)
+        # `bytes` slice quicker than a pointer, but a large value is copied only once.
+        data = buffer.data[:size] if size < 1 << 20 else buffer.data
+        stream = _UniffiRustBufferStream(data, size)
         value = cls.read(stream)
         if stream.offset != size:
             raise InternalError("junk data left in buffer")
@@ -53,7 +54,7 @@ _UniffiConverterRustBuffer.lift = classmethod(_uniffi_lift)
 
 
 @_UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK
-def _uniffi_continuation_callback(handle, poll_code):
+def _uniffi_continuation_callback(handle: int, poll_code: int) -> None:
     eventloop, future = _UniffiContinuationHandleMap.remove(handle)
     if poll_code == _UNIFFI_RUST_FUTURE_POLL_READY and asyncio._get_running_loop() is eventloop:
         # The poll itself found the call done, so the loop need not be woken to say so.
@@ -62,7 +63,14 @@ def _uniffi_continuation_callback(handle, poll_code):
         eventloop.call_soon_threadsafe(_uniffi_set_future_result, future, poll_code)
 
 
-async def _uniffi_rust_call_async(rust_future, poll, complete, free, lift, error_converter):
+async def _uniffi_rust_call_async(
+    rust_future: int,
+    poll: typing.Callable[..., None],
+    complete: typing.Callable[..., object],
+    free: typing.Callable[[int], None],
+    lift: typing.Callable[..., object],
+    error_converter: object,
+) -> object:
     try:
         eventloop, has_waited = _uniffi_get_event_loop(), False
         while True:
