@@ -58,6 +58,8 @@ pub(super) struct Trial<'a> {
     presence: Presence,
     /// The wakes of the phones that are in a `sync`.
     wakes: BTreeMap<HostId, Wake>,
+    /// The version of each relay's disk when it last said that it has no mailbox.
+    emptied: BTreeMap<HostId, u64>,
     /// The values that came with each recovery's `done`.
     recovered: BTreeMap<Line, Values>,
     lines: Line,
@@ -118,6 +120,7 @@ impl<'a> Trial<'a> {
             shows: Shows::default(),
             presence: Presence::default(),
             wakes: BTreeMap::new(),
+            emptied: BTreeMap::new(),
             durable: Durable::default(),
             forward: Forward::default(),
             one_commit: OneCommit::default(),
@@ -188,7 +191,10 @@ impl<'a> Trial<'a> {
         self.record("sync", phone, format_args!(""));
         self.world.resume(phone);
         self.check()?;
-        self.wakes.insert(phone, Wake::begin(&self.world, phone, &super::storm::hosts(self)));
+        let mut wake = Wake::begin(&self.world, phone, &super::storm::hosts(self));
+        self.emptied.retain(|relay, version| self.world.disk(*relay).version() == *version);
+        self.emptied.keys().for_each(|relay| wake.emptied(*relay));
+        self.wakes.insert(phone, wake);
         self.world.set_online(phone, true);
         self.world.weather.syncing.insert(phone);
         self.world.set_syncing(phone, true);
@@ -425,6 +431,7 @@ impl<'a> Trial<'a> {
         self.presence.spoke(self.world.name(from), self.world.now_us());
         if self.world.node(from).is_none() && tap::has_nothing(frame, self.journal) {
             self.wakes.values_mut().for_each(|wake| wake.emptied(from));
+            self.emptied.insert(from, self.world.disk(from).version());
         }
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from));
