@@ -36,6 +36,12 @@ While a sweep may still find room, a phone is answered `busy`. It hears `full` o
 - Starting again first kept the open agreement's statements in both the new journal and the tail. A relay of 32 KiB then
   passed its bound (hostile seeds 282 and 691).
 - The first version dropped released compactions only on phones. Deleted values would have stayed on a relay with room.
+- A head was taken on trust in the first branch that had forgotten its place, even if a later branch held it. So a member
+  with a short fork seemed to lack that fork, and each of its questions made the mailbox start again. On a full relay that never
+  ended (seeds 40005663 and 40010633, 2 of 12,000). An exact match now comes first. The first guess was another fault, which is
+  real too: one question could both let facts go and call them back. Both now follow from one cut, what the member can spare.
+- Starting again turns each head of each closing into a waiting row, which took a full relay past its bound (seed 40007316).
+  A mailbox that does not fit after starting again is now forgotten whole.
 
 ## Left
 

@@ -79,18 +79,21 @@ impl Journal {
         self.branches().filter(|(_, branch)| self.epoch.has_device(branch.tip.log.seat))
     }
 
-    /// Where this replica holds `head`.
+    /// Where this replica holds `head`. Failing that, a mailbox takes a forgotten place on trust.
     pub fn find(&self, rows: &mut Rows, head: &Head) -> Result<Option<Place>> {
+        let mut trusted = None;
         for (tip, branch) in self.branches() {
             let place = Place { seq: head.seq, ..tip };
-            if branch.tip.log == head.log
-                && (branch.start + 1..=tip.seq).contains(&head.seq)
-                && (self.has_forgotten(place) || self.head_at(rows, place)? == *head)
-            {
+            if branch.tip.log != head.log || !(branch.start + 1..=tip.seq).contains(&head.seq) {
+                continue;
+            }
+            if self.has_forgotten(place) {
+                trusted = trusted.or(Some(place));
+            } else if self.head_at(rows, place)? == *head {
                 return Ok(Some(place));
             }
         }
-        Ok(None)
+        Ok(trusted)
     }
 
     /// Those of `heads` that are not held.

@@ -85,20 +85,27 @@ impl Journal {
         self.root.mailbox.pruned.places().next().is_some()
     }
 
-    /// Whether a member with these facts and these tips lacks forgotten facts, or has a fork there.
-    pub fn has_forgotten_for(&self, holds: &Cut, tips: &[(LogId, u64)], bulk: bool) -> bool {
-        let is_known_fork = |log: LogId, seq: u64| {
+    /// What may be forgotten for a member that seems to hold `holds` and has these `tips`. A tip
+    /// amid a branch may be a fork, which can be stored only while the facts before it are known.
+    pub fn spare_for(&self, holds: &Cut, tips: &[(LogId, u64)]) -> Cut {
+        let is_known = |log: LogId, seq: u64| {
             self.branches().any(|(tip, it)| (it.tip.log, tip.seq) == (log, seq) && holds.has(tip))
         };
-        self.root.mailbox.pruned.places().any(|last| {
+        let mut spare = Cut::default();
+        for last in holds.places() {
             let branch = &self.root.branches[last.branch];
-            let is_below = |(log, seq): &(LogId, u64)| {
-                *log == branch.tip.log
-                    && (branch.start + 1..last.seq).contains(seq)
-                    && !is_known_fork(*log, *seq)
-            };
-            (bulk || branch.tip.log.lane == Lane::Main)
-                && (!holds.has(last) || tips.iter().any(is_below))
+            let forks = tips.iter().filter(|(log, seq)| {
+                *log == branch.tip.log && *seq > branch.start && !is_known(*log, *seq)
+            });
+            spare.raise(Place { seq: forks.fold(last.seq, |seq, fork| seq.min(fork.1)), ..last });
+        }
+        spare
+    }
+
+    /// Whether more is forgotten than a member can `spare`, in the main lane or with `bulk` in any.
+    pub fn has_forgotten_beyond(&self, spare: &Cut, bulk: bool) -> bool {
+        self.root.mailbox.pruned.places().any(|last| {
+            (bulk || self.root.branches[last.branch].tip.log.lane == Lane::Main) && !spare.has(last)
         })
     }
 

@@ -9,7 +9,7 @@
 use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
 use crate::journal::Journal;
-use crate::rows::Rows;
+use crate::rows::{Rows, missing};
 use crate::wire::{Ask, Chunks};
 use crate::{DiskError, Error, JournalId, PeerKey, Result, Time};
 
@@ -51,16 +51,15 @@ impl Mailboxes {
             _ if ask.holds == journal.digest() => journal.whole_cut(),
             None => return Ok(false),
             Some(detail) => {
-                let holds = detail.held(journal, rows)?.0;
-                if journal.has_forgotten_for(
-                    &holds,
-                    &detail.positions(),
-                    detail.chunks != Chunks::None,
-                ) {
+                let spare = journal.spare_for(&detail.held(journal, rows)?.0, &detail.positions());
+                if journal.has_forgotten_beyond(&spare, detail.chunks != Chunks::None) {
                     journal.start_again(rows)?;
-                    return Ok(true);
+                    // Each head of a closing now waits in a row. With no room for those, the
+                    // mailbox goes as a damaged one does.
+                    let fits = self.depot.held_bytes() <= self.limits.reserved_bytes_max();
+                    return fits.then_some(true).ok_or_else(missing);
                 }
-                holds
+                spare
             }
         };
         journal.note_member(member, holds, now.wall_s);

@@ -49,6 +49,33 @@ fn a_wiped_device_is_refilled_through_a_pruned_mailbox() {
 }
 
 #[test]
+fn a_fork_beside_forgotten_facts_does_not_have_a_mailbox_refilled_for_each_save() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "note", b"shared");
+    let copy = world.peers[OWNER].disk.snapshot();
+    world.only(&ROSTER);
+    for n in 0..3 {
+        world.put(OWNER, "note", &[n]);
+        world.run();
+    }
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_blocks(&copy);
+    world.restart(OWNER);
+    world.put(OWNER, "note", b"fork");
+    world.wake(&[OWNER]);
+    world.peers[RELAY].config.limits.total_bytes_max = world.counters(RELAY).held_bytes * 4 / 3;
+    world.restart(RELAY);
+    let mut save = |value: u8| {
+        let before = world.counters(RELAY).facts_stored;
+        world.put(SECOND, "other", &[value]);
+        (0..2).for_each(|_| world.wake(&[SECOND, 2, 3, 4, 5, 6, OWNER]));
+        world.counters(RELAY).facts_stored - before
+    };
+    assert_eq!([0, 1, 2, 3].map(&mut save), [1; 4]);
+}
+
+#[test]
 fn a_recovery_gets_everything_through_a_pruned_mailbox() {
     for together in [true, false] {
         let mut world = pruned_world();
