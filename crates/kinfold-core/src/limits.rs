@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
 /// A frame takes no further messages once it is this large.
 pub const FRAME_BYTES_FULL: usize = 64 << 10;
+/// The most messages in a frame, which take up to 4 MiB once decoded. More end the link.
+pub const FRAME_MESSAGES_MAX: usize = 4 * LINK_CHANNELS_MAX;
 /// The largest statement, commit or run of facts.
 pub const STATEMENT_BYTES_MAX: usize = 768 << 10;
 /// A run takes no further facts once its bodies are this large.

@@ -10,7 +10,7 @@ use crate::chain::Beginning;
 use crate::fact::Run;
 use crate::ids::encode_into;
 use crate::journal::Holding;
-use crate::limits::{HEADS_MAX, ITEMS_MAX};
+use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
 use crate::{JournalId, LogId, Pass, Request, SeatKey};
@@ -95,6 +95,8 @@ pub(crate) enum Message {
         is_banned: bool,
     },
 }
+
+const _: () = assert!(size_of::<Message>() * FRAME_MESSAGES_MAX <= 4 << 20);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Ask {
@@ -204,7 +206,8 @@ impl Header {
         while !rest.is_empty() {
             let message: Message;
             (message, rest) = postcard::take_from_bytes(rest).ok()?;
-            messages.push(message.is_well_formed().then_some(message)?);
+            let fits = message.is_well_formed() && messages.len() < FRAME_MESSAGES_MAX;
+            messages.push(fits.then_some(message)?);
         }
         Some((header, messages))
     }
