@@ -6,6 +6,13 @@ use crate::agreement::change_guardians;
 use crate::world::*;
 
 const NEW: usize = SPARE[0];
+/// The link of a peer whose frames a test writes, and the first bytes of its messages.
+const LIAR: LinkId = LinkId(u64::MAX);
+const FOR: u8 = 3;
+const ASK: u8 = 5;
+const HOLDS: u8 = 6;
+const HAS: u8 = 7;
+const MISSED: u8 = 12;
 
 #[test]
 fn links_cut_after_each_frame_in_turn_still_converge() {
@@ -254,35 +261,87 @@ fn a_long_fetch_gets_one_receipt_and_not_one_for_each_frame() {
     assert_eq!(world.counters(4).vault_writes, before + 1);
 }
 
-#[test]
-fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
-    const FOR: u8 = 3;
-    const ASK: u8 = 5;
-    const HAS: u8 = 7;
-    let mut world = World::new(1);
-    world.only(&[OWNER]);
-    let save = world.put(OWNER, "photo", &bytes(1, 200_000));
-    world.only(&[OWNER, 3, 4]);
+fn frame_about(journal: JournalId, messages: &[u8]) -> Vec<u8> {
+    [&EMPTY_FRAME[..], &postcard::to_allocvec(&(FOR, journal)).unwrap(), messages].concat()
+}
 
-    // Guardian 6 reaches guardian 2 before the relay has answered.
-    let (journal, liar, link) = (world.journal, world.peers[6].key, LinkId(u64::MAX));
-    let send = |world: &mut World, message: Vec<u8>| {
-        let frame =
-            [&EMPTY_FRAME[..], &postcard::to_allocvec(&(FOR, journal)).unwrap(), &message].concat();
-        world.call(2, |node| node.handle_frame(link, &frame)).unwrap();
-    };
+/// Wakes guardian 2, which `liar` reaches before anyone else has answered.
+fn meet_liar(world: &mut World, liar: usize) {
+    let key = world.peers[liar].key;
     world.peers[2].online = true;
     let node = world.peers[2].node.as_mut().unwrap();
     node.set_online(true);
-    node.link_up(link, liar);
-    send(&mut world, [&[ASK][..], &[0; 12]].concat());
+    node.link_up(LIAR, key);
+}
+
+fn lie(world: &mut World, journal: JournalId, messages: &[u8]) {
+    world.call(2, |node| node.handle_frame(LIAR, &frame_about(journal, messages))).unwrap();
+}
+
+#[test]
+fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    let (journal, save) = (world.journal, world.put(OWNER, "photo", &bytes(1, 200_000)));
+    world.only(&[OWNER, 3, 4]);
+    meet_liar(&mut world, 6);
+    lie(&mut world, journal, &[&[ASK][..], &[0; 12]].concat());
     let offer = postcard::to_allocvec(&(HAS, vec![Head { seq: 99, ..save }], 0u64)).unwrap();
     for turn in 0..6 {
-        send(&mut world, offer.clone());
+        lie(&mut world, journal, &offer);
         world.run_for(1_000);
         assert!(turn > 0 || !world.acked(OWNER, save), "the liar never had the turn");
     }
     assert!(world.acked(OWNER, save));
+}
+
+/// It does so about the journal itself, or about another while it leaves the first unanswered.
+#[test]
+fn a_relay_that_answers_with_nothing_and_asks_to_be_asked_again_cannot_hold_up_the_other() {
+    for is_about_another in [false, true] {
+        let mut world = World::new(2);
+        let other = world.found(SPARE[0], &[], &GUARDIANS, 0);
+        world.run();
+        world.only(&[OWNER]);
+        let save = world.put(OWNER, "photo", &bytes(1, 200_000));
+        world.only(&[OWNER, 3, 4]);
+        world.set_online(PHONES, false);
+        meet_liar(&mut world, PHONES);
+        let journal = if is_about_another { other } else { world.journal };
+        for turn in 0..6 {
+            world.run_for(1_000);
+            assert!(turn > 0 || !world.acked(OWNER, save), "the liar never had the turn");
+            lie(&mut world, journal, &[&[HOLDS][..], &[0; 8], &[MISSED]].concat());
+        }
+        assert!(world.acked(OWNER, save), "about another: {is_about_another}");
+    }
+}
+
+/// Decoded, each would take hundreds of bytes.
+#[test]
+fn a_frame_of_a_million_tiny_messages_ends_its_link() {
+    let mut world = World::new(1);
+    let frame = frame_about(world.journal, &vec![MISSED; 1_000_000]);
+    let relay = world.peers[PHONES].relay.as_mut().unwrap();
+    relay.link_up(LIAR, PeerKey([9; 32]));
+    relay.handle_frame(LIAR, &frame).unwrap();
+    assert!(relay.flush().unwrap().iter().any(|output| matches!(output, Output::Close(LIAR))));
+}
+
+#[test]
+fn a_mailbox_that_said_busy_is_not_dialled_before_its_time() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.peers[PHONES].config.limits.links_max = 1;
+    world.restart(PHONES);
+    world.set_online(3, true);
+    world.run_for(10);
+    world.set_online(2, true);
+    let refusals = [0, 499, 1_001].map(|wait_ms| {
+        world.run_for(wait_ms);
+        world.counters(2).busy_received
+    });
+    assert!(refusals[..2] == [1, 1] && refusals[2] > 1, "{refusals:?}");
 }
 
 #[test]

@@ -63,6 +63,17 @@ fn a_small_save_is_acknowledged_while_backlogs_wait() {
 }
 
 #[test]
+fn an_agreement_ends_while_the_backlogs_of_its_guardians_wait() {
+    let mut world = clogged();
+    world.set_online(SPARE[0], true);
+    [3, 4, 5].into_iter().for_each(|guardian| world.set_online(guardian, true));
+    let rotation = world.propose(SPARE[0], Operation::Rotate);
+    world.run_for(200);
+    assert!(world.done(SPARE[0], rotation));
+    assert!(world.counters(3).busy_received > 0 && world.status(3).bytes < 1_000_000);
+}
+
+#[test]
 fn a_phone_that_was_answered_busy_has_not_caught_up_when_an_empty_mailbox_agrees_with_it() {
     let mut world = World::with_limits(2, |limits| limits.transfers_max = 1);
     world.only(&[]);
@@ -240,14 +251,19 @@ fn far_from_a_photo(change: impl Fn(&mut limits::Limits)) -> World {
 
 #[test]
 fn pushes_that_fill_the_window_do_not_keep_a_backlog_waiting_for_as_long_as_they_last() {
-    let mut world = far_from_a_photo(|limits| limits.window_bytes = 128 << 10);
-    for tick in 0..120 {
-        world.put(SPARE[0], "note", &bytes(tick, 20_000));
-        world.set_online(2, tick >= 40);
-        world.run_for(250);
-    }
-    // Half the window in each of six round trips.
-    assert!(world.status(2).bytes > 6 * 60_000);
+    let [alone, amid_pushes] = [false, true].map(|has_pushes| {
+        let mut world = far_from_a_photo(|limits| limits.window_bytes = 128 << 10);
+        let has_photo = |tick: &usize| {
+            if has_pushes {
+                world.put(SPARE[0], "note", &bytes(*tick as u8, 20_000));
+            }
+            world.set_online(2, *tick >= 40);
+            world.run_for(250);
+            world.status(2).bytes > 3_000_000
+        };
+        (0..1_000).find(has_photo).unwrap()
+    });
+    assert!(amid_pushes <= alone, "{amid_pushes} ticks, and {alone} alone");
 }
 
 #[test]

@@ -148,7 +148,9 @@ fn a_guardian_that_is_gone_shows_as_silent_without_anyone_asking() {
     }
     world.wake(&[6, OWNER]);
     assert_eq!(troubles(&mut world), [None; 5]);
-    // A device that has heard nothing for a month vouches for nobody.
+    // A device that has heard nothing vouches for no recovery, and after a month for nobody.
+    set_day(&mut world, 45);
+    assert_eq!(world.call(OWNER, Node::health).unwrap().recoverable, None);
     set_day(&mut world, 51);
     assert_eq!(troubles(&mut world), [Some(Trouble::Silent); 5]);
 }

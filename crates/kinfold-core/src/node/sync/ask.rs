@@ -170,14 +170,15 @@ impl Node {
 
     /// When the journal's turn is free, or may be taken from a peer that has stalled.
     fn turn_free_ms(&self, id: crate::JournalId) -> u64 {
-        let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
-        let links =
-            channels.filter(|it| it.has_turn()).filter_map(|it| self.net.links.get(&it.link));
+        let useful_ms = |channel: &Channel| {
+            let link = self.net.links.get(&channel.link).filter(|_| channel.has_turn())?;
+            Some(if channel.is_fetching() { link.useful_ms } else { link.given_ms })
+        };
         let free_ms = |useful_ms: u64| {
             let flows_ms = self.net.fetched_ms.min(useful_ms + TURN_QUEUED_MS - TURN_STALL_MS);
             useful_ms.max(flows_ms) + TURN_STALL_MS
         };
-        links.map(|link| free_ms(link.useful_ms)).max().unwrap_or(0)
+        self.net.channels_of(id).filter_map(useful_ms).map(free_ms).max().unwrap_or(0)
     }
 
     fn ask(&mut self, journal: &Journal, link: LinkId, is_check: bool) -> Result<()> {
@@ -226,15 +227,24 @@ impl Node {
         Ok(())
     }
 
-    /// Ends the question that `link` was asked, if any, and returns it.
+    /// Ends the question that `link` was asked, if any, and returns it. A peer whose answers go on
+    /// bringing nothing gains no time by them, and goes behind the others that wait for the turn.
     fn end_question(&mut self, id: crate::JournalId, link: LinkId) -> Option<State> {
         let (channel, state) = self.net.ends(id, link).filter(|(it, _)| it.is_asking())?;
-        (state.asked, state.useful_ms) = (state.asked - 1, self.now.monotonic_ms);
+        let is_vain = channel.question().is_some_and(|question| !question.has_stored);
+        let gives_way = std::mem::replace(&mut channel.was_vain, is_vain) && is_vain;
+        state.asked -= 1;
         state.session.parked.retain(|(of, _)| *of != id);
         if channel.has_turn() {
             self.due.insert(id);
         }
-        Some(std::mem::replace(&mut channel.state, State::Idle))
+        let asked = std::mem::replace(&mut channel.state, State::Idle);
+        if gives_way {
+            self.net.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);
+        } else {
+            state.useful_ms = self.now.monotonic_ms;
+        }
+        Some(asked)
     }
 
     /// Goes through the older epochs' statements, newest first, until the sums agree.

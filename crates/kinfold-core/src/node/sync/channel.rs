@@ -31,6 +31,8 @@ pub(super) struct Channel {
     pub has_pushed: bool,
     /// Its last question was asked before this wake began.
     pub is_outdated: bool,
+    /// Its last answer brought nothing.
+    pub was_vain: bool,
     pub effort: Effort,
 }
 
@@ -115,6 +117,7 @@ impl Channel {
             owes_change: false,
             has_pushed: false,
             is_outdated: false,
+            was_vain: false,
             effort: Effort::default(),
         }
     }

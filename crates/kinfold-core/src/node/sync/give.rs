@@ -158,7 +158,7 @@ impl Node {
     fn start_giving(&mut self, journal: &Journal, link: LinkId, transfer: Transfer) -> Result<()> {
         let (id, now_ms) = (journal.id, self.now.monotonic_ms);
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
-        (channel.state, state.useful_ms) = (State::Giving, now_ms);
+        (channel.state, state.given_ms) = (State::Giving, now_ms);
         let write =
             |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut self.rows, out);
         let is_done = state.session.start_transfer(id, transfer, write)?;

@@ -16,8 +16,10 @@ pub(super) struct Link {
     pub frame_ms: Option<u64>,
     /// When a channel of it last took a message or sent facts. Asking in vain for another is no use.
     pub used_ms: u64,
-    /// When it last brought something new, took a page, ended an answer, or began to owe one.
+    /// When it last brought something new, ended an answer, or began to owe one.
     pub useful_ms: u64,
+    /// When it last took a page.
+    pub given_ms: u64,
     /// When to return after the peer's last `busy`.
     pub retry_ms: u64,
 }
@@ -43,6 +45,7 @@ impl Node {
             frame_ms: None,
             used_ms: now_ms,
             useful_ms: now_ms,
+            given_ms: now_ms,
             retry_ms: 0,
         };
         self.net.links.insert(link, state);

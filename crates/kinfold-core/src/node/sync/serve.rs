@@ -159,7 +159,7 @@ impl Node {
             transfer.write_page(journal, &mut self.rows, out)
         };
         let ended = state.session.continue_transfer(now_ms, write)?;
-        state.useful_ms = now_ms;
+        state.given_ms = now_ms;
         if ended.is_some_and(|transfer| !transfer.is_answer()) {
             self.stop_giving(id, link);
         }
