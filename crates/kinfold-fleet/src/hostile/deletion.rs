@@ -1,7 +1,7 @@
 //! Trials in which the owner deletes the identity amid the storm (R18).
 //!
-//! For the 30 days in which nothing may go, every other checker applies. After them those are
-//! switched off, since they all assume that the data stays, and only the checks here apply.
+//! Every other checker applies until some phone has the end on its disk, and so for good if the
+//! deletion is cancelled. They all assume that the data stays, so after that only the checks here apply.
 
 use std::collections::BTreeSet;
 
@@ -33,8 +33,8 @@ pub(super) struct Deletion {
 }
 
 impl Deletion {
-    pub(super) fn may_have_ended(&self, now_us: u64) -> bool {
-        now_us - self.called_us >= WAIT_US
+    pub(super) fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
     }
 
     /// Checks what is durable on `phone`. `harm` is the worst that its disk has suffered.
@@ -47,7 +47,7 @@ impl Deletion {
     ) -> Result<()> {
         if status.phase == Phase::Deleted {
             ensure!(
-                self.may_have_ended(now_us),
+                now_us - self.called_us >= WAIT_US,
                 "the identity was deleted before 30 days had passed"
             );
             self.ended.insert(phone);

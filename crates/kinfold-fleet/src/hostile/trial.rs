@@ -209,7 +209,7 @@ impl<'a> Trial<'a> {
 
     /// Asks `phone` for all that it can show, and checks it. Returns its view if it has one.
     pub(super) fn look(&mut self, phone: HostId) -> Result<Option<Sight>> {
-        if self.may_be_deleted() {
+        if self.is_deleted() {
             return deletion::look(self, phone).map(|()| None).with_context(|| self.name(phone));
         }
         self.ask_around(phone).with_context(|| self.name(phone))?;
@@ -288,7 +288,7 @@ impl<'a> Trial<'a> {
                 noted.with_context(|| self.name(host))?;
             }
             match deed {
-                _ if self.may_be_deleted() => {}
+                _ if self.is_deleted() => {}
                 Deed::Synced(snapshot) => {
                     self.synced(host, snapshot.to_disk()).with_context(|| self.name(host))?
                 }
@@ -311,7 +311,7 @@ impl<'a> Trial<'a> {
             match report {
                 Report::Broken(why) => bail!("{}: {why}", self.name(host)),
                 Report::History(event)
-                    if self.may_be_deleted() && !matches!(event, Event::Commit { .. }) => {}
+                    if self.is_deleted() && !matches!(event, Event::Commit { .. }) => {}
                 Report::History(event) => {
                     self.reported(host, &event)
                         .with_context(|| format!("{}: {event:?}", self.name(host)))?;
@@ -331,7 +331,10 @@ impl<'a> Trial<'a> {
             Ok((Shown::read(node, journal)?, questions, health))
         });
         self.check()?;
-        let Some(Ok((shown, questions, health))) = answers else { return Ok(()) };
+        // The call itself may have made the end durable.
+        let Some(Ok((shown, questions, health))) = answers.filter(|_| !self.is_deleted()) else {
+            return Ok(());
+        };
         self.record("shown", phone, format_args!("{shown:?}"));
         if let Some(status) = &shown.status {
             self.durable.note_roster(status, self.world.now_us());
@@ -365,8 +368,8 @@ impl<'a> Trial<'a> {
         self.presence.claimed(&health, &suspects, knows_ages.then_some(self.world.now_us()))
     }
 
-    fn may_be_deleted(&self) -> bool {
-        self.deletion.as_ref().is_some_and(|it| it.may_have_ended(self.world.now_us()))
+    fn is_deleted(&self) -> bool {
+        self.deletion.as_ref().is_some_and(Deletion::has_ended)
     }
 
     fn waits(&self) -> Waits<'_> {
@@ -429,7 +432,10 @@ impl<'a> Trial<'a> {
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
         self.presence.spoke(self.world.name(from), self.world.now_us());
-        if self.world.node(from).is_none() && tap::has_nothing(frame, self.journal) {
+        if self.plan.relay_hosts().contains(&from)
+            && tap::has_nothing(frame, self.journal)
+            && self.world.fact_ids(from, self.journal).into_iter().flatten().all(|it| it.is_empty())
+        {
             self.wakes.values_mut().for_each(|wake| wake.emptied(from));
             self.emptied.insert(from, self.world.disk(from).version());
         }

@@ -90,10 +90,15 @@ impl Wake {
             let lacking = before.facts.intersection(&then.facts).filter(|it| !held.contains(it));
             let (lacking, name) = (lacking.count(), world.name(*peer));
             let has_commit = before.closings.min(then.closings) >= status.threshold;
-            // Nobody may take facts from a phone that has been removed.
+            // Nobody may take facts from a phone that has been removed. Its commits still count.
             let phase = truth::status(world.disk(*peer), journal).map(|it| it.phase);
-            if heard.has_summarized && phase != Some(Phase::Removed) {
-                ensure!(lacking == 0, "caught up without {lacking} facts that {name} showed it");
+            let is_out =
+                phase == Some(Phase::Removed) && status.members.iter().all(|it| it.name != name);
+            if heard.has_summarized {
+                ensure!(
+                    lacking == 0 || is_out,
+                    "caught up without {lacking} facts that {name} showed it"
+                );
                 ensure!(!has_commit, "caught up without a commit that {name} showed it");
             }
             is_level |= lacking == 0 && !has_commit;
