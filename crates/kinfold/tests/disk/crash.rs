@@ -137,9 +137,12 @@ fn a_kill_at_any_moment_keeps_every_small_round() {
     let mut store = open(&home.path().join("data"));
     (0..ROWS).for_each(|row| store.put(&[row as u8], &value(SMALL_ROUNDS, row)).unwrap());
     store.commit().unwrap();
+    let tree = || fs::read(home.path().join("data/store-tree")).unwrap();
+    let before = tree();
+    write_round(&mut store, SMALL_ROUNDS + 1).unwrap();
+    assert!(tree() == before, "such a round goes to the log alone");
     drop(store);
     kill_at_any_moment(home.path());
-    assert!(home.path().join("data/store-log").exists());
 }
 
 fn kill_at_any_moment(home: &Path) {

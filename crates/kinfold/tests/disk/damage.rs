@@ -95,7 +95,7 @@ fn a_flip_in_any_page_is_reported_and_costs_the_rows_below_it() {
     let blocks = sample.files[0].1.len() as u64 / BLOCK_BYTES;
     let mut losses = Vec::new();
     for block in 2..blocks {
-        for bit in [0, block * 2741 % (BLOCK_BYTES * 8)] {
+        for bit in [0, block * 2741 % (BLOCK_BYTES * 8), BLOCK_BYTES * 8 - 1] {
             let lost = sample.check(TREE, |path| flip_bit(path, block * BLOCK_BYTES * 8 + bit));
             losses.extend(lost.filter(|_| bit == 0));
         }
@@ -128,6 +128,22 @@ fn a_flip_in_the_log_gives_an_older_state() {
         assert_eq!(sample.check(LOG, |path| flip_bit(path, bit)), None);
     }
     assert_eq!(sample.check(LOG, |path| fs::remove_file(path).unwrap()), None);
+}
+
+#[test]
+fn a_log_damaged_while_the_store_is_open_is_never_half_taken_into_the_tree() {
+    let sample = Sample::new();
+    let dir = sample.dir.path();
+    for bit in (0..6000 * 8).step_by(2503) {
+        sample.files.iter().for_each(|(name, bytes)| fs::write(dir.join(name), bytes).unwrap());
+        let (mut store, mut rows) = (open(dir), sample.states[4].clone());
+        assert!(read_all(&mut store).unwrap() == rows);
+        flip_bit(&dir.join(LOG), bit);
+        put(&mut store, &mut rows, 2000, pattern(0, 1 << 20));
+        store.commit().unwrap();
+        drop(store);
+        assert!(read_all(&mut open(dir)).unwrap() == rows);
+    }
 }
 
 #[test]

@@ -29,10 +29,10 @@ impl Shared {
             unless_full(written.map(|written| *saved = written))?;
         }
         // The records that ended their pieces must be on disk before they go, and a start must not
-        // need their own.
-        let is_dead = |it: &Arc<Segment>| {
-            it.end() <= saved.start && it.end() < self.log.end() && it.live_bytes() == 0
-        };
+        // need their own. The log's end is read first, since the last segment may grow meanwhile.
+        let end = self.log.end();
+        let is_dead =
+            |it: &Arc<Segment>| it.end() < end && it.end() <= saved.start && it.live_bytes() == 0;
         let dead = Vec::from_iter(self.log.all().into_iter().filter(is_dead));
         self.log.sync()?;
         dead.iter().try_for_each(|segment| self.log.remove(segment))
