@@ -1,5 +1,6 @@
 //! A phone's files shrink in its ordinary wakes, and keep no byte of what was dropped.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use kinfold::{Holders, Operation, Phone, PhoneOptions, Role};
@@ -13,6 +14,16 @@ const NAMES: [&str; 6] =
 fn data(cluster: &Cluster, name: &str) -> Vec<u8> {
     let files = fs::read_dir(cluster.home(name).join("data")).unwrap();
     files.flat_map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
+}
+
+/// Those of `samples`, which have one length, that are in `files`.
+fn found<'a>(samples: &BTreeSet<&'a [u8]>, files: &[u8]) -> BTreeSet<&'a [u8]> {
+    let mut starts = vec![false; 1 << 16];
+    let start = |bytes: &[u8]| usize::from(u16::from_le_bytes([bytes[0], bytes[1]]));
+    samples.iter().for_each(|sample| starts[start(sample)] = true);
+    let windows =
+        files.windows(samples.first().unwrap().len()).filter(|window| starts[start(window)]);
+    windows.filter_map(|window| samples.get(window).copied()).collect()
 }
 
 async fn wake_in_turns(phones: impl Iterator<Item = &Phone> + Clone) {
@@ -58,16 +69,13 @@ async fn a_compaction_takes_an_overwritten_value_out_of_every_phones_files() {
     let (ann, guardians, _) = cluster.family().await;
     save(&ann, "photo", &vec![1; PHOTO_BYTES]).await;
     wake_in_turns(guardians.iter()).await;
-    // All of the files' middle is that value's ciphertext, which every member holds alike.
+    // Whatever two members hold alike for 8 KiB on end is that value's ciphertext.
     let before = data(&cluster, "guardian-0");
-    let samples = (3..13).map(|part| &before[before.len() / 16 * part + 1000..][..32]);
-    // But for the zeros that fill a page's last block.
-    let samples =
-        Vec::from_iter(samples.filter(|it| it.iter().filter(|byte| **byte == 0).count() < 8));
-    let found = |files: &[u8]| {
-        samples.iter().filter(|it| files.windows(32).any(|window| window == **it)).count()
-    };
-    assert!(found(&data(&cluster, "ann")) >= 5);
+    let stretches =
+        before.chunks_exact(8 << 10).filter(|it| it.windows(16).all(|it| it != [0; 16]));
+    let stretches = found(&stretches.collect(), &data(&cluster, "ann"));
+    let samples = BTreeSet::from_iter(stretches.iter().map(|stretch| &stretch[..512]));
+    assert!(samples.len() > 1000, "{}", samples.len());
     save(&ann, "photo", &vec![2; PHOTO_BYTES / 4]).await;
     agree(&ann, &guardians, Operation::Compact).await;
 
@@ -83,6 +91,6 @@ async fn a_compaction_takes_an_overwritten_value_out_of_every_phones_files() {
     for name in NAMES {
         let files = data(&cluster, name);
         assert!(files.len() < PHOTO_BYTES / 4 * 5 / 4 + (1 << 20), "{name}: {}", files.len());
-        assert_eq!(found(&files), 0, "{name}");
+        assert_eq!(found(&samples, &files).len(), 0, "{name}");
     }
 }
