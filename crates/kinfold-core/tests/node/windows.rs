@@ -97,3 +97,26 @@ fn long_copies_that_hold_every_place_give_way_in_turn_and_still_end() {
         assert!((2..3 + places).all(|guardian| world.status(guardian).bytes > 60_000_000));
     }
 }
+
+#[test]
+fn a_copy_whose_turn_has_ended_asks_again_as_soon_after_its_last_turn_as_after_its_first() {
+    let mut world = far_from_a_film(|limits| {
+        (limits.transfers_max, limits.link_window_bytes) = (1, 256 << 10);
+    });
+    world.delay_ms = 100;
+    GUARDIANS[..3].iter().for_each(|guardian| world.set_online(*guardian, true));
+    let (mut bytes, mut served_ms, mut turns) = (0, None, 0);
+    while turns < 6 {
+        world.frames.clear();
+        world.run_for(100);
+        let mut sent = world.frames.iter().filter(|(from, ..)| *from == 2);
+        if sent.any(|(.., frame)| tap::describe(frame).contains("ask")) {
+            turns += usize::from(served_ms.take().is_some());
+        }
+        if std::mem::replace(&mut bytes, world.status(2).bytes) < bytes {
+            served_ms = Some(world.now_ms);
+        }
+        assert!(served_ms.is_none_or(|it| world.now_ms < it + 7_000), "after turn {turns}");
+        assert!(world.now_ms < 600_000);
+    }
+}

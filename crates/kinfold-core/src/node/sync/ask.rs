@@ -5,7 +5,7 @@ use crate::journal::{Holding, Journal};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::statement::Section;
-use crate::sync::{Access, BEAT_MS, UNHURRIED_MS, describe, shelves_start};
+use crate::sync::{Access, BEAT_MS, BUSY_MS, UNHURRIED_MS, describe, shelves_start};
 use crate::wire::{Ask, Awaits, Chunks, Digest, Done, Message};
 use crate::{Cause, Hash, LinkId, Result};
 
@@ -153,12 +153,16 @@ impl Node {
     /// The peer is busy, or this phone's own gate is shut.
     pub(super) fn on_busy(&mut self, journal: &Journal, link: LinkId, retry_ms: u32) {
         let (id, now_ms) = (journal.id, self.now.monotonic_ms);
-        self.end_question(id, link);
+        let asked = self.end_question(id, link);
         self.stop_giving(id, link);
         self.blame_lacking(id, link, |_| Cause::Busy);
         let Some((channel, state)) = self.net.ends(id, link) else { return };
-        let doublings = channel.effort.refusals.min(BUSY_DOUBLINGS_MAX);
-        let wait_ms = (u64::from(retry_ms) << doublings).clamp(SOON_MS, BUSY_MS_MAX);
+        // A turn that has ended is no refusal, and a longer wait that a peer names is not doubled.
+        if matches!(asked, Some(State::Fetching(question)) if question.has_stored) {
+            channel.effort.refusals = 0;
+        }
+        let doubled_ms = retry_ms.min(BUSY_MS) << channel.effort.refusals.min(BUSY_DOUBLINGS_MAX);
+        let wait_ms = u64::from(retry_ms.max(doubled_ms)).clamp(SOON_MS, BUSY_MS_MAX);
         // All journals of a link return together, in one frame.
         if state.retry_ms < now_ms + wait_ms / 2 {
             state.retry_ms = now_ms + wait_ms + self.rng.below(wait_ms);
