@@ -11,11 +11,12 @@ mod names;
 mod nodes;
 mod write;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kinfold::store::FileStore;
-use kinfold_core::{Key, Node, Phase, Scope, Store};
+use kinfold::store::{FileDepot, FileStore};
+use kinfold_core::{Bin, Depot, Key, Node, Phase, Scope, Store};
 use serde_json::{Value, json};
 
 use self::nodes::{NOW, Opening, exchange, open, open_relay};
@@ -108,6 +109,28 @@ fn they_count_what_their_rows_take() {
         let rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
         let stored: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         assert_eq!(counted, stored as u64);
+    }
+}
+
+#[test]
+fn a_relay_counts_what_its_rows_take() {
+    for (folder, _) in releases() {
+        let home = folder.path().join("relay");
+        open_relay(&home).close().unwrap();
+        let depot = FileDepot::open(&home.join("data/mailboxes")).unwrap();
+        let mut bins = BTreeSet::from_iter(depot.next_mailbox(None).unwrap().map(Bin::Mailbox));
+        let homes = fs::read_dir(folder.path()).unwrap().map(|entry| entry.unwrap().path());
+        for home in homes.filter(|home| home.join("vault").exists()) {
+            let mut phone = open(&home, Opening::InPlace);
+            bins.insert(Bin::Seats(phone.card().unwrap().contact.key));
+            for journal in phone.journals() {
+                let members = phone.status(journal).unwrap().members;
+                bins.extend(members.iter().map(|member| Bin::Seats(member.phone)));
+            }
+        }
+        let rows = |bin| depot.open(bin).unwrap().scan(&[], &[u8::MAX; 33], 1 << 20).unwrap();
+        let stored = bins.into_iter().flat_map(rows).map(|(key, value)| key.len() + value.len());
+        assert_eq!(depot.held_bytes(), stored.sum::<usize>() as u64);
     }
 }
 
