@@ -104,6 +104,18 @@ pub fn stored(
     ))
 }
 
+/// The votes, receipts and closings of `journal` in a phone's store, whether or not they have left it.
+pub fn stored_words(store: Box<dyn Store>, journal: JournalId) -> Result<Vec<Said>> {
+    let (rows, mut words) = (&mut Rows::new(store), Vec::new());
+    let journal = Journal::load(rows, journal)?;
+    for section in (0..=Section::of(journal.root.chain).0).map(Section) {
+        for item in journal.items(rows, section)? {
+            words.extend(read(rows.need(&journal.slot_key(item.slot))?));
+        }
+    }
+    Ok(words)
+}
+
 /// Whether any key in the vault of `phone` opens a share of the deal that `replica` has now.
 pub fn opens_a_share(phone: &Node, replica: &mut Node, journal: JournalId) -> Result<bool> {
     phone.opens_a_share(replica, journal)

@@ -17,7 +17,7 @@ fn they_hold_on_the_other_kinds_of_seed() {
         (Kind::Liars, &["lie_forks", "lie_take_back"][..]),
         (Kind::Narrow, &["recovered"]),
         (Kind::Disks, &["relapse"]),
-        (Kind::Moves, &["move_phone", "move_interrupted"]),
+        (Kind::Moves, &["moved_in", "move_interrupted", "move_put_back", "copy_online"]),
         (Kind::Deletes, &["deleted"]),
     ] {
         let summary = hostile::run(kind, 0..30, |_, _| {});

@@ -1,177 +1,272 @@
-//! A person changes phones amid the storm (R19), and the new phone takes the host's place.
+//! People change phones amid the storm (R19), and the phones that they leave behind stay online.
 //!
-//! Either phone may fail at any write of the move, which must then be finished. Afterwards neither
-//! the old phone nor a copy of either phone from any step may have a seat.
+//! A host is a person's phone in use. From the moment that its keys are sealed, a *spare* host plays
+//! the old phone, and the person's own host waits until it can take the new phone's disk. Spares
+//! then meet every fault, and come back as copies of either phone from any step.
 
-use anyhow::{Result, bail, ensure};
-use kinfold_core::memory::{Fault, MemoryDisk, Point, Snapshot};
-use kinfold_core::{Config, DiskError, Error, JournalId, Node, Phase, Situation, Taken, Time};
+use anyhow::{Result, bail};
+use kinfold_core::memory::{self, Point, Snapshot};
+use kinfold_core::{DiskError, MoveRequest, Node, Situation, Taken};
 
-use super::dice::Dice;
+use super::storm::{self, befall};
 use super::trial::{Harm, Trial};
 use super::truth;
-use crate::sim::HostId;
+use crate::script::Fault;
+use crate::sim::{HostId, MILLISECOND_US};
 
-/// How many tries may meet a new fault. As many again must be enough to finish.
+/// How many tries may meet new faults. As many again must be enough to finish.
 const TRIES_WITH_FAULTS: usize = 4;
 
-/// One phone in its owner's hand.
+type Parcel = Vec<Vec<u8>>;
+
+/// One person's move.
+pub(super) struct Change {
+    person: HostId,
+    old: Handset,
+    new: Handset,
+    /// The spare that plays the old phone once its keys are sealed.
+    drawer: HostId,
+    request: Option<MoveRequest>,
+    /// The last one that was read out whole.
+    parcel: Parcel,
+    /// The chance of a fault after each call.
+    fault_percent: u64,
+    is_over: bool,
+}
+
 struct Handset {
-    disk: MemoryDisk,
-    node: Option<Box<Node>>,
-    settings: (Config, Time),
-    repair: bool,
-    dice: Dice,
+    host: HostId,
     /// Its disk after each call.
     copies: Vec<Snapshot>,
 }
 
-/// What befalls a move, besides failed writes.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Mishap {
-    None,
-    /// The old phone's data folder goes once its keys have.
-    OldWiped,
-    /// The new phone is put back from a copy before it has the parcel.
-    NewPutBack,
+/// Why a try ended before the move did.
+enum Stop {
+    /// A phone failed or refused, or the move is over.
+    Again(String),
+    Violation(anyhow::Error),
 }
 
-pub(super) fn run(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
-    if trial.world.is_lost(phone) || trial.status(phone).is_none() {
+/// Moves `person` to a new phone, to the end.
+pub(super) fn run(trial: &mut Trial<'_>, person: HostId) -> Result<()> {
+    if trial.plan.spares.contains(&person) || trial.status(person).is_none() {
         return Ok(());
     }
-    let mishap = match trial.dice.within(0..=9) {
-        0 if trial.permit(phone, Harm::Behind) => Mishap::OldWiped,
-        1 if trial.permit(phone, Harm::Unseated) => Mishap::NewPutBack,
-        _ => Mishap::None,
+    let [new, drawer] = pick_spares(trial, 2)[..] else { return Ok(()) };
+    trial.record("move_phone", person, format_args!("to {new}, and the old one to {drawer}"));
+    trial.world.resume(person);
+    start_on(trial, new, &Snapshot::default());
+    trial.world.reboot(new);
+    trial.life.rebooted.insert(person);
+    trial.one_signer.heir = Some(new);
+    let mut change = Change {
+        person,
+        old: Handset { host: person, copies: Vec::new() },
+        new: Handset { host: new, copies: Vec::new() },
+        drawer,
+        request: None,
+        parcel: Vec::new(),
+        fault_percent: trial.dice.pick(&[0, 10, 30]),
+        is_over: false,
     };
-    if mishap != Mishap::None {
-        trial.put_back.insert(phone);
-    }
-    trial.record("move_phone", phone, format_args!("{mishap:?}"));
-    let (dice, journal) = (&mut trial.dice, trial.journal);
-    let moved = trial.world.take_in_hand(phone, |node, disk, settings| {
-        let mut old = Handset { node, ..Handset::new(disk.clone(), &settings, dice) };
-        let mut new = Handset::new(MemoryDisk::default(), &settings, dice);
-        let (parcel, failures) = finish(&mut old, &mut new, mishap, dice)?;
-        ensure!(!has_seat(disk, journal), "promise 3: both phones can sign after a move");
-        for copy in old.copies.iter().chain(&new.copies) {
-            let mut twin = Handset::new(MemoryDisk::default(), &settings, dice);
-            twin.disk.restore_everything(copy);
-            // Only a copy of the new phone from before its last step can take it.
-            let _ = twin.take(&parcel);
-            ensure!(!has_seat(&twin.disk, journal), "promise 3: a copy can sign after a move");
-        }
-        disk.restore_blocks(&new.disk.snapshot());
-        Ok(failures)
-    });
-    for failure in moved? {
-        trial.record("move_interrupted", phone, format_args!("{failure}"));
-    }
-    trial.look(phone).map(drop)
+    change.finish(trial)?;
+    trial.check()?;
+    trial.one_signer.heir = None;
+    trial.changes.push(change);
+    trial.look(person).map(drop)
 }
 
-/// Tries until the move is done. Returns the parcel, and why each earlier try failed.
-fn finish(
-    old: &mut Handset,
-    new: &mut Handset,
-    mut mishap: Mishap,
-    dice: &mut Dice,
-) -> Result<(Vec<Vec<u8>>, Vec<DiskError>)> {
-    let (mut parcel, mut failures) = (Vec::new(), Vec::new());
-    for tries in 0..2 * TRIES_WITH_FAULTS {
-        if tries < TRIES_WITH_FAULTS && dice.percent(60) {
-            let (point, most) =
-                dice.pick(&[(Point::Sync, 4), (Point::Sync, 8), (Point::Write, 40)]);
-            let (after, lands) = (dice.within(0..=most) as u32, dice.percent(50));
-            let fault = Fault { point, after, error: DiskError::Failed("a fault".into()), lands };
-            dice.pick(&[&old.disk, &new.disk]).set_fault(Some(fault));
-        }
-        let tried = try_once(old, new, &mut mishap, &mut parcel);
-        for disk in [&old.disk, &new.disk] {
-            disk.set_fault(None);
-            disk.set_full(false);
-        }
-        match tried {
-            Ok(()) => return Ok((parcel, failures)),
-            Err(Error::Disk(failure)) => failures.push(failure),
-            Err(error) => bail!("a move was refused: {error}"),
-        }
-    }
-    bail!("stuck: a move cannot be finished: {failures:?}")
-}
-
-fn try_once(
-    old: &mut Handset,
-    new: &mut Handset,
-    mishap: &mut Mishap,
-    parcel: &mut Vec<Vec<u8>>,
-) -> kinfold_core::Result<()> {
-    if new.call(Node::situation)? == Situation::InUse {
+/// Puts back a copy of either phone from any step of an earlier move, online, and offers it the parcel.
+pub(super) fn haunt(trial: &mut Trial<'_>) -> Result<()> {
+    let (Some(last), &[spare]) = (trial.changes.len().checked_sub(1), &pick_spares(trial, 1)[..])
+    else {
+        return Ok(());
+    };
+    let change = &trial.changes[trial.dice.within(0..=last as u64) as usize];
+    let copy = trial.dice.pick(&[&change.old.copies[..], &change.new.copies].concat());
+    let (person, parcel) = (change.person, change.parcel.clone());
+    // The copy tells the owner that the seat is lost, since it cannot know of the new phone.
+    let (was, is_lost) = (situation(&copy), trial.world.is_lost(person));
+    if was != Some(Situation::MovedOut) && !is_lost && !permit(trial, person, Harm::Unseated) {
         return Ok(());
     }
-    let request = new.call(Node::request_move)?;
-    old.call(|node| node.move_out(&request))?;
-    match std::mem::replace(mishap, Mishap::None) {
-        Mishap::None => {}
-        Mishap::OldWiped => {
-            old.node = None;
-            old.disk.wipe();
-        }
-        Mishap::NewPutBack => {
-            new.node = None;
-            new.disk.restore_everything(&new.disk.snapshot());
-        }
+    trial.record("copy_online", spare, format_args!("of {}, as {was:?}", trial.name(person)));
+    let disk = memory::MemoryDisk::default();
+    disk.restore_everything(&copy);
+    start_on(trial, spare, &disk.snapshot());
+    for page in &parcel {
+        while step(trial, spare, |node| node.move_in(page)) == Some(Ok(Taken::Again)) {}
     }
-    let pages = (0..).map_while(|index| old.call(|node| node.parcel_page(index)).transpose());
-    *parcel = pages.collect::<Result<_, _>>()?;
-    new.take(parcel)
+    trial.look(spare).map(drop)
 }
 
-fn has_seat(disk: &MemoryDisk, journal: JournalId) -> bool {
-    let has_none = |phase| matches!(phase, Phase::SeatLost | Phase::Removed | Phase::Deleted);
-    truth::status(disk, journal).is_some_and(|status| !has_none(status.phase))
-}
-
-impl Handset {
-    fn new(disk: MemoryDisk, settings: &(Config, Time), dice: &mut Dice) -> Self {
-        let (settings, dice) = (settings.clone(), Dice::new("handset", dice.any()));
-        Self { copies: vec![disk.snapshot()], disk, node: None, settings, repair: false, dice }
+impl Change {
+    fn finish(&mut self, trial: &mut Trial<'_>) -> Result<()> {
+        for tries in 0..2 * TRIES_WITH_FAULTS {
+            for host in [self.old.host, self.new.host] {
+                trial.world.disk(host).set_full(false);
+                if tries == TRIES_WITH_FAULTS {
+                    self.fault_percent = 0;
+                    trial.world.disk(host).set_fault(None);
+                }
+            }
+            match self.try_once(trial) {
+                Err(Stop::Violation(error)) => return Err(error),
+                _ if self.is_over => return Ok(()),
+                Err(Stop::Again(why)) => {
+                    trial.record("move_interrupted", self.person, format_args!("{why}"))
+                }
+                Ok(()) => bail!("a whole parcel did not end the move"),
+            }
+        }
+        bail!("stuck: the move of {} cannot be finished", trial.name(self.person))
     }
 
-    fn take(&mut self, parcel: &[Vec<u8>]) -> kinfold_core::Result<()> {
-        for page in parcel {
-            while self.call(|node| node.move_in(page))? == Taken::Again {}
+    /// What an app does, from the first step.
+    fn try_once(&mut self, trial: &mut Trial<'_>) -> Result<(), Stop> {
+        let request = self.call(trial, self.new.host, Node::request_move)?;
+        if *self.request.get_or_insert(request) != request {
+            return Err(Stop::Violation(anyhow::anyhow!("the new phone forgot its request")));
+        }
+        self.call(trial, self.old.host, |node| node.move_out(&request))?;
+        if self.parcel.is_empty() || trial.dice.percent(50) {
+            let mut pages = Parcel::new();
+            while let Some(page) =
+                self.call(trial, self.old.host, |node| node.parcel_page(pages.len() as u64))?
+            {
+                pages.push(page);
+            }
+            self.parcel = pages;
+        }
+        for page in self.parcel.clone() {
+            while self.call(trial, self.new.host, |it| it.move_in(&page))? == Taken::Again {}
         }
         Ok(())
     }
 
-    /// Makes a call as the real runtime does.
-    fn call<T>(
+    /// One call on either phone. Then a fault may strike, and time passes.
+    fn call<T: Clone>(
         &mut self,
+        trial: &mut Trial<'_>,
+        host: HostId,
         call: impl FnOnce(&mut Node) -> kinfold_core::Result<T>,
-    ) -> kinfold_core::Result<T> {
-        let result = self.open().and_then(|mut node| {
-            let result = call(&mut node)?;
-            if !node.is_spent() {
-                node.flush()?;
-                self.node = Some(node);
-            }
-            Ok(result)
-        });
-        self.repair |= matches!(result, Err(Error::Disk(DiskError::Damaged(_))));
-        self.copies.push(self.disk.snapshot());
-        result
+    ) -> Result<T, Stop> {
+        if self.is_over {
+            return Err(Stop::Again("the move is over".into()));
+        }
+        let answer = step(trial, host, call);
+        self.follow(trial);
+        if !self.is_over && trial.dice.percent(self.fault_percent) {
+            self.strike(trial);
+        }
+        if trial.dice.percent(20) {
+            storm::save(trial).map_err(Stop::Violation)?;
+        }
+        let gap_us = trial.dice.pick(&[0, 0, 0, 100, 1000]) * MILLISECOND_US;
+        trial.run_for(gap_us, 0).map_err(Stop::Violation)?;
+        let answer = answer.ok_or_else(|| Stop::Again("a disk failed".into()))?;
+        answer.map_err(|error| Stop::Again(error.to_string()))
     }
 
-    fn open(&mut self) -> kinfold_core::Result<Box<Node>> {
-        if let Some(node) = self.node.take() {
-            return Ok(node);
+    /// Copies both disks, and keeps the person's host on whichever phone has the keys.
+    fn follow(&mut self, trial: &mut Trial<'_>) {
+        let [old, new] = [&self.old, &self.new].map(|it| trial.world.disk(it.host).snapshot());
+        if self.old.host == self.person {
+            trial.one_signer.note_rightful(self.person, old.clone());
+            if situation(&old) == Some(Situation::MovedOut) {
+                trial.record("moved_out", self.person, format_args!(""));
+                trial.world.pause(self.person);
+                trial.world.carry_over(self.person, self.drawer);
+                trial.world.set_online(self.drawer, true);
+                trial.one_signer.spares.insert(self.drawer);
+                self.old.host = self.drawer;
+            }
         }
-        let ((config, now), disk) = (self.settings.clone(), &self.disk);
-        let seed = kinfold_core::Hash::of("handset", &self.dice.any()).0;
-        let node = Node::open_phone(disk.store(), disk.vault(), config, seed, now, self.repair)?;
-        self.repair = false;
-        Ok(Box::new(node))
+        if situation(&new) == Some(Situation::InUse) {
+            trial.record("moved_in", self.person, format_args!(""));
+            trial.world.carry_over(self.new.host, self.person);
+            start_on(trial, self.new.host, &Snapshot::default());
+            self.is_over = true;
+        }
+        self.old.copies.push(old);
+        self.new.copies.push(new);
     }
+
+    fn strike(&mut self, trial: &mut Trial<'_>) {
+        let (person, is_new) = (self.person, trial.dice.percent(50));
+        let Handset { host, copies } = if is_new { &self.new } else { &self.old };
+        let (host, disk, copy) = (*host, trial.world.disk(*host).clone(), trial.dice.pick(copies));
+        let kind = match trial.dice.within(0..=19) {
+            0..=8 => {
+                let (point, most) = trial.dice.pick(&[(Point::Sync, 3), (Point::Write, 40)]);
+                let (after, lands) = (trial.dice.within(0..=most) as u32, trial.dice.percent(50));
+                let error = DiskError::Failed("the power failed".into());
+                return disk.set_fault(Some(memory::Fault { point, after, error, lands }));
+            }
+            9 => return disk.set_full(true),
+            // Until it has the keys, the new phone's data folder holds nothing that counts.
+            10 | 11 if is_new || permit(trial, person, Harm::Behind) => {
+                disk.wipe();
+                "move_wiped"
+            }
+            12 | 13 if is_new || permit(trial, person, Harm::Behind) => {
+                disk.restore_data(&copy);
+                "move_rolled_back"
+            }
+            14 if permit(trial, person, Harm::Rotten) => {
+                disk.rot(trial.dice.any());
+                "move_rot"
+            }
+            15..=17 if self.request.is_some() && permit(trial, person, Harm::Unseated) => {
+                disk.restore_everything(&copy);
+                "move_put_back"
+            }
+            // The keys go with the only phone that can open them.
+            18 if is_new && self.old.host != person && permit(trial, person, Harm::Lost) => {
+                befall(trial, "lose", person, Fault::Lose);
+                disk.restore_blocks(&Snapshot::default());
+                self.is_over = true;
+                "move_lost"
+            }
+            _ => "move_crashed",
+        };
+        befall(trial, kind, host, Fault::Crash);
+    }
+}
+
+/// A call of a move. One that replaces the vault has no flush, and the node is opened again.
+fn step<T: Clone>(
+    trial: &mut Trial<'_>,
+    host: HostId,
+    call: impl FnOnce(&mut Node) -> kinfold_core::Result<T>,
+) -> Option<kinfold_core::Result<T>> {
+    let mut spent = None;
+    let answer = trial.world.call(host, |node| {
+        call(node).inspect(|value| spent = node.is_spent().then(|| value.clone()))
+    });
+    spent.map(Ok).or(answer)
+}
+
+fn permit(trial: &mut Trial<'_>, person: HostId, harm: Harm) -> bool {
+    let is_permitted = trial.permit(person, harm);
+    trial.put_back.extend(is_permitted.then_some(person));
+    is_permitted
+}
+
+fn pick_spares(trial: &mut Trial<'_>, count: usize) -> Vec<HostId> {
+    let mut spares = trial.plan.spares.clone();
+    spares.retain(|spare| !trial.world.is_lost(*spare));
+    trial.dice.sample(&spares, count)
+}
+
+/// Starts a spare, online, on what `disk` holds.
+fn start_on(trial: &mut Trial<'_>, spare: HostId, disk: &Snapshot) {
+    trial.one_signer.spares.insert(spare);
+    trial.world.disk(spare).restore_blocks(disk);
+    trial.world.befall(spare, Fault::Crash);
+    trial.world.set_online(spare, true);
+}
+
+fn situation(disk: &Snapshot) -> Option<Situation> {
+    truth::read(&disk.to_disk(), Node::situation)
 }

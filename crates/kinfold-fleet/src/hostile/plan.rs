@@ -19,6 +19,8 @@ pub(super) const NEIGHBOUR: &str = "neighbour";
 
 /// The most operations and recoveries in one storm.
 const OPERATIONS_MAX: usize = 5;
+/// How many phones that moves have left behind can be there at once.
+const SPARES: usize = 4;
 
 /// One seed's people and settings.
 #[derive(Debug)]
@@ -30,6 +32,8 @@ pub(super) struct Plan {
     pub(super) unused: Vec<HostId>,
     /// All who may ever hold the journal. The first of them are its first guardians.
     pub(super) holders: Vec<HostId>,
+    /// The hosts that play the phones which a move leaves behind, and the one that it goes to.
+    pub(super) spares: Vec<HostId>,
     pub(super) guardian_count: usize,
     pub(super) friend_count: usize,
     pub(super) threshold: usize,
@@ -99,6 +103,7 @@ impl Plan {
             devices,
             unused,
             holders,
+            spares: Vec::new(),
             guardian_count,
             friend_count: usize::from(others > 0 && guardian_count < 9 && dice.percent(20)),
             threshold,
@@ -126,10 +131,16 @@ impl Plan {
     /// Adds what sets `kind` apart. It has dice of its own, so the rest is drawn as for any kind.
     pub(super) fn adapt(&mut self, kind: Kind, dice: &mut Dice) {
         match kind {
-            Kind::Honest | Kind::Deletes => {}
-            Kind::Moves => {
+            Kind::Honest => {}
+            Kind::Deletes if dice.percent(70) => {}
+            Kind::Moves | Kind::Deletes => {
                 let count = self.moves.len() * dice.pick(&[1, 2, 4]) / 10;
                 self.moves.extend(vec![Move::NewPhone; count]);
+                self.moves.extend(vec![Move::Haunt; dice.pick(&[0, 1, count])]);
+                for index in 0..SPARES {
+                    self.spares.push(self.names.len());
+                    self.names.push(format!("spare-{index}"));
+                }
             }
             Kind::Liars => {
                 let (thief, guardian) = (Role::Device, Role::Guardian);

@@ -42,6 +42,7 @@ pub(super) enum Move {
     Lie,
     Relapse,
     NewPhone,
+    Haunt,
 }
 
 impl Move {
@@ -102,6 +103,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
                 let phone = aim(trial, phones);
                 super::moving::run(trial, phone)?;
             }
+            Move::Haunt => super::moving::haunt(trial)?,
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -116,7 +118,8 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
 
 /// The phones that are in the story so far, lost or not.
 pub(super) fn phones(trial: &Trial<'_>) -> Vec<HostId> {
-    [trial.devices.as_slice(), &trial.plan.holders].concat()
+    let phones = trial.devices.iter().chain(&trial.plan.holders);
+    phones.chain(&trial.one_signer.spares).copied().collect()
 }
 
 /// Those phones, and the relays.
@@ -330,7 +333,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let on = trial.dice.percent(50);
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
-        Move::NewPhone => {}
+        Move::NewPhone | Move::Haunt => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);

@@ -8,14 +8,15 @@ use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{JournalId, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
-    Bounded, Durable, Forward, OneCommit, Presence, Recovery, Shown, Shows, Sight, Waits, Wake,
-    Words,
+    Bounded, Durable, Forward, OneCommit, OneSigner, Presence, Recovery, Shown, Shows, Sight,
+    Waits, Wake, Words,
 };
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
 use super::ledger::{Ledger, Outcome, Values};
 use super::lies::Turned;
 use super::life::Life;
+use super::moving::Change;
 use super::plan::{OWNER, Plan};
 use super::weather::{Deed, Foul};
 use super::{Kind, truth};
@@ -48,6 +49,9 @@ pub(super) struct Trial<'a> {
     pub(super) put_back: BTreeSet<HostId>,
     pub(super) has_asked_to_compact: bool,
     pub(super) deletion: Option<Deletion>,
+    /// The moves to new phones so far.
+    pub(super) changes: Vec<Change>,
+    pub(super) one_signer: OneSigner,
     pub(super) durable: Durable,
     pub(super) forward: Forward,
     one_commit: OneCommit,
@@ -117,6 +121,8 @@ impl<'a> Trial<'a> {
             put_back: BTreeSet::new(),
             has_asked_to_compact: false,
             deletion: None,
+            changes: Vec::new(),
+            one_signer: OneSigner::default(),
             shows: Shows::default(),
             presence: Presence::default(),
             wakes: BTreeMap::new(),
@@ -209,6 +215,10 @@ impl<'a> Trial<'a> {
 
     /// Asks `phone` for all that it can show, and checks it. Returns its view if it has one.
     pub(super) fn look(&mut self, phone: HostId) -> Result<Option<Sight>> {
+        if self.plan.spares.contains(&phone) {
+            let tempted = OneSigner::tempt(&mut self.world, phone);
+            return tempted.map(|()| None).with_context(|| self.name(phone));
+        }
         if self.is_deleted() {
             return deletion::look(self, phone).map(|()| None).with_context(|| self.name(phone));
         }
@@ -397,6 +407,9 @@ impl<'a> Trial<'a> {
     /// A phone's own recovery may take the seat that made its probe, which it then saves again. No
     /// answer tells of that copy, so it counts as acknowledged once the disk shows it as settled.
     fn synced(&mut self, phone: HostId, disk: MemoryDisk) -> Result<()> {
+        if self.plan.spares.contains(&phone) {
+            return self.one_signer.synced(phone, &disk, self.journal, &self.durable);
+        }
         if self.durable.synced(phone, disk.clone(), self.journal)
             && self.turned.is_empty()
             && !self.put_back.contains(&phone)
@@ -449,12 +462,12 @@ impl<'a> Trial<'a> {
             if self.turned.iter().any(|turned| turned.liar.seat() == said.author) {
                 self.words.lied(said);
             } else if self.words.is_new(&said) {
-                self.words.said(
-                    said,
-                    self.durable.held(from),
-                    self.journal,
-                    self.plan.threshold,
-                )?;
+                let signer = match self.plan.spares.contains(&from) {
+                    true => self.one_signer.signer(&said, self.journal)?,
+                    false => from,
+                };
+                let held = self.durable.held(signer);
+                self.words.said(said, held, self.journal, self.plan.threshold)?;
             }
         }
         Bounded::sent(frame)

@@ -9,7 +9,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{
     Config, Contact, Counters, DiskError, Endpoint, Error, FactId, Hash, JournalId, Node, Output,
-    PeerKey, PushBudget, RelayNode, Result, Time, Turns,
+    PeerKey, PushBudget, RelayNode, Result, Turns,
 };
 
 use super::agenda::{MILLISECOND_US, SECOND_US};
@@ -221,19 +221,13 @@ impl<W: Weather> World<W> {
         self.befall(id, Fault::Crash);
     }
 
-    /// Gives `work` a phone's node, disk and settings. It then starts again, on whatever that disk has.
-    pub(crate) fn take_in_hand<T>(
-        &mut self,
-        id: HostId,
-        work: impl FnOnce(Option<Box<Node>>, &MemoryDisk, (Config, Time)) -> T,
-    ) -> T {
-        let (now_us, host) = (self.now_us(), &mut self.hosts[id]);
-        let (mut node, now) = (host.node.take(), host.time(now_us));
-        node.iter_mut().for_each(|node| node.set_time(now));
-        let result = work(node, &host.disk, (config(&self.settings, id, host), now));
-        self.weather.watch(id, &host.disk);
-        self.befall(id, Fault::Crash);
-        result
+    /// Has host `to` play the phone that `from` has played: it starts on its disk, in its boot.
+    pub(crate) fn carry_over(&mut self, from: HostId, to: HostId) {
+        let Host { ref disk, repair, booted_us, .. } = self.hosts[from];
+        let (disk, host) = (disk.snapshot(), &mut self.hosts[to]);
+        host.disk.restore_blocks(&disk);
+        (host.repair, host.booted_us) = (repair, booted_us);
+        self.befall(to, Fault::Crash);
     }
 
     /// Makes a call on a host's node. There is a result only if the flush after it succeeded.

@@ -56,6 +56,11 @@ impl Durable {
         self.phones.get(&phone).is_some_and(|held| held.facts.contains(&fact))
     }
 
+    /// Whether any phone has held `fact`.
+    pub(in crate::hostile) fn was_held(&self, fact: FactId) -> bool {
+        self.phones.values().any(|held| held.facts.contains(&fact))
+    }
+
     pub(in crate::hostile) fn held(&mut self, host: HostId) -> &Held {
         self.phones.entry(host).or_default()
     }
