@@ -1,5 +1,5 @@
 //! Checks of the production agreement step (R7, R8): a model check, its traps, and wake counts.
-//! Smaller models check what follows a vote: lying closings (R9), and a chain of epochs.
+//! Smaller models check what follows a vote: lying closings (R9), a chain of epochs, and moves (R19).
 //!
 //! The ignored tests are the same checks with wider bounds:
 //! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
@@ -8,10 +8,12 @@ mod closings;
 mod epochs;
 mod mailbox;
 mod model;
+mod moves;
 mod revocations;
 mod traps;
 mod wakes;
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::hash::Hash;
 
@@ -70,6 +72,24 @@ fn refute(model: impl Checkable, property: &'static str) {
     let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
     let steps = checker.spawn_bfs().join().assert_any_discovery(property).into_actions();
     println!("\"{property}\" fails after {} steps: {steps:?}", steps.len());
+}
+
+/// Whether the actions that are `allowed` lead from `state` to one that `is_goal`.
+fn can_reach<M: Model<State: Clone + Ord>>(
+    model: &M,
+    state: &M::State,
+    allowed: impl Fn(&M::Action) -> bool,
+    is_goal: impl Fn(&M::State) -> bool,
+) -> bool {
+    let (mut seen, mut open) = (BTreeSet::new(), vec![state.clone()]);
+    while let Some(state) = open.pop() {
+        if is_goal(&state) {
+            return true;
+        }
+        let steps = model.next_steps(&state).into_iter().filter(|(action, _)| allowed(action));
+        open.extend(steps.map(|(_, next)| next).filter(|next| seen.insert(next.clone())));
+    }
+    false
 }
 
 /// Takes seeded random walks through `model`, for this many states in all.

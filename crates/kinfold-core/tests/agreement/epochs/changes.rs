@@ -5,8 +5,7 @@
 
 use stateright::{Model, Property};
 
-use super::can_reach;
-use crate::{exhaust, refute};
+use crate::{can_reach, exhaust, refute};
 
 const NO_JUNK: &str = "no deal wins whose code the owner did not read out";
 const TRUE_REPORT: &str = "a change that is reported as refused never wins";

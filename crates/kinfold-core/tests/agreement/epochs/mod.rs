@@ -5,25 +5,3 @@
 
 mod changes;
 mod releases;
-
-use std::collections::BTreeSet;
-
-use stateright::Model;
-
-/// Whether the actions that are `allowed` lead from `state` to one that `is_goal`.
-fn can_reach<M: Model<State: Clone + Ord>>(
-    model: &M,
-    state: &M::State,
-    allowed: impl Fn(&M::Action) -> bool,
-    is_goal: impl Fn(&M::State) -> bool,
-) -> bool {
-    let (mut seen, mut open) = (BTreeSet::new(), vec![state.clone()]);
-    while let Some(state) = open.pop() {
-        if is_goal(&state) {
-            return true;
-        }
-        let steps = model.next_steps(&state).into_iter().filter(|(action, _)| allowed(action));
-        open.extend(steps.map(|(_, next)| next).filter(|next| seen.insert(next.clone())));
-    }
-    false
-}

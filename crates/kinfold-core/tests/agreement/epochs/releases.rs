@@ -5,8 +5,7 @@
 
 use stateright::{Model, Property};
 
-use super::can_reach;
-use crate::{exhaust, refute};
+use crate::{can_reach, exhaust, refute};
 
 const KEPT: &str = "if a recovery comes before the release, no replica is without the body";
 const IN_TIME: &str = "with a quorum of right clocks, nothing is dropped within the 30 days";
