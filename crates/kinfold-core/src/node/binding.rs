@@ -5,7 +5,7 @@
 //! completes, from an old data folder or an old vault.
 
 mod contents_2;
-mod moving;
+pub(super) mod moving;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -8,7 +8,7 @@ use serde_bytes::ByteBuf;
 
 use super::Node;
 use super::binding::{Moving, Opened};
-use crate::crypto::Sealed;
+use crate::crypto::{DataKey, Sealed};
 use crate::ids::{decode, encode};
 use crate::limits::PARCEL_PAGE_BYTES_FULL;
 use crate::rows::RowKey;
@@ -19,9 +19,9 @@ const MAGIC: &[u8] = b"KFMOVE\n\x01";
 
 /// Where a page belongs. Pages of two readings never mix, since the store may have changed between.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Place {
-    reading: u64,
-    index: u64,
+pub(super) struct Place {
+    pub reading: u64,
+    pub index: u64,
 }
 
 /// Some rows, and whether they are the last.
@@ -100,7 +100,7 @@ impl Node {
         })?;
         let batch: Batch = (rows, next.is_none());
         self.parcel.reading = Some((place.next(), next));
-        Ok(Some(place.page(&key.encrypt(&encode(&place), &encode(&batch)))))
+        Ok(Some(place.encrypted_page(key, &encode(&batch))))
     }
 
     /// On the new phone: takes the pages of a parcel in turn. Page 0 starts again.
@@ -196,8 +196,12 @@ impl Place {
         Self { index: self.index + 1, ..self }
     }
 
-    fn page(self, body: &[u8]) -> Vec<u8> {
+    pub fn page(self, body: &[u8]) -> Vec<u8> {
         [MAGIC, &encode(&self), body].concat()
+    }
+
+    pub fn encrypted_page(self, key: &DataKey, batch: &[u8]) -> Vec<u8> {
+        self.page(&key.encrypt(&encode(&self), batch))
     }
 }
 

@@ -87,6 +87,12 @@ impl Asking {
     }
 }
 
+/// What [`Asking::open`] opens.
+pub(in crate::node) fn seal_vault(to: MoveRequest, plain: &[u8], rng: &mut Rng) -> Result<Sealed> {
+    let unusable = || Error::Invalid("this move request has an unusable key".into());
+    to.0.seal(rng, CONTEXT, plain).ok_or_else(unusable)
+}
+
 impl Keeper {
     pub fn moving(&self) -> &Moving {
         &self.unbound.moving
@@ -112,8 +118,7 @@ impl Keeper {
     pub fn leave(&mut self, to: MoveRequest, rng: &mut Rng) -> Result<()> {
         let key = DataKey::generate(rng);
         let plain = self.blob(&(&key, VAULT_VERSION, &self.unbound));
-        let unusable = || Error::Invalid("this move request has an unusable key".into());
-        let vault = to.0.seal(rng, CONTEXT, &plain.0).ok_or_else(unusable)?;
+        let vault = seal_vault(to, &plain.0, rng)?;
         self.blank(Moving::Left { to, key, vault }, rng)
     }
 

@@ -4,12 +4,14 @@
 //! and changes nothing else.
 
 mod forger;
+mod parcel;
 mod secrets;
 mod story;
 mod targets;
 
 use std::sync::LazyLock;
 
+pub use self::parcel::PARCEL;
 pub use self::secrets::SECRETS;
 pub use self::story::Story;
 pub use self::targets::{BODIES, CHAIN, FRAMES, ROWS, TOKENS, VAULT, play_within};
@@ -133,6 +135,12 @@ mod tests {
     #[test]
     fn changed_vaults_cause_no_panic() {
         mutate(&VAULT, 1_000);
+    }
+
+    #[test]
+    fn changed_parcels_bring_nothing_else_and_cause_no_panic() {
+        assert!((PARCEL.seeds)().len() > 4);
+        mutate(&PARCEL, 300);
     }
 
     /// Zeros decode as a segment with no facts, on which a walk along its log once stood still.

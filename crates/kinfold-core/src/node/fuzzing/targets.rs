@@ -12,13 +12,13 @@ use crate::limits::{CHUNK_BYTES, Limits, VALUE_BYTES_MAX};
 use crate::memory::MemoryDisk;
 use crate::{
     Acceptance, Card, Chain, Contact, Counters, DiskError, Endpoint, Error, Invitation, Lane,
-    LinkId, Node, Operation, Output, PeerKey, RecoveryLink, RelayNode, Request, Result, Scope,
-    Time, VaultContents, text,
+    LinkId, MoveRequest, Node, Operation, Output, PeerKey, RecoveryLink, RelayNode, Request,
+    Result, Scope, Time, VaultContents, text,
 };
 
 /// Marks the end of a frame in an input. A length would not survive a fuzzer's insertions.
 pub(super) const FRAME_END: &[u8] = b"<end>";
-const TOKEN_KINDS: [&str; 5] = ["card", "invitation", "acceptance", "link", "request"];
+const TOKEN_KINDS: [&str; 6] = ["card", "invitation", "acceptance", "link", "request", "move"];
 const LINK: LinkId = LinkId(0);
 
 /// Frames from a peer that holds every key. None may make a node fail, then or after a restart.
@@ -149,6 +149,17 @@ pub(super) fn pick_scene(input: &[u8]) -> Option<(&'static Scene, &[u8])> {
     Some((&scenes[usize::from(u16::from_le_bytes(*number)) % scenes.len()], rest))
 }
 
+/// The parts of `input` that [`FRAME_END`] divides.
+pub(super) fn split(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let end = input.windows(FRAME_END.len()).position(|window| window == FRAME_END);
+        let (part, rest) =
+            (!input.is_empty()).then(|| input.split_at(end.unwrap_or(input.len())))?;
+        input = rest.get(FRAME_END.len()..).unwrap_or_default();
+        Some(part)
+    })
+}
+
 pub(super) fn receive(scene: &Scene, frames: &[u8]) -> Result<Counters> {
     let disk = scene.disk.to_disk();
     if !scene.has_vault() {
@@ -163,7 +174,7 @@ pub(super) fn receive(scene: &Scene, frames: &[u8]) -> Result<Counters> {
 }
 
 /// Opens a node as a runtime would, with a repair if it needs one, and plays the scene.
-fn restart(scene: &Scene, disk: &MemoryDisk) -> Result<()> {
+pub(super) fn restart(scene: &Scene, disk: &MemoryDisk) -> Result<()> {
     if !scene.has_vault() {
         return talk_to_relay(scene, disk, Limits::relay(), &scene.frames.join(FRAME_END))
             .map(drop);
@@ -199,7 +210,7 @@ fn talk_to_relay(
 fn replay<E: Endpoint>(
     scene: &Scene,
     node: &mut E,
-    mut frames: &[u8],
+    frames: &[u8],
     dial: fn(&mut E, PeerKey),
 ) -> Result<()> {
     let (mut now, mut sent_bytes) = (scene.now, 0);
@@ -217,12 +228,9 @@ fn replay<E: Endpoint>(
     };
     node.link_up(LINK, scene.peer);
     flush(node)?;
-    while !frames.is_empty() {
-        let end = frames.windows(FRAME_END.len()).position(|window| window == FRAME_END);
-        let (frame, rest) = frames.split_at(end.unwrap_or(frames.len()));
+    for frame in split(frames) {
         let frame = story().forger.forge(frame, flush(node)?);
         node.handle_frame(LINK, &frame)?;
-        frames = rest.get(FRAME_END.len()..).unwrap_or_default();
     }
     (0..3).try_for_each(|_| flush(node).map(drop))
 }
@@ -250,6 +258,9 @@ fn paste(scene: &Scene, text: &str) -> Result<()> {
     parse::<Invitation>(text).iter().try_for_each(|t| hand(&|node| node.accept(t).map(drop)))?;
     parse::<Acceptance>(text).iter().try_for_each(|t| hand(&|node| node.admit(t)))?;
     parse::<RecoveryLink>(text).iter().try_for_each(|t| hand(&|node| node.recover(t).map(drop)))?;
+    parse::<MoveRequest>(text).iter().try_for_each(|request| {
+        allow_refusal(scene.open(&scene.disk.to_disk(), false)?.move_out(request)).map(drop)
+    })?;
     parse::<Request>(text).iter().try_for_each(|t| hand(&|node| node.hand_request(t).map(drop)))
 }
 
@@ -286,7 +297,7 @@ fn read_everything(node: &mut Node) -> Result<()> {
 }
 
 /// A call may be refused for any reason but a failure of the disk, which is sound.
-fn allow_refusal<T>(result: Result<T>) -> Result<Option<T>> {
+pub(super) fn allow_refusal<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error @ Error::Disk(_)) => Err(error),
         result => Ok(result.ok()),
