@@ -72,7 +72,8 @@ mod tests {
     fn py_ecc_verifies_the_commits_of_an_exported_chain() {
         let Story { identity, chain, .. } = story();
         let summary = chain.as_ref().unwrap().verify(*identity).unwrap();
-        assert_eq!(summary.signatures.len(), 6);
+        // Five operations, the cancellation that follows from the removal (R17), and the recovery.
+        assert_eq!(summary.signatures.len(), 7);
         let mut json = serde_json::to_value(summary).unwrap();
         json["identity"] = identity.to_string().into();
         let tool = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/verify_commits.py");
