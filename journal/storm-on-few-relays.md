@@ -39,8 +39,31 @@ With 32 cores the machines were full within 10 s. The relays sent 8.8 million `b
 shut between loading a guardian's mailboxes and sending her pages, which wastes the loads. Which of these matters most was not measured. Turning
 connections away before the handshake, and deciding once for each frame, are the next things to try.
 
+## Two loose ends of the large run
+
+Its records were gone, so both were looked for on one machine: 9 hosts of 180 identities, 6 relays of which one is killed in the storm, and 2,000 to 3,000 times the
+peak's rivals. Each row is one run. Both causes were in the harness. That they were also the large run's is an inference from the numbers.
+
+**135 guardians never caught up,** though all the others had within 10 s. That is 27 times the five guardians of a band. The relays had been restarted to make them cold.
+
+| Before the storm | Guardians that gave up, of 270 |
+| --- | --- |
+| No restart | 0 |
+| Every relay is killed as soon as the storm is announced | 145: all five of each of 29 bands |
+| The same 3 s later | 0 |
+| As soon as it is announced, but the backlog now ends 3 s after its last upload | 0 |
+
+A relay saves its mailboxes once a second, so the last uploads were lost in both mailboxes at once. The guardians rightly said that they had caught up, and the
+harness went on counting. The owners uploaded again in the drain, and no save was lost. A relay that synced before it answered would close the gap, at the cost of a sync for
+each upload, and only the death of both mailboxes within one second shows it. The report now tells such guardians from those that ran out of time.
+
+**About 27,000 saves had no end.** The storm's rate gives about 165 recoveries, and 150 backlogs of 180 facts are 27,000. The drain left out the old devices of an owner who
+had been recovered, so they never heard what became of their saves. Here that left 3,827 of 361,183 saves pending. With those devices in the drain, none of 350,897 was: 199 were
+orphans and the rest acknowledged. The audit now counts every save by its fate, and fails if one is pending after a drain.
+
 ## Wrong guesses
 
+- That the rival recoveries kept the 135 from catching up. With over 100 times the large run's share of them, every guardian did.
 - That the benchmark on one machine would predict these. Its puppets use one mailbox and no real network, and cost a relay about a third as much.
 - That a busy second mailbox kept level phones from catching up. The wake's outcome excuses it. The harness now records each late guardian's causes.
 - That stuck recoveries were a bug in wire 3. A recovery now revokes the lost phones' seats, and the harness's guardians were also devices, so

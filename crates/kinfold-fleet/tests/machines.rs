@@ -68,6 +68,36 @@ fn a_storm_is_audited_after_every_machine_has_restarted() -> anyhow::Result<()> 
 }
 
 #[test]
+fn the_devices_of_recovered_owners_learn_what_became_of_each_save() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let folder = folder.path();
+    list(folder, 16_000, 1 + HOSTS)?;
+    let storm = STORM.replace("linger_s = 0", "linger_s = 3\nrivals = 2e6");
+    run(folder, &format!("{SIZES}{storm}{RESTORE}"), 1, 0..=HOSTS, None)?;
+
+    let run = Run::load(&[folder.join("out")])?;
+    assert!(run.count(5, Count::RivalriesAudited) > 0);
+    let ended = run.count(5, Count::FactsAudited) + run.count(5, Count::OrphansAudited);
+    assert_eq!(ended, HOSTS as u64 * 6 * 2 * 3);
+    Ok(())
+}
+
+#[test]
+fn a_save_that_a_drain_left_pending_fails_the_audit() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let folder = folder.path();
+    list(folder, 17_000, 1 + HOSTS)?;
+    let fill = format!("{SIZES}[[phase]]\nkind = 'fill'\n");
+    run(folder, &fill, 1, 0..=HOSTS, None)?;
+    assert!(run(folder, &format!("{fill}{RESTORE}"), 1, 0..=HOSTS, Some(4)).is_err());
+
+    let run = Run::load(&[folder.join("out")])?;
+    assert_eq!(run.count(4, Count::SavesPending), 1);
+    assert!(run.violations.keys().any(|it| it.ends_with("is pending after a drain")));
+    Ok(())
+}
+
+#[test]
 fn with_no_relays_and_a_phase_skipped_saves_are_acknowledged_and_restored() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let folder = folder.path();

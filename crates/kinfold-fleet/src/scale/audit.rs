@@ -31,6 +31,7 @@ pub async fn run(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
     }
     host.post.write(Note::Lacking(stage.number, lacking))?;
     host.meet(stage, Mark::Listed(stage.number)).await?;
+    check_fates(host, stage, &host.post.ledger());
     check_quorums(host, stage, &host.post.ledger());
     check_backlogs(host, stage, &host.post.ledger());
     check_agreement(host, stage, &host.post.ledger());
@@ -165,6 +166,32 @@ async fn lacks(
         Ok(wards)
     };
     host.with(phone, Need::Offline, work).await.context("listing a guardian's facts")
+}
+
+/// Accounts for each save that was not acknowledged. Only a recovery may orphan one. After a drain,
+/// only one whose origin is on a destroyed host may be without an end.
+fn check_fates(host: &Host, stage: Stage, ledger: &Ledger) {
+    let is_drained = host.scenario().is_drained_before(stage.number);
+    for (place, batches) in ledger.batches.iter().filter(|(it, _)| checks(host, ledger, it.person))
+    {
+        let is_gone = ledger.gone.contains(&host.layout.host(*place));
+        for batch in batches {
+            let (count, wrong) = match batch.fate {
+                Some(Fate::Done(_)) => continue,
+                Some(Fate::Refused) => (
+                    Count::OrphansAudited,
+                    (!ledger.is_lost(place.person)).then_some("was orphaned without a recovery"),
+                ),
+                None if is_gone => (Count::SavesOfLostHosts, None),
+                None => (Count::SavesPending, is_drained.then_some("is pending after a drain")),
+            };
+            host.meter().count(stage.number, count, batch.facts.len() as u64);
+            if let Some(wrong) = wrong {
+                let key = host.key(place.person, batch.line).name;
+                host.meter().violation(format!("{key} {wrong}"));
+            }
+        }
+    }
 }
 
 /// Each person is checked by its home, or by the next living host. Guardians on hosts that are

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::clock;
 use super::host::{Host, Stage};
 use super::layout::{ALL_GUARDIANS, NEWCOMER, Person, Place, RESCUERS};
-use super::ledger::{Fate, Kind, Ledger, Mark};
+use super::ledger::{Kind, Ledger, Mark};
 use super::phones::{Need, sync};
 use super::records::Count;
 
@@ -89,10 +89,6 @@ async fn wake<F: Future>(host: &Arc<Host>, phones: BTreeSet<Place>, stay: impl F
 /// with these numbers. A change to a guardian who is gone can never end, so it is left out.
 fn waiting(host: &Host, ledger: &Ledger, indexes: Range<u32>) -> BTreeSet<Place> {
     let living = |place| !ledger.gone.contains(&host.layout.host(place));
-    let replaced = |place: &Place| {
-        let fate = |seat| ledger.recovery_fate(place.person.seat(seat));
-        RESCUERS.map(fate).any(|fate| matches!(fate, Some(Fate::Done(_))))
-    };
     let mut waiting = BTreeSet::new();
     for home in host.layout.positions() {
         let [from, to] = [indexes.start, indexes.end].map(|index| Person { home, index }.seat(0));
@@ -102,8 +98,7 @@ fn waiting(host: &Host, ledger: &Ledger, indexes: Range<u32>) -> BTreeSet<Place>
             it.fate.is_none() && (it.kind != Kind::Change || living(place.person.seat(NEWCOMER)))
         });
         let devices = saving.map(|(&place, _)| place).chain(proposing.map(|(key, _)| key.0));
-        waiting
-            .extend(devices.filter(|&it| it.seat < RESCUERS.start && living(it) && !replaced(&it)));
+        waiting.extend(devices.filter(|&it| it.seat < RESCUERS.start && living(it)));
         let rescuers = ledger.rescuers.range(from..to).filter(|(_, at)| !ledger.gone.contains(at));
         waiting
             .extend(rescuers.map(|(&it, _)| it).filter(|&it| ledger.recovery_fate(it).is_none()));

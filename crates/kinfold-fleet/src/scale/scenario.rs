@@ -113,6 +113,8 @@ pub struct Storm {
     pub linger_s: u64,
     /// When one that has not caught up leaves. After a wake's 300 s, if absent.
     pub window_s: Option<u64>,
+    /// How many times the peak's rate of rival recoveries begin among the people of the backlog. 1, if absent.
+    pub rivals: Option<f64>,
     /// The everyday life of people who have no backlog, meanwhile. They are each host's next ones.
     pub load: Option<Load>,
 }
@@ -178,6 +180,13 @@ impl Scenario {
         })
     }
 
+    /// Whether every save should have ended by phase `number`: only audits have come since a drain.
+    pub fn is_drained_before(&self, number: usize) -> bool {
+        let mut earlier = (1..number).rev().filter_map(|it| self.phase(it));
+        let last = earlier.find(|phase| !matches!(phase, Phase::Audit {}));
+        matches!(last, Some(Phase::Drain { .. } | Phase::Restore { .. }))
+    }
+
     /// The most time that a `drain` or `restore` may take.
     pub fn drain_s_max(&self) -> u64 {
         let limit_s = |phase: &Phase| match phase {
@@ -197,6 +206,8 @@ impl Scenario {
             Phase::Storm(storm) => {
                 let (_, backlog) =
                     self.backlog_before(index + 1).context("a storm needs a backlog before it")?;
+                let rivals = storm.rivals.unwrap_or(1.0);
+                ensure!((0.0..=1e7).contains(&rivals), "rivals must be from 0 to 10,000,000");
                 storm.load.iter().try_for_each(|load| self.check_load(load, backlog.identities))
             }
             _ => Ok(()),

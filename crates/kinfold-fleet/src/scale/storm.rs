@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kinfold::{JournalId, Node, Phone};
+use kinfold::{JournalId, Node, Phone, TEND_MS};
 use rand::RngExt;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::host::{Host, Stage};
 use super::layout::{GUARDIANS, Person, Place};
@@ -23,6 +23,9 @@ use crate::script::Window;
 
 /// How often a guardian that claims to have caught up, and has not, is looked at again.
 const RECOUNT: Duration = Duration::from_millis(250);
+/// A backlog stands for one of days, which is on the relays' disks. A relay that is killed sooner
+/// after an upload loses it, and the guardians then wait for its owner's next wake.
+const REST: Duration = Duration::from_millis(3 * TEND_MS);
 const UPLOADS_AT_ONCE: usize = 32;
 const MEGABYTE: u32 = 1_000_000;
 
@@ -30,7 +33,9 @@ const MEGABYTE: u32 = 1_000_000;
 pub async fn backlog(host: &Arc<Host>, stage: Stage, backlog: &Backlog) -> anyhow::Result<()> {
     let (count, bytes) = (backlog.batch_facts, host.scenario().value_bytes);
     let places = host.layout.mine(0, 0..backlog.identities);
-    pile_up(host, stage, places.collect(), backlog.batches, count, bytes).await
+    pile_up(host, stage, places.collect(), backlog.batches, count, bytes).await?;
+    sleep(REST).await;
+    Ok(())
 }
 
 /// The same for the identities that have their full data.
@@ -46,6 +51,7 @@ pub async fn run(host: &Arc<Host>, stage: Stage, storm: &Storm) -> anyhow::Resul
     let mut rng = schedule::stream(&host.seed(stage), &("storm", host.layout.me));
     let span = Window { start: 0.0, end: storm.seconds as f64 };
     let rate_s = PEAK_OPERATIONS_S * RECOVERY_SHARE * f64::from(host.scenario().identities);
+    let rate_s = rate_s * storm.rivals.unwrap_or(1.0);
     let rivals = schedule::arrivals(&mut rng, rate_s, span).into_iter().map(|at| {
         let person =
             Person { home: host.layout.me, index: rng.random_range(0..backlog.identities) };
@@ -143,8 +149,10 @@ async fn come_back(
     meter.add(Column::Returned, 1);
     let began = Instant::now();
     let work = |phone: Phone| async move {
-        let window = Duration::from_secs(storm.window_s.unwrap_or(WINDOW_S as u64));
-        let outcome = timeout(window, catch_up(&phone, expected.into())).await.ok().transpose()?;
+        let end = began + Duration::from_secs(storm.window_s.unwrap_or(WINDOW_S as u64));
+        let said = timeout_at(end, phone.wait_caught_up()).await.ok().transpose()?;
+        let counted = timeout_at(end, recount(&phone, expected.into()));
+        let outcome = if said.is_some() { counted.await.ok().transpose()? } else { None };
         let took_ms = outcome.map_or(Histogram::NEVER, |_| began.elapsed().as_millis() as u64);
         meter.time(stage.number, Wait::CatchUp, took_ms);
         meter.count(stage.number, Count::Returned, 1);
@@ -153,7 +161,10 @@ async fn come_back(
             meter.count(stage.number, Count::CaughtUp, 1);
             meter.count(stage.number, Count::CaughtUpEarly, claimed_early.into());
             host.post.write(Note::Reached(Mark::CaughtUp(stage.number, place)))?;
+        } else if said.is_some() {
+            meter.count(stage.number, Count::NotInMailboxes, 1);
         } else {
+            meter.count(stage.number, Count::OutOfTime, 1);
             let shortfalls = phone.call(|node| Ok(node.outcome().shortfalls)).await?;
             let causes = BTreeSet::from_iter(shortfalls.iter().map(|it| it.cause));
             meter.trouble(&anyhow!("a guardian did not catch up: {causes:?}"));
@@ -165,9 +176,8 @@ async fn come_back(
     host.with(place, Need::Online, work).await.context("returning in the storm")
 }
 
-/// Returns whether the phone said that it had caught up while it still lacked facts.
-async fn catch_up(phone: &Phone, expected: Arc<[(JournalId, u64)]>) -> anyhow::Result<bool> {
-    phone.wait_caught_up().await?;
+/// Waits until the phone holds these many facts, and returns whether it lacked any at first.
+async fn recount(phone: &Phone, expected: Arc<[(JournalId, u64)]>) -> anyhow::Result<bool> {
     let mut claimed_early = false;
     loop {
         let expected = expected.clone();
