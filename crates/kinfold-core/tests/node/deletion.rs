@@ -79,6 +79,27 @@ fn everyone_drops_the_data_after_thirty_days_though_no_device_wakes() {
 }
 
 #[test]
+fn a_relay_with_no_room_for_the_end_drops_the_data_too() {
+    for total_bytes_max in [1_000, 100_000] {
+        let mut world = deleting(1);
+        world.peers[RELAY].config.limits.total_bytes_max = total_bytes_max;
+        // It may not let the photo go for being held by all, since the friend lacks it.
+        world.set_online(FRIEND, false);
+        world.peers[FRIEND].disk.wipe();
+        world.restart(FRIEND);
+        world.peers[FRIEND].node.as_mut().unwrap().set_metered(true);
+        world.restart(RELAY);
+        for _ in 0..5 {
+            pass_days(&mut world, 5, &ROSTER);
+        }
+        assert!(holds_photo(&world, RELAY));
+        pass_days(&mut world, 5, &ROSTER);
+        assert_deleted(&mut world, &ROSTER);
+        assert!(!holds_photo(&world, RELAY), "with room for {total_bytes_max} bytes");
+    }
+}
+
+#[test]
 fn an_objection_a_removal_or_a_recovery_keeps_the_identity() {
     for way in 0..3 {
         let mut world = deleting(1);
