@@ -329,6 +329,21 @@ fn a_frame_of_a_million_tiny_messages_ends_its_link() {
 }
 
 #[test]
+fn a_peer_that_asks_on_and_on_without_reading_is_dropped() {
+    let mut world = World::new(1);
+    let frame =
+        frame_about(world.journal, &[ASK, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0].repeat(8_000));
+    let relay = world.peers[PHONES].relay.as_mut().unwrap();
+    relay.link_up(LIAR, PeerKey([9; 32]));
+    let is_dropped = |_: &usize| {
+        relay.handle_frame(LIAR, &frame).unwrap();
+        relay.flush().unwrap().iter().any(|output| matches!(output, Output::Close(LIAR)))
+    };
+    assert!((0..1_000).find(is_dropped).is_some_and(|frames| frames > 0));
+    assert!(world.counters(PHONES).bytes_sent < 5 << 20);
+}
+
+#[test]
 fn a_mailbox_that_said_busy_is_not_dialled_before_its_time() {
     let mut world = World::new(1);
     world.only(&[]);

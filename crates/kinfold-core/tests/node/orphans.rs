@@ -103,6 +103,8 @@ fn a_phone_saves_nothing_again_from_before_it_last_asked_to_recover() {
         world.propose(OWNER, Operation::RemoveDevice(world.peers[phone].key));
         let backup = world.peers[phone].disk.snapshot();
 
+        let link = world.call(2, |node| node.recovery_link(request.journal())).unwrap();
+        assert!(matches!(world.call(phone, |node| node.recover(&link)), Err(Error::Refused(_))));
         world.call(phone, Node::disown_pending).unwrap();
         if has_won {
             [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
