@@ -15,7 +15,7 @@ from pathlib import Path
 from . import record
 from .check import Checker
 from .doctor import missed_lies
-from .nodes import World, waits
+from .nodes import SLOW_RELAY_LIMITS, World, waits
 from .story import Story
 
 
@@ -51,7 +51,7 @@ def main() -> int:
     print(f"running in {folder}", flush=True)
     world = World(str(first.resolve()), folder, arguments.narrow)
     try:
-        world.add_relays(arguments.relays)
+        world.add_relays(arguments.relays, SLOW_RELAY_LIMITS if arguments.slow else "")
         story = Story(world, arguments.seed, arguments.identities)
         story.begin(max(1, arguments.large_mib << 20))
         if arguments.upgrade_from:

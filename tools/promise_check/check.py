@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cached_property
 
+from . import deletion, moves
 from .overload import Overload
 from .record import Entry, where
 from .shown import went_back
@@ -138,6 +139,7 @@ class Checker:
         for name, seen in states.items():
             if {"done", "refused"} <= seen:
                 yield f"operation {name} was both done and refused"
+        yield from self._refusals({node for done in winners.values() for node, _ in done})
 
     def recovery(self) -> Iterator[str]:
         requests = {c["node"]: c for c in self.answers["recover"] if len(c["words"]) > 1}
@@ -221,13 +223,24 @@ class Checker:
         if self.events["narrow"] and not any(event["count"] for event in self.events["busy"]):
             yield "no relay answered `busy`, so the run was no overload"
 
+    def moved(self) -> Iterator[str]:
+        return moves.violations(self.events)
+
+    def deleted(self) -> Iterator[str]:
+        return deletion.violations(self.events, self.answers)
+
     def overload(self) -> Iterator[str]:
         return Overload(self.events).violations()
 
     def progress(self) -> Iterator[str]:
         yield from (f"never, by {e['end']:.0f} s: {e['what']}" for e in self.events["stalled"])
         yield from (f"{where(e)} had exited with {e['code']}" for e in self.events["died"])
-        for call in self.events["call"] + self.events["archive"] + self.events["crowd"]:
+        for call in (
+            self.events["call"]
+            + self.events["archive"]
+            + self.events["crowd"]
+            + self.events["moving"]
+        ):
             if call["code"] not in range(7):
                 yield f"{where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
         for call in (call for call in self.calls["put"] if NO_LOGS in call["error"]):
@@ -237,7 +250,7 @@ class Checker:
             yield f"{where(event)} has long been failed, yet {event['owner']} counts on it"
         for event in self.events["late"]:
             yield f"{where(event)}: a wake of every phone did not acknowledge {event['key']}"
-        restored = {event["owner"] for event in self.events["restored"]}
+        restored = {event["owner"] for event in self.events["restored"] + self.events["deleted"]}
         for owner in {event["owner"] for event in self.events["founded"]} - restored:
             yield f"{owner} was not restored"
         if not self.acknowledged:
@@ -251,6 +264,8 @@ class Checker:
             self.one_commit,
             self.archive,
             self.consent,
+            self.moved,
+            self.deleted,
         ]
         promises += [self.recovery, self.bounded, self.overload, self.progress]
         return list(dict.fromkeys(f"{p.__name__}: {text}" for p in promises for text in p()))
@@ -264,13 +279,23 @@ class Checker:
         )
         figures |= {name: len(self.events[name]) for name in ("archive", "told", "too_few_yeses")}
         figures |= {name: len(self.answers[name]) for name in ("sync", "wait")}
-        figures["put_back"] = len(self.events["put_back"])
+        figures |= {name: len(self.events[name]) for name in ("put_back", "deleted")}
         figures["busy"] = max((event["count"] for event in self.events["busy"]), default=0)
         for kind in ("phone", "relay", "crowd"):
             if peaks := [e["peak_bytes"] >> 20 for e in self.events["memory"] if _kind(e) == kind]:
                 figures[f"{kind}_mib"] = max(peaks)
         figures |= Overload(self.events).figures()
         return figures | Counter(sorted(event["kind"] for event in self.events["fault"]))
+
+    def _refusals(self, winners: set[str]) -> Iterator[str]:
+        """A recovery that lost names the code of the one that won from the same link."""
+        requests = {c["node"]: c for c in self.answers["recover"] if len(c["words"]) > 1}
+        codes = {c["words"][1]: c["out"]["code"] for n, c in requests.items() if n in winners}
+        for call, one in self._operations():
+            if call["node"] in requests.keys() - winners and one["state"] == "refused":
+                code = codes.get(requests[call["node"]]["words"][1], "of no winner")
+                if code not in one["why"]:
+                    yield f"{call['node']} lost to code {code}, and was told: {one['why']}"
 
     def _forward_on(self, node: str) -> Iterator[str]:
         """A view includes what the phone had shown or reported, and nothing replaced comes back."""

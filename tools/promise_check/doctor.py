@@ -77,6 +77,12 @@ def let_losers_win(record: Checker, _: list[Entry]) -> None:
             operation |= {"state": "done", "prior": operation["prior"] or "none"}
 
 
+def name_no_winner(record: Checker, _: list[Entry]) -> None:
+    for call in record.answers["operations"]:
+        for operation in call["out"].get("operations", []):
+            operation["why"] = "it lost"
+
+
 def drop_approvals(record: Checker, _: list[Entry]) -> None:
     for call in record.calls["approve"]:
         call["node"] = "guardian-0"
@@ -113,6 +119,16 @@ def swell_in_the_crowd(record: Checker, _: list[Entry]) -> None:
     event["peak_bytes"] = PHONE_BYTES_MAX + 1
 
 
+def lose_a_seat_in_a_move(record: Checker, _: list[Entry]) -> None:
+    for event in record.events["moved"]:
+        event["after"] |= {"own": None, "held": []}
+
+
+def delete_a_live_identity(record: Checker, _: list[Entry]) -> None:
+    own = next(one["out"]["own"] for one in record.answers["status"] if one["out"]["own"])
+    own["phase"] = "deleted"
+
+
 Lies = list[tuple[Callable[[Checker, list[Entry]], None], str]]
 SLOW_LIES: Lies = [
     (catch_up_early, "overload"),
@@ -128,9 +144,12 @@ LIES: Lies = [
     (forget_history, "forward"),
     (catch_up_while_cut_off, "claims"),
     (fork_the_chain, "one_commit"),
+    (name_no_winner, "one_commit"),
     (let_losers_win, "recovery"),
     (drop_approvals, "recovery"),
     (swell, "bounded"),
     (drop_an_archived_key, "archive"),
     (carry_a_yes_over, "consent"),
+    (lose_a_seat_in_a_move, "moved"),
+    (delete_a_live_identity, "deleted"),
 ]

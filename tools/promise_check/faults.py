@@ -7,6 +7,7 @@ import signal
 import time
 from pathlib import Path
 
+from .moves import move
 from .nodes import Node, Phone, World, until
 from .owner import Owner
 
@@ -34,6 +35,9 @@ class Faults:
 
     def kill_phone(self, draw: random.Random) -> None:
         self._strike(draw.choice([*self.pool, *draw.choice(self.owners).devices]), "kill", draw)
+
+    def move_phone(self, draw: random.Random) -> None:
+        move(draw.choice([*self.pool, *draw.choice(self.owners).devices]), draw)
 
     def _strike(self, node: Node, kind: str, draw: random.Random) -> None:
         with node.faulting:
@@ -131,15 +135,12 @@ class Faults:
                 _flip_bits(node.home / "data", draw)
             elif kind == "tear":
                 _tear_a_file(node.home / "data", draw)
-            else:
+            elif kind == "wipe":
                 shutil.rmtree(node.home / "data", ignore_errors=True)
+            else:
+                node.put_back(backup, parts)
             if "vault" in parts:
-                shutil.rmtree(node.home / "vault")
                 node.vault_restored_s = self.world.record.now()
-            if kind.startswith("restore"):
-                for part in parts:
-                    if (backup / part).exists():
-                        shutil.copytree(backup / part, node.home / part)
         # A guardian counts as healed only after a scrub. A device may have to find out by reading.
         is_scrubbed = node in self.pool or draw.random() < 0.5
         if kind in ("flip", "tear") and isinstance(node, Phone) and is_scrubbed:

@@ -25,6 +25,8 @@ CLIENT_TIMEOUT = "8s"
 MEASURE_EVERY_S = 0.1
 LOG_FILTER = "info,kinfold::net=debug"
 NARROW_LIMITS = "[limits]\ntransfers_max = 2\nwindow_bytes = 131072\ncached_journals_max = 2\n"
+# A crowd that fits one machine is too small to shut a gate of the usual size.
+SLOW_RELAY_LIMITS = "[limits]\ntransfers_max = 2\n"
 
 
 class Stalled(Exception):
@@ -44,6 +46,12 @@ def until(what: str, is_done: Callable[[], object]) -> None:
     waits.append((time.monotonic() - start, what))
 
 
+def after_sleep(slept_s: int) -> list[str]:
+    """What goes before a command, so that it finds the machine to have been up for longer."""
+    unshare = ["unshare", "--map-current-user", "--time", "--boottime", str(slept_s)]
+    return unshare if slept_s else []
+
+
 class Node:
     """A process with a folder. It is signalled only through its own child handle."""
 
@@ -52,6 +60,7 @@ class Node:
         self.log = world.folder / f"{name}.log"
         self.is_gone = False
         self.vault_restored_s = -1.0
+        self.slept_s = 0
         self.faulting = threading.RLock()
         self._command = command
         self._process: subprocess.Popen[bytes] | None = None
@@ -59,10 +68,14 @@ class Node:
         self._is_shut = False
         self._door = threading.Condition()
 
+    @property
+    def program(self) -> list[str]:
+        return [*after_sleep(self.slept_s), self.world.binary]
+
     def start(self) -> None:
         if self._process is None and not self.is_gone:
             with self.log.open("ab") as log:
-                command = [self.world.binary, *self._command]
+                command = [*self.program, *self._command]
                 env = os.environ | {"KINFOLD_LOG": LOG_FILTER}
                 self._process = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env
@@ -116,6 +129,12 @@ class Node:
                 self._users -= 1
                 self._door.notify_all()
 
+    def put_back(self, copy: Path, parts: tuple[str, ...]) -> None:
+        for part in parts:
+            shutil.rmtree(self.home / part, ignore_errors=True)
+            if (copy / part).exists():
+                shutil.copytree(copy / part, self.home / part)
+
     def destroy(self) -> None:
         with self.stopped():
             self.is_gone = True
@@ -124,7 +143,7 @@ class Node:
 
 
 class Relay(Node):
-    def __init__(self, world: "World", name: str) -> None:
+    def __init__(self, world: "World", name: str, limits: str) -> None:
         self._config = world.folder / name / "relay.toml"
         super().__init__(world, name, ["relay", "--config", str(self._config)])
         # Holding the ports, unlistened, keeps others from taking them while the relay is down.
@@ -135,7 +154,7 @@ class Relay(Node):
         self.port, self._metrics_port = (int(one.getsockname()[1]) for one in self._reserved)
         self.home.mkdir()
         ports = f'listen = "127.0.0.1:{self.port}"\nmetrics = "127.0.0.1:{self._metrics_port}"\n'
-        self._config.write_text(ports + world.limits)
+        self._config.write_text(ports + (world.limits or limits))
         contact = subprocess.check_output(
             [self.world.binary, *self._command, "--contact"], text=True
         )
@@ -161,16 +180,32 @@ class Relay(Node):
 
 
 class Phone(Node):
-    def __init__(self, world: "World", name: str, owner: str | None) -> None:
+    def __init__(self, world: "World", name: str, owner: str | None, is_new: bool = True) -> None:
         super().__init__(world, name, ["--home", str(world.folder / name), "serve"])
         self.owner = owner
         self.last_error = ""
         self._cut_s = 0.0
-        self._wires = {relay.key: relay.lay_wire() for relay in world.relays}
-        relays = (f"--relay={key}@127.0.0.1:{wire.port}" for key, wire in self._wires.items())
-        self.insist("init", name, *relays)
-        with (self.home / "phone.toml").open("a") as settings:
-            settings.write(world.limits)
+        self._wires = {relay.key: relay.lay_wire() for relay in world.relays if is_new}
+        if is_new:
+            relays = (f"--relay={key}@127.0.0.1:{wire.port}" for key, wire in self._wires.items())
+            self.insist("init", name, *relays)
+            with (self.home / "phone.toml").open("a") as settings:
+                settings.write(world.limits)
+
+    def stand_in(self, name: str) -> "Phone":
+        """A client for another home, which is not made yet and is never served."""
+        return Phone(self.world, name, self.owner, is_new=False)
+
+    def journal(self) -> Entry:
+        """The status of the one journal that it has, if any."""
+        status = self.insist("status")
+        return dict(status["own"] or next(iter(status["held"]), {}))
+
+    def interrupt(self, after_s: float, *words: str) -> None:
+        """Runs the client, and kills it if it has not ended by then."""
+        command = [*self.program, "--home", str(self.home), *words]
+        with suppress(subprocess.TimeoutExpired):
+            subprocess.run(command, capture_output=True, timeout=after_s, check=False)
 
     def cut(self) -> None:
         for wire in self._wires.values():
@@ -211,7 +246,7 @@ class Phone(Node):
             if self.is_gone:
                 return None
             entry: Entry = {"start": self.world.record.now(), "out": None}
-            command = [self.world.binary, *options]
+            command = [*self.program, *options]
             try:
                 ran = self._run_measured(command) if is_measured else _run(command, value)
                 entry |= {"code": ran.returncode, "error": ran.stderr.decode()[-400:]}
@@ -228,11 +263,11 @@ class Phone(Node):
             self.world.record.add(event, node=self.name, owner=self.owner, words=words, **entry)
         return entry["out"]
 
-    def insist(self, *words: str) -> Any:
+    def insist(self, *words: str, event: str | None = None) -> Any:
         answers: list[Any] = []
 
         def is_answered() -> bool:
-            answers[:] = [self.call(*words)]
+            answers[:] = [self.call(*words, event=event)]
             return answers[0] is not None
 
         until(f"{self.name} answers `{' '.join(words)[:40]}`", is_answered)
@@ -264,8 +299,8 @@ class World:
         self.relays: list[Relay] = []
         self.phones: list[Phone] = []
 
-    def add_relays(self, count: int) -> None:
-        self.relays.extend(Relay(self, f"relay-{index}") for index in range(count))
+    def add_relays(self, count: int, limits: str = "") -> None:
+        self.relays.extend(Relay(self, f"relay-{index}", limits) for index in range(count))
         for relay in self.relays:
             relay.start()
 

@@ -39,6 +39,8 @@ class Overload:
                 yield f"{where} caught up without {lacking} acknowledged facts of {claim.owner}"
         if self.events["slow"] and not any(claim.before < claim.owed for claim in claims):
             yield "no phone that was behind caught up while the relays were slow"
+        if self.events["slow"] and not self._refusals():
+            yield "no relay answered `busy` in any rush, so they were no overload"
 
     def figures(self) -> dict[str, int]:
         if not self.events["slow"]:
@@ -47,6 +49,7 @@ class Overload:
         claims = list(self.claims())
         for calm in self.events["calm"]:
             counts["calm_s"] = round(calm["end"] - calm["start"])
+        counts["rush_busy"] = self._refusals()
         counts["crowd_wakes"] = len(self.syncs)
         counts["claims"] = len(claims)
         counts["claims_from_behind"] = sum(claim.before < claim.owed for claim in claims)
@@ -83,6 +86,9 @@ class Overload:
                 holders = sum(_held(one).get(owner, {}).get("facts", 0) >= count for one in nexts)
                 if count and holders < QUORUM:
                     yield f"{owner} at {look['end']:.1f} s acknowledged what {holders} guardians held"
+
+    def _refusals(self) -> int:
+        return sum(max(0, event["count"]) for event in self.events["refusals"])
 
     def _acknowledged(self, owner: str, by_s: float) -> int:
         looks = (look for look in self.looks[owner] if look["end"] < by_s)

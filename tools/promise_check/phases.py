@@ -124,9 +124,7 @@ class Traveller(Owner):
         """It is asked for all that it shows: offline, after a short wake, and while it is served."""
         kind = "restore_home" if "vault" in parts else "restore_data"
         with phone.asleep():
-            for part in parts:
-                shutil.rmtree(phone.home / part)
-                shutil.copytree(self._copies[phone][phase] / part, phone.home / part)
+            phone.put_back(self._copies[phone][phase], parts)
             self.world.record.add("fault", kind=kind, node=phone.name)
             self.world.record.add("put_back", node=phone.name, phase=phase, kind=kind)
             self._look(phone)
@@ -144,17 +142,12 @@ class Traveller(Owner):
             phone.call("list", "--settled")
             phone.call("list", "--history", event="history")
 
-    @staticmethod
-    def _journal(phone: Phone) -> dict[str, object]:
-        status = phone.insist("status")
-        return dict(status["own"] or next(iter(status["held"]), {}))
-
     def _phase(self, phone: Phone) -> str:
-        return str(self._journal(phone).get("phase"))
+        return str(phone.journal().get("phase"))
 
     def _epoch(self, phone: Phone) -> object:
-        return self._journal(phone).get("epoch")
+        return phone.journal().get("epoch")
 
     def _progress(self, phone: Phone) -> list[object]:
-        journal = self._journal(phone)
+        journal = phone.journal()
         return [journal.get(part) for part in ("epoch", "facts", "pending_facts")]

@@ -11,6 +11,7 @@ from functools import partial
 from .check import NO_LOGS
 from .crew import Crew
 from .crowd import WAKE, Crowd
+from .deletion import Deleter, can_skip_waits
 from .faults import Faults
 from .nodes import Phone, World, until
 from .owner import Owner, wards
@@ -52,6 +53,10 @@ class Story:
         self.faults.is_rotting = is_rotting
         travels = Crew(self.world, "travels")
         travels.add(lambda _: Traveller(self.world, self.seed).play())
+        if can_skip_waits():
+            travels.add(lambda _: Deleter(self.world, self.seed).play())
+        else:
+            print("deletion is not checked: `unshare --time` does not work here", flush=True)
         if is_slow:
             self._overload(seconds)
         else:
@@ -84,6 +89,7 @@ class Story:
         for _ in range(3 if faults.is_rotting else 1):
             crew.add(faults.harm_other, 0.5 if faults.is_rotting else 2.5)
         crew.add(faults.leave_two, 12)
+        crew.add(faults.move_phone, 3)
         crew.add(lambda draw: draw.choice(self.world.relays).read_metrics(), 0.3)
         for _ in range(2):
             crew.add(faults.doze, 1)
@@ -143,13 +149,17 @@ class Story:
                 shutil.rmtree(stale.home / "data")
             crowd.settle(others)
         until(f"{stale.name} is back", stale.read_metrics)
-        back = self.world.record.now()
+        back, refusals = self.world.record.now(), self._refusals()
         with slowed(self.world, kind, draw):
             self.faults.wake_together()
             time.sleep(4)
             crowd.come_back(late)
             crowd.come_back(crowd.phones, ("3s", WAKE, WAKE))
         self.world.record.add("rush", start=start, back=back, kind=kind, stale=stale.name)
+        self.world.record.add("refusals", count=self._refusals() - refusals)
+
+    def _refusals(self) -> int:
+        return sum(relay.read_metrics().get("busy_sent_total", 0) for relay in self.world.relays)
 
     def _calm(self, owner: Owner) -> None:
         def guardians_are_well() -> bool:
