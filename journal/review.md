@@ -182,3 +182,52 @@ A wake that runs out of time still reports success if its last sync then fails. 
 | `World::step`, `expect_frame`, `local_fleet.sh` | As strict. Frames pass each other only in tests that ask for it. |
 | The promise check | Stricter: two more checks and two more faults. Its default of 2 relays is unchanged. |
 | `slow_relays.sh`, `overload.toml` | A measurement, not a check. The scenario changed only in a comment: a ninth host brings 200 more guardians, and a link now carries both directions. Figures from before and after do not compare. |
+
+## A review of the changes since 0.5.0
+
+By a reader who had written none of them. The reading covered `wire.rs`, `sync/`, `relay/`, `node/sync/` and the depot. It found no lost
+data, wrong value or panic. Each fault below has a test that failed before its fix.
+
+| Who | Met | Because | Now |
+| --- | --- | --- | --- |
+| Any relay or listening phone | **Hundreds of MB of memory for one frame of 1 MiB,** from any stranger. | Wire 3 decodes a frame whole. A message can be one byte, and takes over 256 once decoded. 0.5.0 decoded one at a time. | A frame has 8,192 messages at most. |
+| A guardian with one bad relay | **It never fetched from the good one,** so it never gave a receipt. | The bad relay ended each answer with nothing, and asked to be asked again. It then got the journal's turn back, being first in the list. Its answers about another journal also counted as progress. | A peer whose second answer in a row brings nothing gains no time, and goes last. |
+| A newcomer at a busy relay | **Its copy stood still for 45 s** after one turn of 3 s. The promise check's seed 1002 under `--narrow` missed its 120 s. | The wait after `busy` doubled with each refusal, and the end of a turn counted as one. So "stay away for 3 s" became 30 to 60 s. | A turn that brought something resets the count, and a longer wait that a peer names is not doubled. |
+| An owner who deleted their identity | **A full relay kept the data for good** (`deletes` seeds 418, 617 and 691). | It had no room for the commit that would have freed the rest, and the phones' monthly visits kept the mailbox alive. | It forgets the mailbox when a member asks for commits only. |
+
+The depot could also delete its last segment just as another thread began to write there. That was read and not reproduced, and it is fixed.
+
+Left:
+
+- A bad relay can still slow a copy by serving a piece every few seconds, and can keep a `sync` from reporting success. [guarantees.md](../docs/guarantees.md#who-can-do-what) says so.
+- A phone remembers 16 heads that it lacks of a journal. If a link that named more is cut just when those 16 have come, another peer can excuse the rest.
+
+| Test or checker | Verdict |
+| --- | --- |
+| `deletes` seeds switched every other checker off 30 days after the call | **Hid whatever came after a cancelled deletion,** which is 67 seeds in 150. **Narrowed:** they stay on until a phone has the end on its disk. The new draws found the full relay above. |
+| `wakes` owes nothing from a relay that says it has no mailbox, before or during the wake | Right, since a mailbox is a cache. But it took the relay's word. **Narrowed** to a relay that really holds no fact. |
+| `wakes` owes nothing from a removed phone | **Narrowed** to its facts, and to a phone that the waking one's roster no longer lists. Its commits are owed again. |
+| `wakes` excuses a pending save that a quorum holds | Kept. The quorum is read from the guardians' disks, and such a save needs no mailbox. |
+| `tap::has_summary` leaves out digests and answers with only commits | Kept. The promise is about facts that a peer has named, and neither names any. |
+| `Bounded::counted` | Stricter: exact, with unsynced rows. But it now checks the simulator's depot. The real one's count is checked in `tests/disk/depot.rs`. |
+| `truth::holdings` takes a store that it cannot read for empty | Kept. It reads a copy without rot, so that is only a disk of the other kind. |
+| `waits::dropped` | New, and sound. It counts all that a newcomer has ever held, since a leaver cannot know of a later wipe. |
+| `words` follows a closing's ancestors, and excuses logs that a base has passed over | Follows R9 and R11, from runs seen on the wire. Kept. It joins the parents of both sides of a fork, as the old check went by positions. |
+| The promise check's `--slow` | **Had lost its proof of overload:** in seed 1003 no relay said `busy` more than once. **Restored.** Its relays now have two places at the gate, and the rushes must be answered `busy`. |
+| `urgency.rs`, deleted with gateways | Two of its cases still apply. **Restored:** an agreement ends while backlogs wait, and a busy relay is not dialled early. |
+| A backlog amid pushes: 360 KB where it was 3 MB | No window of 128 KiB can carry 3 MB in six round trips, so the old figure had to go. **Replaced:** all 3 MB must come, and no later than without pushes. |
+| `clogged` takes four dead links, not one | Set-up. One link may no longer fill the gate, and the assertions are the same. |
+| Uploads to a relay with one place need no `busy` | Uploads no longer pass the gate. The deadline is the same. |
+| Idle frames under 256 bytes, not 64 | A question now carries its tags. The test also requires that nothing but comparisons is sent, which is stricter. Kept. |
+| The peer that offers facts and sends none | As strict for what it does, but wire 3 gave a liar another way. That is the second fault above. |
+| A mailbox prunes again only after the whole roster has woken | A mailbox that starts again no longer knows what members hold. Kept. |
+| `room.rs` starts its 46 logs by wiping folders | As strict. Replaced keys' logs now retire, so the old set-up would have tested nothing. |
+| `disk/damage.rs` | Stricter about what a salvage names. It **had lost each page's last bit, and a log damaged while open. Restored.** A flip in an inner page now costs all rows below it, which the test says. |
+| The kill test's "the log exists" | **Asserted nothing. Replaced:** a small round must leave the tree as it was. |
+| A migrated relay holds "over 10,000 bytes" | **Weaker. Restored:** its count equals its rows, for every fixture. |
+| `health` and `seats` tests | Silence shows sooner. A sleeping device's month is counted from its last proof, which is now newer. Day 45 is **checked again,** and must say "unknown". |
+| The thief's recovery calls `disown_pending` | As strict, but nothing tested that the phone is refused without that call. **Added.** |
+| `old_disks.rs` lets one guardian's `sync` fail | Only with the message that it lacks what it once held, which is true. Kept. |
+| A streamed value is there after its vault failed | The manual says that a failed save may have been kept, and the test requires it whole. Kept. |
+| A peer that asks without reading | The bound moved into `sync/session.rs`, and **its test was lost. Restored.** |
+| Tests of trunks, echoes, gathering, SQLite's files and the tray | Gone with what they tested. The others that were removed have a successor under another name. |
