@@ -19,7 +19,7 @@ use crate::output::Output;
 
 const EXIT_CODES: &str = "Try `kinfold demo` first.
 
-Exit codes: 0 done, 1 failed, 2 invalid input, 3 not found, 4 refused, 5 not yet, 6 full";
+Exit codes: 0 done, 1 failed, 2 invalid input, 3 not found, 4 refused, 5 not yet, 6 full, 7 conflict";
 
 /// Your identity and data, held by your devices and your guardians
 #[derive(Parser)]
@@ -158,7 +158,7 @@ pub enum Command {
     Scrub,
     /// Stop guarding someone
     Resign(care::Resign),
-    /// List the people whom you guarded before your own recovery
+    /// List the people whom your lost or removed phones guarded
     Wards,
 
     /// Run a relay

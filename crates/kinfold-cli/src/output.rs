@@ -6,10 +6,14 @@ use std::io::{self, Write as _};
 use std::time::{Duration, SystemTime};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use kinfold::Shortfall;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::failure::{Failure, Result};
+
+/// How many shortfalls a message spells out.
+const REASONS_MAX: usize = 4;
 
 /// What a command has to say, for programs and for people.
 pub struct Report {
@@ -173,6 +177,15 @@ pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
         1 => format!("1 {noun}"),
         count => format!("{count} {noun}s"),
     }
+}
+
+/// Why a phone has not caught up, on one line.
+pub fn reasons(shortfalls: &[Shortfall]) -> String {
+    let mut reasons = Vec::from_iter(shortfalls.iter().take(REASONS_MAX).map(ToString::to_string));
+    if let more @ 1.. = shortfalls.len() - reasons.len() {
+        reasons.push(format!("and {more} more, which `kinfold sync --json` lists"));
+    }
+    reasons.join("; ")
 }
 
 /// A length of time in words.

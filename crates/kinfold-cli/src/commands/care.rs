@@ -31,7 +31,7 @@ impl ShowHealth {
         }
         if self.wait {
             let bar = globals.output.count_bar("Guardians who have proved it", 0);
-            phone.wait_until(|phone| {
+            phone.wait_until(globals.output, |phone| {
                 let Health { guardians, threshold, .. } = phone.health()?;
                 let met = guardians.iter().filter(|one| one.proved_s >= Some(asked_s)).count();
                 bar.set_length(threshold as u64);

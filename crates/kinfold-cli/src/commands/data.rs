@@ -224,7 +224,8 @@ pub struct List {
 impl List {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let prefix = self.reading.context.key(&self.prefix);
-        let mut entries = values::entries(&mut globals.phone()?, &prefix, self.reading.scope())?;
+        let mut phone = globals.phone()?;
+        let mut entries = values::entries(&mut phone, &prefix, self.reading.scope())?;
         if self.pending {
             entries.retain(|e| e.versions.iter().any(|v| v.state != SaveState::Acknowledged));
         }
@@ -239,7 +240,7 @@ impl List {
             let keys = keys.collect::<Result<Vec<_>, _>>()?;
             return Ok(Report::new(BTreeMap::from([("keys", keys)])));
         }
-        if entries.iter().flat_map(|entry| &entry.versions).any(|v| v.may_be_outdated) {
+        if journal_of(&mut phone, None)?.large_values_wait {
             globals.output.hint(LARGE_VALUES_WAIT);
         }
         let all = entries.iter().flat_map(|e| e.versions.iter().map(|v| (e.key.name.clone(), v)));

@@ -15,9 +15,9 @@ use serde_bytes::ByteBuf;
 use serde_json::json;
 use walkdir::WalkDir;
 
-use super::SYNC_HINT;
 use super::data::{Reading, Writing};
 use super::values::{self, Saves};
+use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::{Client, PIECE_BYTES};
 use crate::destination::{ASIDE, Destination};
@@ -139,6 +139,7 @@ impl Export {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
         let prefix = self.reading.context.key(&self.prefix);
+        let may_be_outdated = journal_of(&mut phone, None)?.large_values_wait;
         let entries = values::entries(&mut phone, &prefix, self.reading.scope())?;
         let mut other_contexts = phone.contexts()?;
         other_contexts.retain(|context| *context != prefix.context);
@@ -164,14 +165,23 @@ impl Export {
             aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
         let report = Report::new(json!({
             "files": files, "bytes": bytes, "set_aside": aside, "other_contexts": other_contexts,
+            "may_be_outdated": may_be_outdated,
         }));
-        Ok(report
+        let report = report
             .lines(moved)
             .line(format!("Exported {} ({}).", counted(files, "file"), HumanBytes(bytes)))
             .hint_if(
                 !other_contexts.is_empty(),
                 "Other contexts have keys too: see `kinfold contexts`, and pass --context.",
-            ))
+            );
+        if !may_be_outdated {
+            return Ok(report);
+        }
+        bar.finish_and_clear();
+        globals.output.show(report)?;
+        Err(Kind::Busy.because(
+            "large values wait for an unmetered link, so some files may be old or missing",
+        ))
     }
 }
 

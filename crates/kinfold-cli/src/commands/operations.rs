@@ -1,6 +1,6 @@
 //! Changes that the guardians must agree on.
 
-use kinfold::{Member, Operation, OperationId, OperationState, Role};
+use kinfold::{Member, Operation, OperationId, OperationState, Phase, Role, Status};
 use serde_json::{Value, json};
 
 use super::people::{Admit, Rules, acceptance_json, choose_admitted};
@@ -248,7 +248,7 @@ fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) ->
     if wait {
         let spinner = globals.output.spinner("Waiting for guardians");
         let mut shown = Vec::new();
-        phone.wait_until(|phone| {
+        phone.wait_until(globals.output, |phone| {
             spinner.tick();
             // This command may have the phone to itself, so it shows the codes to read out.
             let own = phone.own_journal()?;
@@ -273,7 +273,7 @@ fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) ->
 
 /// The seats whose role is `wanted`, and the admitted phones that wait for one.
 fn list(phone: &mut Client, wanted: impl Fn(Role) -> bool) -> Result<Report> {
-    let mut status = journal_of(phone, None)?;
+    let mut status = with_roster(phone)?;
     status.members.retain(|member| wanted(member.role));
     let mut admitted = phone.admitted()?;
     admitted.retain(|acceptance| wanted(acceptance.role()));
@@ -292,12 +292,22 @@ fn list(phone: &mut Client, wanted: impl Fn(Role) -> bool) -> Result<Report> {
     Ok(Report::new(json).lines(status::members(&status)).lines(unseated))
 }
 
+/// The status of the phone's own journal, unless it leaves the roster out.
+fn with_roster(phone: &mut Client) -> Result<Status> {
+    let status = journal_of(phone, None)?;
+    if status.epoch.is_none() && status.phase != Phase::Draft {
+        let why = "this phone does not know the present seats: see `kinfold status`";
+        return Err(Kind::Busy.because(why));
+    }
+    Ok(status)
+}
+
 fn choose_member(
     phone: &mut Client,
     noun: &str,
     who: &str,
     wanted: impl Fn(Role) -> bool,
 ) -> Result<Member> {
-    let members = journal_of(phone, None)?.members.into_iter().filter(|m| wanted(m.role));
+    let members = with_roster(phone)?.members.into_iter().filter(|m| wanted(m.role));
     input::choose(noun, who, members, |member| (member.name.clone(), member.phone.to_string()))
 }

@@ -92,7 +92,7 @@ impl Recover {
 fn wait(phone: &mut Client, output: Output, id: OperationId) -> Result<()> {
     let approvals = output.count_bar("Guardians who approve", 0);
     let mut restored = None;
-    phone.wait_until(|phone| {
+    phone.wait_until(output, |phone| {
         if let OperationState::Done(_) = operations::state(phone, id)? {
             return Ok(Ok(()));
         }

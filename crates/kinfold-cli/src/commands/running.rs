@@ -14,10 +14,7 @@ use crate::arguments::Globals;
 use crate::control::{Client, Host};
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Output, Report, counted};
-
-/// How many shortfalls `sync` spells out.
-const REASONS_MAX: usize = 4;
+use crate::output::{Output, Report, counted, reasons};
 
 /// How a process that runs until it is stopped logs and stops.
 #[derive(clap::Args)]
@@ -111,23 +108,21 @@ impl Sync {
         let full = wake.shortfalls.iter().any(|shortfall| shortfall.cause == Cause::Full);
         let mut json = json!(wake);
         json["full"] = full.into();
-        if wake.caught_up {
+        if wake.caught_up && wake.traffic.received_bytes == 0 {
+            let line = "Nothing to sync: this phone has no seat in a founded identity.";
+            return Ok(Report::new(json).line(line));
+        } else if wake.caught_up {
             return Ok(Report::new(json).line(format!("Synced: {done}.")));
         }
         spinner.finish_and_clear();
         globals.output.show(Report::new(json).line(format!("Not caught up: {done}.")))?;
-        let mut reasons: Vec<_> = wake.shortfalls.iter().map(ToString::to_string).collect();
-        if reasons.len() > REASONS_MAX {
-            let more = reasons.split_off(REASONS_MAX).len();
-            reasons.push(format!("and {more} more, which --json lists"));
-        }
         let is_refusal = |cause| matches!(cause, Cause::NoPass | Cause::Banned);
         let kind = match full {
             _ if wake.shortfalls.iter().all(|it| is_refusal(it.cause)) => Kind::Refused,
             true => Kind::Full,
             false => Kind::Busy,
         };
-        Err(kind.because(reasons.join("; ")))
+        Err(kind.because(reasons(&wake.shortfalls)))
     }
 }
 

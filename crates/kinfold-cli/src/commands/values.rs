@@ -173,7 +173,7 @@ pub fn wait_for(
 ) -> Result<()> {
     let journal = own_journal(phone)?;
     let bar = output.count_bar("Waiting for guardians", 0);
-    phone.wait_until(|phone| {
+    phone.wait_until(output, |phone| {
         let status = phone.status(journal)?;
         let total = status.pending_facts.max(bar.length().unwrap_or(0));
         bar.set_length(total);

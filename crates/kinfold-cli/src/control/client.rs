@@ -1,20 +1,25 @@
 //! The end that a command holds. Its calls block, and are listed in `calls`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use kinfold::Cause;
 use serde::de::DeserializeOwned;
 
 use super::calls::Call;
 use super::door::{self, Caller, Entry};
 use super::{GREETING, Host, LENGTH_BYTES, decode, encode, frame_length};
 use crate::failure::{Failure, Kind, Result};
+use crate::output::{Output, reasons};
 use crate::settings::Settings;
 
 /// The longest that a wait goes without looking, since not all progress has an event.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A wait says what stands in its way once it has lasted this long, and looks again as often.
+const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
 
 /// A phone, wherever it is open.
 pub struct Client {
@@ -43,9 +48,11 @@ impl Client {
     /// Stays online until `look` continues with `Ok`. Its inner `Err` says what is still missing.
     pub fn wait_until<T>(
         &mut self,
+        output: Output,
         mut look: impl FnMut(&mut Self) -> Result<Result<T, String>>,
     ) -> Result<T> {
         let start = Instant::now();
+        let (mut explained, mut said) = (start, BTreeSet::new());
         self.connect()?;
         loop {
             let missing = match look(self)? {
@@ -53,10 +60,24 @@ impl Client {
                 Err(missing) => missing,
             };
             if self.timeout.is_some_and(|timeout| start.elapsed() >= timeout) {
-                return Err(Kind::Busy.because(format!("stopped waiting: {missing}")));
+                let why = self.obstacles()?.map(|why| format!("; {why}")).unwrap_or_default();
+                return Err(Kind::Busy.because(format!("stopped waiting: {missing}{why}")));
+            }
+            if explained.elapsed() >= EXPLAIN_EVERY {
+                explained = Instant::now();
+                if let Some(why) = self.obstacles()?.filter(|why| said.insert(why.clone())) {
+                    output.hint(&format!("Still waiting: {why}."));
+                }
             }
             self.notices(LOOK_EVERY)?;
         }
+    }
+
+    /// Why the phone is not catching up, apart from work that is under way.
+    fn obstacles(&mut self) -> Result<Option<String>> {
+        let mut shortfalls = self.shortfalls()?;
+        shortfalls.retain(|shortfall| shortfall.cause != Cause::OutOfTime);
+        Ok((!shortfalls.is_empty()).then(|| reasons(&shortfalls)))
     }
 
     fn open_with(

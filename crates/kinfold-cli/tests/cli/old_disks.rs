@@ -149,6 +149,7 @@ fn a_device_that_was_put_back_does_not_say_that_all_is_well() {
 
     copy(&world.home(OWNER), &world.home("clone"));
     world.fails(Kind::Refused, "clone", &["wait"]);
+    world.fails(Kind::Busy, "clone", &["guardians"]);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Passes and bans, as an operator and a user meet them.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::{OWNER, text};
@@ -24,12 +26,18 @@ fn a_pass_opens_a_relay_and_a_ban_closes_it() {
     fs::write(&config, format!("admission = 'pass'\noperator = {operator}\n{settings}")).unwrap();
     world.start("relay-1").unwrap();
     assert!(world.fails(Kind::Refused, OWNER, &["sync"]).contains("needs a pass"));
+    let mut command = world.command(OWNER);
+    command.args(["put", "early", "bird", "--wait", "--timeout", "5m"]);
+    let mut waiting = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(waiting.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("Still waiting") && line.contains("needs a pass")));
 
     let journal = text(&world.ok(OWNER, &["pass"])["journal"]);
     world.fails(Kind::NotFound, OWNER, &["pass", "issue", &journal, "--key-file", "typo.key"]);
     let issued = world.ok(OWNER, &["pass", "issue", &journal, "--key-file", str(&key_file)]);
     world.ok(OWNER, &["pass", "use", &format!("Here you are: {}.", text(&issued["pass"]))]);
     world.ok(OWNER, &["put", "note", "hello", "--wait"]);
+    assert!(waiting.wait().unwrap().success());
 
     world.kill(OWNER).unwrap();
     world.ok(OWNER, &["ban", &journal.to_uppercase(), "--config", str(&config)]);

@@ -151,6 +151,9 @@ fn a_metered_serve_says_that_a_large_value_waits() {
     drop(serve.stdin.take());
     serve.wait().unwrap();
     assert_eq!(world.ok("tablet", &["get", "photo"])["version"]["may_be_outdated"], true);
+    let out = world.home("out");
+    assert!(world.fails(Kind::Busy, "tablet", &["export", str(&out)]).contains("old or missing"));
+    assert_eq!(fs::read(out.join("photo")).unwrap(), b"small");
 
     assert_eq!(world.ok("tablet", &["sync"])["shortfalls"], json!([]));
     assert_eq!(world.ok("tablet", &["get", "photo"])["version"]["may_be_outdated"], false);
