@@ -61,12 +61,15 @@ pub struct Call {
     /// What it has sent and received.
     pub counters: Counters,
     session: Session,
+    /// The journals that it has yet to fetch, and those of them that were answered `busy`.
     fetches: BTreeMap<JournalId, Fetch>,
-    /// How many of those wait for an answer, and those that were answered `busy`.
-    asked: usize,
     refused: Vec<JournalId>,
     retry_ms: u32,
+    /// For each journal: the guardian's place, the head that it will hold, and the receipt's version.
+    unsigned: Vec<(JournalId, usize, Head, u64)>,
     receipts: Vec<(JournalId, Statement)>,
+    has_given: bool,
+    is_turned_away: bool,
 }
 
 struct Fetch {
@@ -135,14 +138,22 @@ impl Band {
     /// The call in which a guardian fetches all that is new, and gives its receipts. Those are signed
     /// now, so that the call itself is cheap.
     pub fn fetch(&mut self, guardian: usize) -> Call {
+        let mut call = self.rehearse(guardian, 0);
+        call.sign();
+        for Journal { tip, held, .. } in &mut self.journals {
+            held[guardian] = tip.map(|(head, _)| head);
+        }
+        call
+    }
+
+    /// The same, but the guardian then forgets it, so that few bands can play a large crowd. The
+    /// relay must check and store the receipts of each higher `round`.
+    pub fn rehearse(&self, guardian: usize, round: u64) -> Call {
         let mut call = Call::new(phone(self.number, DEVICES + guardian));
-        for Journal { id, tip, held } in &mut self.journals {
+        for Journal { id, tip, held } in &self.journals {
             let Some(tip) = *tip else { continue };
-            let seat = secret(&(*id, DEVICES + guardian));
-            let body = Body::Receipt { lane: Lane::Main, heads: vec![tip.0] };
-            let receipt = Statement::new(SeatKey(seat.public()), 0, tip.0.seq, body);
-            call.receipts.push((*id, receipt.sign(*id, &seat)));
-            call.fetches.insert(*id, Fetch { held: held[guardian].replace(tip.0), next: 0, tip });
+            call.unsigned.push((*id, DEVICES + guardian, tip.0, tip.0.seq + round));
+            call.fetches.insert(*id, Fetch { held: held[guardian], next: 0, tip });
             call.refused.push(*id);
         }
         call.ask_again(0);
@@ -160,22 +171,36 @@ impl Call {
     pub fn receive(&mut self, frame: &[u8], now_ms: u64) -> Result<(), String> {
         self.counters.bytes_received += frame.len() as u64;
         for (id, messages) in self.session.receive(frame, now_ms).ok_or("a malformed frame")? {
-            let id = id.ok_or("the relay ended the link")?;
-            messages.into_iter().try_for_each(|message| self.handle(id, message))?;
+            match (id, &messages[..]) {
+                (Some(id), _) => messages.into_iter().try_for_each(|it| self.handle(id, it))?,
+                (None, [Message::Busy { retry_ms }]) => {
+                    self.counters.busy_received += 1;
+                    (self.is_turned_away, self.retry_ms) = (true, *retry_ms);
+                }
+                (None, _) => return Err(format!("the link was told {messages:?}")),
+            }
         }
         self.session.note_handled();
-        if self.asked == 0 && self.refused.is_empty() && !self.receipts.is_empty() {
-            for (id, receipt) in self.receipts.drain(..) {
-                self.session.send(id, &Message::Statement(receipt));
-            }
-            self.session.await_confirmation(Awaits::Now, now_ms);
-        }
+        self.give_receipts(now_ms);
         Ok(())
+    }
+
+    /// How long to stay away before [`link_again`](Self::link_again), if the relay ended the link.
+    pub fn turned_away_ms(&self) -> Option<u32> {
+        self.is_turned_away.then_some(self.retry_ms)
+    }
+
+    /// Goes on with what is left of a fetch, on a new link.
+    pub fn link_again(&mut self, now_ms: u64) {
+        (self.session, self.has_given, self.is_turned_away) = (session(), false, false);
+        self.refused = self.fetches.keys().copied().collect();
+        self.ask_again(now_ms);
+        self.give_receipts(now_ms);
     }
 
     /// How long to wait before [`ask_again`](Self::ask_again), if only `busy` journals are left.
     pub fn retry_ms(&self) -> Option<u32> {
-        (self.asked == 0 && !self.refused.is_empty()).then_some(self.retry_ms)
+        (self.refused.len() == self.fetches.len().max(1)).then_some(self.retry_ms)
     }
 
     /// Asks for the journals that were answered `busy`.
@@ -191,20 +216,48 @@ impl Call {
             let ask = Ask { holds: [0; 8], is_live: true, wants_pass: false, claim: None, detail };
             self.session.send(*id, &Message::Ask(Box::new(ask)));
         }
-        self.asked += std::mem::take(&mut self.refused).len();
+        self.refused.clear();
         self.session.await_confirmation(Awaits::Now, now_ms);
     }
 
     /// Whether it has all its facts, and the relay has handled all that it sent.
     pub fn is_over(&self) -> bool {
-        self.asked == 0 && self.refused.is_empty() && self.session.is_confirmed()
+        self.fetches.is_empty() && self.session.is_confirmed()
     }
 
     fn new(phone: SigningSecret) -> Self {
-        let gate = Arc::new(Gate::new(&Limits::phone()));
-        let session = Session::new(PeerKey::default(), &gate, &Limits::phone(), 0);
-        let (counters, fetches, refused, receipts) = Default::default();
-        Self { phone, counters, session, fetches, asked: 0, refused, retry_ms: 0, receipts }
+        let (counters, fetches, refused, unsigned, receipts) = Default::default();
+        Self {
+            phone,
+            counters,
+            session: session(),
+            fetches,
+            refused,
+            retry_ms: 0,
+            unsigned,
+            receipts,
+            has_given: false,
+            is_turned_away: false,
+        }
+    }
+
+    fn sign(&mut self) {
+        for (id, place, head, version) in self.unsigned.drain(..) {
+            let (seat, heads) = (secret(&(id, place)), vec![head]);
+            let body = Body::Receipt { lane: Lane::Main, heads };
+            let receipt = Statement::new(SeatKey(seat.public()), 0, version, body);
+            self.receipts.push((id, receipt.sign(id, &seat)));
+        }
+    }
+
+    fn give_receipts(&mut self, now_ms: u64) {
+        if self.fetches.is_empty() && !std::mem::replace(&mut self.has_given, true) {
+            self.sign();
+            for (id, receipt) in &self.receipts {
+                self.session.send(*id, &Message::Statement(receipt.clone()));
+                self.session.await_confirmation(Awaits::Now, now_ms);
+            }
+        }
     }
 
     fn handle(&mut self, id: JournalId, message: Message) -> Result<(), String> {
@@ -221,16 +274,22 @@ impl Call {
                 fetch.next = run.last() + 1;
                 self.counters.facts_stored += run.bodies.len() as u64;
             }
-            (Message::Done(_), Some(fetch)) if fetch.next == fetch.tip.0.seq + 1 => self.asked -= 1,
-            (Message::Busy { retry_ms }, Some(_)) if self.asked > 0 => {
+            (Message::Done(_), Some(fetch)) if fetch.next == fetch.tip.0.seq + 1 => {
+ self.fetches.remove(&id);
+}
+            (Message::Busy { retry_ms }, Some(_)) if !self.refused.contains(&id) => {
                 self.refused.push(id);
-                (self.asked, self.retry_ms) = (self.asked - 1, retry_ms);
+                self.retry_ms = retry_ms;
                 self.counters.busy_received += 1;
             }
             (message, _) => return Err(format!("{id:?} was answered {message:?}")),
         }
         Ok(())
     }
+}
+
+fn session() -> Session {
+    Session::new(PeerKey::default(), &Arc::new(Gate::new(&Limits::phone())), &Limits::phone(), 0)
 }
 
 fn secret(name: &impl serde::Serialize) -> SigningSecret {

@@ -11,9 +11,15 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use crate::net::record::{Header, Kind};
-use crate::net::tls::{Credentials, connect};
+use crate::net::tls::{Credentials, Socket, connect};
+
+/// A phone's own times.
+const DIAL: Duration = Duration::from_secs(5);
+const REDIAL_MS: u64 = 200;
+const BUSY_MS_MAX: u64 = 30_000;
 
 pub struct Load {
     pub runtime: Runtime,
@@ -27,7 +33,7 @@ impl Load {
 
     /// Makes one call, and returns how long it took.
     pub fn make(&self, relay: &Contact, call: Call) -> Duration {
-        self.runtime.block_on(make(relay, call)).unwrap().0
+        self.runtime.block_on(make(relay, call)).0
     }
 
     /// Makes the calls in order, `at_once` at a time.
@@ -44,7 +50,7 @@ impl Load {
             let caller = async move {
                 let mut made = Vec::new();
                 while let Some(call) = { calls.lock().next() } {
-                    made.push(make(&relay, call).await.unwrap());
+                    made.push(make(&relay, call).await);
                 }
                 made
             };
@@ -72,24 +78,55 @@ pub fn in_parallel<T: Send, U: Send>(items: &mut [T], map: impl Fn(&mut T) -> U 
     })
 }
 
-async fn make(relay: &Contact, mut call: Call) -> io::Result<(Duration, Counters)> {
-    let (start, mut record) = (Instant::now(), Vec::new());
+/// Makes a call as a phone would: it waits after `busy`, and dials again when a link ends.
+pub async fn make(relay: &Contact, mut call: Call) -> (Duration, Counters) {
+    let (start, credentials) = (Instant::now(), Credentials::new(&call.phone));
+    let mut failures = 0;
+    loop {
+        let wait_ms = match timeout(DIAL, connect(&credentials, relay)).await {
+            Ok(Ok(socket)) => {
+                let ended = converse(socket, &mut call, start).await;
+                if ended.is_ok() && call.turned_away_ms().is_none() {
+                    return (start.elapsed(), call.counters);
+                }
+                let wait_ms = call.turned_away_ms().map_or(REDIAL_MS / 2, u64::from);
+                call.link_again(start.elapsed().as_millis() as u64);
+                failures = 0;
+                wait_ms + below(2 * wait_ms)
+            }
+            _ => {
+                let wait_ms = REDIAL_MS << failures.min(5);
+                failures += 1;
+                wait_ms / 2 + below(wait_ms / 2)
+            }
+        };
+        sleep(Duration::from_millis(wait_ms)).await;
+    }
+}
+
+/// A number from 0 up to `end`, at random.
+pub fn below(end: u64) -> u64 {
+    getrandom::u64().unwrap() % end
+}
+
+async fn converse(mut socket: Socket, call: &mut Call, start: Instant) -> io::Result<()> {
     let now_ms = || start.elapsed().as_millis() as u64;
-    let mut socket = connect(&Credentials::new(&call.phone), relay).await?;
-    let mut owes_ping = false;
-    while !call.is_over() {
+    let (mut record, mut owes_ping, mut refusals) = (Vec::new(), false, 0);
+    while !call.is_over() && call.turned_away_ms().is_none() {
         record.clear();
         for frame in call.take_frames(now_ms()) {
             record.extend(Header { kind: Kind::Frame, bytes: frame.len() }.encode());
             record.extend(frame);
         }
-        if std::mem::take(&mut owes_ping) {
+        if std::mem::take(&mut owes_ping) || call.retry_ms().is_some() {
             record.extend(Header { kind: Kind::Ping, bytes: 0 }.encode());
         }
         socket.write_all(&record).await?;
         socket.flush().await?;
         if let Some(retry_ms) = call.retry_ms() {
-            tokio::time::sleep(Duration::from_millis(retry_ms.into())).await;
+            let wait_ms = (u64::from(retry_ms) << refusals.min(4)).min(BUSY_MS_MAX);
+            refusals += 1;
+            sleep(Duration::from_millis(wait_ms + below(wait_ms))).await;
             call.ask_again(now_ms());
             continue;
         }
@@ -97,9 +134,9 @@ async fn make(relay: &Contact, mut call: Call) -> io::Result<(Duration, Counters
         record.resize(bytes, 0);
         socket.read_exact(&mut record).await?;
         match kind {
-            Kind::Frame => call.receive(&record, now_ms()).map_err(io::Error::other)?,
+            Kind::Frame => call.receive(&record, now_ms()).unwrap(),
             _ => owes_ping = true,
         }
     }
-    Ok((start.elapsed(), call.counters))
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! One relay with its default settings, in a process of its own, under returning guardians.
 //!
 //!     cargo bench -p kinfold --bench relay [-- PERCENT]
+//!     cargo bench -p kinfold --bench relay -- overload [GUARDIANS_A_SECOND...]
 //!
 //! Each guardian makes a new TLS connection, fetches 30 journals with 5,400 facts in all, checks
 //! them, and gives 30 receipts, which the relay must store. One journal in ten has 11 times the facts
@@ -13,6 +14,7 @@ mod bare;
 mod load;
 #[allow(dead_code, unused_imports)]
 mod net;
+mod overload;
 #[allow(dead_code)]
 #[path = "../network/process.rs"]
 mod process;
@@ -64,13 +66,17 @@ fn main() {
             service => runtime.block_on(bare::serve(service)),
         };
     }
-    let percent = arguments.first().map_or(100, |word| word.parse().expect("a percentage"));
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
     assert!(cores.len() >= 2 * RELAY_CORES_MAX, "the load needs as many cores as the relay");
     pin(&cores[RELAY_CORES_MAX..]);
     let folder = tempfile::tempdir().unwrap();
-    Bench { home: folder.path().into(), cores, load: Load::new() }.run(percent);
+    let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
+    let number = |word: &String| word.parse().expect("a number");
+    match arguments.split_first() {
+        Some((word, rates)) if word == "overload" => bench.overload(rates.iter().map(number)),
+        _ => bench.run(arguments.first().map_or(100, number)),
+    }
 }
 
 impl Bench {
