@@ -107,8 +107,16 @@ impl Stage {
     async fn send(&self, side: u8, records: &[u8]) -> io::Result<()> {
         match side % 3 {
             0 => {
-                write(tls::connect(&credentials(STRANGER), &self.relay.contact()).await?, records)
-                    .await
+                write(
+                    tls::connect(
+                        &credentials(STRANGER),
+                        &self.relay.contact(),
+                        kinfold::DialRank(0),
+                    )
+                    .await?,
+                    records,
+                )
+                .await
             }
             1 => {
                 self.phone.connect().await.expect("the phone runs");

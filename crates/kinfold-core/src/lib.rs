@@ -23,7 +23,7 @@ mod node;
 mod packed;
 mod pass;
 mod proposal;
-#[cfg(feature = "puppets")]
+#[cfg(any(test, feature = "puppets"))]
 pub mod puppets;
 mod relay;
 mod rendezvous;
@@ -52,8 +52,8 @@ pub use node::liar;
 pub use node::{Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
-    Bin, Blocking, Depot, Mailboxes, PassTerms, PhonePush, PushBudget, PushReason, RelayNode,
-    StoreDepot, TEND_MS, Turns, Visit, Waking,
+    Bin, Blocking, Depot, DialRank, Mailboxes, PassTerms, PhonePush, PushBudget, PushReason,
+    RelayNode, StoreDepot, TEND_MS, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
 pub use token::{Acceptance, Card, Invitation, MoveRequest, RecoveryLink, Request};

@@ -16,7 +16,9 @@ use crate::roster::{Circle, Deal, Genesis, Seat};
 use crate::statement::{Body, Statement};
 use crate::sync::{Gate, Session};
 use crate::wire::{Ask, Awaits, Chunks, Detail, Message, Tips};
-use crate::{Card, Contact, Counters, Hash, Head, JournalId, Lane, LogId, PeerKey, SeatKey};
+use crate::{
+    Card, Contact, Counters, DialRank, Hash, Head, JournalId, Lane, LogId, PeerKey, SeatKey,
+};
 
 /// The journals that one guardian holds.
 pub const JOURNALS: usize = 30;
@@ -79,8 +81,8 @@ struct Fetch {
 }
 
 impl Band {
-    /// The band with this number, and the call that founds its mailboxes.
-    pub fn found(number: u64) -> (Self, Call) {
+    /// The band with this number and this many journals, and the call that founds its mailboxes.
+    pub fn found(number: u64, journals: usize) -> (Self, Call) {
         let mut call = Call::new(phone(number, 0));
         let phones = Vec::from_iter((0..DEVICES + GUARDIANS).map(|at| phone(number, at).public()));
         let found = |index: usize| {
@@ -105,7 +107,7 @@ impl Band {
             call.session.send(id, &Message::Commit(0, Box::new(Beginning::Genesis(genesis))));
             Journal { id, tip: None, held: [None; GUARDIANS] }
         };
-        let journals = (0..JOURNALS).map(found).collect();
+        let journals = (0..journals).map(found).collect();
         call.session.await_confirmation(Awaits::Now, 0);
         (Self { number, journals }, call)
     }
@@ -162,6 +164,11 @@ impl Band {
 }
 
 impl Call {
+    /// Its rank with this luck: ahead of all guardians, unless it is one.
+    pub fn dial_rank(&self, luck: u8) -> DialRank {
+        DialRank::new(self.unsigned.is_empty() && self.receipts.is_empty(), luck)
+    }
+
     /// The frames to send now. Times count from the start of the call.
     pub fn take_frames(&mut self, now_ms: u64) -> Vec<Vec<u8>> {
         self.session.take_frames(now_ms, &mut self.counters)
@@ -275,8 +282,8 @@ impl Call {
                 self.counters.facts_stored += run.bodies.len() as u64;
             }
             (Message::Done(_), Some(fetch)) if fetch.next == fetch.tip.0.seq + 1 => {
- self.fetches.remove(&id);
-}
+                self.fetches.remove(&id);
+            }
             (Message::Busy { retry_ms }, Some(_)) if !self.refused.contains(&id) => {
                 self.refused.push(id);
                 self.retry_ms = retry_ms;

@@ -48,6 +48,8 @@ pub(super) struct Caller<'a> {
     pub inbox: &'a Arc<Inbox>,
     pub session: &'a mut Session,
     pub counters: &'a mut Counters,
+    /// Whether the phone may go on to give a backlog.
+    pub takes_backlog: bool,
 }
 
 impl Mailbox {
@@ -214,11 +216,10 @@ impl Mailbox {
             caller.counters.full_sent += 1;
             caller.session.send(self.id, &Message::Full { is_final: false });
         }
-        let takes_backlog = !relay.gate.is_behind(now.monotonic_ms);
         answer(
             (journal, rows),
             (ask, access),
-            (Chunks::All, takes_backlog),
+            (Chunks::All, caller.takes_backlog),
             caller.session,
             caller.counters,
         )

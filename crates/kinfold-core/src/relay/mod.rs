@@ -7,6 +7,7 @@
 mod cache;
 mod depot;
 mod inbox;
+mod line;
 mod mailbox;
 mod migrate;
 mod node;
@@ -22,6 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub use self::depot::{Bin, Depot, StoreDepot};
 use self::inbox::Inbox;
+pub use self::line::DialRank;
 use self::mailbox::Mailbox;
 pub use self::node::RelayNode;
 pub use self::passes::PassTerms;
@@ -43,6 +45,7 @@ pub struct Mailboxes {
     limits: Limits,
     depot: Box<dyn Depot>,
     gate: Arc<Gate>,
+    line: Arc<line::Line>,
     cache: cache::Cache,
     passes: passes::Passes,
     seats: seats::Locks,
@@ -62,10 +65,18 @@ struct Visits {
 }
 
 impl Mailboxes {
-    /// `cache_bytes` bounds the rows that the mailboxes in memory keep there.
-    pub fn new(depot: Box<dyn Depot>, limits: Limits, cache_bytes: usize) -> Arc<Self> {
+    /// `cache_bytes` bounds the rows that the mailboxes in memory keep there. A new wake waits while
+    /// `places` links are being worked for.
+    pub fn new(
+        depot: Box<dyn Depot>,
+        limits: Limits,
+        cache_bytes: usize,
+        places: usize,
+    ) -> Arc<Self> {
+        let gate = Arc::new(Gate::new(&limits));
         Arc::new(Self {
-            gate: Arc::new(Gate::new(&limits)),
+            line: line::Line::new(gate.clone(), places),
+            gate,
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,
             depot,
@@ -100,10 +111,9 @@ impl Mailboxes {
         self.cache.is_unsaved() || lock(&self.sweep).is_wanted
     }
 
-    /// Says how long a frame waited before the work on it began. While all frames wait, backlogs
-    /// are answered `busy`.
-    pub fn note_wait(&self, now: Time, waited_ms: u64) {
-        self.gate.note_wait(now.monotonic_ms, waited_ms);
+    /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd.
+    pub fn takes_dial(&self, rank: DialRank, now: Time) -> bool {
+        self.line.takes_dial(rank, now.monotonic_ms)
     }
 
     /// Counts since the relay was opened.

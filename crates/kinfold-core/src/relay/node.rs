@@ -5,10 +5,15 @@ use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
 use super::mailbox::Replica;
-use super::{Blocking, Mailboxes, PushBudget, StoreDepot, TEND_MS, Turns, Visit, Waking, lock};
+use super::{
+    Blocking, DialRank, Mailboxes, PushBudget, StoreDepot, TEND_MS, Turns, Visit, Waking, lock,
+};
 use crate::limits::Limits;
 use crate::timers::Timers;
 use crate::{Counters, FactId, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
+
+/// A link has its place from its frame until the next flush.
+const PLACES: usize = 4;
 
 /// [`Mailboxes`] in one [`Store`], with a [`Visit`] for each link.
 ///
@@ -38,7 +43,8 @@ impl Wake for Alarm {
 impl RelayNode {
     /// Opens a relay. It never dials, and holds no keys.
     pub fn open(store: Box<dyn Store>, limits: Limits, now: Time) -> Result<Self> {
-        let mailboxes = Mailboxes::new(Box::new(StoreDepot::new(store)?), limits, usize::MAX);
+        let mailboxes =
+            Mailboxes::new(Box::new(StoreDepot::new(store)?), limits, usize::MAX, PLACES);
         Ok(Self::of(mailboxes, now))
     }
 
@@ -69,7 +75,8 @@ impl RelayNode {
     pub fn link_up(&mut self, link: LinkId, peer: PeerKey) {
         let waker = Waker::from(Arc::new(Alarm { link, ready: self.ready.clone() }));
         waker.wake_by_ref();
-        self.visits.insert(link, Visit::new(&self.mailboxes, peer, Some(waker), self.now));
+        self.visits
+            .insert(link, Visit::new(&self.mailboxes, (peer, DialRank(0)), Some(waker), self.now));
     }
 
     /// Forgets a link that has ended.

@@ -1,21 +1,22 @@
 //! A relay's side of one link.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, MutexGuard};
 use std::task::Waker;
 
 use super::cache::Shared;
+use super::line::{DialRank, Need, Ticket, Verdict};
 use super::mailbox::Caller;
 use super::waking::Heard;
 use super::{Inbox, Mailbox, Mailboxes, lock};
-use crate::limits::LINK_CHANNELS_MAX;
+use crate::limits::{FRAME_BYTES_FULL, LINK_CHANNELS_MAX};
 use crate::statement::{Kind, Statement};
-use crate::sync::{BUSY_MS, Batch, Session, Turn};
+use crate::sync::{BUSY_MS, Batch, CROWD_MS, Session, Turn};
 use crate::wire::Message;
 use crate::{Counters, DiskError, Error, JournalId, Lane, PeerKey, Result, Time};
 
-/// A frame that asks about more journals than this, and brings nothing, is in no hurry.
+/// A frame that only asks about more journals than this is in no hurry.
 const HURRIED_JOURNALS_MAX: usize = 2;
 
 /// One phone's link to a relay.
@@ -30,10 +31,16 @@ pub struct Visit {
     inbox: Arc<Inbox>,
     session: Session,
     channels: BTreeMap<JournalId, Shared>,
-    batches: VecDeque<Batch>,
-    is_hurried: bool,
-    /// Whether the gate let in the frame that is being handled, to read mailboxes from the disk.
-    may_load: bool,
+    /// After the session, so that the line sees the room that the session leaves when both are dropped.
+    ticket: Ticket,
+    /// What has arrived, and whether it passes the line.
+    batches: VecDeque<(Batch, bool)>,
+    /// Questions that need a place, and the size of the frames that have come since the first.
+    put_off: BTreeMap<JournalId, Vec<Message>>,
+    put_off_bytes: usize,
+    /// The journals whose last question met with a backlog, in either direction, that is still there.
+    backlogs: BTreeSet<JournalId>,
+    has_saved: bool,
     used_ms: u64,
     is_over: bool,
     counters: Counters,
@@ -51,24 +58,33 @@ pub enum Blocking {
 
 impl Visit {
     /// Takes a link whose peer has proved `peer`. With too many links, it says `busy` and is over.
-    pub fn new(relay: &Arc<Mailboxes>, peer: PeerKey, waker: Option<Waker>, now: Time) -> Self {
-        let (inbox, now_ms) = (Inbox::new(waker), now.monotonic_ms);
+    pub fn new(
+        relay: &Arc<Mailboxes>,
+        (peer, rank): (PeerKey, DialRank),
+        waker: Option<Waker>,
+        now: Time,
+    ) -> Self {
+        let (inbox, now_ms) = (Inbox::new(waker.clone()), now.monotonic_ms);
+        let number = relay.enter(&inbox, now_ms);
         let mut visit = Self {
-            number: relay.enter(&inbox, now_ms),
+            number,
+            ticket: Ticket::new(&relay.line, (peer, rank), number.unwrap_or(0), waker),
             session: Session::new(peer, &relay.gate, &relay.limits, now_ms),
             relay: relay.clone(),
             inbox,
             channels: BTreeMap::new(),
             batches: VecDeque::new(),
-            is_hurried: true,
-            may_load: true,
+            put_off: BTreeMap::new(),
+            put_off_bytes: 0,
+            backlogs: BTreeSet::new(),
+            has_saved: false,
             used_ms: now_ms,
             is_over: false,
             counters: Counters::default(),
             heard: relay.waking.get().map(|waking| waking.note_link(peer, now_ms)),
         };
         if visit.number.is_none() {
-            visit.turn_away();
+            visit.turn_away(BUSY_MS);
         }
         visit
     }
@@ -84,40 +100,49 @@ impl Visit {
             self.is_over = true;
             return;
         };
-        let brings = batches.iter().flat_map(|(_, messages)| messages).any(Message::is_goods);
-        self.is_hurried = brings || batches.len() <= HURRIED_JOURNALS_MAX;
-        self.may_load = self.is_hurried || !self.relay.gate.is_behind(now.monotonic_ms);
-        self.batches.extend(batches);
+        self.put_off_bytes =
+            frame.len() + if self.put_off.is_empty() { 0 } else { self.put_off_bytes };
+        let only_asks =
+            |(_, messages): &Batch| messages.iter().all(|it| matches!(it, Message::Ask(_)));
+        let is_few = batches.iter().filter(|it| only_asks(it)).count() <= HURRIED_JOURNALS_MAX;
+        for batch in batches {
+            let is_backlog = batch.0.is_some_and(|id| self.backlogs.contains(&id));
+            let is_hurried = !only_asks(&batch) || (is_few && !is_backlog);
+            self.has_saved |= batch.1.iter().any(|it| matches!(it, Message::Run(_)));
+            self.batches.push_back((batch, is_hurried));
+        }
     }
 
     /// Handles what has arrived, and sends what may leave. Returns false if it has to be called
-    /// again with [`Blocking::Allowed`].
+    /// again with [`Blocking::Allowed`]. The link has its place until its frames are taken.
     pub fn work(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
-        let is_done =
-            self.is_over || (self.handle(now, blocking)? && self.send_backlog(now, blocking)?);
+        self.ticket.begin_work();
+        let is_done = self.is_over
+            || (self.handle(now, blocking)?
+                && self.answer_put_off(now, blocking)?
+                && self.send_backlog(now, blocking)?);
         self.relay.cache.shrink()?;
         Ok(is_done)
     }
 
-    /// Whether what is left of the work is a save, a vote, a receipt or one phone's own journal.
-    /// That should pass the work that is not.
+    /// Whether what is left of the work has a save, a vote, a receipt or one phone's own journal.
+    /// That should pass the work that has not.
     pub fn is_hurried(&self) -> bool {
-        self.batches.front().is_some_and(|(_, messages)| {
-            let is_bulk =
-                |it: &Message| matches!(it, Message::Run(run) if run.log.lane == Lane::Bulk);
-            self.is_hurried && !messages.iter().any(is_bulk)
-        })
+        let is_bulk = |it: &Message| matches!(it, Message::Run(run) if run.log.lane == Lane::Bulk);
+        let mut hurried = self.batches.iter().filter(|(_, is_hurried)| *is_hurried);
+        hurried.next().is_some_and(|((_, messages), _)| !messages.iter().any(is_bulk))
     }
 
     /// The frames to send, in order.
     pub fn take_frames(&mut self, now: Time) -> Vec<Vec<u8>> {
         let (now_ms, session) = (now.monotonic_ms, &mut self.session);
+        self.ticket.end_work(!self.put_off.is_empty() || session.wants_permit(), now_ms);
         self.inbox.deliver(session, now_ms);
         let mut frames = session.take_frames(now_ms, &mut self.counters);
         self.is_over |= session.stall_ms(false).is_some_and(|at_ms| at_ms <= now_ms);
-        let is_idle = session.is_idle() && self.batches.is_empty();
+        let is_idle = session.is_idle() && self.batches.is_empty() && self.put_off.is_empty();
         if self.inbox.report(is_idle.then_some(self.used_ms)) && !self.is_over {
-            self.turn_away();
+            self.turn_away(BUSY_MS);
             frames.extend(self.session.take_frames(now_ms, &mut self.counters));
         }
         if self.counters != Counters::default() {
@@ -129,7 +154,7 @@ impl Visit {
     /// The monotonic time at which to work again.
     pub fn next_timer(&self) -> Option<u64> {
         let session = &self.session;
-        [self.inbox.due_ms(), session.confirm_ms(), session.stall_ms(false)]
+        [self.inbox.due_ms(), self.ticket.due_ms(), session.confirm_ms(), session.stall_ms(false)]
             .into_iter()
             .flatten()
             .min()
@@ -140,13 +165,14 @@ impl Visit {
         self.is_over
     }
 
+    /// Takes what is in a hurry or costs next to nothing, and puts off the other questions.
     fn handle(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
-        while let Some((id, messages)) = self.batches.front() {
+        while let Some(&((id, ref messages), is_hurried)) = self.batches.front() {
             if blocking == Blocking::Avoided && messages.iter().any(is_slow) {
                 return Ok(false);
             }
-            let Some(id) = *id else {
-                for message in self.batches.pop_front().into_iter().flat_map(|batch| batch.1) {
+            let Some(id) = id else {
+                for message in self.next_messages() {
                     if let Message::Seek(from) = message {
                         self.relay.answer_seek(&mut self.session, from, now)?;
                     }
@@ -158,20 +184,59 @@ impl Visit {
                 self.batches.pop_front();
                 continue;
             };
-            let ready = |mailbox: &Mailbox| mailbox.is_loaded() || !self.may_load;
-            let Some(mut mailbox) = acquire(&shared, blocking, ready) else { return Ok(false) };
-            let messages = self.batches.pop_front().map(|batch| batch.1).unwrap_or_default();
-            if self.may_load || mailbox.is_loaded() {
-                self.serve(id, &mut mailbox, now, |it, caller| it.handle(caller, messages))?;
-            } else {
-                self.session.send_busy(id, &mut self.counters);
+            let mailbox = match is_hurried {
+                true => acquire(&shared, blocking, Mailbox::is_loaded),
+                false => acquire(&shared, Blocking::Avoided, |it| {
+                    it.is_loaded() && !self.backlogs.contains(&id)
+                }),
+            };
+            if is_hurried && mailbox.is_none() {
+                return Ok(false);
+            }
+            let mut messages = self.next_messages();
+            messages.splice(..0, self.put_off.remove(&id).unwrap_or_default());
+            match mailbox {
+                Some(mut mailbox) => {
+                    self.serve(id, &mut mailbox, now, |it, caller| it.handle(caller, messages))?
+                }
+                None => drop(self.put_off.insert(id, messages)),
             }
         }
         self.session.note_handled();
         Ok(true)
     }
 
+    fn next_messages(&mut self) -> Vec<Message> {
+        self.batches.pop_front().map(|((_, messages), _)| messages).unwrap_or_default()
+    }
+
+    /// The first backlog sends the link back in line, so a phone that is refused costs one mailbox.
+    fn answer_put_off(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
+        while let Some(&id) = self.put_off.keys().next()
+            && let need = if self.backlogs.is_empty() { Need::Look } else { Need::Load }
+            && (self.session.has_permit() || self.gets_place(need, now))
+            && let Some(shared) = self.channel(id, now)
+        {
+            let Some(mut mailbox) = acquire(&shared, blocking, Mailbox::is_loaded) else {
+                return Ok(false);
+            };
+            let messages = self.put_off.remove(&id).unwrap_or_default();
+            self.serve(id, &mut mailbox, now, |it, caller| it.handle(caller, messages))?;
+        }
+        Ok(true)
+    }
+
     fn send_backlog(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
+        if !self.put_off.is_empty() {
+            return Ok(true);
+        }
+        // With too many links in the gate, the session refuses at once.
+        if self.session.wants_permit() && self.relay.gate.takes_link() {
+            if !self.gets_place(Need::Send, now) {
+                return Ok(true);
+            }
+            self.session.take_permit(now.monotonic_ms);
+        }
         while let Some(turn) = self.session.next_turn(now.monotonic_ms, &mut self.counters) {
             if let Turn::Page(id) = turn
                 && let Some(shared) = self.channel(id, now)
@@ -185,6 +250,29 @@ impl Visit {
         Ok(true)
     }
 
+    /// If not, the link waits, or all that it has asked for is refused.
+    fn gets_place(&mut self, need: Need, now: Time) -> bool {
+        let may_wait = self.put_off.is_empty() || self.put_off_bytes <= FRAME_BYTES_FULL;
+        let (retry_ms, is_crowd) = match self.ticket.ask(need, now.monotonic_ms) {
+            Verdict::Go => return true,
+            Verdict::Wait if may_wait => return false,
+            Verdict::Wait => (BUSY_MS, false),
+            Verdict::Refused { retry_ms, is_crowd } => (retry_ms, is_crowd),
+        };
+        let mut refused = BTreeSet::from_iter(self.session.drop_backlog());
+        refused.extend(std::mem::take(&mut self.put_off).into_keys());
+        // Or the crowd would take every connection, and leave none for saves.
+        if is_crowd && !self.has_saved {
+            self.turn_away(CROWD_MS);
+            return false;
+        }
+        for id in refused {
+            self.counters.busy_sent += 1;
+            self.session.send(id, &Message::Busy { retry_ms });
+        }
+        false
+    }
+
     /// A damaged mailbox is forgotten, and the phone asks again.
     fn serve(
         &mut self,
@@ -193,9 +281,17 @@ impl Visit {
         now: Time,
         work: impl FnOnce(&mut Mailbox, &mut Caller) -> Result<()>,
     ) -> Result<()> {
-        let Self { relay, inbox, session, counters, .. } = self;
+        let Self { relay, inbox, session, counters, ticket, .. } = self;
         self.used_ms = now.monotonic_ms;
-        match work(mailbox, &mut Caller { relay, now, inbox, session, counters }) {
+        let takes_backlog = ticket.may(Need::Load) || !relay.gate.is_behind(now.monotonic_ms);
+        let busy_before = counters.busy_sent;
+        let served =
+            work(mailbox, &mut Caller { relay, now, inbox, session, counters, takes_backlog });
+        match session.is_sending(id) || counters.busy_sent > busy_before {
+            true => self.backlogs.insert(id),
+            false => self.backlogs.remove(&id),
+        };
+        match served {
             Err(Error::Disk(DiskError::Damaged(_))) => {
                 session.stop_transfers(id);
                 session.send_busy(id, counters);
@@ -216,9 +312,9 @@ impl Visit {
         self.channels.get(&id).cloned()
     }
 
-    fn turn_away(&mut self) {
+    fn turn_away(&mut self, retry_ms: u32) {
         self.counters.busy_sent += 1;
-        self.session.send_general(&Message::Busy { retry_ms: BUSY_MS });
+        self.session.send_general(&Message::Busy { retry_ms });
         self.is_over = true;
     }
 }

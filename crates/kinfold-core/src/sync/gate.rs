@@ -12,7 +12,7 @@ use crate::limits::Limits;
 const BEHIND_MS: u64 = 100;
 const PERIOD_MS: u64 = 200;
 /// While others are being refused, a peer has this long before it gives way.
-pub(super) const TURN_MS: u64 = 3_000;
+pub(crate) const TURN_MS: u64 = 3_000;
 
 /// All links of a node share one, on any number of threads. A race only blurs a bound by one page.
 #[derive(Default)]
@@ -71,16 +71,19 @@ impl Gate {
             Permit::Since(since_ms) if is_contested && since_ms + TURN_MS <= now_ms => {
                 Permit::Spent
             }
-            Permit::None
-                if free_bytes > self.bytes_max / 8
-                    && self.links.load(Relaxed) < self.links_max
-                    && !self.is_behind(now_ms) =>
-            {
-                Permit::Since(now_ms)
-            }
+            Permit::None if self.has_room() && !self.is_behind(now_ms) => Permit::Since(now_ms),
             same => same,
         };
         matches!(permit, Permit::Since(_)) && own_bytes < free_bytes
+    }
+
+    /// Whether a newcomer fits.
+    pub fn has_room(&self) -> bool {
+        self.bytes_max.saturating_sub(self.bytes()) > self.bytes_max / 8 && self.takes_link()
+    }
+
+    pub fn takes_link(&self) -> bool {
+        self.links.load(Relaxed) < self.links_max
     }
 
     /// Notes that a peer was answered `busy`.

@@ -18,7 +18,7 @@ mod transfer;
 pub(crate) use self::access::{Access, Reader};
 pub(crate) use self::chunks::chunks_to_send;
 pub(crate) use self::compare::{answer, describe, shelves_start};
-pub(crate) use self::gate::Gate;
+pub(crate) use self::gate::{Gate, TURN_MS};
 #[cfg(test)]
 pub(crate) use self::intake::is_source;
 pub(crate) use self::intake::{Intake, PhoneTerms};
@@ -36,6 +36,8 @@ pub(crate) const BEAT_MS: u64 = 250;
 pub(crate) const UNHURRIED_MS: u64 = 1_000;
 /// The least time that `busy` asks a peer to wait. The peer adds jitter, and doubles it each time.
 pub(crate) const BUSY_MS: u32 = 500;
+/// The same for a phone that a relay has sent off with a crowd. It adds up to twice as much.
+pub(crate) const CROWD_MS: u32 = 30_000;
 /// At its limit, a node gives a link's place to another peer once it has been idle for this long.
 pub(crate) const SPARE_AFTER_MS: u64 = 5_000;
 

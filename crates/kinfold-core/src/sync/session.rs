@@ -221,6 +221,26 @@ impl Session {
         Ok(is_done)
     }
 
+    /// Whether the gate has let this link in, for a backlog that is not yet confirmed.
+    pub fn has_permit(&self) -> bool {
+        matches!(self.permit, Permit::Since(_))
+    }
+
+    /// Whether it has a backlog that has yet to pass the gate.
+    pub fn wants_permit(&self) -> bool {
+        self.permit == Permit::None && !self.line.is_empty()
+    }
+
+    /// Passes the gate, for a link whose turn in a relay's line has come.
+    pub fn take_permit(&mut self, now_ms: u64) {
+        self.permit = Permit::Since(now_ms);
+    }
+
+    /// Drops every transfer that waits, and returns their journals.
+    pub fn drop_backlog(&mut self) -> Vec<JournalId> {
+        self.line.drain(..).map(|waiting| waiting.id).collect()
+    }
+
     /// What the backlog is ready for, if anything.
     pub fn next_turn(&mut self, now_ms: u64, counters: &mut Counters) -> Option<Turn> {
         let Some(id) = self.line.front().map(|waiting| waiting.id) else {

@@ -69,8 +69,12 @@ pub fn measure(load: &Load, server: &mut Server, bytes: [u64; 2]) -> f64 {
 }
 
 async fn call(server: &Contact, [up, down]: [u64; 2]) -> io::Result<()> {
-    let mut socket =
-        connect(&Credentials::new(&SigningSecret::from_bytes([1; 32])), server).await?;
+    let mut socket = connect(
+        &Credentials::new(&SigningSecret::from_bytes([1; 32])),
+        server,
+        kinfold::DialRank(0),
+    )
+    .await?;
     let mut page = vec![0; PAGE_BYTES];
     socket.write_all(&[up, down].map(u64::to_be_bytes).concat()).await?;
     socket.flush().await?;

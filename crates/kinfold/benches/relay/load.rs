@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use kinfold::puppets::Call;
-use kinfold::{Contact, Counters};
+use kinfold::{Cause, Contact, Counters};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
@@ -14,12 +14,13 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::net::record::{Header, Kind};
-use crate::net::tls::{Credentials, Socket, connect};
+use crate::net::tls::{Credentials, Socket, connect, fault};
 
 /// A phone's own times.
 const DIAL: Duration = Duration::from_secs(5);
 const REDIAL_MS: u64 = 200;
-const BUSY_MS_MAX: u64 = 30_000;
+const CROWD_MS: u64 = 30_000;
+const BUSY_MS: u32 = 500;
 
 pub struct Load {
     pub runtime: Runtime,
@@ -81,9 +82,9 @@ pub fn in_parallel<T: Send, U: Send>(items: &mut [T], map: impl Fn(&mut T) -> U 
 /// Makes a call as a phone would: it waits after `busy`, and dials again when a link ends.
 pub async fn make(relay: &Contact, mut call: Call) -> (Duration, Counters) {
     let (start, credentials) = (Instant::now(), Credentials::new(&call.phone));
-    let mut failures = 0;
+    let (rank, mut failures) = (call.dial_rank(below(256) as u8), 0);
     loop {
-        let wait_ms = match timeout(DIAL, connect(&credentials, relay)).await {
+        let wait_ms = match timeout(DIAL, connect(&credentials, relay, rank)).await {
             Ok(Ok(socket)) => {
                 let ended = converse(socket, &mut call, start).await;
                 if ended.is_ok() && call.turned_away_ms().is_none() {
@@ -94,6 +95,7 @@ pub async fn make(relay: &Contact, mut call: Call) -> (Duration, Counters) {
                 failures = 0;
                 wait_ms + below(2 * wait_ms)
             }
+            Ok(Err(error)) if fault(&error) == Cause::Busy => CROWD_MS + below(2 * CROWD_MS),
             _ => {
                 let wait_ms = REDIAL_MS << failures.min(5);
                 failures += 1;
@@ -124,7 +126,8 @@ async fn converse(mut socket: Socket, call: &mut Call, start: Instant) -> io::Re
         socket.write_all(&record).await?;
         socket.flush().await?;
         if let Some(retry_ms) = call.retry_ms() {
-            let wait_ms = (u64::from(retry_ms) << refusals.min(4)).min(BUSY_MS_MAX);
+            let wait_ms =
+                u64::from(retry_ms) << if retry_ms > BUSY_MS { 0 } else { refusals.min(4) };
             refusals += 1;
             sleep(Duration::from_millis(wait_ms + below(wait_ms))).await;
             call.ask_again(now_ms());

@@ -103,7 +103,7 @@ impl Bench {
     fn fill(&self, count: usize, behind: usize) -> Vec<Band> {
         let (mut server, start) = (self.start(true, RELAY_CORES_MAX), Instant::now());
         let found = |number: &mut u64| {
-            let (band, call) = Band::found(*number);
+            let (band, call) = Band::found(*number, JOURNALS);
             self.load.make(&server.contact, call);
             band
         };

@@ -43,7 +43,9 @@ impl Live {
                     waiters.note(&event, &self.node);
                     home.event(event);
                 }
-                (Output::Dial(peer), Some(network)) => network.dial(peer),
+                (Output::Dial(peer), Some(network)) => {
+                    network.dial(peer, self.node.dial_rank(network.luck))
+                }
                 (Output::Send(link, frame), Some(network)) => {
                     more |= !network.send(&mut self.node, link, frame);
                 }

@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 
 use super::bounds::{HANDSHAKE_CROWDED, PROXY_HEADER_BYTES_MAX, SILENCE};
 use super::host::Host;
@@ -63,6 +63,8 @@ pub struct Handshakes {
     /// Those begun, by the wire version that the dialler named.
     pub versions: BTreeMap<u8, u64>,
     pub failed: u64,
+    /// Those of them that were told `busy`.
+    pub refused: u64,
     /// Those dropped at `address_connections_max`.
     pub over_address_bound: u64,
 }
@@ -99,7 +101,10 @@ impl ResolvesServerCert for Hosts {
         let only = || self.by_name.read().values().next().filter(|_| self.entry.is_relay).cloned();
         let (host, _) = self.get(hello.server_name()).or_else(only)?;
         // A full host refuses here, before any signature, and the dialler sees that it is busy.
-        let has_room = !host.is_cut() && host.connections.available_permits() > 0;
+        let has_room = !host.is_cut()
+            && host.connections.available_permits() > 0
+            && host.takes_dial.get().is_none_or(|takes| takes(tls::dial_rank(&hello)));
+        self.handshakes.lock().refused += u64::from(!has_room);
         has_room.then(|| host.credentials.signer.clone())
     }
 
@@ -170,13 +175,16 @@ impl Door {
         if stream.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        let socket = self.acceptor.accept(Metered::new(stream)?).await?;
+        let hello = LazyConfigAcceptor::new(Default::default(), Metered::new(stream)?).await?;
+        let rank = tls::dial_rank(&hello.client_hello());
+        let socket = hello.into_stream(self.acceptor.config().clone()).await?;
         let host = self.hosts.get(socket.get_ref().1.server_name());
         let (host, serve) =
             host.ok_or_else(|| io::Error::other("the dialled key is not online"))?;
         let place = host.connections.clone().try_acquire_owned().map_err(io::Error::other)?;
         let socket = Box::new(tls::Socket::from(socket));
-        let served = serve(Reader::new(&host, Side::Accepted, tls::proved_key(&socket)?, socket));
+        let served =
+            serve(Reader::new(&host, Side::Accepted, (tls::proved_key(&socket)?, rank), socket));
         host.spawn(async move {
             let _held = (place, counted);
             served.await;

@@ -1,10 +1,10 @@
 //! What the connections of one phone or relay share while it is online.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 
-use kinfold_core::Contact;
+use kinfold_core::{Contact, DialRank};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -42,6 +42,8 @@ pub struct Host {
     /// Bytes that wait to be written, on all connections.
     pub outbound_bytes: AtomicUsize,
     pub spares: Spares,
+    /// On a relay: whether a dialler of this rank gets a handshake.
+    pub takes_dial: OnceLock<Box<dyn Fn(DialRank) -> bool + Send + Sync>>,
     runtime: Handle,
     cut: CancellationToken,
 }
@@ -62,6 +64,7 @@ impl Host {
             arriving: Arc::new(Semaphore::new(bounds.arriving_bytes_max)),
             outbound_bytes: AtomicUsize::new(0),
             spares: Spares::default(),
+            takes_dial: OnceLock::new(),
             runtime: settings.runtime.clone(),
             cut: switch.child_token(),
         })
@@ -98,12 +101,13 @@ impl Host {
         self.bounds.arriving_bytes_max - self.arriving.available_permits()
     }
 
-    pub async fn dial(self: &Arc<Self>, peer: &Contact) -> io::Result<Reader> {
-        let dialled = tokio::time::timeout(DIAL, Box::pin(tls::connect(&self.credentials, peer)));
+    pub async fn dial(self: &Arc<Self>, peer: &Contact, rank: DialRank) -> io::Result<Reader> {
+        let dialled =
+            tokio::time::timeout(DIAL, Box::pin(tls::connect(&self.credentials, peer, rank)));
         let socket = dialled.await.unwrap_or_else(|late| Err(late.into())).inspect_err(
             |error| tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed"),
         )?;
-        let reader = Reader::new(self, Side::Dialled, peer.key, Box::new(socket));
+        let reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
         if let Some(version) = self.directory.version() {
             reader.connection.push(Kind::WantList, version.to_le_bytes().into());
         }

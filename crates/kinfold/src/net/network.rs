@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use kinfold_core::limits::FRAME_BYTES_MAX;
-use kinfold_core::{Cause, Contact, LinkId, Node, PeerKey};
+use kinfold_core::{Cause, Contact, DialRank, LinkId, Node, PeerKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +23,8 @@ use crate::RelayList;
 /// A node's links during one period online. Dropping it cuts them all, with no goodbye.
 pub struct Network {
     pub(super) host: Arc<Host>,
+    /// For the ranks of its dials.
+    pub luck: u8,
     post: Arc<Post>,
     listener: Option<Listener>,
     links: HashMap<LinkId, Arc<Connection>>,
@@ -74,7 +76,8 @@ impl Network {
             listener.add(&host, move |reader| Box::pin(post.clone().carry(reader)));
         }
         let listener = settings.listener.clone();
-        Self { host, post, listener, links: HashMap::new(), unsent: Vec::new() }
+        let luck = getrandom::u32().map_or(u8::MAX, |it| it as u8);
+        Self { host, luck, post, listener, links: HashMap::new(), unsent: Vec::new() }
     }
 
     /// Hands `node` what arrived, unless it is left over from an earlier period online.
@@ -89,10 +92,14 @@ impl Network {
             }
             Arrival::DialFailed(peer, cause) => {
                 // What else answers at a phone's address says only that the phone is away.
-                if self.host.directory.lists(peer) {
-                    node.note_fault(peer, cause);
+                match cause {
+                    _ if !self.host.directory.lists(peer) => node.dial_failed(peer),
+                    Cause::Busy => node.dial_refused(peer),
+                    _ => {
+                        node.note_fault(peer, cause);
+                        node.dial_failed(peer);
+                    }
                 }
-                node.dial_failed(peer);
             }
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
                 node.note_wait(delivery.since.elapsed().as_millis() as u64);
@@ -105,10 +112,10 @@ impl Network {
     }
 
     /// Ends in [`Arrival::Up`] or [`Arrival::DialFailed`].
-    pub fn dial(&self, peer: Contact) {
+    pub fn dial(&self, peer: Contact, rank: DialRank) {
         let (host, post) = (self.host.clone(), self.post.clone());
         self.host.spawn(async move {
-            match host.dial(&peer).await {
+            match host.dial(&peer, rank).await {
                 Ok(reader) => post.carry(reader).await,
                 Err(error) => post.tell(Arrival::DialFailed(peer.key, tls::fault(&error))),
             }

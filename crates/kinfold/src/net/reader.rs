@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::PeerKey;
+use kinfold_core::{DialRank, PeerKey};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadHalf};
 use tokio::time::{Instant, timeout_at};
 
@@ -20,6 +20,8 @@ use crate::RelayList;
 /// An authenticated connection. Read from it inside [`Connection::run`].
 pub struct Reader {
     pub peer: PeerKey,
+    /// What the side that dialled said of itself.
+    pub rank: DialRank,
     pub connection: Arc<Connection>,
     side: Side,
     socket: ReadHalf<Box<Socket>>,
@@ -39,13 +41,21 @@ impl Reader {
     pub(super) fn new(
         host: &Arc<Host>,
         side: Side,
-        peer: PeerKey,
+        (peer, rank): (PeerKey, DialRank),
         mut socket: Box<Socket>,
     ) -> Self {
         socket.get_mut().0.end_handshake(&host.meter);
         let (socket, output) = tokio::io::split(socket);
         let connection = Connection::new(host, side, output);
-        Self { peer, connection, side, socket, bodies: Bodies::new(host, side), list_version: None }
+        Self {
+            peer,
+            rank,
+            connection,
+            side,
+            socket,
+            bodies: Bodies::new(host, side),
+            list_version: None,
+        }
     }
 
     /// The next frame or list. The peer is not suspected of silence until this is called again,

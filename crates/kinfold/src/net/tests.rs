@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use kinfold_core::DialRank;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::limits::FRAME_BYTES_MAX;
 use kinfold_core::{Cause, Contact, LinkId, PeerKey, WIRE_VERSION};
@@ -63,7 +64,7 @@ impl Peer {
 
     /// A socket to `peer` that nothing reads or tends.
     async fn connect(&self, peer: &Contact) -> std::io::Result<Socket> {
-        tls::connect(&self.network.host.credentials, peer).await
+        tls::connect(&self.network.host.credentials, peer, DialRank(0)).await
     }
 
     async fn next(&mut self) -> Arrival {
@@ -88,13 +89,13 @@ impl Peer {
     }
 
     async fn expect_dial_to_fail(&mut self, peer: Contact, expected: Cause) {
-        self.network.dial(peer);
+        self.network.dial(peer, DialRank(0));
         assert!(matches!(self.next().await, Arrival::DialFailed(_, cause) if cause == expected));
     }
 
     /// Opens a link, and sends a frame each way.
     async fn meet(&mut self, other: &mut Self) -> [Link; 2] {
-        self.network.dial(other.contact());
+        self.network.dial(other.contact(), DialRank(0));
         let near = self.expect_up(other.key()).await;
         assert!(send(&near.1, b"hello"));
         let far = other.expect_up(self.key()).await;
@@ -169,7 +170,7 @@ async fn a_key_that_the_dialler_cannot_sign_for_is_refused() {
     signer.cert = ann.network.host.credentials.signer.cert.clone();
     let borrowed = Credentials { key: ann.key(), signer: Arc::new(signer) };
     // In TLS 1.3 the dialler finishes first, and learns of the refusal only when it reads.
-    expect_dropped(tls::connect(&borrowed, &bob.contact()).await.unwrap()).await;
+    expect_dropped(tls::connect(&borrowed, &bob.contact(), DialRank(0)).await.unwrap()).await;
     assert!(bob.deliveries.try_recv().is_err());
     let handshakes = bob.listener.handshakes().lock().clone();
     assert_eq!((handshakes.failed, handshakes.versions), (1, [(WIRE_VERSION, 1)].into()));

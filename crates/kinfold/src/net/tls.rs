@@ -5,13 +5,13 @@ use std::sync::{Arc, LazyLock};
 
 use kinfold_core::WIRE_VERSION;
 use kinfold_core::crypto::{SigningSecret, is_signed};
-use kinfold_core::{Cause, Contact, PeerKey};
+use kinfold_core::{Cause, Contact, DialRank, PeerKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
@@ -69,7 +69,7 @@ pub fn server_name(key: PeerKey) -> String {
 }
 
 /// Dials `peer`. Our own key is shown only once the peer has proved its key.
-pub async fn connect(own: &Credentials, peer: &Contact) -> io::Result<Socket> {
+pub async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> io::Result<Socket> {
     let address = peer.address.as_deref().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let stream = Metered::new(super::addresses::connect(address).await?)?;
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
@@ -80,7 +80,7 @@ pub async fn connect(own: &Credentials, peer: &Contact) -> io::Result<Socket> {
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
             own.signer.clone(),
         )));
-    config.alpn_protocols = vec![PROTOCOL.as_bytes().into()];
+    config.alpn_protocols = vec![PROTOCOL.as_bytes().into(), format!("rank/{}", rank.0).into()];
     config.resumption = Resumption::disabled();
     let name = ServerName::try_from(server_name(peer.key)).map_err(io::Error::other)?;
     // Boxed, so that a connection's task does not keep room for its handshake.
@@ -126,7 +126,17 @@ pub fn proved_key(socket: &Socket) -> io::Result<PeerKey> {
 
 /// The wire version that an ALPN protocol names.
 pub fn wire_version(protocol: &[u8]) -> Option<u8> {
-    str::from_utf8(protocol).ok()?.strip_prefix("kinfold/")?.parse().ok()
+    number_after("kinfold/", protocol)
+}
+
+/// The rank that a dialler names as one more protocol, which no listener picks. With none, it is last.
+pub fn dial_rank(hello: &ClientHello<'_>) -> DialRank {
+    let rank = hello.alpn().into_iter().flatten().find_map(|it| number_after("rank/", it));
+    DialRank(rank.unwrap_or(u8::MAX))
+}
+
+fn number_after(prefix: &str, protocol: &[u8]) -> Option<u8> {
+    str::from_utf8(protocol).ok()?.strip_prefix(prefix)?.parse().ok()
 }
 
 fn parse_key(der: &[u8]) -> Option<PeerKey> {

@@ -20,7 +20,7 @@ struct Guest {
     visit: Visit,
     service: Arc<Service>,
     /// After the visit, so that it is dropped last.
-    opening: Arc<Opening>,
+    _opening: Arc<Opening>,
 }
 
 /// Rings when a mailbox has news for this connection.
@@ -42,8 +42,8 @@ pub async fn attend(service: Arc<Service>, opening: Arc<Opening>, reader: Reader
 async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) -> io::Result<()> {
     let (peer, connection, bell) = (reader.peer, reader.connection.clone(), Arc::<Bell>::default());
     let waker = Some(Waker::from(bell.clone()));
-    let visit = Visit::new(&opening.mailboxes, peer, waker, service.clock.now());
-    let mut guest = Box::new(Guest { visit, service: service.clone(), opening });
+    let visit = Visit::new(&opening.mailboxes, (peer, reader.rank), waker, service.clock.now());
+    let mut guest = Box::new(Guest { visit, service: service.clone(), _opening: opening });
     // A read cannot be given up halfway, so it outlasts each turn of the loop.
     let read = async |mut reader: Reader| (reader.next().await, reader);
     let (mut next, mut timer) = (pin!(read(reader)), pin!(sleep_until(Instant::now())));
@@ -85,7 +85,6 @@ impl Guest {
         let (start, service) = (Instant::now(), self.service.clone());
         let now = service.clock.now();
         if let Some(frame) = frame {
-            self.opening.mailboxes.note_wait(now, service.waits.present_ms(&service));
             self.visit.receive(frame, now);
         }
         let is_hurried = self.visit.is_hurried();

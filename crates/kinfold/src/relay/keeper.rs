@@ -103,6 +103,10 @@ impl Keeper {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
         service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
+        let (asked, shared) = (Arc::downgrade(&mailboxes), service.clone());
+        let takes_dial =
+            move |rank| asked.upgrade().is_some_and(|it| it.takes_dial(rank, shared.clock.now()));
+        host.takes_dial.get_or_init(|| Box::new(takes_dial));
         let opening = Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), _user });
         *service.opening.lock() = Ok(Arc::downgrade(&opening));
         let shared = service.clone();
@@ -135,5 +139,6 @@ impl Keeper {
 }
 
 fn open(options: &RelayOptions) -> Result<Arc<Mailboxes>> {
-    open_mailboxes(&options.data, options.limits.clone(), options.cache_bytes)
+    let places = options.disk_threads_max.div_ceil(2);
+    open_mailboxes(&options.data, options.limits.clone(), options.cache_bytes, places)
 }

@@ -84,6 +84,7 @@ fn measure(service: &Service) -> Result<String> {
     }
     let handshakes = service.handshakes.lock().clone();
     add(&mut text, "handshakes_failed", handshakes.failed, false);
+    add(&mut text, "handshakes_refused", handshakes.refused, false);
     add(&mut text, "connections_over_address_bound", handshakes.over_address_bound, false);
     text.push_str("# TYPE kinfold_handshakes_total counter\n");
     for (version, count) in handshakes.versions {

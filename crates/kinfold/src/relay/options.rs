@@ -50,7 +50,8 @@ pub struct RelayOptions {
     /// Whether each connection begins with a PROXY header, version 1 or 2, that names the phone's
     /// address: no. Set it only if nothing but the load balancer can reach `listen`.
     pub proxy_protocol: bool,
-    /// Threads that may wait for the disk at once: 64. Half are kept for saves, votes and receipts.
+    /// Threads that may wait for the disk at once: 16 for each core, up to 64. Half are kept for saves,
+    /// votes and receipts. The other half is how many wakes are served at once.
     pub disk_threads_max: usize,
     /// The node's bounds: [`Limits::relay`].
     #[serde(deserialize_with = "relay_limits")]
@@ -116,6 +117,7 @@ impl RelayOptions {
 
 impl Default for RelayOptions {
     fn default() -> Self {
+        let cores = available_parallelism().map_or(1, usize::from);
         Self {
             data: "data".into(),
             key_file: "relay.key".into(),
@@ -127,11 +129,11 @@ impl Default for RelayOptions {
             admission: None,
             admitted_file: None,
             banned_file: None,
-            cache_bytes: available_parallelism().map_or(1, |it| it.get().min(8)) * (128 << 20),
+            cache_bytes: cores.min(8) * (128 << 20),
             connections_max: Bounds::RELAY.connections_max,
             address_connections_max: Entry::RELAY.address_connections_max,
             proxy_protocol: false,
-            disk_threads_max: 64,
+            disk_threads_max: cores.min(4) * 16,
             limits: Limits::relay(),
             urgent_mail: None,
             on_urgent_mail: None,

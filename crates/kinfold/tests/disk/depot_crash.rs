@@ -121,7 +121,10 @@ fn a_full_disk_is_named_and_loses_nothing() {
 fn migrator() {
     let Some(home) = env::var_os(HOME) else { return };
     println!("\nround 0");
-    println!("\nstopped: {:?}", open_mailboxes(home.as_ref(), Limits::relay(), 1 << 20).map(drop));
+    println!(
+        "\nstopped: {:?}",
+        open_mailboxes(home.as_ref(), Limits::relay(), 1 << 20, 1).map(drop)
+    );
 }
 
 #[test]
@@ -134,7 +137,7 @@ fn a_migration_that_is_cut_short_loses_nothing() {
             fs::copy(file.path(), data.path().join(file.file_name())).unwrap();
         }
         cut(data.path());
-        drop(open_mailboxes(data.path(), Limits::relay(), 1 << 20).unwrap());
+        drop(open_mailboxes(data.path(), Limits::relay(), 1 << 20, 1).unwrap());
         assert!(
             ["store", "store-wal", "store-tree"].iter().all(|it| !data.path().join(it).exists())
         );

@@ -56,7 +56,7 @@ pub fn open(home: &Path, opening: Opening) -> Node {
 
 /// Opens a relay, after moving into it the mailboxes that 0.5.0 left in `home`.
 pub fn open_relay(home: &Path) -> RelayNode {
-    RelayNode::of(open_mailboxes(&home.join("data"), Limits::relay(), 1 << 20).unwrap(), NOW)
+    RelayNode::of(open_mailboxes(&home.join("data"), Limits::relay(), 1 << 20, 1).unwrap(), NOW)
 }
 
 /// One wake of `phone`, until it is over. Returns what the two said.

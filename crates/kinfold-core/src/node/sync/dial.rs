@@ -9,9 +9,9 @@ use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::{Timer, Timers};
 use crate::proposal::{Change, Motion};
-use crate::sync::{BUSY_MS, Gate};
+use crate::sync::{BUSY_MS, CROWD_MS, Gate};
 use crate::wire::Awaits;
-use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result};
+use crate::{Cause, Contact, DialRank, Direct, JournalId, LinkId, Output, PeerKey, Result};
 
 /// The first wait after a failed dial. It doubles with each failure, and half of it is random.
 const REDIAL_MS: u64 = 200;
@@ -89,12 +89,27 @@ impl Node {
         self.reroute_errands(peer);
     }
 
+    /// Reports that a relay answered a dial with `busy`.
+    pub fn dial_refused(&mut self, relay: PeerKey) {
+        self.dial_failed(relay);
+        self.leave_alone(relay, CROWD_MS.into());
+    }
+
+    /// The rank for the dials of the last flush. `luck` is random, and lasts while the phone is online.
+    pub fn dial_rank(&self, luck: u8) -> DialRank {
+        DialRank::new(self.net.has_pending || !self.keeper.own().open.is_empty(), luck)
+    }
+
     /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
     pub(super) fn plan(&mut self, journal: &Journal) -> Result<()> {
         let id = journal.id;
         if !self.net.online || !self.follows(id) {
             self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.wanted.clear());
             return Ok(());
+        }
+        if self.own_journal() == Some(id) {
+            self.net.has_pending =
+                journal.live_branches().any(|(tip, _)| !journal.root.settled.has(tip));
         }
         let topic = self.net.topics.entry(id).or_default();
         // A relay is forgotten when its link ends while no journal wants it.
@@ -227,6 +242,10 @@ impl Node {
     pub(super) fn back_off(&mut self, link: LinkId, retry_ms: u64) {
         let Some(peer) = self.net.links.get(&link).map(|link| link.session.peer) else { return };
         self.close_link(link);
+        self.leave_alone(peer, retry_ms);
+    }
+
+    fn leave_alone(&mut self, peer: PeerKey, retry_ms: u64) {
         if let Some(state) = self.net.peers.get_mut(&peer) {
             state.evidence.fault = Some(Cause::Busy);
             self.timers.cancel(Timer::Dial(peer));

@@ -38,6 +38,8 @@ pub(super) struct Net {
     online: bool,
     metered: bool,
     hurry: bool,
+    /// Whether this device has saves that are not acknowledged.
+    has_pending: bool,
     /// When a wake last began while the phone was online already.
     wake_began_ms: Option<u64>,
     gate: Arc<Gate>,
