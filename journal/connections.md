@@ -3,7 +3,7 @@
 ## Problem
 
 A phone that is paused or cut off sends no reset, and its peer should notice within seconds. But at
-the brief's peak about 83,000 phones are online at any moment, nearly all idle, and everything has 8
+the planned peak about 83,000 phones are online at any moment, nearly all idle, and everything has 8
 cores.
 
 ## Options

@@ -104,7 +104,7 @@ CPU second, and `1a6c0ad` 123.5 to 126.5. That is 25% more, of which 0.1.0 had a
 On 1,000 machines the peak took 9.3 cores, against 4.3 on 100. With windows of five minutes, waking from
 sleep was over a third of all CPU: timers stayed armed after their answer had come, and a relay woke for each
 confirmation (`f4efa8d`). With [fewer frames and syncs](hearsay.md), a signature check that does not decode
-R (`d5258cc`) and a smaller SQLite (`0607c32`), `thousand.toml` went from 5.85 cores to 4.95, one run each.
+R (`d5258cc`) and a smaller SQLite (`0607c32`), `thousand.toml` (as of `d14662b`) went from 5.85 cores to 4.95, one run each.
 
 That ratio would put the 1,000 machines at 7.9 cores, which is a guess and has no margin. One machine does
 not repeat their cost: 0.2.0 needs 4.3 ms a fact here, in a steady state, and needed 6.7 there. The profile

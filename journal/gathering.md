@@ -22,7 +22,7 @@ With 99 trunks, each carries three links a second, and no two frames share a pac
 ## A model that fits one machine
 
 The full storm needs over 50 cores. What matters is the guardians for each relay, the links for each trunk,
-and the share of a relay's time that packets take. `fan-out.toml` keeps all three with 33 relays, 10 journals
+and the share of a relay's time that packets take. `fan-out.toml` (as of `d14662b`) keeps all three with 33 relays, 10 journals
 a guardian and packets at three times the price, which `tc` charges without using a core.
 
 The model is kinder than the machines were: 0.2.0 has 93% at their price, not 7.8%. It has the gate, which

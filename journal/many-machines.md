@@ -80,7 +80,7 @@ Found by reading, and tried with 50 and 300 processes on one machine:
 
 ## Steady state
 
-At the brief's rates a guardian wakes every six hours. In five minutes almost nothing is acknowledged,
+At the planned rates a guardian wakes every six hours. In five minutes almost nothing is acknowledged,
 and a guardian that does wake finds minutes of news instead of hours. So such a phase understates the
 cost: 2.4 KB sent for each fact, against 6 to 11 KB once every phone has woken a few times. A cohort
 that lives faster makes the same wakes and facts a second, with full backlogs, but its files stay in

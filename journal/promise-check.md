@@ -595,7 +595,7 @@ within [what is not covered](#not-covered).
 | 480 | 62 | A newcomer caught up with a journal that grew from 32 to 56 MiB, from stopped relays, and was killed 4 times. |
 | 490, 414 | 50, 48 | Newcomers copied 80 MiB or more under both kinds of slowness, and were killed 4 and 5 times. That is about 2 MiB/s, where 0.4.0 had about 1. |
 
-**Finding 17 is closed as a fault, and what remains is a limit.** No change of guardians took over 62 s, where 0.4.0 had 93 and 107. The brief promises
+**Finding 17 is closed as a fault, and what remains is a limit.** No change of guardians took over 62 s, where 0.4.0 had 93 and 107. The promises name
 no time, and [the limits](../docs/limits.md#overload) say that a change waits for its copy. But the check can still overrun its 120 s, in two ways. At 2 MiB/s a full
 journal needs more, and [starved cores](link-window.md#the-window) took 140 s. And the longest waits are now an owner's changes queueing behind each other,
 as in seed 429 before 0.3.0. No window shortens that, and 90 s is the longest such wait in a pass since urgent frames.
@@ -722,11 +722,11 @@ new relays in one list. A wait at the gate that reaches 50 s. `Phone::wait_caugh
 fixed bound for minutes, which shows no slow growth. A seed fixes the draws but not the timing, so
 a failed run keeps its folder, and `--record FILE` checks it again.
 
-Of what the brief and the manual promise, these are tested only in part, or elsewhere:
+Of what the project sets out to do and the manual promises, these are tested only in part, or elsewhere:
 
 | Promise | What this check leaves out |
 | --- | --- |
-| The brief's scale | Its rates, 30 journals on a guardian, and days of backlog. There are 27 identities at most by default, all with 3 of 5. |
+| The planned scale | Its rates, 30 journals on a guardian, and days of backlog. There are 27 identities at most by default, all with 3 of 5. |
 | Acknowledged means durable | The three holders are counted only for the crowd. For the owners they are inferred from cuts and the disaster. |
 | One state | Values are compared between an owner's devices, once it is calm. Guardians are compared by counts, and by what they restore alone. |
 | One commit | That a refusal names the winner. |

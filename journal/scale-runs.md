@@ -84,7 +84,7 @@ harness included. With the kernels' other work and the tunnels, the machines use
 
 ### Load
 
-"Peak" is the brief's rate in proportion to machines: a thousandth for each. The last column scales
+"Peak" is the planned rate in proportion to machines: a thousandth for each. The last column scales
 the cost of a fact to 1,389 a second. The target is 8 cores.
 
 | Load | Run | Facts, wakes a second | Cores | CPU ms a fact | Cores at the peak |
