@@ -15,7 +15,8 @@ These were argued, not built side by side.
 | The phone tells each relay what is left | A phone that no push reaches tells nobody, and that is the one that is pushed most. |
 | One home relay for each phone | It holds only some of the journals that the phone guards, and when it is down nobody pushes. |
 | The push service drops the excess | It would drop agreements as readily as saves, and every app would have to build it. |
-| **Turns that go round the relays** | A relay can use its turn only for journals that it holds, so saves wait longer with more than two relays. |
+| Turns that go round all relays | A relay can use its turn only for journals that it holds. See below. |
+| **Turns that go round the relays that the phone uses** | A question carries the relay's place, and a mailbox keeps it in one small row. |
 
 ## What the runs changed
 
@@ -31,6 +32,21 @@ These were argued, not built side by side.
 | A beat for the rest and for a turn | 156 to 172, then 30 to 80 | 26.5 min / 2.0 h |
 
 The last column is from `scenarios/pushes.toml`, with 1,000 identities.
+
+## Many relays
+
+The first design was measured with two relays only, and the sizing guide advises sixteen. Nine phones in ten guard nobody, so
+two relays know what waits for them, and the other fourteen let their turns lapse. The guardians were not the problem: each
+uses nearly every relay, and one wake serves all its journals.
+
+| 200 identities, 70% of pushes: online saves, p50 / p99 | 4 relays | 8 | 16 |
+| --- | --- | --- | --- |
+| Turns go round all relays | 30 min / 3.2 h | 65 min / 6.7 h | 123 min / 9.9 h |
+| Turns go round the phone's own | 25 min / 1.9 h | 28 min / 2.0 h | 30 min / 2.7 h |
+
+With two relays the same script gives 26 min / 2.7 h either way. The place is in the mailbox and not in the relay's memory,
+because a relay that forgot it would fall back on turns that overlap the other's. A fixed split, one push an hour for a phone's
+own journal and one for those that it guards, needs no word from the phone, but halves what a guardian gets. It was not built.
 
 ## The HTTP client
 

@@ -220,7 +220,14 @@ impl Call {
             };
             let (chunks, tags) = (Chunks::All, Vec::new());
             let detail = Some(Detail { chain: 1, salt: [0; 4], tips, chunks, shelves: None, tags });
-            let ask = Ask { holds: [0; 8], is_live: true, wants_pass: false, claim: None, detail };
+            let ask = Ask {
+                holds: [0; 8],
+                is_live: true,
+                wants_pass: false,
+                turns: None,
+                claim: None,
+                detail,
+            };
             self.session.send(*id, &Message::Ask(Box::new(ask)));
         }
         self.refused.clear();

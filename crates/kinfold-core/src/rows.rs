@@ -76,6 +76,8 @@ pub(crate) enum Table {
     Spool = 28,
     /// Number 0: on a phone, by journal id, its passes. In a mailbox, the operator's pass.
     Passes = 29,
+    /// Number 0, in a mailbox: how its members share their pushes among relays.
+    Turns = 30,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -47,6 +47,10 @@ fn messages() {
             holds: [4; 8],
             is_live: true,
             wants_pass: false,
+            turns: Some(crate::Turns::among(
+                crate::PeerKey([2; 32]),
+                &[1, 2, 3].map(|it| crate::PeerKey([it; 32])),
+            )),
             claim,
             detail,
         }))

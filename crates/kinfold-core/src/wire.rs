@@ -13,7 +13,7 @@ use crate::journal::Holding;
 use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
-use crate::{JournalId, LogId, Pass, Request, SeatKey};
+use crate::{JournalId, LogId, Pass, Request, SeatKey, Turns};
 
 /// The version of this format. It starts every frame.
 pub const WIRE_VERSION: u8 = 3;
@@ -105,6 +105,8 @@ pub(crate) struct Ask {
     pub is_live: bool,
     /// Whether the asker has no pass from this mailbox yet.
     pub wants_pass: bool,
+    /// This relay's place among those that the asker uses, unless it uses all of its list.
+    pub turns: Option<Turns>,
     /// The asker's own request to recover, which lets it read the commits.
     pub claim: Option<Request>,
     /// Without it, the asker wants only the digest.

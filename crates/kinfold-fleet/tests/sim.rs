@@ -35,11 +35,14 @@ fn every_step() {
 
 #[test]
 fn pushes_wake_a_quorum_and_then_the_device_and_nobody_else() {
-    check("pushed", 2, true);
-    let history = history("pushed", Options { seed: 0, relaying: Relaying::new(2) });
-    let lines = str::from_utf8(&history).unwrap().lines();
-    let pushed: Vec<_> = lines.filter(|line| line.contains("\"pushed\"")).collect();
-    assert!(pushed.len() == 4 && pushed[3].contains("ann-1"), "{pushed:#?}");
+    // Relays that these phones do not use take none of their turns.
+    for relays in [2, 16] {
+        check("pushed", relays, true);
+        let history = history("pushed", Options { seed: 0, relaying: Relaying::new(relays) });
+        let lines = str::from_utf8(&history).unwrap().lines();
+        let pushed: Vec<_> = lines.filter(|line| line.contains("\"pushed\"")).collect();
+        assert!(pushed.len() == 4 && pushed[3].contains("ann-1"), "{pushed:#?}");
+    }
 }
 
 #[test]

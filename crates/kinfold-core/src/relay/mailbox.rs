@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::cache::Cache;
-use super::{Bin, Inbox, Mailboxes};
+use super::{Bin, Inbox, Mailboxes, Waking};
 use crate::journal::{Journal, News};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{
@@ -206,6 +206,9 @@ impl Mailbox {
         {
             caller.session.send(self.id, &Message::Pass(pass));
         }
+        if access == Access::Full && relay.waking.get().is_some() {
+            Waking::keep_turns((journal, rows), caller.session.peer, ask.turns)?;
+        }
         if access == Access::Full
             && relay.serve_member(journal, rows, caller.session.peer, ask, now)?
         {
@@ -264,7 +267,7 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
         }
         if let Some((waking, settled)) = waking {
-            waking.note_news(journal, &settled, caller.session.peer, now.monotonic_ms);
+            waking.note_news((journal, rows), &settled, caller.session.peer, now.monotonic_ms)?;
         }
         self.announce(journal, rows, caller)?;
         journal.compact(rows)?;

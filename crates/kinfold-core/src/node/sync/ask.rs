@@ -192,7 +192,7 @@ impl Node {
         let mut sources = channels.filter(|it| it.link != link && it.is_mailbox && it.is_live);
         let has_source = sources.any(|source| source.trouble.is_none());
         let claim = self.keeper.own().request_for(id).cloned();
-        let wants_pass = self.wants_pass(id, link)?;
+        let (wants_pass, turns) = (self.wants_pass(id, link)?, self.turns_of(link));
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
@@ -224,8 +224,14 @@ impl Node {
             state.useful_ms = now_ms;
         }
         state.asked += 1;
-        let ask =
-            Ask { holds: journal.digest(), is_live: channel.is_live, wants_pass, claim, detail };
+        let ask = Ask {
+            holds: journal.digest(),
+            is_live: channel.is_live,
+            wants_pass,
+            turns,
+            claim,
+            detail,
+        };
         state.session.send(id, &Message::Ask(Box::new(ask)));
         state.session.await_confirmation(Awaits::Now, now_ms);
         Ok(())

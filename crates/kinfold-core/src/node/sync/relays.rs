@@ -6,7 +6,7 @@
 
 use crate::limits::NAME_BYTES_MAX;
 use crate::node::Node;
-use crate::{Contact, Error, JournalId, PeerKey, Result, mailboxes};
+use crate::{Contact, Error, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
 
 /// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
 const MAILBOXES_MAX: usize = 4;
@@ -102,6 +102,15 @@ impl Node {
     /// Whether `peer` is a relay for any journal.
     pub(super) fn is_mailbox(&self, peer: PeerKey) -> bool {
         self.is_own_relay(peer) || self.net.topics.values().any(|it| it.mailboxes.contains(&peer))
+    }
+
+    /// Where the relay on `link` stands among those that may push this phone. Only the mailboxes of
+    /// its journals know what waits for it, so a turn would be lost on any other.
+    pub(super) fn turns_of(&self, link: LinkId) -> Option<Turns> {
+        let (listed, peer) = (&self.config.relays, self.net.links.get(&link)?.session.peer);
+        let is_used = |key: &PeerKey| self.net.topics.values().any(|it| it.mailboxes.contains(key));
+        let used = Vec::from_iter(listed.iter().map(|relay| relay.key).filter(is_used));
+        (used.len() < listed.len() && used.contains(&peer)).then(|| Turns::among(peer, &used))
     }
 
     fn listed_mailboxes(&self, id: JournalId) -> Vec<Contact> {

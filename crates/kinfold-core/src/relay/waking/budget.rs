@@ -2,6 +2,9 @@
 //!
 //! A phone's key cuts time into periods, each with one *turn* for each push of its budget. The turns
 //! go round the relays in the order of their keys, so every relay can work out which are its own.
+//! A phone that uses only some of the relays tells those their places, and has no turns elsewhere.
+
+use serde::{Deserialize, Serialize};
 
 use crate::{Contact, PeerKey};
 
@@ -21,11 +24,11 @@ pub struct PushBudget {
     pub phones_max: usize,
 }
 
-/// A relay's place among all relays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A relay's place among those that share a phone's pushes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turns {
-    place: u64,
-    relays: u64,
+    place: u16,
+    relays: u16,
 }
 
 /// One period of one phone, in seconds since 1970.
@@ -52,11 +55,13 @@ impl Default for PushBudget {
 impl Turns {
     /// One that is not among `relays` cannot know the others, and takes itself for one of two.
     pub fn of(own: PeerKey, relays: &[Contact]) -> Self {
-        if relays.iter().all(|relay| relay.key != own) {
-            return Self { place: 0, relays: 0 };
-        }
-        let place = relays.iter().filter(|relay| relay.key < own).count();
-        Self { place: place as u64, relays: relays.len() as u64 }
+        Self::among(own, &Vec::from_iter(relays.iter().map(|relay| relay.key)))
+    }
+
+    pub(crate) fn among(own: PeerKey, relays: &[PeerKey]) -> Self {
+        let relays = if relays.contains(&own) { relays } else { &[] };
+        let place = relays.iter().filter(|key| **key < own).count();
+        Self { place: place as u16, relays: relays.len() as u16 }
     }
 
     pub(super) fn period(self, budget: &PushBudget, phone: PeerKey, wall_s: u64) -> Period {
@@ -65,11 +70,11 @@ impl Turns {
             |at: usize| u64::from(u32::from_le_bytes(std::array::from_fn(|i| phone.0[at + i])));
         let (pushes, period_s) = (u64::from(budget.pushes), u64::from(budget.period_s).max(1));
         let shifted_s = wall_s.saturating_add(draw(0) % period_s);
-        let (turns, earlier_turns) = match self.relays {
+        let (turns, earlier_turns) = match u64::from(self.relays) {
             0 => (pushes.div_ceil(2), 0),
             relays => {
                 let first = (draw(4) + shifted_s / period_s % relays * pushes) % relays;
-                let earlier = (self.place + relays - first) % relays;
+                let earlier = (u64::from(self.place) + relays - first) % relays;
                 (pushes.saturating_sub(earlier).div_ceil(relays), earlier)
             }
         };

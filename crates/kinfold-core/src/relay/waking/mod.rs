@@ -54,8 +54,8 @@ pub(super) struct Heard(Arc<AtomicU64>);
 enum Note {
     /// A phone has connected.
     Link(PeerKey, Heard),
-    /// Since that monotonic time, the journal needs this of the phone.
-    Need(PeerKey, JournalId, Need, u64),
+    /// Since that monotonic time, the journal needs this of the phone, which has named these turns.
+    Need(PeerKey, JournalId, Need, u64, Option<Turns>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,8 +75,8 @@ impl Waking {
         Arc::new(Self { notes: Mutex::default(), plan })
     }
 
-    /// The pushes that are due, the most urgent first. Call it several times a second, or else
-    /// after each frame and at [`next_ms`](Self::next_ms).
+    /// The pushes that are due, the most urgent first. `turns` are for phones that have named none.
+    /// Call it several times a second, or else after each frame and at [`next_ms`](Self::next_ms).
     pub fn take(&self, turns: Turns, now: Time) -> Vec<PhonePush> {
         let notes = std::mem::take(&mut *lock(&self.notes));
         let mut plan = lock(&self.plan);

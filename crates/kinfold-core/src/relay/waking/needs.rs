@@ -1,21 +1,41 @@
 //! Whom a journal waits for, after a mailbox has stored something.
 
-use super::{Need, Note, Waking};
+use std::collections::BTreeMap;
+
+use super::{Need, Note, Turns, Waking};
 use crate::journal::{Cut, Journal, News};
 use crate::roster::Seat;
+use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Kind};
 use crate::sync::newcomer_phones;
-use crate::{PeerKey, Role};
+use crate::{PeerKey, Result, Role};
 
 impl Waking {
+    /// Keeps the turns that `member` names in its mailbox, where they outlast a restart.
+    pub(in crate::relay) fn keep_turns(
+        (journal, rows): (&Journal, &mut Rows),
+        member: PeerKey,
+        turns: Option<Turns>,
+    ) -> Result<()> {
+        let mut named = named_turns(rows)?;
+        if named.get(&member) != turns.as_ref() {
+            named.retain(|phone, _| {
+                *phone != member && journal.epoch.seats().any(|(_, seat)| seat.phone() == *phone)
+            });
+            named.extend(turns.map(|turns| (member, turns)));
+            rows.put(&RowKey::new(0, Table::Turns), &named)?;
+        }
+        Ok(())
+    }
+
     /// Notes what follows from the news that `source` brought. `settled` is from before them.
     pub(in crate::relay) fn note_news(
         &self,
-        journal: &Journal,
+        (journal, rows): (&Journal, &mut Rows),
         settled: &Cut,
         source: PeerKey,
         now_ms: u64,
-    ) {
+    ) -> Result<()> {
         let mut needs = Vec::new();
         let moves_saves = |news: &News| match news {
             News::Statement(statement) => statement.slot().kind.vouches(),
@@ -28,9 +48,17 @@ impl Waking {
         journal.news.iter().for_each(|news| agreement(journal, news, &mut needs));
         needs.retain(|(phone, need)| *phone != source || *need == Need::NoReceipt);
         if !needs.is_empty() {
-            self.note(needs.into_iter().map(|(to, need)| Note::Need(to, journal.id, need, now_ms)));
+            let named = named_turns(rows)?;
+            let note =
+                |(to, need)| Note::Need(to, journal.id, need, now_ms, named.get(&to).copied());
+            self.note(needs.into_iter().map(note));
         }
+        Ok(())
     }
+}
+
+fn named_turns(rows: &mut Rows) -> Result<BTreeMap<PeerKey, Turns>> {
+    Ok(rows.get(&RowKey::new(0, Table::Turns))?.unwrap_or_default())
 }
 
 /// Asks as many guardians as the pending saves lack receipts, and keeps the rest as spares.

@@ -40,6 +40,7 @@ struct Pace {
 #[derive(Default)]
 struct Phone {
     heard: Option<Heard>,
+    turns: Option<Turns>,
     wants: Vec<Want>,
     /// This relay's pushes in the last period, oldest first.
     pushed_ms: Vec<u64>,
@@ -87,8 +88,8 @@ impl Plan {
         // Strangers can connect under any number of keys, and saves must not crowd out agreements.
         let (key, eighths) = match note {
             Note::Link(key, _) => (key, 4),
-            Note::Need(key, _, Need::NoReceipt, _) => (key, 0),
-            Note::Need(key, _, Need::Agreement, _) => (key, 8),
+            Note::Need(key, _, Need::NoReceipt, ..) => (key, 0),
+            Note::Need(key, _, Need::Agreement, ..) => (key, 8),
             Note::Need(key, ..) => (key, 7),
         };
         let has_room =
@@ -104,7 +105,8 @@ impl Plan {
                 phone.heard = Some(heard);
                 Some(now_ms + self.pace.period_ms)
             }
-            Note::Need(_, id, need, at_ms) => {
+            Note::Need(_, id, need, at_ms, turns) => {
+                phone.turns = turns;
                 let journal = u64::from_le_bytes(std::array::from_fn(|index| id.0[index]));
                 phone.need(journal, need, at_ms, &self.pace)
             }
@@ -151,7 +153,7 @@ impl Plan {
             return None;
         }
 
-        let period = turns.period(&self.budget, key, now.wall_s);
+        let period = phone.turns.unwrap_or(turns).period(&self.budget, key, now.wall_s);
         let start_ms = now_ms.saturating_sub((now.wall_s - period.start_s) * 1000);
         let end_ms = now_ms + (period.end_s - now.wall_s).max(1) * 1000;
         // A turn is free once this relay has pushed less often in the last period than it may now.

@@ -23,7 +23,7 @@ fn relay(budget: PushBudget) -> Arc<Waking> {
 }
 
 fn need(relay: &Waking, number: u32, need: Need, second: u64) {
-    relay.note([Note::Need(phone(number), JournalId::default(), need, second * 1000)]);
+    relay.note([Note::Need(phone(number), JournalId::default(), need, second * 1000, None)]);
 }
 
 /// Each push of a lone relay in these seconds, with its time.
