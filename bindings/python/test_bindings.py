@@ -207,6 +207,28 @@ class AppVault(OnePhone):
         self.assertEqual(await restored.read_stale(entry.versions[0], 0), b"kept")
         await restored.shutdown()
 
+    async def test_a_home_that_is_restored_without_its_vault_key_says_so(self) -> None:
+        guardians = [await self.open(name) for name in ("Ben", "Cy", "Di", "Eve", "Flo")]
+        identity = await seat_guardians(self.owner, guardians)
+        await self.owner.shutdown()
+
+        async def reopen(home: str, key: bytes, vault: kinfold.Vault | None = None) -> Phone:
+            options = kinfold.PhoneOptions(home=home, name="Ada", relays=[], vault_key=key)
+            return await kinfold.open_phone(options, vault)
+
+        old_home, old_key = str(self.folder / "Ada"), os.urandom(32)
+        await (await reopen(old_home, old_key, self.vault)).shutdown()
+        new_home, new_key = shutil.copytree(old_home, f"{old_home}-restored"), os.urandom(32)
+        for _ in range(2):
+            restored = await reopen(new_home, new_key)
+            self.assertEqual(await restored.situation(), kinfold.Situation.RESTORED(identity))
+            await restored.shutdown()
+        restored = await reopen(new_home, new_key)
+        await restored.abandon_identity()
+        await restored.create_identity()
+        self.assertEqual(await restored.situation(), kinfold.Situation.IN_USE())
+        await restored.shutdown()
+
     async def test_a_phone_resumes_after_its_vault_fails(self) -> None:
         for failure in (kinfold.VaultError.Locked(), RuntimeError("undeclared")):
             self.vault.failure = failure

@@ -38,6 +38,7 @@ pub struct PhoneOptions {
     pub listen: Option<String>,
     /// 32 random bytes that the app made once, and keeps in the Keychain or Keystore. The phone's
     /// keys are stored under them in `home`. On Android and iOS, a phone does not open without.
+    /// If the platform has none, make a new one: a home from a backup then opens as `Restored`.
     #[uniffi(default = None)]
     pub vault_key: Option<Bytes>,
     /// How much the phone may hold, if not the defaults.

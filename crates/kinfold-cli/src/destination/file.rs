@@ -2,7 +2,7 @@
 //! not read the file that it replaces. A new one is for its owner alone.
 
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
@@ -23,7 +23,7 @@ const ACL: &str = "system.posix_acl_access";
 pub fn replace(
     folder: &Dir,
     name: &str,
-    fill: impl FnOnce(&mut dyn Write) -> Result<()>,
+    fill: impl FnOnce(&mut File) -> Result<()>,
 ) -> Result<u64> {
     let create = |name: &str, flags| {
         let flags = flags | OFlags::WRONLY | OFlags::CLOEXEC;

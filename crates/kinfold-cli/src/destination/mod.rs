@@ -50,15 +50,16 @@ pub enum Why {
     PathTaken,
 }
 
-/// Writes one file, which appears only once it is whole.
+/// Writes one file, which appears only once it is whole, and survives a power loss after this returns.
 pub fn write_file(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let whole = std::path::absolute(path).at(path)?;
     let (Some(folder), Some(name)) = (whole.parent(), whole.file_name().and_then(|it| it.to_str()))
     else {
         return Err(Kind::Invalid.because("this is not a file's name in UTF-8")).at(path);
     };
-    let folder = Dir::open_ambient_dir(folder, cap_std::ambient_authority()).at(folder)?;
-    replace(&folder, name, fill).map(drop)
+    let dir = Dir::open_ambient_dir(folder, cap_std::ambient_authority()).at(folder)?;
+    replace(&dir, name, |file| fill(file).and_then(|()| file.sync_all().at(path)))?;
+    std::fs::File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
 }
 
 impl Destination {
@@ -91,7 +92,7 @@ impl Destination {
                 (self.aside_folder()?, name)
             }
         };
-        self.written_inodes.insert(replace(&folder, &name, fill)?);
+        self.written_inodes.insert(replace(&folder, &name, |file| fill(file))?);
         Ok(())
     }
 

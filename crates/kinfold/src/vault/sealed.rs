@@ -13,6 +13,8 @@ const SEALED: &[u8] = &[0];
 /// A [`FileVault`] whose file is useless without the app's key.
 ///
 /// So a backup that holds the file gives no key away, and the file still notices if it is put back.
+/// A backup seldom brings the key along. A copy that the key does not open counts as no vault, and
+/// the phone then finds itself [restored](kinfold_core::Situation::Restored).
 pub struct SealedVault {
     dir: PathBuf,
     key: DataKey,
@@ -48,32 +50,33 @@ impl SealedVault {
         }
     }
 
-    fn unseal(&self, blob: Vec<u8>) -> Result<Vec<u8>, DiskError> {
-        let Some(cipher) = blob.strip_prefix(SEALED) else { return Ok(blob) };
-        self.key.decrypt(&[], cipher).ok_or_else(|| {
-            DiskError::Failed(format!(
-                "the vault in {} was sealed under another key; if it came from another phone, \
-                 delete the home folder and recover",
+    /// What the file holds, and whether that was sealed.
+    fn load_file(&mut self) -> Result<(VaultContents, bool), DiskError> {
+        // After a failed write, only the folder knows what it holds.
+        self.file = None;
+        let stored = self.file.insert(FileVault::open(&self.dir)?).load()?;
+        let Some(cipher) = blob_of(&stored).and_then(|blob| blob.strip_prefix(SEALED)) else {
+            return Ok((stored, false));
+        };
+        match (self.key.decrypt(&[], cipher), stored) {
+            (Some(blob), VaultContents::Current(_)) => Ok((VaultContents::Current(blob), true)),
+            (Some(blob), _) => Ok((VaultContents::Copied(blob), true)),
+            // These are the only keys of live seats, and the right key may yet be found.
+            (None, VaultContents::Current(_)) => Err(DiskError::Failed(format!(
+                "the vault in {} was sealed on this phone under another key; if that key is gone \
+                 for good, delete that folder, and the phone opens as a restored one",
                 self.dir.display()
-            ))
-        })
+            ))),
+            (None, _) => Ok((VaultContents::Empty, false)),
+        }
     }
 }
 
 impl Vault for SealedVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
-        // After a failed write, only the folder knows what it holds.
-        self.file = None;
-        let stored = self.file.insert(FileVault::open(&self.dir)?).load()?;
-        let earlier = self.load_earlier()?;
-        let is_sealed = blob_of(&stored).is_some_and(|blob| blob.starts_with(SEALED));
-        let contents = match stored {
-            // A plain file beside the app's own vault was not in use.
-            _ if !is_sealed && self.earlier.is_some() => earlier,
-            VaultContents::Empty => VaultContents::Empty,
-            VaultContents::Current(blob) => VaultContents::Current(self.unseal(blob)?),
-            VaultContents::Copied(blob) => VaultContents::Copied(self.unseal(blob)?),
-        };
+        let ((stored, is_sealed), earlier) = (self.load_file()?, self.load_earlier()?);
+        // A plain file beside the app's own vault was not in use.
+        let contents = if !is_sealed && self.earlier.is_some() { earlier } else { stored };
         // Storing a copy would make it look current. The node stores it once it has taken note.
         if let VaultContents::Current(blob) = &contents
             && (!is_sealed || self.earlier.is_some())

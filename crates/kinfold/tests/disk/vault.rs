@@ -203,6 +203,23 @@ fn a_sealed_vault_hides_its_blob_needs_its_key_and_notices_a_copy() {
 }
 
 #[test]
+fn a_copy_of_a_sealed_vault_is_no_vault_under_a_new_key() {
+    let home = tempdir().unwrap();
+    let open = |key| SealedVault::new(home.path().join("vault"), &[key; 32]);
+    let mut old = open(1);
+    assert_eq!(found(&mut old), Found::Empty);
+    old.store(SECRET).unwrap();
+    drop(old);
+    shell(home.path(), "cp -a vault backup; rm -r vault; mv backup vault");
+
+    let mut new = open(2);
+    assert_eq!(found(&mut new), Found::Empty);
+    new.store(b"new").unwrap();
+    drop(new);
+    assert_eq!(found(&mut open(2)), Found::Current(b"new".into()));
+}
+
+#[test]
 fn a_sealed_vault_takes_over_from_the_apps_own_and_empties_it() {
     for is_copy in [false, true] {
         let (dir, app) = (tempdir().unwrap(), MemoryDisk::default());
