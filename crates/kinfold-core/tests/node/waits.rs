@@ -113,3 +113,27 @@ fn setting_the_clocks_ends_no_notice_no_leavers_wait_and_no_compaction() {
         assert!(world.status(2).bytes < 100_000);
     }
 }
+
+#[test]
+fn a_leaver_that_is_seated_again_waits_afresh_when_it_leaves_again() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    world.run();
+    // Guardian 6 sleeps throughout, so no leaver is ever relieved by all.
+    let awake = [OWNER, 2, 3, 4, 5, NEW];
+    let replace = |world: &mut World, newcomer, days| {
+        wake_after(world, days * DAY_S, &awake);
+        crate::agreement::change_guardians(world, &[3, 4, 5, 6], &[newcomer]);
+        world.run();
+        world.approve_all(&[3, 4, 5]);
+        world.run();
+    };
+    replace(&mut world, NEW, 0);
+    replace(&mut world, 2, 1);
+    replace(&mut world, NEW, 40);
+    assert_eq!(world.status(OWNER).epoch, Some(3));
+    wake_after(&mut world, GRACE_S - HOUR_S, &awake);
+    assert!(world.status(2).bytes > 200_000);
+    wake_after(&mut world, HOUR_S, &awake);
+    assert!(world.status(2).bytes < 100_000);
+}

@@ -60,13 +60,18 @@ impl Node {
         let notice = self.keeper.record(journal.id)?.guardian.resigned_until_s;
         let resigned = notice.is_some_and(|until_s| self.has_waited(journal.id, until_s));
         let record = self.keeper.record(journal.id)?;
+        let has_seat = record.unseated.is_some() || record.seat_in(&journal.epoch).is_some();
+        if has_seat && record.guardian.free_at_s.is_some() {
+            // It is back, so the days since it last left count for nothing when it leaves again.
+            self.keeper.record_mut(journal.id)?.guardian.free_at_s = None;
+        }
+        let record = self.keeper.record(journal.id)?;
         let stays = journal.root.chain == 0
-            || record.unseated.is_some()
+            || has_seat
             // The roster that a stale vault came with may be from before a later seat.
             || record.is_stale() && !self.net.has_drained(journal.id)
             || !record.lost.is_empty()
-                && journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key))
-            || record.seat_in(&journal.epoch).is_some();
+                && journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key));
         if record.retired || (stays && !resigned) {
             return Ok(());
         }
