@@ -33,7 +33,8 @@ fn they_hold_on_seeds_that_have_failed() {
     let narrow = [2792, 3984, 4910, 3_114_801].map(|seed| (Kind::Narrow, seed));
     let honest = [10069, 1_042_749, 2_089_031, 2_098_268].map(|seed| (Kind::Honest, seed));
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
-    for (kind, seed) in narrow.into_iter().chain(honest).chain(others) {
+    let moves = [551, 2659].map(|seed| (Kind::Moves, seed));
+    for (kind, seed) in narrow.into_iter().chain(moves).chain(honest).chain(others) {
         let summary = hostile::run(kind, seed..seed + 1, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     }

@@ -65,7 +65,8 @@ impl Node {
 
     /// The steady time at which a wait of `wait_s` that starts now is over.
     pub(super) fn end_of_wait(&self, wait_s: u64) -> u64 {
-        self.keeper.clock().steady_ms.div_ceil(1000).saturating_add(wait_s)
+        // Also on a whole second, since the reading itself was rounded down.
+        (self.steady_s() + 1).saturating_add(wait_s)
     }
 
     /// Whether the wait that ends at `until_s` is over. If not, the phone keeps counting, and does
