@@ -54,7 +54,8 @@ async fn waiting_save(mail: UrgentMail) -> (Cluster, Phone, Vec<Phone>) {
 
 #[tokio::test]
 async fn a_batch_is_posted_with_its_token_and_again_under_the_same_id() {
-    let ((url, requests), token) = (service(&[503, 200]), tempfile::NamedTempFile::new().unwrap());
+    let (url, requests) = service(&[503, 200, 200, 200]);
+    let token = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&token, "\u{feff}opensesame\r\n").unwrap();
     let mail = UrgentMail {
         url: Some(url),
@@ -62,15 +63,23 @@ async fn a_batch_is_posted_with_its_token_and_again_under_the_same_id() {
         ..UrgentMail::default()
     };
     let (_cluster, _ann, guardians) = waiting_save(mail).await;
-    let two = async || requests.lock().unwrap().first_chunk::<2>().cloned();
-    let [(head, first), (_, second)] = eventually("a second try", two).await;
+    // A batch is whatever waits when the sender is free, so the three may come in several.
+    let taken = async || {
+        let requests = requests.lock().unwrap();
+        let batches = requests.iter().skip(1).flat_map(|(_, body)| body["pushes"].as_array());
+        Some(Vec::from_iter(batches.flatten().cloned())).filter(|pushes| pushes.len() >= 3)
+    };
+    let pushes = eventually("three pushes", taken).await;
+    let [(head, first), (_, second)] = requests.lock().unwrap().first_chunk().cloned().unwrap();
     assert!(head.starts_with("POST /wake ") && head.contains("Bearer opensesame\r\n"), "{head}");
     assert_eq!(first, second);
-    let pushes = first["pushes"].as_array().unwrap();
     let is_guardian =
         |push: &Value| guardians.iter().any(|it| push["phone"] == it.key().to_string());
     assert_eq!(pushes.len(), 3);
-    assert!(pushes.iter().all(|push| is_guardian(push) && push["reason"] == "receipt"), "{first}");
+    assert!(
+        pushes.iter().all(|push| is_guardian(push) && push["reason"] == "receipt"),
+        "{pushes:?}"
+    );
 }
 
 #[tokio::test]
