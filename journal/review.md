@@ -194,6 +194,7 @@ data, wrong value or panic. Each fault below has a test that failed before its f
 | A guardian with one bad relay | **It never fetched from the good one,** so it never gave a receipt. | The bad relay ended each answer with nothing, and asked to be asked again. It then got the journal's turn back, being first in the list. Its answers about another journal also counted as progress. | A peer whose second answer in a row brings nothing gains no time, and goes last. |
 | A newcomer at a busy relay | **Its copy stood still for 45 s** after one turn of 3 s. The promise check's seed 1002 under `--narrow` missed its 120 s. | The wait after `busy` doubled with each refusal, and the end of a turn counted as one. So "stay away for 3 s" became 30 to 60 s. | A turn that brought something resets the count, and a longer wait that a peer names is not doubled. |
 | An owner who deleted their identity | **A full relay kept the data for good** (`deletes` seeds 418, 617 and 691). | It had no room for the commit that would have freed the rest, and the phones' monthly visits kept the mailbox alive. | It forgets the mailbox when a member asks for commits only. |
+| Any relay | An entry in memory for each phone that had ever had a seat, even after the mailbox had gone. | Its list of a phone's journals was trimmed only if that phone asked. | A commit takes those who leave off their lists. |
 
 The depot could also delete its last segment just as another thread began to write there. That was read and not reproduced, and it is fixed.
 
@@ -201,6 +202,8 @@ Left:
 
 - A bad relay can still slow a copy by serving a piece every few seconds, and can keep a `sync` from reporting success. [guarantees.md](../docs/guarantees.md#who-can-do-what) says so.
 - A phone remembers 16 heads that it lacks of a journal. If a link that named more is cut just when those 16 have come, another peer can excuse the rest.
+- A newcomer whose guardian change was cancelled stays on a relay's lists, at about 100 bytes of memory.
+- Damage that a relay meets only as it saves a mailbox makes it open its disk again, which cuts every link. Forgetting that mailbox would do.
 
 | Test or checker | Verdict |
 | --- | --- |

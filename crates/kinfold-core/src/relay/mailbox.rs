@@ -8,7 +8,7 @@ use crate::journal::{Journal, News};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{
     Access, Intake, Push, Quota, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones,
-    on_beat,
+    on_beat, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Message};
 use crate::{Counters, JournalId, Pass, Result, Role, Time};
@@ -291,6 +291,7 @@ impl Mailbox {
         for news in &news {
             caller.counters.count(news);
             caller.relay.list(self.id, named_phones(journal, rows, news)?)?;
+            caller.relay.unlist(self.id, unnamed_phones(journal, rows, news)?.into_iter())?;
         }
         let (digest, now_ms) = (journal.digest(), caller.now.monotonic_ms);
         let may_change_access = news.iter().any(News::may_change_access);

@@ -58,6 +58,19 @@ pub(crate) fn named_phones(
     })
 }
 
+/// The phones that had a seat in the epoch before `news`, and have none now.
+pub(crate) fn unnamed_phones(
+    journal: &Journal,
+    rows: &mut Rows,
+    news: &News,
+) -> Result<Vec<PeerKey>> {
+    let News::Epoch { number: number @ 1.., .. } = news else { return Ok(Vec::new()) };
+    let before = journal.epoch_at(rows, number - 1)?;
+    let mut phones = Vec::from_iter(before.seats().map(|(_, seat)| seat.phone()));
+    phones.retain(|phone| journal.epoch.seats().all(|(_, seat)| seat.phone() != *phone));
+    Ok(phones)
+}
+
 pub(crate) fn newcomer_phones(epoch: &Epoch, proposal: &Proposal) -> Vec<PeerKey> {
     newcomers(epoch, proposal).map(Seat::phone).collect()
 }

@@ -226,6 +226,24 @@ fn a_guardian_that_fetches_from_one_mailbox_sends_each_three_frames_at_most() {
     assert!(world.acked(OWNER, save));
 }
 
+/// A real relay has an entry in memory for each phone that it lists.
+#[test]
+fn a_relay_keeps_nothing_about_phones_that_left() {
+    let mut world = World::new(1);
+    crate::agreement::change_guardians(&mut world, &GUARDIANS[1..], &[NEW]);
+    world.run();
+    world.approve_all(&[3, 4, 5]);
+    world.run();
+    let removal =
+        world.propose(OWNER, kinfold_core::Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    assert!(world.done(OWNER, removal));
+    world.only(&[]);
+    let relay = world.peers[RELAY].relay.as_ref().unwrap();
+    relay.mailboxes().forget(world.journal, kinfold_core::Time::default()).unwrap();
+    assert_eq!(world.counters(RELAY).held_bytes, 0);
+}
+
 /// Two relays, of which the roster knows the first and the spare phones only the second.
 fn on_other_relays() -> World {
     let mut world = World::unfounded(2, |_| {});
