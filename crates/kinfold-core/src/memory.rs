@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{DiskError, KeyRange, Row, Store, Vault, VaultContents};
+use crate::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
 
 /// One phone's or relay's data folder and vault. Clones are handles on the same disk, which
 /// outlives the nodes that are opened on it.
@@ -159,6 +159,15 @@ impl Store for MemoryDisk {
         let disk = self.lock();
         let rows = between(&disk.now.rows, from, to).take(count);
         rows.map(|(key, cell)| Ok((key.to_vec(), cell.read()?.to_vec()))).collect()
+    }
+
+    fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
+        for (key, cell) in between(&self.lock().now.rows, from, to) {
+            if !visit(key, cell.read()?) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {

@@ -2,13 +2,11 @@
 
 use super::Spans;
 use crate::fact::{FactBody, Run};
+use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::proposal::{Compaction, Span};
-use crate::rows::{RowKey, Rows, Table};
+use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::{Head, LogId, Result};
-
-/// How many rows are read at once.
-const PAGE_SPANS: usize = 1024;
 
 impl Journal {
     /// Whether every body that `run` lacks has been released.
@@ -36,16 +34,7 @@ impl Journal {
 
     /// All that has been released of `log`.
     pub fn released(&self, rows: &mut Rows, log: LogId) -> Result<Spans> {
-        let mut spans: Vec<Span> = Vec::new();
-        loop {
-            let from = spans.last().map_or(0, Span::end);
-            let page = self.released_after(rows, log, from, PAGE_SPANS)?;
-            let is_last = page.len() < PAGE_SPANS;
-            spans.extend(page);
-            if is_last {
-                return Ok(spans.into_iter().collect());
-            }
-        }
+        Ok(self.released_after(rows, log, 0, usize::MAX)?.into_iter().collect())
     }
 
     pub(super) fn note_released(&mut self, rows: &mut Rows, compaction: &Compaction) -> Result<()> {
@@ -77,15 +66,20 @@ impl Journal {
         count: usize,
     ) -> Result<Vec<Span>> {
         let table = self.released_key(log);
-        let found = rows.scan::<Span>(&table.clone().number(seq), &table.clone().end(), count)?;
-        let spans = found.into_iter().map(|(key, span)| {
-            let last = span.end().checked_sub(1).map(u64::to_be_bytes);
-            last.filter(|last| last == key.after(&table)).map(|_| span)
-        });
-        spans.collect::<Option<_>>().ok_or_else(crate::rows::unreadable)
+        let (mut spans, mut is_readable) = (Vec::new(), true);
+        rows.visit(&table.clone().number(seq), &table.clone().end(), &mut |key, value| {
+            let is_named = |span: &Span| {
+                span.end().checked_sub(1).is_some_and(|last| key.ends_with(&last.to_be_bytes()))
+            };
+            let span = decode(value).filter(is_named);
+            is_readable = span.is_some();
+            spans.extend(span);
+            is_readable && spans.len() < count
+        })?;
+        is_readable.then_some(spans).ok_or_else(unreadable)
     }
 
     fn released_key(&self, log: LogId) -> RowKey {
-        self.key(Table::Released).bytes(&crate::ids::encode(&log))
+        self.key(Table::Released).bytes(&encode(&log))
     }
 }

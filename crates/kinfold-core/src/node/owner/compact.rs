@@ -1,6 +1,7 @@
 //! How a device makes space come back: it proposes compactions, checks those of other devices,
 //! and asks for their release (R17).
 
+use super::survey::Survey;
 use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX};
 use crate::node::record::Intent;
@@ -65,8 +66,9 @@ impl Node {
             return Ok(());
         }
         self.time_compactions(journal)?;
-        self.check_compactions(journal)?;
-        self.look_for_space(journal)?;
+        let survey = &mut None;
+        self.check_compactions(journal, survey)?;
+        self.look_for_space(journal, survey)?;
         let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
         // After a theft, the owner gets the whole wait again to undo what the thief wrote, unless
         // the journal would run out of room meanwhile.
@@ -108,7 +110,7 @@ impl Node {
         } else if wanted_s.is_some_and(|wanted_s| !self.gives_way(&poll, device, wanted_s))
             && !is_open(|change| matches!(change, Change::Compact(it) if it.is_unasked()))
         {
-            self.unasked_compaction(journal)?.map(Change::Compact)
+            self.unasked_compaction(journal, survey)?.map(Change::Compact)
         } else {
             None
         };
@@ -134,8 +136,11 @@ impl Node {
     }
 
     /// Guardians cannot see what a compaction names, so each device looks, and tells its app.
-    fn check_compactions(&mut self, journal: &mut Journal) -> Result<()> {
-        let mut survey = None;
+    fn check_compactions(
+        &mut self,
+        journal: &mut Journal,
+        survey: &mut Option<Survey>,
+    ) -> Result<()> {
         for index in 0..journal.root.compactions.waiting.len() {
             let waiting = journal.root.compactions.waiting[index];
             if waiting.is_sound.is_some() {
@@ -152,10 +157,7 @@ impl Node {
             } else if let compaction = journal.compaction(&mut self.rows, waiting.epoch)?
                 && journal.has_settled_heads_of(&mut self.rows, &compaction)?
             {
-                let survey = match &survey {
-                    Some(survey) => survey,
-                    None => &*survey.insert(self.survey(journal)?),
-                };
+                let survey = self.survey_once(journal, survey)?;
                 journal.root.compactions.waiting[index].is_sound =
                     Some(is_wanted && survey.allows(&compaction));
                 journal.dirty = true;
@@ -165,13 +167,14 @@ impl Node {
         Ok(())
     }
 
-    fn look_for_space(&mut self, journal: &mut Journal) -> Result<()> {
+    fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {
         let (mut plan, now_s) = (journal.root.compactions.plan, self.steady_s());
         if let Some(look_s) = plan.look_s {
             if plan.wanted_s.is_some() || now_s < look_s {
                 return Ok(());
             }
-            let (survey, named) = (self.survey(journal)?, self.named_by_waiting(journal, false)?);
+            let survey = self.survey_once(journal, survey)?;
+            let named = self.named_by_waiting(journal, false)?;
             if let Some(bytes) = survey.pieces_bytes(journal, &named).reduce(u64::saturating_add)
                 && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
                     || bytes >= self.config.limits.journal_bytes_max / QUOTA_PARTS)
@@ -184,15 +187,32 @@ impl Node {
         Ok(())
     }
 
-    fn unasked_compaction(&mut self, journal: &mut Journal) -> Result<Option<Compaction>> {
-        let (survey, named) = (self.survey(journal)?, self.named_by_waiting(journal, false)?);
-        let logs = self.plan_compaction(journal, &survey, &named)?;
+    fn unasked_compaction(
+        &mut self,
+        journal: &mut Journal,
+        survey: &mut Option<Survey>,
+    ) -> Result<Option<Compaction>> {
+        let survey = self.survey_once(journal, survey)?;
+        let named = self.named_by_waiting(journal, false)?;
+        let logs = self.plan_compaction(journal, survey, &named)?;
         if logs.iter().all(|(_, spans)| spans.is_empty()) {
             let plan = &mut journal.root.compactions.plan;
             (plan.found_s, plan.wanted_s, journal.dirty) = (None, None, true);
             return Ok(None);
         }
         Ok(Some(Compaction { terms: Compaction::UNASKED, logs }))
+    }
+
+    /// A survey reads the whole index, so the steps of one duty share it.
+    fn survey_once<'a>(
+        &mut self,
+        journal: &Journal,
+        made: &'a mut Option<Survey>,
+    ) -> Result<&'a Survey> {
+        Ok(match made {
+            Some(survey) => survey,
+            None => made.insert(self.survey(journal)?),
+        })
     }
 
     /// Whether a proposal that has been due since `due_s` should wait: for a removal, and for a

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::writes::{Keys, Write, visit_all};
+use super::writes::{AllWrites, Write};
 use crate::journal::{Journal, Place, Spans};
 use crate::limits::{CHUNK_BYTES, COMPACTION_SPANS_MAX};
 use crate::node::Node;
@@ -73,37 +73,32 @@ impl Node {
             let own = Span { first: place.seq, count: 1 };
             needed.entry(log_of(place)).or_default().extend(chunks.into_iter().chain([own]));
         };
-        let mut keys = Keys::at(journal, "", "");
-        while let Some(key) = keys.key(&mut self.rows)? {
-            let mut settled = Vec::new();
-            for newest in keys.newest(&mut self.rows)? {
-                settled.extend(self.settled_write(journal, &key, &newest)?);
-            }
-            for Write { place, .. } in &settled {
-                let before = Place { seq: place.seq - 1, ..*place };
-                keys.visit_older(&mut self.rows, before, |write| {
-                    bury(write);
-                    true
-                })?;
-            }
-            let (current, replaced) = self.rank(journal, settled)?;
-            current.into_iter().for_each(&mut keep);
-            replaced.into_iter().for_each(&mut bury);
-            keys.skip();
-        }
         let closed = self.closed_bulk_logs(journal)?;
         let mut used: BTreeMap<usize, Vec<Span>> =
             closed.iter().map(|last| (last.branch, Vec::new())).collect();
-        visit_all(journal, &mut self.rows, |write| {
-            if let Some(used) = used.get_mut(&write.place.branch) {
-                used.extend(
-                    write.chunks.iter().copied().chain([Span { first: write.place.seq, count: 1 }]),
-                );
+        let mut writes = AllWrites::new(journal, &mut self.rows)?;
+        // One key's last settled write in each branch.
+        let mut settled = Vec::<Write>::new();
+        while writes.visit_key(&mut self.rows, |write| {
+            let Place { branch, seq } = write.place;
+            if let Some(used) = used.get_mut(&branch) {
+                used.extend(write.chunks.iter().copied().chain([Span { first: seq, count: 1 }]));
             }
             if !journal.root.settled.has(write.place) {
                 keep(write);
+            } else if settled.last().is_some_and(|later| later.place.branch == branch) {
+                bury(write);
+            } else {
+                settled.push(write);
             }
-        })?;
+        })? {
+            if settled.len() > 1 {
+                let (current, replaced) = self.rank(journal, std::mem::take(&mut settled))?;
+                replaced.into_iter().for_each(&mut bury);
+                settled = current;
+            }
+            settled.drain(..).for_each(&mut keep);
+        }
         // Chunks that have no value: their device was lost while it sent them, or ran 0.5.0.
         for last in closed {
             let settled = Span::between(journal.root.branches[last.branch].start + 1, last.seq + 1);

@@ -34,9 +34,17 @@ pub(super) struct Write {
 pub(super) struct Keys<'a> {
     journal: &'a Journal,
     cursor: Cursor,
-    older: Cursor,
     /// The start of the entries that it is at.
     from: Vec<u8>,
+}
+
+/// A way through every write, which reads each page once.
+pub(super) struct AllWrites<'a> {
+    journal: &'a Journal,
+    newest: Cursor,
+    older: Cursor,
+    /// The context and name of the key that it is at.
+    text: Vec<u8>,
 }
 
 /// Writes on their way into the index, those of each branch in order.
@@ -58,8 +66,7 @@ impl<'a> Keys<'a> {
     pub fn at(journal: &'a Journal, context: &str, name: &str) -> Self {
         let mut from = Vec::new();
         push_key(&mut from, context, name);
-        let [cursor, older] = [Table::Newest, Table::Older].map(|it| Cursor::new(journal.key(it)));
-        Self { journal, cursor, older, from }
+        Self { journal, cursor: Cursor::new(journal.key(Table::Newest)), from }
     }
 
     /// Moves to the nearest key that has writes, and returns it.
@@ -87,16 +94,31 @@ impl<'a> Keys<'a> {
         })?;
         Ok(newest)
     }
+}
 
-    /// Like [`visit_older`] for this key, whose branches must be taken in order. Neighbours share
-    /// their pages, so a walk through all keys reads each page once.
-    pub fn visit_older(
-        &mut self,
-        rows: &mut Rows,
-        place: Place,
-        visit: impl FnMut(Write) -> bool,
-    ) -> Result<()> {
-        visit_back(self.journal, rows, &mut self.older, self.from.clone(), place, visit)
+impl<'a> AllWrites<'a> {
+    pub fn new(journal: &'a Journal, rows: &mut Rows) -> Result<Self> {
+        let [mut newest, older] =
+            [Table::Newest, Table::Older].map(|it| Cursor::new(journal.key(it)));
+        newest.seek(rows, &[])?;
+        Ok(Self { journal, newest, older, text: Vec::new() })
+    }
+
+    /// Visits the writes of the next key, branch by branch and the latest first. Returns false
+    /// after the last key.
+    pub fn visit_key(&mut self, rows: &mut Rows, mut visit: impl FnMut(Write)) -> Result<bool> {
+        let Self { journal, newest, older, text } = self;
+        let Some((entry, _)) = newest.entry() else { return Ok(false) };
+        entry.split_last_chunk::<BRANCH_BYTES>().ok_or_else(unreadable)?.0.clone_into(text);
+        while let Some((entry, value)) = newest.entry().filter(|(it, _)| it.starts_with(text)) {
+            visit(read_write(journal, value)?);
+            visit_from(journal, rows, older, entry, entry.len(), |write| {
+                visit(write);
+                true
+            })?;
+            newest.next(rows)?;
+        }
+        Ok(true)
     }
 }
 
@@ -148,35 +170,11 @@ pub(super) fn visit_older(
 ) -> Result<()> {
     let mut from = Vec::new();
     push_key(&mut from, &key.context, &key.name);
-    visit_back(journal, rows, &mut Cursor::new(journal.key(Table::Older)), from, place, visit)
-}
-
-fn visit_back(
-    journal: &Journal,
-    rows: &mut Rows,
-    older: &mut Cursor,
-    mut from: Vec<u8>,
-    place: Place,
-    visit: impl FnMut(Write) -> bool,
-) -> Result<()> {
     push_branch(&mut from, place.branch);
     let prefix_bytes = from.len();
     push_seq(&mut from, place.seq);
+    let older = &mut Cursor::new(journal.key(Table::Older));
     visit_from(journal, rows, older, &from, prefix_bytes, visit)
-}
-
-/// Visits every write of every key.
-pub(super) fn visit_all(
-    journal: &Journal,
-    rows: &mut Rows,
-    mut visit: impl FnMut(Write),
-) -> Result<()> {
-    [Table::Newest, Table::Older].into_iter().try_for_each(|table| {
-        visit_from(journal, rows, &mut Cursor::new(journal.key(table)), &[], 0, |write| {
-            visit(write);
-            true
-        })
-    })
 }
 
 /// Visits the entries from `from` on that share its first `prefix_bytes`, until `visit` returns false.
@@ -190,14 +188,17 @@ fn visit_from(
 ) -> Result<()> {
     let mut entry = cursor.seek(rows, from)?;
     while let Some((_, value)) = entry.filter(|(key, _)| key.starts_with(&from[..prefix_bytes])) {
-        let held =
-            |write: &Write| write.place.seq > 0 && journal.root.local.indexed.has(write.place);
-        if !visit(decode(value).filter(held).ok_or_else(unreadable)?) {
+        if !visit(read_write(journal, value)?) {
             break;
         }
         entry = cursor.next(rows)?;
     }
     Ok(())
+}
+
+fn read_write(journal: &Journal, value: &[u8]) -> Result<Write> {
+    let held = |write: &Write| write.place.seq > 0 && journal.root.local.indexed.has(write.place);
+    decode(value).filter(held).ok_or_else(unreadable)
 }
 
 fn push_key(entry: &mut Vec<u8>, context: &str, name: &str) {
