@@ -24,13 +24,15 @@ Keep the shell that starts it alive. When it exits, any node that is paused just
 | --- | --- |
 | Acknowledged means durable | A save begun and acknowledged while two guardians were in reach, or after its device's removal was done. An acknowledged value that cannot be read after the disaster. |
 | One state, never backward | A settled list that lacks what that phone had shown or reported, unless a later write may have replaced it. A replaced value that returns. Bytes that nobody saved. On any phone in any phase: a falling epoch, a shorter chain or history, two rosters for one epoch, a draft again, or a removed phone that is active in no later epoch. Devices that still differ once it is calm. |
-| One commit for each prior state | Two proposals on one prior state in any phones' chains. Two operations done on one. One both done and refused. |
+| One commit for each prior state | Two proposals on one prior state in any phones' chains. Two operations done on one. One both done and refused. A recovery that lost, and is not told the winner's code. |
 | Recovery is whole or refused | A recovered phone's first or last list lacks an acknowledged save. A read before it is done. Two winners from one link. A phone with two yeses that holds one fact. |
 | A yes fits one proposal | A request that counts more yeses than guardians typed its code. A deal done on two yeses from before a rival commit and one from after. |
 | Many keys read back whole | In a list or export of imported keys: a wrong byte, size or order, fewer keys than before, or a gap in an acknowledged batch. |
 | Bounded memory, and `busy` loses nothing | A peak of over 64 MiB in a served phone or in a wake of the crowd, or 256 MiB in a relay. Any other row, under `--narrow`. |
 | `wait` means acknowledged | A settled list after `wait` that lacks an earlier save of that device. |
 | Caught up means caught up | A `sync` that succeeds while its phone is cut off. Under `--slow`, a `sync` that says so, while every relay is in reach, and lacks a fact that was acknowledged before it began. |
+| A move changes nothing but the phone | A journal that arrives in another phase, or not at all. An old phone that still has one, or takes a save. Any other row, since the new phone keeps the old one's name in the record. |
+| A deletion takes its yeses and its 30 days | A phone that says `deleted` after a cancellation, on two yeses or on day 29. One that shows a value after it has said so, even from a copy that was put back. One that never drops the facts. |
 | Faults cost only time | Anything not done in 120 s, a node that exits by itself, an exit code outside the manual, a save that one wake of each phone does not acknowledge, or a guardian that has been failed for 40 s with no `trouble` in its owner's `status`. |
 
 ## Method
@@ -47,11 +49,16 @@ Any node may be killed, paused or cut off at any time. At most two guardians at 
 device or relay, are wiped or put back from a backup of the data folder or the home, or have any of
 their files bit-flipped, cut short or deleted. One backup of each guardian is from before its first seat.
 Two phones at a time sleep: nothing serves them, clients open the home themselves, and `sync` wakes them
-for 50 ms to 5 s.
+for 50 ms to 5 s. Every few seconds a guardian or device moves to a new phone, whatever state it is in. Each of the two steps is first
+killed up to three times.
 
 Meanwhile a fourth owner, with guardians of its own, has its phones copied in every phase: draft, invited, recovering,
 catching up, active, seat lost and removed. Each copy comes back twice, as a data folder and as a whole home, after its phone has shown a newer
 epoch and value. The phone is then asked for its status, chain, values and history: offline, after a short wake, and while it is served.
+
+A fifth owner deletes their identity and cancels that, asks again and gets two yeses, and then gets the third. A month passes after each step.
+A device and a guardian miss the end, and are later put back from copies made before it. Those phones run in time namespaces, where the machine
+has been up for longer, so the program needs no switch for tests. Where `unshare --time` does not work, the check says so and leaves this part out.
 
 Once it is calm, every device reads every value. All phones then sleep and wake one at a time, and one
 round must acknowledge a note and a photo. Then each guardian in turn is left alone with its
@@ -68,7 +75,7 @@ relays. The owners then recover, and read back every value.
 | `--relays N` | With three or more, some or all relays fall silent for up to 21 s every few seconds, while the guardians restart together. |
 | `--rot` | Every harm to a disk is a damaged file, and they come about ten times as often. |
 | `--upgrade-from` | The first 20 s run on the old program. Every node is then killed amid saves and changes, and started on the new one. The old backups stay in use. |
-| `--slow` | [Slow relays, and a crowd](#with-slow-relays). It needs four relays or more. After the storm each relay must itself store new facts of the crowd, and have no backlog. |
+| `--slow` | [Slow relays, and a crowd](#with-slow-relays). It needs four relays or more, which get two places at the gate. It fails unless they answer `busy` in a rush. After the storm each relay must itself store new facts of the crowd, and have no backlog. |
 
 `odd_scripts.py` draws fleet scripts with every step, equal times, steps on the wrong phones, 3 of
 5 up to 5 of 9, clocks 30 years out, and 0 to 3 relays. After `check_history.py` it asks what that
@@ -715,7 +722,7 @@ committed, and one lie was told about a value that its owner never had.
 ## Not covered
 
 A power loss, since `kill -9` keeps what the kernel has: `python3 -m tools.faults` does that. Lying peers,
-full disks, and all that takes days: waiting periods, silence and a compaction's release. Damage to a
+full disks, and all that takes days but a deletion: waiting periods, silence and a compaction's release. Damage to a
 guardian that never scrubs. Phones that dial each other, except in fleet scripts. A change of the relay list. Old and
 new relays in one list. A wait at the gate that reaches 50 s. `Phone::wait_caught_up`, which may answer before a wake ends. Under
 `--narrow` it is the limits that answer `busy`, and not a slow machine. Memory is checked against a
@@ -729,7 +736,8 @@ Of what the project sets out to do and the manual promises, these are tested onl
 | The planned scale | Its rates, 30 journals on a guardian, and days of backlog. There are 27 identities at most by default, all with 3 of 5. |
 | Acknowledged means durable | The three holders are counted only for the crowd. For the owners they are inferred from cuts and the disaster. |
 | One state | Values are compared between an owner's devices, once it is calm. Guardians are compared by counts, and by what they restore alone. |
-| One commit | That a refusal names the winner. |
+| One commit | That a refusal names the winner, except for recoveries. |
+| Deletion | What is left on a relay's disk. The hostile simulator checks that. |
 | Recovery is whole or refused | That two yeses release no key: it sees only reads and counts of facts. |
 | Bounded memory | Clients other than the crowd's wakes, many large puts at once, and suspended commands. No journal is filled on purpose, so `full` is not demanded. |
 | Whatever the clocks say | All nodes share one true clock. Only fleet scripts and the simulator set it wrong. |

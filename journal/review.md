@@ -196,6 +196,7 @@ data, wrong value or panic. Each fault below has a test that failed before its f
 | An owner who deleted their identity | **A full relay kept the data for good** (`deletes` seeds 418, 617 and 691). | It had no room for the commit that would have freed the rest, and the phones' monthly visits kept the mailbox alive. | It forgets the mailbox when a member asks for commits only. |
 | Any relay | An entry in memory for each phone that had ever had a seat, even after the mailbox had gone. | Its list of a phone's journals was trimmed only if that phone asked. | A commit takes those who leave off their lists. |
 
+The relay's line, the pushes' turns and the handling of forks beside forgotten facts came later, and were read too. No lost wake-up or wrong answer was found in them.
 The depot could also delete its last segment just as another thread began to write there. That was read and not reproduced, and it is fixed.
 
 Left:
@@ -233,4 +234,5 @@ Left:
 | `old_disks.rs` lets one guardian's `sync` fail | Only with the message that it lacks what it once held, which is true. Kept. |
 | A streamed value is there after its vault failed | The manual says that a failed save may have been kept, and the test requires it whole. Kept. |
 | A peer that asks without reading | The bound moved into `sync/session.rs`, and **its test was lost. Restored.** |
+| The test of posted pushes takes several batches | As strict. The retry must still repeat the first batch, and the three pushes are counted over all of them. |
 | Tests of trunks, echoes, gathering, SQLite's files and the tray | Gone with what they tested. The others that were removed have a successor under another name. |
