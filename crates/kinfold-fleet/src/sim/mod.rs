@@ -1,22 +1,19 @@
 //! `kinfold fleet sim`: a script played by the production [`kinfold_core::Node`] in virtual time.
 
-mod agenda;
-mod host;
-mod network;
+mod actors;
 mod world;
 
 use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::bail;
+use kinfold_core::cluster::{Agenda, Calm};
+pub(crate) use kinfold_core::cluster::{HostId, MILLISECOND_US, SECOND_US, Weather};
 use kinfold_core::crypto::Rng;
 use kinfold_core::{Config, Hash, PushBudget};
 
-use self::agenda::Agenda;
-pub(crate) use self::agenda::{MILLISECOND_US, SECOND_US};
-pub(crate) use self::host::HostId;
-pub(crate) use self::network::Weather;
-pub(crate) use self::world::{Report, Settings, World};
+pub(crate) use self::actors::Report;
+pub(crate) use self::world::{Settings, World};
 use crate::history::{Event, Writer};
 use crate::relaying::Relaying;
 use crate::script::{Action, Pushes, Script, Window};
@@ -95,11 +92,6 @@ pub fn run(
     }
     player.write_reports()
 }
-
-/// A network that loses nothing.
-struct Calm;
-
-impl Weather for Calm {}
 
 struct Player<'a, W: Write> {
     world: World<Calm>,

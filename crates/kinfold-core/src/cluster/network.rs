@@ -3,56 +3,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{Contact, LinkId, Node, PeerKey};
+use super::agenda::{Agenda, MILLISECOND_US};
+use super::{HostId, Weather};
+use crate::{LinkId, PeerKey};
 
-use super::agenda::{Agenda, MILLISECOND_US, SECOND_US};
-use super::host::HostId;
-
-/// How long a dial takes to fail when nothing answers.
-const DIAL_TIMEOUT_US: u64 = 5 * SECOND_US;
-/// How long a host takes to notice that its peer has vanished.
-const SILENCE_US: u64 = 30 * SECOND_US;
 /// What a length prefix, TLS, TCP and IP add to a frame.
 const FRAME_OVERHEAD_BYTES: usize = 78;
 
-/// What the network and the disks do beyond their stated speeds. The defaults do nothing.
-pub(crate) trait Weather {
-    /// Whether one host can connect to another now.
-    fn connects(&mut self, _from: HostId, _to: HostId) -> bool {
-        true
-    }
-
-    /// What arrives when `frame` is sent.
-    fn carry(&mut self, _from: HostId, _to: HostId, frame: Vec<u8>) -> Vec<Vec<u8>> {
-        vec![frame]
-    }
-
-    /// Sees a host's disk whenever its node may have synced, before the frames that follow leave.
-    fn watch(&mut self, _host: HostId, _disk: &MemoryDisk) {}
-
-    /// Sees a frame as its receiver's node takes it.
-    fn deliver(&mut self, _from: HostId, _to: HostId, _frame: &[u8]) {}
-
-    /// Sees a host's node after each flush.
-    fn flushed(&mut self, _host: HostId, _node: &Node) {}
-
-    /// How long a stream stalls before its next frame.
-    fn stall_us(&mut self) -> u64 {
-        0
-    }
-
-    /// How long a host gathers frames before it flushes.
-    fn batch_us(&mut self) -> u64 {
-        MILLISECOND_US
-    }
-}
-
 /// What a host learns next.
-pub(super) enum Arrival {
+pub enum Arrival {
+    /// It has a link to the owner of this key.
     LinkUp(LinkId, PeerKey),
+    /// A link has ended.
     LinkDown(LinkId),
+    /// Nothing answered for this key.
     DialFailed(PeerKey),
+    /// A frame has come.
     Frame(LinkId, Vec<u8>),
     /// A timer of its own.
     Turn,
@@ -65,6 +31,8 @@ pub(super) struct Network {
     ports: Vec<Port>,
     links: BTreeMap<LinkId, Link>,
     links_made: u64,
+    /// How long a host takes to notice that its peer has vanished, if it ever does.
+    silence_us: Option<u64>,
 }
 
 /// One host's attachment to the network.
@@ -72,8 +40,6 @@ pub(super) struct Network {
 struct Port {
     mbit: f64,
     one_way_us: u64,
-    /// The key that it proves, while it can be reached.
-    key: Option<PeerKey>,
     /// Rises when it drops off the network, so that nothing from before reaches it.
     life: u64,
     links: BTreeSet<LinkId>,
@@ -106,11 +72,20 @@ enum What {
 }
 
 /// The address of `host`.
-pub(super) fn address(host: HostId) -> String {
+pub fn address(host: HostId) -> String {
     format!("{host}.invalid:1")
 }
 
+/// The reverse of [`address`].
+pub(super) fn host_at(address: &str) -> Option<HostId> {
+    address.strip_suffix(".invalid:1")?.parse().ok()
+}
+
 impl Network {
+    pub(super) fn new(silence_us: Option<u64>) -> Self {
+        Self { silence_us, ..Self::default() }
+    }
+
     pub(super) fn add_port(&mut self, mbit: f64, rtt_ms: f64) {
         let one_way_us = (rtt_ms * MILLISECOND_US as f64 / 2.0).min(1e15) as u64;
         self.ports.push(Port { mbit, one_way_us, ..Port::default() });
@@ -120,9 +95,8 @@ impl Network {
         self.agenda.now_us()
     }
 
-    /// Makes `host` reachable.
-    pub(super) fn attach(&mut self, host: HostId, key: PeerKey) {
-        self.ports[host].key = Some(key);
+    pub(super) fn skip_to(&mut self, at_us: u64) {
+        self.agenda.skip_to(at_us);
     }
 
     /// Takes `host` off the network, with its links, dials and timers. Its peers hear of it at once
@@ -149,35 +123,40 @@ impl Network {
         self.links.get(&id).map(|link| link.ends[1 - link.side(host)])
     }
 
+    pub(super) fn carries(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| !link.severed)
+    }
+
     /// Breaks a link and loses what is in flight.
     pub(super) fn sever(&mut self, id: LinkId, reset: bool) {
         let Some(link) = self.links.get_mut(&id) else { return };
         link.severed = true;
         let (ends, open, made_us) = (link.ends, link.open, link.made_us);
-        let notice_us = if reset { self.one_way_us(ends[0], ends[1]) } else { SILENCE_US };
+        let notice_us =
+            if reset { Some(self.one_way_us(ends[0], ends[1])) } else { self.silence_us };
+        let Some(notice_us) = notice_us else { return };
         for side in (0..2).filter(|side| open[*side]) {
             self.tell(ends[side], made_us.max(self.now_us() + notice_us), Arrival::LinkDown(id));
         }
     }
 
-    /// Starts TCP and TLS 1.3: the dialler can send after two round trips.
-    pub(super) fn dial(&mut self, from: HostId, contact: &Contact, weather: &mut impl Weather) {
-        let now_us = self.now_us();
-        let to = contact.address.as_ref().and_then(|text| text.split('.').next()?.parse().ok());
-        let answers = |to: &HostId| self.ports.get(*to).is_some_and(|p| p.key == Some(contact.key));
-        let to = to.filter(answers).filter(|to| *to != from && weather.connects(from, *to));
-        let (Some(to), Some(own_key)) = (to, self.ports[from].key) else {
-            return self.tell(from, now_us + DIAL_TIMEOUT_US, Arrival::DialFailed(contact.key));
-        };
-        self.links_made += 1;
-        let (id, one_way_us) = (LinkId(self.links_made), self.one_way_us(from, to));
-        let (ends, made_us) = ([from, to], now_us + 5 * one_way_us);
+    /// Starts TCP and TLS 1.3, and returns when each end learns of the link. The first is the
+    /// dialler, which can send after two round trips.
+    pub(super) fn connect(
+        &mut self,
+        ends @ [from, to]: [HostId; 2],
+        keys: [PeerKey; 2],
+    ) -> [(HostId, u64, Arrival); 2] {
+        let (id, one_way_us) = (self.spare_link(), self.one_way_us(from, to));
+        let made_us = self.now_us() + 5 * one_way_us;
         let link = Link { ends, made_us, open: [true; 2], reaches_us: [0; 2], severed: false };
         self.links.insert(id, link);
         self.ports[from].links.insert(id);
         self.ports[to].links.insert(id);
-        self.tell(from, now_us + 4 * one_way_us, Arrival::LinkUp(id, contact.key));
-        self.tell(to, made_us, Arrival::LinkUp(id, own_key));
+        [
+            (from, made_us - one_way_us, Arrival::LinkUp(id, keys[1])),
+            (to, made_us, Arrival::LinkUp(id, keys[0])),
+        ]
     }
 
     pub(super) fn send(
@@ -189,7 +168,8 @@ impl Network {
     ) {
         let Some(to) = self.peer(from, id) else { return };
         for frame in weather.carry(from, to, frame) {
-            self.transmit(from, id, Some(frame), weather.stall_us());
+            let stall_us = weather.stall_us();
+            self.transmit(from, id, Some(frame), stall_us, weather);
         }
     }
 
@@ -200,8 +180,8 @@ impl Network {
     }
 
     /// Ends a link after the frames that were sent on it.
-    pub(super) fn close(&mut self, from: HostId, id: LinkId) {
-        self.transmit(from, id, None, 0);
+    pub(super) fn close(&mut self, from: HostId, id: LinkId, weather: &mut impl Weather) {
+        self.transmit(from, id, None, 0, weather);
         self.forget(from, id);
     }
 
@@ -210,7 +190,7 @@ impl Network {
         self.schedule(host, at_us, What::Arrival(arrival));
     }
 
-    /// Moves the clock to the next arrival and returns it, or else moves it to `until_us`.
+    /// Moves the clock to the next arrival and returns it, if that is before `until_us`.
     pub(super) fn next_before(&mut self, until_us: u64) -> Option<(HostId, Arrival)> {
         while let Some(Due { host, life, what }) = self.agenda.next_before(until_us) {
             let arrival = match what {
@@ -230,14 +210,21 @@ impl Network {
                 None => {}
             }
         }
-        self.agenda.skip_to(until_us);
         None
     }
 
     /// A frame waits for its stream, which is as fast as the slower end, and for the sender's port.
-    fn transmit(&mut self, from: HostId, id: LinkId, frame: Option<Vec<u8>>, stall_us: u64) {
+    fn transmit(
+        &mut self,
+        from: HostId,
+        id: LinkId,
+        frame: Option<Vec<u8>>,
+        stall_us: u64,
+        weather: &mut impl Weather,
+    ) {
         let (now_us, Some(to)) = (self.now_us(), self.peer(from, id)) else { return };
-        let one_way_us = self.one_way_us(from, to);
+        let bytes = frame.as_ref().map_or(0, Vec::len);
+        let one_way_us = self.one_way_us(from, to) + weather.delay_us(to, bytes, now_us);
         let [up_us, down_us] = [from, to].map(|host| self.ports[host].cost_us(frame.as_deref()));
         let Some(link) = self.links.get_mut(&id) else { return };
         let port = &mut self.ports[from];
@@ -251,7 +238,7 @@ impl Network {
 
     /// Frames from several streams then share the receiver's port.
     fn receive(&mut self, host: HostId, id: LinkId, frame: Option<Vec<u8>>) -> Option<Arrival> {
-        self.links.get(&id).filter(|link| !link.severed)?;
+        self.carries(id).then_some(())?;
         let (now_us, port) = (self.agenda.now_us(), &mut self.ports[host]);
         let at_us = now_us.max(port.down_free_us + port.cost_us(frame.as_deref()));
         port.down_free_us = at_us;
@@ -285,7 +272,7 @@ impl Network {
 impl Port {
     fn cost_us(&self, frame: Option<&[u8]>) -> u64 {
         let bits = 8 * (frame.map_or(0, <[u8]>::len) + FRAME_OVERHEAD_BYTES);
-        (bits as f64 / self.mbit).ceil().clamp(1.0, 1e12) as u64
+        (bits as f64 / self.mbit).ceil().min(1e12) as u64
     }
 }
 
@@ -298,16 +285,17 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sim::Calm;
+    use crate::cluster::{Calm, SILENCE_US};
 
     /// A phone at 8 Mbit/s and 60 ms, and a relay that it has dialled.
     fn dialled() -> (Network, LinkId) {
-        let mut network = Network::default();
-        for (host, mbit, rtt_ms) in [(0, 8.0, 60.0), (1, 10_000.0, 0.0)] {
+        let mut network = Network::new(Some(SILENCE_US));
+        for (mbit, rtt_ms) in [(8.0, 60.0), (10_000.0, 0.0)] {
             network.add_port(mbit, rtt_ms);
-            network.attach(host, PeerKey([host as u8; 32]));
         }
-        network.dial(0, &Contact { key: PeerKey([1; 32]), address: Some(address(1)) }, &mut Calm);
+        for (host, at_us, arrival) in network.connect([0, 1], [0, 1].map(|it| PeerKey([it; 32]))) {
+            network.tell(host, at_us, arrival);
+        }
         let Some((0, Arrival::LinkUp(id, _))) = network.next_before(u64::MAX) else { panic!() };
         (network, id)
     }
