@@ -6,7 +6,6 @@ mod driver;
 mod endpoint;
 mod people;
 mod space;
-mod switchboard;
 mod wake;
 
 pub use data::*;
@@ -14,5 +13,4 @@ pub use driver::*;
 pub use endpoint::Endpoint;
 pub use people::*;
 pub use space::*;
-pub use switchboard::{Passed, Subscriber, Switchboard};
 pub use wake::*;

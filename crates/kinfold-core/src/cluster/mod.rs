@@ -309,10 +309,10 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
 
     /// Gives a node what has arrived, and returns whether it took it.
     fn hand(&mut self, id: HostId, arrival: Arrival) -> bool {
-        if let Arrival::LinkUp(link, _) | Arrival::Frame(link, _) = arrival
-            && let Some(from) = self.network.peer(id, link)
+        if let Arrival::Frame(link, frame) = &arrival
+            && let Some(from) = self.network.peer(id, *link)
         {
-            self.weather.deliver(from, id, &arrival);
+            self.weather.deliver(from, id, frame);
         }
         let hand = |host: &mut Host, _: &mut A| {
             match (arrival, host.end()) {

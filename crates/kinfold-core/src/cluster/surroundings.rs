@@ -1,6 +1,6 @@
 //! What the user of a cluster adds to it: the network's moods, and the phones' apps.
 
-use super::{Arrival, Host, HostId, MILLISECOND_US};
+use super::{Host, HostId, MILLISECOND_US};
 use crate::crypto::Rng;
 use crate::memory::MemoryDisk;
 use crate::{Error, Event, Node, Output, Result};
@@ -20,8 +20,8 @@ pub trait Weather {
     /// Sees a host's disk whenever its node may have synced, before the frames that follow leave.
     fn watch(&mut self, _host: HostId, _disk: &MemoryDisk) {}
 
-    /// Sees a new link or a frame as the receiver's node takes it.
-    fn deliver(&mut self, _from: HostId, _to: HostId, _arrival: &Arrival) {}
+    /// Sees a frame as its receiver's node takes it.
+    fn deliver(&mut self, _from: HostId, _to: HostId, _frame: &[u8]) {}
 
     /// Sees a phone's node after each flush.
     fn flushed(&mut self, _host: HostId, _node: &Node) {}

@@ -13,7 +13,7 @@ fn health(world: &mut World) -> Health {
 /// How many guardians have met a challenge of the last hour.
 fn fresh_proofs(world: &mut World) -> usize {
     let guardians = health(world).guardians;
-    let since_s = 1_800_000_000 + world.now_ms / 1000 - 3600;
+    let since_s = 1_800_000_000 + world.now_ms() / 1000 - 3600;
     guardians.iter().filter(|guardian| guardian.proved_s >= Some(since_s)).count()
 }
 

@@ -68,7 +68,8 @@ fn a_long_fetch_is_synced_in_time_and_not_for_each_frame() {
     let after = world.counters(SECOND);
     assert_eq!(after.store_commits, before.store_commits);
 
-    world.now_ms += 250;
+    let later_us = world.now_us() + 250_000;
+    world.skip_to(later_us);
     world.call(SECOND, |_| Ok(())).unwrap();
     world.restart(SECOND);
     assert_eq!(world.status(SECOND).facts, held + after.facts_stored - before.facts_stored);

@@ -66,7 +66,7 @@ fn a_wake_is_not_idle_with_a_save_that_its_mailbox_dropped() {
         world.set_online(PHONES, true);
         world.only(&[SECOND, 6]);
         stall_mailbox(&mut world);
-        world.delay_ms = 20;
+        world.weather.delay_ms = 20;
         let mut save = None;
         sync_ms(&mut world, phone, |world, at_ms| match at_ms {
             10 => save = Some(world.put(phone, "note", b"pushed")),
@@ -83,14 +83,14 @@ fn a_wake_is_not_idle_with_a_save_that_its_mailbox_dropped() {
 
 /// One hurried wake, with `during` every 5 ms. Returns how long it took to become idle.
 fn sync_ms(world: &mut World, phone: usize, mut during: impl FnMut(&mut World, u64)) -> u64 {
-    let start_ms = world.now_ms;
+    let start_ms = world.now_ms();
     world.peers[phone].node.as_mut().unwrap().set_hurry(true);
     world.set_online(phone, true);
     while !world.call(phone, |node| Ok(node.is_idle())).unwrap() {
-        during(world, world.now_ms - start_ms);
+        during(world, world.now_ms() - start_ms);
         world.run_for(5);
     }
-    let took_ms = world.now_ms - start_ms;
+    let took_ms = world.now_ms() - start_ms;
     world.set_online(phone, false);
     world.run_for(200);
     took_ms
@@ -101,7 +101,7 @@ fn a_summary_that_crosses_a_small_save_costs_the_wake_no_wait() {
     for saved_ms in (0..60).step_by(10) {
         let mut world = World::new(2);
         world.only(&[]);
-        world.delay_ms = 20;
+        world.weather.delay_ms = 20;
         world.put(SECOND, "a", b"to be fetched");
         sync_ms(&mut world, SECOND, |_, _| {});
         world.put(OWNER, "b", b"to be served");
@@ -133,7 +133,7 @@ fn a_wake_is_not_idle_with_a_push_whose_ancestor_the_mailbox_lacks() {
         world.set_online(PHONES, true);
         world.only(&[SECOND]);
         stall_mailbox(&mut world);
-        world.delay_ms = 20;
+        world.weather.delay_ms = 20;
         let mut save = None;
         let took_ms = sync_ms(&mut world, OWNER, |world, at_ms| {
             if at_ms == put_ms {
@@ -167,7 +167,7 @@ fn a_wake_is_not_idle_with_a_push_whose_settled_parent_its_mailbox_lacks() {
     assert!(world.acked(OWNER, photo));
     [OWNER, 2, 3, 4, PHONES + 1].into_iter().for_each(|peer| world.set_online(peer, false));
     // The owner replaces it with something small during a wake.
-    world.delay_ms = 20;
+    world.weather.delay_ms = 20;
     let mut save = None;
     sync_ms(&mut world, OWNER, |world, at_ms| {
         if at_ms == 10 {
@@ -196,9 +196,9 @@ fn a_phone_that_gave_way_is_not_idle() {
     world.restart(OWNER);
     world.put(OWNER, "film", &bytes(1, 30_000_000));
     world.set_online(PHONES, true);
-    world.delay_ms = 250;
+    world.weather.delay_ms = 250;
     sync_ms(&mut world, OWNER, |_, _| {});
-    world.delay_ms = 0;
+    world.weather.delay_ms = 0;
     world.only(&[]);
     world.only(&[2]);
     assert!(world.status(2).bytes > 30_000_000, "{}", world.status(2).bytes);

@@ -185,7 +185,7 @@ fn a_status_never_looks_clear_while_a_save_of_an_earlier_seat_is_on_its_way() {
     while world.get(SECOND, "note", Scope::Settled).unwrap_or_default().is_empty() {
         let status = world.status(SECOND);
         assert!(status.phase != Phase::Active || status.pending_facts > 0, "{status:?}");
-        assert!(world.now_ms < 600_000);
+        assert!(world.now_ms() < 600_000);
         world.run_frames(1);
     }
 }

@@ -245,7 +245,7 @@ fn far_from_a_photo(change: impl Fn(&mut limits::Limits)) -> World {
     world.only(&[&[OWNER], &SPARE[..]].concat());
     world.put(OWNER, "photo", &bytes(1, 3_000_000));
     world.run();
-    world.delay_ms = 1_500;
+    world.weather.delay_ms = 1_500;
     world
 }
 
@@ -297,7 +297,7 @@ fn a_journal_whose_mailboxes_are_both_busy_does_not_keep_a_phone_from_its_others
     }
     world.peers[2].config.limits.transfers_max = 1;
     world.restart(2);
-    world.delay_ms = 1_500;
+    world.weather.delay_ms = 1_500;
     world.set_online(2, true);
     world.run_for(10_000);
     world.put(OWNER, "photo", &bytes(2, 300_000));

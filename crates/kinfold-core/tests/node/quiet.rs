@@ -32,7 +32,7 @@ impl Storm {
             world.peers[relay].config.limits.total_bytes_max = total_bytes_max;
             world.restart(relay);
         }
-        world.disorder = Some(Rng::new(rng.bytes()));
+        world.weather.disorder = Some(Rng::new(rng.bytes()));
         let frail = pick(&mut rng, &[&[SECOND][..], &[5, 6]]);
         Self { world, rng, other, frail }
     }

@@ -191,7 +191,7 @@ fn a_save_that_was_confirmed_leaves_no_timer_to_wake_the_phone() {
     world.put(OWNER, "note", b"hello");
     world.run();
     let next_ms = world.call(OWNER, |node| Ok(node.next_timer())).unwrap();
-    assert!(next_ms.is_none_or(|at_ms| at_ms > world.now_ms + 3_600_000), "{next_ms:?}");
+    assert!(next_ms.is_none_or(|at_ms| at_ms > world.now_ms() + 3_600_000), "{next_ms:?}");
 }
 
 #[test]

@@ -29,8 +29,8 @@ fn begin(world: &mut World, phone: usize) {
 /// Runs until the wake is over or `at_most_ms` have passed, and says whether it is over, and what
 /// is left with which peer.
 fn end(world: &mut World, phone: usize, at_most_ms: u64) -> (bool, Vec<(Cause, Option<usize>)>) {
-    let end_ms = world.now_ms + at_most_ms;
-    while !node(world, phone).outcome().is_over && world.now_ms < end_ms {
+    let end_ms = world.now_ms() + at_most_ms;
+    while !node(world, phone).outcome().is_over && world.now_ms() < end_ms {
         world.run_for(10);
     }
     let Outcome { is_over, shortfalls } = node(world, phone).outcome();

@@ -10,7 +10,7 @@ fn far_from_a_film(change: impl Fn(&mut limits::Limits)) -> World {
     world.only(&[OWNER]);
     world.put(OWNER, "film", &bytes(2, 60_000_000));
     world.run();
-    world.delay_ms = 400;
+    world.weather.delay_ms = 400;
     world
 }
 
@@ -43,8 +43,8 @@ fn fetch_films(films: usize, film_bytes: usize, bytes_per_s: u64) -> World {
         world.run();
         world.frames.clear();
     }
-    world.delay_ms = 25;
-    world.downlinks.insert(2, (bytes_per_s, 0));
+    world.weather.delay_ms = 25;
+    world.weather.downlinks.insert(2, (bytes_per_s, 0));
     world.set_online(2, true);
     world.run_for((films * film_bytes) as u64 * 1_060 / bytes_per_s);
     for id in journals {
@@ -55,12 +55,12 @@ fn fetch_films(films: usize, film_bytes: usize, bytes_per_s: u64) -> World {
 
 #[test]
 fn links_that_share_a_slow_path_queue_no_more_than_their_first_windows() {
-    assert!(fetch_films(4, 20_000_000, 1_000_000).queued_ms_max < 5_000);
+    assert!(fetch_films(4, 20_000_000, 1_000_000).weather.queued_ms_max < 5_000);
 }
 
 #[test]
 fn a_pull_that_queues_behind_other_links_is_not_made_twice() {
-    assert!(fetch_films(7, 6_000_000, 250_000).queued_ms_max > 15_000);
+    assert!(fetch_films(7, 6_000_000, 250_000).weather.queued_ms_max > 15_000);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn two_guardians_that_vanish_amid_a_copy_do_not_hold_a_phones_whole_window() {
     let mut world = World::new(0);
     world.only(&[OWNER]);
     world.put(OWNER, "film", &bytes(1, 30_000_000));
-    world.delay_ms = 100;
+    world.weather.delay_ms = 100;
     for guardian in [2, 3] {
         world.set_online(guardian, true);
         while world.status(guardian).bytes < 6_000_000 {
@@ -86,7 +86,7 @@ fn two_guardians_that_vanish_amid_a_copy_do_not_hold_a_phones_whole_window() {
 fn long_copies_that_hold_every_place_give_way_in_turn_and_still_end() {
     for places in [1, 2] {
         let mut world = far_from_a_film(|limits| limits.transfers_max = places);
-        world.delay_ms = 500;
+        world.weather.delay_ms = 500;
         (3..3 + places).for_each(|guardian| world.set_online(guardian, true));
         world.run_for(3_000);
         world.set_online(2, true);
@@ -103,7 +103,7 @@ fn a_copy_whose_turn_has_ended_asks_again_as_soon_after_its_last_turn_as_after_i
     let mut world = far_from_a_film(|limits| {
         (limits.transfers_max, limits.link_window_bytes) = (1, 256 << 10);
     });
-    world.delay_ms = 100;
+    world.weather.delay_ms = 100;
     GUARDIANS[..3].iter().for_each(|guardian| world.set_online(*guardian, true));
     let (mut bytes, mut served_ms, mut turns) = (0, None, 0);
     while turns < 6 {
@@ -114,9 +114,9 @@ fn a_copy_whose_turn_has_ended_asks_again_as_soon_after_its_last_turn_as_after_i
             turns += usize::from(served_ms.take().is_some());
         }
         if std::mem::replace(&mut bytes, world.status(2).bytes) < bytes {
-            served_ms = Some(world.now_ms);
+            served_ms = Some(world.now_ms());
         }
-        assert!(served_ms.is_none_or(|it| world.now_ms < it + 7_000), "after turn {turns}");
-        assert!(world.now_ms < 600_000);
+        assert!(served_ms.is_none_or(|it| world.now_ms() < it + 7_000), "after turn {turns}");
+        assert!(world.now_ms() < 600_000);
     }
 }

@@ -1,10 +1,11 @@
-//! Real nodes on memory disks, joined by links that deliver at once.
+//! A stepwise cluster with one identity, and what its tests do to it again and again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, DerefMut};
 
+use kinfold_core::cluster::{Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, Mode, Weather};
 use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
-use kinfold_core::memory::MemoryDisk;
 use kinfold_core::*;
 
 pub const OWNER: usize = 0;
@@ -16,37 +17,21 @@ pub const PHONES: usize = 14;
 /// A header that confirms nothing.
 pub const EMPTY_FRAME: [u8; 8] = [WIRE_VERSION, 0, 0, 0, 0, 0, 0, 0];
 
-pub struct Peer {
-    pub disk: MemoryDisk,
-    pub config: Config,
-    pub node: Option<Node>,
-    pub relay: Option<RelayNode>,
-    pub key: PeerKey,
-    pub online: bool,
-    /// How far its wall clock has been set ahead.
-    pub clock_s: i64,
-    /// How long it has slept, on top of the world's own time.
-    pub slept_s: u64,
-    /// Its machine's last start, and the sum of those two times at that moment.
-    boot: (u64, u64),
-    pub events: Vec<Event>,
-    /// Disk errors that made it open again.
-    pub failures: Vec<DiskError>,
-    /// Whether it stays closed after a disk error, until it is restarted.
-    pub backs_off: bool,
-}
-
-/// A link, a receiver, and a frame or else the link's end.
-type Carried = (u64, usize, Option<Vec<u8>>);
-
 pub struct World {
-    pub peers: Vec<Peer>,
+    cluster: Cluster<Delays, Openings>,
     pub journal: JournalId,
-    pub now_ms: u64,
     /// Every frame delivered, with its sender and receiver.
     pub frames: Vec<(usize, usize, Vec<u8>)>,
     /// After this many more frames, every link is cut once.
     pub cut_after: Option<usize>,
+    /// A node whose frames are being held back, and those frames.
+    held: Option<(usize, Vec<(HostId, Arrival)>)>,
+    released: VecDeque<(HostId, Arrival)>,
+}
+
+/// By default, frames arrive at once.
+#[derive(Default)]
+pub struct Delays {
     /// Makes frames take time, and those of different links pass each other.
     pub disorder: Option<Rng>,
     /// How long each frame is on its way.
@@ -55,29 +40,42 @@ pub struct World {
     pub downlinks: BTreeMap<usize, (u64, u64)>,
     /// The longest that a frame waited in such a queue.
     pub queued_ms_max: u64,
-    links: BTreeMap<u64, (usize, usize)>,
-    wire: VecDeque<Carried>,
-    /// What is on its way, each with the time at which it arrives.
-    delayed: VecDeque<(u64, Carried)>,
-    /// A node whose frames are being held back, and those frames.
-    held: Option<(usize, Vec<Carried>)>,
-    serial: u64,
 }
 
-impl Peer {
-    fn end(&mut self) -> Option<&mut dyn Endpoint> {
-        match &mut self.relay {
-            Some(relay) => Some(relay),
-            None => Some(self.node.as_mut()?),
+/// How often a phone has been opened, which seeds the next.
+pub struct Openings(u64);
+
+impl Weather for Delays {
+    fn delay_us(&mut self, to: HostId, bytes: usize, now_us: u64) -> u64 {
+        let mut delay_ms = self.delay_ms;
+        if let Some((rate, free_us)) = self.downlinks.get_mut(&to) {
+            *free_us = (*free_us).max(now_us) + bytes as u64 * 1_000_000 / *rate;
+            let queued_ms = (*free_us - now_us) / MILLISECOND_US;
+            self.queued_ms_max = self.queued_ms_max.max(queued_ms);
+            delay_ms += queued_ms;
         }
+        (delay_ms + self.disorder.as_mut().map_or(0, |rng| rng.below(6).pow(3))) * MILLISECOND_US
     }
+}
 
-    fn next_timer(&self) -> Option<u64> {
-        self.relay.as_ref().map_or_else(|| self.node.as_ref()?.next_timer(), RelayNode::next_timer)
+impl Apps for Openings {
+    fn seed(&mut self, _: HostId) -> [u8; 32] {
+        self.0 += 1;
+        Hash::of("seed", &self.0).0
     }
+}
 
-    fn close(&mut self) {
-        (self.node, self.relay) = (None, None);
+impl Deref for World {
+    type Target = Cluster<Delays, Openings>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.cluster
+    }
+}
+
+impl DerefMut for World {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.cluster
     }
 }
 
@@ -100,46 +98,21 @@ impl World {
             address: Some("relay:1".into()),
         };
         let list: Vec<Contact> = (PHONES..PHONES + relays).map(contact).collect();
-        let peers = (0..PHONES + relays).map(|index| {
+        let start = Time::at(1_800_000_000);
+        let mut cluster = Cluster::new(Mode::Stepwise, start, Delays::default(), Openings(0));
+        for index in 0..PHONES + relays {
             let mut limits = if index < PHONES { Limits::phone() } else { Limits::relay() };
             change(&mut limits);
             let (name, address) = (format!("phone-{index}"), Some("phone:1".into()));
-            let config =
-                Config { name, address, relays: list.clone(), limits, ..Config::default() };
-            let (disk, key, online) = (MemoryDisk::default(), contact(index).key, index >= PHONES);
-            Peer {
-                disk,
-                config,
-                node: None,
-                relay: None,
-                key,
-                online,
-                clock_s: 0,
-                slept_s: 0,
-                boot: (0, 0),
-                events: Vec::new(),
-                failures: Vec::new(),
-                backs_off: false,
-            }
-        });
-        let mut world = Self {
-            peers: peers.collect(),
-            journal: JournalId::default(),
-            now_ms: 0,
-            frames: Vec::new(),
-            cut_after: None,
-            disorder: None,
-            delay_ms: 0,
-            downlinks: BTreeMap::new(),
-            queued_ms_max: 0,
-            links: BTreeMap::new(),
-            wire: VecDeque::new(),
-            delayed: VecDeque::new(),
-            held: None,
-            serial: 0,
-        };
-        (0..PHONES + relays).for_each(|index| world.restart(index));
-        world
+            let relays = list.clone();
+            cluster.add(if index < PHONES {
+                Host::phone(Config { name, address, relays, limits, ..Config::default() })
+            } else {
+                Host::relay(contact(index).key, limits, relays)
+            });
+        }
+        let (journal, frames, cut_after, held, released) = Default::default();
+        Self { cluster, journal, frames, cut_after, held, released }
     }
 
     pub fn found(
@@ -177,31 +150,8 @@ impl World {
         self.peers[phone].node.as_ref()?.own_journal()
     }
 
-    /// Kills a node and opens it again, repairing it if it reports damage.
-    pub fn restart(&mut self, index: usize) {
-        self.cut(index);
-        let mut repair = matches!(self.peers[index].failures.last(), Some(DiskError::Damaged(_)));
-        self.peers[index].close();
-        for _ in 0..4 {
-            self.serial += 1;
-            let (seed, now) = (Hash::of("seed", &self.serial).0, self.time(index));
-            let peer = &mut self.peers[index];
-            let (store, config) = (peer.disk.store(), peer.config.clone());
-            if index >= PHONES {
-                peer.relay = RelayNode::open(store, config.limits, now).ok();
-                return;
-            }
-            match Node::open_phone(store, peer.disk.vault(), config, seed, now, repair) {
-                Ok(mut node) => {
-                    peer.key = node.card().map_or(peer.key, |card| card.contact.key);
-                    node.set_online(peer.online);
-                    peer.node = Some(node);
-                    return;
-                }
-                Err(Error::Disk(error)) => repair |= matches!(error, DiskError::Damaged(_)),
-                Err(error) => panic!("{error}"),
-            }
-        }
+    pub fn now_ms(&self) -> u64 {
+        self.now_us() / MILLISECOND_US
     }
 
     /// Makes one call and flushes, as a runtime does.
@@ -210,45 +160,19 @@ impl World {
         index: usize,
         call: impl FnOnce(&mut Node) -> Result<T>,
     ) -> Result<T> {
-        self.drive(index, |peer| call(peer.node.as_mut().unwrap()))
-    }
-
-    fn drive<T>(&mut self, index: usize, call: impl FnOnce(&mut Peer) -> Result<T>) -> Result<T> {
-        let (now, peer) = (self.time(index), &mut self.peers[index]);
-        peer.end().ok_or(DiskError::Full)?.set_time(now);
-        let result = call(peer);
-        let outputs = match &result {
-            Err(Error::Disk(error)) => Err(error.clone().into()),
-            _ => peer.end().unwrap().flush(),
-        };
-        match outputs {
-            Ok(outputs) => outputs.into_iter().for_each(|output| self.output(index, output)),
-            Err(Error::Disk(error)) => {
-                self.peers[index].failures.push(error.clone());
-                self.cut(index);
-                self.peers[index].close();
-                if !self.peers[index].backs_off {
-                    self.restart(index);
-                }
-                return Err(error.into());
-            }
-            Err(error) => panic!("flush of {index}: {error}"),
-        }
-        result
+        let failures = self.peers[index].failures.len();
+        self.cluster.call(index, call).unwrap_or_else(|| {
+            Err(self.peers[index].failures.get(failures).cloned().unwrap_or(DiskError::Full).into())
+        })
     }
 
     pub fn set_online(&mut self, index: usize, online: bool) {
-        self.peers[index].online = online;
-        if !online {
-            self.cut(index);
-        }
-        self.poke(index, |peer| peer.node.iter_mut().for_each(|node| node.set_online(online)));
+        if online { self.connect(index) } else { self.disconnect(index, true) }
     }
 
     /// Takes a phone offline without its peers noticing.
     pub fn vanish(&mut self, index: usize) {
-        self.links.retain(|_, (a, b)| *a != index && *b != index);
-        self.set_online(index, false);
+        self.disconnect(index, false);
     }
 
     /// Holds back what `index` has sent and sends, as a long queue on its way would.
@@ -257,8 +181,7 @@ impl World {
     }
 
     pub fn release_frames(&mut self) {
-        let held = self.held.take().into_iter().flat_map(|(_, frames)| frames);
-        held.rev().for_each(|carried| self.wire.push_front(carried));
+        self.released.extend(self.held.take().into_iter().flat_map(|(_, frames)| frames));
     }
 
     /// Leaves exactly these phones online, and runs until nothing more happens.
@@ -277,10 +200,7 @@ impl World {
 
     /// Starts these peers' machines again. Their apps start only after `idle_s` have passed.
     pub fn reboot(&mut self, peers: &[usize], idle_s: u64) {
-        for peer in peers {
-            let peer = &mut self.peers[*peer];
-            peer.boot = (peer.boot.0 + 1, self.now_ms + peer.slept_s * 1000);
-        }
+        peers.iter().for_each(|peer| self.switch_off_and_on(*peer));
         self.pass(idle_s);
         peers.iter().for_each(|peer| self.restart(*peer));
     }
@@ -299,46 +219,37 @@ impl World {
     }
 
     pub fn run_frames(&mut self, count: usize) {
-        assert!(self.now_ms < 86_400_000, "what the test waits for never happens");
+        assert!(self.now_ms() < 86_400_000, "what the test waits for never happens");
         self.step(4_000, count);
     }
 
     /// Takes up to `steps` frames and timers, and says whether all came to rest within `ms`.
     fn step(&mut self, ms: u64, steps: usize) -> bool {
-        let end_ms = self.now_ms + ms;
+        let end_us = self.now_us() + ms * MILLISECOND_US;
         for _ in 0..steps {
-            if let Some((link, to, frame)) = self.next_carried() {
-                self.deliver(link, to, frame);
-                continue;
+            match self.released.pop_front().or_else(|| self.next_before(end_us + 1)) {
+                Some((to, Arrival::Frame(link, frame))) => self.deliver(link, to, frame),
+                Some((to, arrival)) => self.arrive(to, arrival),
+                None => {
+                    self.skip_to(end_us);
+                    return true;
+                }
             }
-            let timers =
-                self.peers.iter().enumerate().filter_map(|(i, p)| Some((p.next_timer()?, i)));
-            let timer = timers.min().filter(|(at_ms, _)| *at_ms <= end_ms);
-            let until_ms = timer.map_or(end_ms, |(at_ms, _)| at_ms);
-            if let Some((at_ms, carried)) = self.delayed.pop_front_if(|next| next.0 <= until_ms) {
-                self.now_ms = self.now_ms.max(at_ms);
-                self.wire.push_back(carried);
-                continue;
-            }
-            let Some((at_ms, index)) = timer else {
-                self.now_ms = end_ms;
-                return true;
-            };
-            self.now_ms = self.now_ms.max(at_ms);
-            self.poke(index, |_| {});
         }
         false
     }
 
-    fn next_carried(&mut self) -> Option<Carried> {
-        let Some(rng) = &mut self.disorder else { return self.wire.pop_front() };
-        let mut timers = self.peers.iter().filter_map(Peer::next_timer);
-        if timers.any(|at_ms| at_ms <= self.now_ms) {
-            return None;
+    fn deliver(&mut self, link: LinkId, to: usize, frame: Vec<u8>) {
+        let Some(from) = self.peer(to, link) else { return };
+        if let Some((_, held)) = self.held.as_mut().filter(|(sender, _)| *sender == from) {
+            return held.push((to, Arrival::Frame(link, frame)));
         }
-        let &(link, to, _) = self.wire.get(rng.below(self.wire.len() as u64) as usize)?;
-        self.now_ms += rng.below(6).pow(3) / self.wire.len() as u64;
-        self.wire.remove(self.wire.iter().position(|first| (first.0, first.1) == (link, to))?)
+        if self.cut_after.take_if(|left| *left == 0).is_some() {
+            return (0..PHONES).for_each(|index| self.cut(index, true, |_| true));
+        }
+        self.cut_after = self.cut_after.map(|left| left - 1);
+        self.arrive(to, Arrival::Frame(link, frame.clone()));
+        self.frames.push((from, to, frame));
     }
 
     pub fn put(&mut self, phone: usize, key: &str, value: &[u8]) -> Head {
@@ -427,105 +338,11 @@ impl World {
 
     pub fn fact_ids(&mut self, index: usize) -> Vec<FactId> {
         let journal = self.journal;
-        match &self.peers[index].relay {
-            Some(relay) => relay.fact_ids(journal).unwrap(),
-            None => self.call(index, |node| node.fact_ids(journal)).unwrap(),
-        }
+        self.cluster.fact_ids(index, journal).unwrap().unwrap()
     }
 
     pub fn counters(&self, index: usize) -> Counters {
-        let peer = &self.peers[index];
-        peer.relay
-            .as_ref()
-            .map_or_else(|| peer.node.as_ref().unwrap().counters(), RelayNode::counters)
-    }
-
-    fn poke(&mut self, index: usize, call: impl FnOnce(&mut Peer)) {
-        let _ = self.drive(index, |peer| {
-            call(peer);
-            Ok(())
-        });
-    }
-
-    fn time(&self, index: usize) -> Time {
-        let peer = &self.peers[index];
-        let (passed_ms, (id, started_ms)) = (self.now_ms + peer.slept_s * 1000, peer.boot);
-        let wall_s = (1_800_000_000 + passed_ms / 1000).saturating_add_signed(peer.clock_s);
-        Time { monotonic_ms: self.now_ms, wall_s, boot: Boot { id, up_ms: passed_ms - started_ms } }
-    }
-
-    fn cut(&mut self, index: usize) {
-        for (link, (a, b)) in self.links.extract_if(.., |_, (a, b)| *a == index || *b == index) {
-            self.wire.retain(|(of, ..)| *of != link);
-            self.wire.extend([(link, a, None), (link, b, None)]);
-        }
-    }
-
-    fn deliver(&mut self, link: u64, to: usize, frame: Option<Vec<u8>>) {
-        let Some(frame) = frame else {
-            return self.poke(to, |peer| peer.end().unwrap().link_down(LinkId(link)));
-        };
-        let Some(&(a, b)) = self.links.get(&link) else { return };
-        if let Some((_, held)) = self.held.as_mut().filter(|(from, _)| *from == a + b - to) {
-            return held.push((link, to, Some(frame)));
-        }
-        self.cut_after = match self.cut_after {
-            Some(0) => {
-                self.cut_after = None;
-                return (0..PHONES).for_each(|index| self.cut(index));
-            }
-            left => left.map(|left| left - 1),
-        };
-        let _ = self.drive(to, |peer| peer.end().unwrap().handle_frame(LinkId(link), &frame));
-        self.frames.push((a + b - to, to, frame));
-    }
-
-    fn carry(&mut self, from: usize, link: u64, frame: Option<Vec<u8>>) {
-        let Some((a, b)) = self.links.get(&link) else { return };
-        let carried = (link, a + b - from, frame);
-        let mut at_ms = self.now_ms + self.delay_ms;
-        if let Some((rate, free_us)) = self.downlinks.get_mut(&carried.1) {
-            let bytes = carried.2.as_ref().map_or(0, Vec::len) as u64;
-            *free_us = (*free_us).max(self.now_ms * 1000) + bytes * 1_000_000 / *rate;
-            at_ms = *free_us / 1000 + self.delay_ms;
-            self.queued_ms_max = self.queued_ms_max.max(*free_us / 1000 - self.now_ms);
-        }
-        match self.delay_ms {
-            0 => self.wire.push_back(carried),
-            _ => {
-                let index = self.delayed.partition_point(|it| it.0 <= at_ms);
-                self.delayed.insert(index, (at_ms, carried))
-            }
-        }
-    }
-
-    fn output(&mut self, from: usize, output: Output) {
-        match output {
-            Output::Event(event) => self.peers[from].events.push(event),
-            Output::Send(LinkId(link), frame) => self.carry(from, link, Some(frame)),
-            Output::Close(LinkId(link)) => self.carry(from, link, None),
-            Output::UrgentMail(_) => {}
-            Output::Dial(contact) => {
-                let found = self
-                    .peers
-                    .iter_mut()
-                    .position(|p| p.key == contact.key && p.online && p.end().is_some());
-                let Some(to) = found else {
-                    return self.peers[from]
-                        .node
-                        .iter_mut()
-                        .for_each(|node| node.dial_failed(contact.key));
-                };
-                self.serial += 1;
-                self.links.insert(self.serial, (from, to));
-                for (end, peer) in [(from, contact.key), (to, self.peers[from].key)] {
-                    let now = self.time(end);
-                    let node = self.peers[end].end().unwrap();
-                    node.set_time(now);
-                    node.link_up(LinkId(self.serial), peer);
-                }
-            }
-        }
+        self.peers[index].counters().unwrap()
     }
 }
 

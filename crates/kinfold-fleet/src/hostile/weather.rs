@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kinfold_core::Node;
-use kinfold_core::cluster::Arrival;
 use kinfold_core::memory::{MemoryDisk, Snapshot};
 
 use super::dice::Dice;
@@ -118,11 +117,9 @@ impl Weather for Foul {
         }
     }
 
-    fn deliver(&mut self, from: HostId, to: HostId, arrival: &Arrival) {
-        if let Arrival::Frame(_, frame) = arrival
-            && self.syncing.contains(&to)
-        {
-            self.deeds.push((to, Deed::Took(from, frame.clone())));
+    fn deliver(&mut self, from: HostId, to: HostId, frame: &[u8]) {
+        if self.syncing.contains(&to) {
+            self.deeds.push((to, Deed::Took(from, frame.to_vec())));
         }
     }
 

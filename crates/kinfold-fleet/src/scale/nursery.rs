@@ -4,12 +4,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
+use kinfold::cluster::{Calm, Cluster, Host, HostId, Mode, SECOND_US};
+use kinfold::crypto::Rng;
 use kinfold::limits::Limits;
-use kinfold::memory::MemoryDisk;
-use kinfold::{
-    Config, Contact, Hash, Holders, Node, PeerKey, Phase, RelayNode, Role, Subscriber, Switchboard,
-    Time, VaultContents,
-};
+use kinfold::{Config, Contact, Hash, Holders, Node, PeerKey, Phase, Role, Time, VaultContents};
 
 use super::clock;
 use super::layout::{DEVICES, GUARDIANS, Layout, Person, Place, THRESHOLD};
@@ -17,10 +15,10 @@ use super::ledger::Invitations;
 use super::parcel::Image;
 
 const RELAY: PeerKey = PeerKey([1; 32]);
-/// How far the clock jumps when no frame is under way. It is longer than any delay for batching.
-const LULL_MS: u64 = 2_000;
+/// A band is quiet once it is idle after this long. It is longer than any delay for batching.
+const LULL_US: u64 = 2 * SECOND_US;
 /// A band that is not quiet after this many lulls never will be.
-const LULLS_MAX: usize = 100;
+const LULLS_MAX: u64 = 100;
 
 /// A band whose guardians hold their journals and whose devices have their keys.
 pub struct Band {
@@ -32,10 +30,8 @@ pub struct Band {
 
 struct Nursery {
     layout: Layout,
-    phones: Vec<(Place, MemoryDisk, Node)>,
-    numbers: BTreeMap<Place, usize>,
-    relay: RelayNode,
-    now: Time,
+    cluster: Cluster<Calm, Rng>,
+    phones: BTreeMap<Place, HostId>,
 }
 
 /// Founds every identity of a band. `config` gives each phone's settings.
@@ -47,13 +43,15 @@ pub fn raise(
 ) -> anyhow::Result<Band> {
     let of_home = |home| layout.band(band).map(move |index| Person { home, index });
     let people: Vec<_> = layout.positions().flat_map(of_home).collect();
-    let mut nursery = Nursery::new(layout, &people, seed, config)?;
+    let mut nursery = Nursery::new(layout, &people, &Hash::of("fleet band", &(seed, band)), config);
     let invite = |&person| Ok((person, nursery.invite(person)?));
     let invitations: Vec<_> = people.iter().map(invite).collect::<anyhow::Result<_>>()?;
     invitations.iter().try_for_each(|(person, to)| nursery.found(*person, to))?;
     nursery.talk()?;
     invitations.iter().try_for_each(|(person, to)| nursery.check(*person, to))?;
-    let images = nursery.phones.into_iter().map(image).collect::<anyhow::Result<_>>()?;
+    let Nursery { mut cluster, phones, .. } = nursery;
+    let images = phones.into_iter().map(|(phone, id)| image(phone, &mut cluster.peers[id]));
+    let images = images.collect::<anyhow::Result<_>>()?;
     Ok(Band { invitations, images })
 }
 
@@ -63,28 +61,25 @@ impl Nursery {
         people: &[Person],
         seed: &Hash,
         config: impl Fn(Place) -> Config,
-    ) -> anyhow::Result<Self> {
+    ) -> Self {
         let now = Time::at(clock::now_ms() / 1000);
-        let open = |place: Place| {
-            let relays = vec![Contact { key: RELAY, address: None }];
-            let (disk, config) = (MemoryDisk::default(), Config { relays, ..config(place) });
-            let seed = Hash::of("fleet phone", &(seed, place)).0;
-            let node = Node::open_phone(disk.store(), disk.vault(), config, seed, now, false)?;
-            Ok((place, disk, node))
+        let mut cluster = Cluster::new(Mode::Stepwise, now, Calm, Rng::new(seed.0));
+        let relays = vec![Contact { key: RELAY, address: None }];
+        cluster.add(Host::relay(RELAY, Limits::relay(), relays.clone()));
+        let add = |place| {
+            (place, cluster.add(Host::phone(Config { relays: relays.clone(), ..config(place) })))
         };
-        let places = people.iter().flat_map(|person| layout.phones_of(*person));
-        let phones: Vec<_> = places.map(open).collect::<anyhow::Result<_>>()?;
-        let numbers = phones.iter().map(|(place, ..)| *place).zip(0..).collect();
-        let relay = RelayNode::open(MemoryDisk::default().store(), Limits::relay(), now)?;
-        Ok(Self { layout: layout.clone(), phones, numbers, relay, now })
+        let phones = people.iter().flat_map(|person| layout.phones_of(*person)).map(add).collect();
+        Self { layout: layout.clone(), cluster, phones }
     }
 
-    fn node(&mut self, place: Place) -> &mut Node {
-        &mut self.phones[self.numbers[&self.layout.phone(place)]].2
+    fn node(&mut self, place: Place) -> anyhow::Result<&mut Node> {
+        let host = &mut self.cluster.peers[self.phones[&self.layout.phone(place)]];
+        host.node.as_deref_mut().context("a phone did not open")
     }
 
     fn invite(&mut self, person: Person) -> anyhow::Result<Invitations> {
-        let node = self.node(person.seat(0));
+        let node = self.node(person.seat(0))?;
         node.create_identity()?;
         let (device, guardian) = (node.invite(Role::Device)?, node.invite(Role::Guardian)?);
         Ok(Invitations { device, guardian })
@@ -98,33 +93,24 @@ impl Nursery {
             } else {
                 (&invitations.guardian, &mut guardians)
             };
-            let acceptance = self.node(person.seat(seat)).accept(invitation)?;
-            self.node(person.seat(0)).admit(&acceptance)?;
+            let acceptance = self.node(person.seat(seat))?.accept(invitation)?;
+            self.node(person.seat(0))?.admit(&acceptance)?;
             phones.push(acceptance.phone());
         }
         let threshold = THRESHOLD as u8;
         let holders = Holders { guardians, friends: Vec::new(), threshold, wait_s: 0 };
-        self.node(person.seat(0)).found(&devices, &holders)?;
+        self.node(person.seat(0))?.found(&devices, &holders)?;
         Ok(())
     }
 
     /// Keeps every phone online until none has anything left to say.
     fn talk(&mut self) -> anyhow::Result<()> {
-        self.phones.iter_mut().for_each(|(.., node)| node.set_online(true));
-        let mut board = Switchboard::default();
-        for _ in 0..LULLS_MAX {
-            let mut nodes: Vec<Subscriber> = vec![(RELAY, &mut self.relay)];
-            for (.., node) in &mut self.phones {
-                nodes.push((node.card()?.contact.key, node));
-            }
-            let mut spoke = false;
-            while board.turn(&mut nodes, self.now, drop)? {
-                spoke = true;
-            }
-            if !spoke && self.phones.iter().all(|(.., node)| node.is_idle()) {
+        self.phones.values().for_each(|phone| self.cluster.connect(*phone));
+        for lull in 1..=LULLS_MAX {
+            while self.cluster.step_before(lull * LULL_US).is_some() {}
+            if self.cluster.peers.iter().flat_map(|host| &host.node).all(|node| node.is_idle()) {
                 return Ok(());
             }
-            self.now.monotonic_ms += LULL_MS;
         }
         anyhow::bail!("a band's phones did not come to rest")
     }
@@ -132,7 +118,7 @@ impl Nursery {
     fn check(&mut self, person: Person, invitations: &Invitations) -> anyhow::Result<()> {
         let journal = invitations.device.journal;
         for seat in DEVICES.chain(GUARDIANS) {
-            let node = self.node(person.seat(seat));
+            let node = self.node(person.seat(seat))?;
             ensure!(node.status(journal)?.phase == Phase::Active, "a journal has not arrived");
             if DEVICES.contains(&seat) {
                 node.view(journal).context("a device lacks its keys")?;
@@ -142,7 +128,8 @@ impl Nursery {
     }
 }
 
-fn image((phone, disk, mut node): (Place, MemoryDisk, Node)) -> anyhow::Result<Image> {
+fn image(phone: Place, Host { disk, node, .. }: &mut Host) -> anyhow::Result<Image> {
+    let mut node = node.take().context("a phone did not open")?;
     node.set_online(false);
     node.flush()?;
     node.close()?;

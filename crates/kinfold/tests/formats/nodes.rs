@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use kinfold::store::{FileStore, open_mailboxes};
 use kinfold::vault::FileVault;
+use kinfold_core::cluster::{Arrival, Calm, Cluster, Host, Mode};
+use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
 use kinfold_core::{
-    Config, Contact, DiskError, Hash, Node, Passed, PeerKey, RelayNode, Switchboard, Time, Vault,
-    VaultContents, tap,
+    Config, Contact, DiskError, Hash, Node, PeerKey, RelayNode, Time, Vault, VaultContents, tap,
 };
 
 const RELAY: PeerKey = PeerKey([7; 32]);
@@ -61,23 +62,33 @@ pub fn open_relay(home: &Path) -> RelayNode {
 
 /// One wake of `phone`, until it is over. Returns what the two said.
 pub fn exchange(phone: &mut Node, relay: &mut RelayNode, now: &mut Time) -> String {
-    let (mut board, mut said) = (Switchboard::default(), String::new());
-    let key = phone.card().unwrap().contact.key;
+    let mut cluster = Cluster::new(Mode::Stepwise, *now, Calm, Rng::new([0; 32]));
+    let (at, relay_at) = (
+        cluster.add(Host::phone(Config::default())),
+        cluster.add(Host::relay(RELAY, Limits::relay(), Vec::new())),
+    );
+    cluster.peers[at].key = phone.card().unwrap().contact.key;
     phone.set_hurry(true);
-    phone.set_online(true);
+    // The nodes on files take the places of the cluster's own.
+    let mut swap = |hosts: &mut [Host]| {
+        std::mem::swap(phone, hosts[at].node.as_mut().unwrap());
+        std::mem::swap(relay, hosts[relay_at].relay.as_mut().unwrap());
+    };
+    swap(&mut cluster.peers);
+    cluster.connect(at);
+    let mut said = String::new();
     loop {
-        let record = |passed| {
-            if let Passed::Frame(.., frame) = passed {
-                said += &tap::describe(&frame);
-            }
-        };
-        match board.turn(&mut [(key, phone), (RELAY, relay)], *now, record).unwrap() {
-            true => {}
-            false if phone.outcome().is_over => break,
-            false => now.monotonic_ms = phone.next_timer().unwrap().max(now.monotonic_ms + 1),
+        let is_over = cluster.peers[at].node.as_ref().unwrap().outcome().is_over;
+        let until_us = if is_over { cluster.now_us() + 1 } else { u64::MAX };
+        let Some((to, arrival)) = cluster.next_before(until_us) else { break assert!(is_over) };
+        if let Arrival::Frame(_, frame) = &arrival {
+            said += &tap::describe(frame);
         }
+        cluster.arrive(to, arrival);
     }
-    phone.set_online(false);
-    board.hang_up(&mut [(key, phone), (RELAY, relay)]);
+    [relay_at, at].into_iter().for_each(|host| cluster.disconnect(host, true));
+    assert!(cluster.peers.iter().all(|host| host.failures.is_empty()));
+    swap(&mut cluster.peers);
+    *now = cluster.time(at);
     said
 }

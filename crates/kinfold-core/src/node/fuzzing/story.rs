@@ -6,11 +6,12 @@ mod compactions;
 use std::collections::BTreeMap;
 
 use super::forger::Forger;
+use crate::cluster::{Apps, Arrival, Calm, Cluster, Host, HostId, Mode, SECOND_US};
 use crate::limits::{CHUNK_BYTES, Limits};
 use crate::memory::{MemoryDisk, Snapshot};
 use crate::{
     Chain, Config, Contact, Holders, IdentityId, JournalId, Node, Operation, OperationState,
-    Passed, PeerKey, RelayNode, Result, Role, Subscriber, Switchboard, Time,
+    PeerKey, Result, Role, Time,
 };
 
 const OWNER: usize = 0;
@@ -35,7 +36,7 @@ pub struct Story {
     pub(super) forger: Forger,
 }
 
-/// One node as a link began, and the frames that then reached it on that link.
+/// One node before the first frame of a link, and the frames that then reached it on that link.
 pub(super) struct Scene {
     node: usize,
     pub now: Time,
@@ -46,19 +47,21 @@ pub(super) struct Scene {
 
 struct Stage {
     story: Story,
-    nodes: Vec<(Node, MemoryDisk, PeerKey)>,
-    relay: (RelayNode, MemoryDisk),
-    now: Time,
+    cluster: Cluster<Calm, Keys>,
 }
+
+/// Gives each phone the same keys in every run.
+struct Keys;
 
 impl Story {
     pub(super) fn play() -> Result<Self> {
-        let mut stage = Stage::new()?;
+        let mut stage = Stage::new();
         stage.found()?;
         stage.operate()?;
         stage.recover()?;
-        let Stage { mut story, mut nodes, .. } = stage;
-        story.chain = Some(nodes[NEW_PHONE].0.export_chain(story.journal)?);
+        let journal = stage.story.journal;
+        let chain = Some(stage.node(NEW_PHONE).export_chain(journal)?);
+        let mut story = Self { chain, ..stage.story };
         // The many wakes that only find nothing new are all alike.
         story.scenes.retain(|scene| scene.frames.concat().len() > 100);
         Ok(story)
@@ -76,7 +79,8 @@ impl Scene {
         if !self.has_vault() {
             return Err(crate::Error::Refused("this scene is the relay's".into()));
         }
-        open(self.node, disk, self.now, repair, limits)
+        let (config, seed) = (config(self.node, limits), seed(self.node, self.now.monotonic_ms));
+        Node::open_phone(disk.store(), disk.vault(), config, seed, self.now, repair)
     }
 
     pub fn has_vault(&self) -> bool {
@@ -84,18 +88,21 @@ impl Scene {
     }
 }
 
+impl Apps for Keys {
+    fn seed(&mut self, phone: HostId) -> [u8; 32] {
+        seed(phone, 0)
+    }
+}
+
 impl Stage {
-    fn new() -> Result<Self> {
-        let now = Time::at(1_800_000_000);
-        let nodes = (0..RELAY).map(|index| {
-            let disk = MemoryDisk::default();
-            let node = open(index, &disk, now, false, Limits::phone())?;
-            let key = node.card()?.contact.key;
-            Ok((node, disk, key))
-        });
-        let disk = MemoryDisk::default();
-        let relay = (RelayNode::open(disk.store(), Limits::relay(), now)?, disk);
-        Ok(Self { story: Story::default(), nodes: nodes.collect::<Result<_>>()?, relay, now })
+    fn new() -> Self {
+        let mut cluster = Cluster::new(Mode::Stepwise, Time::at(1_800_000_000), Calm, Keys);
+        for index in 0..RELAY {
+            cluster.add(Host::phone(config(index, Limits::phone())));
+        }
+        cluster.add(Host::relay(RELAY_KEY, Limits::relay(), Vec::new()));
+        cluster.disconnect(RELAY, true);
+        Self { story: Story::default(), cluster }
     }
 
     fn found(&mut self) -> Result<()> {
@@ -160,12 +167,12 @@ impl Stage {
             invitation.to_string(),
             acceptance.to_string(),
         ]);
-        self.story.forger.steal(&self.nodes[OWNER].0);
+        self.steal(OWNER);
         self.node(OWNER).admit(&acceptance)
     }
 
     fn save(&mut self, device: usize) -> Result<()> {
-        let value = self.now.wall_s.to_string();
+        let value = self.cluster.time(device).wall_s.to_string();
         self.node(device).put(&"note".into(), value.as_bytes())?;
         self.node(device).put(&"gone".into(), b"").map(drop)
     }
@@ -193,36 +200,42 @@ impl Stage {
 
     /// Lets `awake` dial each other and talk for two seconds.
     fn wake(&mut self, awake: &[usize]) -> Result<()> {
-        self.now = self.now.after_sleep(60);
-        let phones = awake.iter().filter(|index| **index != RELAY);
-        phones.clone().for_each(|index| self.node(*index).set_online(true));
-        let cast = Vec::from_iter((0..=RELAY).filter(|it| awake.contains(it)).map(|index| {
-            let disk = self.nodes.get(index).map_or(&self.relay.1, |(_, disk, _)| disk);
-            (index, self.key(index), disk.clone())
-        }));
-        // The scene that records each end of each link.
-        let (mut board, mut ends) = (Switchboard::default(), BTreeMap::new());
-        let until_ms = self.now.monotonic_ms + 2_000;
-        while self.now.monotonic_ms < until_ms {
-            let (now, scenes) = (self.now, &mut self.story.scenes);
-            let record = |passed| match passed {
-                Passed::Link(link, [a, b]) => {
-                    for (end, other) in [(a, b), (b, a)] {
-                        ends.insert((end, link), scenes.len());
-                        let (node, disk, peer) =
-                            (cast[end].0, cast[end].2.snapshot(), cast[other].1);
-                        scenes.push(Scene { node, now, disk, peer, frames: Vec::new() });
-                    }
-                }
-                Passed::Frame(link, to, frame) => scenes[ends[&(to, link)]].frames.push(frame),
-            };
-            let nodes = &mut subscribers(&mut self.nodes, &mut self.relay.0, awake);
-            self.now.monotonic_ms += if board.turn(nodes, now, record)? { 1 } else { 200 };
-            self.nodes.iter().for_each(|(node, ..)| self.story.forger.steal(node));
+        self.sleep(60);
+        // The relay first, so that it is there when it is dialled.
+        for &host in awake.iter().rev() {
+            self.cluster.connect(host);
+            self.steal(host);
         }
-        board.hang_up(&mut subscribers(&mut self.nodes, &mut self.relay.0, awake));
-        phones.for_each(|index| self.node(*index).set_online(false));
-        Ok(())
+        // The scene that records each end of each link.
+        let mut ends = BTreeMap::new();
+        let until_us = self.cluster.now_us() + 2 * SECOND_US;
+        while let Some((node, arrival)) = self.cluster.next_before(until_us) {
+            if let Arrival::Frame(link, frame) = &arrival
+                && let Some(peer) = self.cluster.peer(node, *link).map(|from| self.key(from))
+            {
+                let scene = *ends.entry((node, *link)).or_insert(self.story.scenes.len());
+                if scene == self.story.scenes.len() {
+                    let (now, disk) =
+                        (self.cluster.time(node), self.cluster.peers[node].disk.snapshot());
+                    self.story.scenes.push(Scene { node, now, disk, peer, frames: Vec::new() });
+                }
+                self.story.scenes[scene].frames.push(frame.clone());
+            }
+            self.cluster.arrive(node, arrival);
+            self.steal(node);
+        }
+        self.cluster.skip_to(until_us);
+        awake.iter().for_each(|host| self.cluster.disconnect(*host, true));
+        let mut failures = self.cluster.peers.iter().flat_map(|host| &host.failures);
+        failures.next().map_or(Ok(()), |error| Err(error.clone().into()))
+    }
+
+    fn sleep(&mut self, seconds: u64) {
+        self.cluster.peers.iter_mut().for_each(|host| host.slept_s += seconds);
+    }
+
+    fn steal(&mut self, host: HostId) {
+        self.cluster.peers[host].node.iter().for_each(|node| self.story.forger.steal(node));
     }
 
     fn holders(&self, guardians: [usize; 5]) -> Holders {
@@ -231,32 +244,24 @@ impl Stage {
     }
 
     fn node(&mut self, index: usize) -> &mut Node {
-        &mut self.nodes[index].0
+        self.cluster.peers[index].node.as_mut().expect("no disk fails in the story")
     }
 
     fn key(&self, index: usize) -> PeerKey {
-        self.nodes.get(index).map_or(RELAY_KEY, |(.., key)| *key)
+        self.cluster.peers[index].key
     }
 }
 
-fn subscribers<'a>(
-    phones: &'a mut [(Node, MemoryDisk, PeerKey)],
-    relay: &'a mut RelayNode,
-    awake: &[usize],
-) -> Vec<Subscriber<'a>> {
-    let phones = phones.iter_mut().map(|(node, _, key)| -> Subscriber { (*key, node) });
-    let all = phones.chain([(RELAY_KEY, relay as _)]).enumerate();
-    all.filter(|(index, _)| awake.contains(index)).map(|(_, it)| it).collect()
+fn seed(phone: HostId, now_ms: u64) -> [u8; 32] {
+    crate::Hash::of("kinfold story", &(phone, now_ms)).0
 }
 
-fn open(index: usize, disk: &MemoryDisk, now: Time, repair: bool, limits: Limits) -> Result<Node> {
-    let seed = crate::Hash::of("kinfold story", &(index, now.monotonic_ms)).0;
-    let config = Config {
-        name: format!("phone {index}"),
-        address: Some(format!("phone{index}.test:1")),
+fn config(phone: HostId, limits: Limits) -> Config {
+    Config {
+        name: format!("phone {phone}"),
+        address: Some(format!("phone{phone}.test:1")),
         relays: vec![Contact { key: RELAY_KEY, address: Some("relay.test:1".into()) }],
         limits,
         ..Config::default()
-    };
-    Node::open_phone(disk.store(), disk.vault(), config, seed, now, repair)
+    }
 }

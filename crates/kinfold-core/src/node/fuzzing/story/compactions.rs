@@ -11,7 +11,7 @@ const PHOTO: &[u8] = &[7; 2 * CHUNK_BYTES];
 impl Stage {
     /// A founded identity whose tablet has saved a photo.
     fn with_photo() -> Result<(Self, Head)> {
-        let mut stage = Self::new()?;
+        let mut stage = Self::new();
         stage.found()?;
         let photo = stage.node(TABLET).put(&"photo".into(), PHOTO)?;
         stage.rounds(3)?;
@@ -20,7 +20,7 @@ impl Stage {
 
     fn pass_weeks(&mut self, weeks: u64) -> Result<()> {
         (0..weeks).try_for_each(|_| {
-            self.now = self.now.after_sleep(7 * 24 * 3600);
+            self.sleep(7 * 24 * 3600);
             self.rounds(3)
         })
     }
