@@ -13,6 +13,8 @@ const ASK: u8 = 5;
 const HOLDS: u8 = 6;
 const HAS: u8 = 7;
 const MISSED: u8 = 12;
+/// It names an empty digest, and none of its options.
+const BARE_ASK: [u8; 14] = [ASK, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 #[test]
 fn links_cut_after_each_frame_in_turn_still_converge() {
@@ -285,7 +287,7 @@ fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
     let (journal, save) = (world.journal, world.put(OWNER, "photo", &bytes(1, 200_000)));
     world.only(&[OWNER, 3, 4]);
     meet_liar(&mut world, 6);
-    lie(&mut world, journal, &[&[ASK][..], &[0; 12]].concat());
+    lie(&mut world, journal, &BARE_ASK);
     let offer = postcard::to_allocvec(&(HAS, vec![Head { seq: 99, ..save }], 0u64)).unwrap();
     for turn in 0..6 {
         lie(&mut world, journal, &offer);
@@ -331,8 +333,7 @@ fn a_frame_of_a_million_tiny_messages_ends_its_link() {
 #[test]
 fn a_peer_that_asks_on_and_on_without_reading_is_dropped() {
     let mut world = World::new(1);
-    let frame =
-        frame_about(world.journal, &[ASK, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0].repeat(8_000));
+    let frame = frame_about(world.journal, &BARE_ASK.repeat(8_000));
     let relay = world.peers[PHONES].relay.as_mut().unwrap();
     relay.link_up(LIAR, PeerKey([9; 32]));
     let is_dropped = |_: &usize| {
