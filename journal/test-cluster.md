@@ -1,0 +1,27 @@
+# One test cluster
+
+**Decision:** `kinfold_core::cluster` is the only code that joins nodes in memory. The node tests, the fuzzers' story, the tests of old formats,
+the set-up on many machines and both simulators run on it. The four checkers of the promises stay apart, since they are worth something only if they share no mistake.
+
+## The problem
+
+There were five such pumps. Each opened nodes, routed their outputs and handled disk errors in its own way, so a new kind of output had to be taught
+to each, and a test could pass on a runtime that the simulator did not have.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Run the tests with the simulator's timing | They stop after a counted frame, cut every link at each frame in turn, and need a vanished peer to stay unnoticed. Each would have had another workload. |
+| Share the hosts, and keep two networks | The links and their ends are most of what was written twice. |
+| **One cluster with two modes** | A few of its functions ask which mode it is. |
+
+The simulator's hosts and network were kept as they were, and its actors became the cluster's `Apps`. The stepwise mode flushes after each frame, dials and
+reopens at once, and keeps offline phones open. The tests' delays, shared queues and disorder are a `Weather`.
+
+## That nothing was lost
+
+- **The simulators:** 200 hostile seeds of all six kinds gave the same totals before and after. Two traces and the histories of four scripts were the same byte for byte.
+- **The node tests:** no assertion changed. Each test's frames were hashed, with their senders, receivers and times, on the old pump and on the cluster. The old pump's
+  links were kept from advancing the phones' seeds for this. 274 of 289 tests gave the same hash, and the other 15 within 7% as many frames.
+- **One workload differs on purpose.** The storms of `quiet.rs` picked a random frame among those on their way. Now each frame gets a random delay.
