@@ -16,6 +16,9 @@ mod control;
 #[path = "../../crates/kinfold-cli/src/failure.rs"]
 mod failure;
 #[allow(dead_code)]
+#[path = "../../crates/kinfold-cli/src/output.rs"]
+mod output;
+#[allow(dead_code)]
 #[path = "../../crates/kinfold-cli/src/settings.rs"]
 mod settings;
 
