@@ -87,6 +87,18 @@ async fn a_journal_stores_nothing_until_it_has_the_operators_pass() {
 }
 
 #[tokio::test]
+async fn a_draft_keeps_its_pass_for_when_it_is_founded() {
+    let cluster = Cluster::start_with(1, require_passes).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    let journal = ann.create_identity().await.unwrap();
+    ann.set_pass(&Pass::issue(journal, &operator())).await.unwrap();
+    ann.close().await.unwrap();
+    let ann = cluster.phone("ann").await;
+    seat(&ann, &guardians).await;
+    acknowledge(&ann, &guardians).await;
+}
+
+#[tokio::test]
 async fn guardians_refill_wiped_and_new_relays_and_a_new_phone_recovers_with_no_pass() {
     let mut cluster = Cluster::start_with(1, require_passes).await;
     let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);

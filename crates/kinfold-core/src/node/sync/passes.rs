@@ -16,13 +16,14 @@ use crate::{Cause, Error, JournalId, LinkId, Pass, PeerKey, Result};
 type Held = Vec<(Option<PeerKey>, Pass)>;
 
 impl Node {
-    /// Takes the operator's pass for a journal of this phone. The other members get it from the
+    /// Takes the operator's pass for a journal of this phone, or for its draft. The other members get it from the
     /// mailboxes.
     pub fn set_pass(&mut self, pass: &Pass) -> Result<()> {
         if !pass.is_genuine() {
             return Err(Error::Invalid("this pass has a bad signature".into()));
         }
-        if !self.follows(pass.journal) {
+        let is_draft = self.keeper.record(pass.journal).is_ok_and(|it| it.founding.is_some());
+        if !is_draft && !self.follows(pass.journal) {
             let why = format!(
                 "this pass is for journal {}, which this phone does not hold",
                 pass.journal
@@ -33,6 +34,9 @@ impl Node {
         held.retain(|(source, _)| source.is_some());
         held.push((None, *pass));
         self.rows.put(&row(pass.journal), &held)?;
+        if is_draft {
+            return Ok(());
+        }
         let topic = self.net.topics.get_mut(&pass.journal);
         topic.into_iter().flat_map(|it| &mut it.channels).for_each(|it| it.effort.gave = None);
         self.with(pass.journal, |node, journal| node.reopen_all(journal))
