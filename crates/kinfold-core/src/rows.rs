@@ -294,15 +294,17 @@ impl Rows {
 
     /// Reads rows from `from` on, so that the store checks them. Returns where
     /// to go on, if `bytes_max` ran out before the end.
-    pub fn read_through(&mut self, mut from: Vec<u8>, bytes_max: u64) -> Result<Option<Vec<u8>>> {
-        let mut bytes = 0;
-        while bytes < bytes_max {
-            let rows = self.store.scan(&from, &[u8::MAX], 1)?;
-            bytes += rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();
-            let Some((last, _)) = rows.into_iter().next_back() else { return Ok(None) };
-            from = RowKey(last).next().0;
+    pub fn read_through(&mut self, from: Vec<u8>, bytes_max: u64) -> Result<Option<Vec<u8>>> {
+        if bytes_max == 0 {
+            return Ok(Some(from));
         }
-        Ok(Some(from))
+        let (mut bytes, mut rest) = (0, None);
+        self.store.visit(&from, &[u8::MAX], &mut |key, value| {
+            bytes += (key.len() + value.len()) as u64;
+            rest = (bytes >= bytes_max).then(|| RowKey(key.to_vec()).next().0);
+            rest.is_none()
+        })?;
+        Ok(rest)
     }
 
     pub fn put(&mut self, key: &RowKey, value: &impl Serialize) -> Result<()> {
