@@ -23,7 +23,7 @@ pub enum Error {
     #[error("busy: {0}")]
     Busy(Busy),
     /// The journal has used its quota.
-    #[error("the journal is full: it holds {used_bytes} of {quota_bytes} bytes")]
+    #[error("the journal is too full for that: it holds {used_bytes} of {quota_bytes} bytes")]
     Full {
         /// Bytes held.
         used_bytes: u64,

@@ -23,7 +23,7 @@ pub enum KinfoldError {
     #[error("recovering: {progress}")]
     Recovering { progress: RecoveryProgress },
     /// The journal has used its quota.
-    #[error("the journal is full: it holds {used_bytes} of {quota_bytes} bytes")]
+    #[error("the journal is too full for that: it holds {used_bytes} of {quota_bytes} bytes")]
     Full { used_bytes: u64, quota_bytes: u64 },
     /// The phone's disk has no room. The phone resumes by itself once there is some.
     #[error("the disk is full")]
