@@ -176,9 +176,8 @@ impl Change {
             if situation(&old) == Some(Situation::MovedOut) {
                 trial.record("moved_out", self.person, format_args!(""));
                 trial.world.pause(self.person);
+                start_on(trial, self.drawer, &Snapshot::default());
                 trial.world.carry_over(self.person, self.drawer);
-                trial.world.set_online(self.drawer, true);
-                trial.one_signer.spares.insert(self.drawer);
                 self.old.host = self.drawer;
             }
         }
@@ -262,6 +261,8 @@ fn pick_spares(trial: &mut Trial<'_>, count: usize) -> Vec<HostId> {
 /// Starts a spare, online, on what `disk` holds.
 fn start_on(trial: &mut Trial<'_>, spare: HostId, disk: &Snapshot) {
     trial.one_signer.spares.insert(spare);
+    // It forgets what it held before, as any phone that is put back does.
+    trial.failed.insert(spare, Harm::Unseated);
     trial.world.disk(spare).restore_blocks(disk);
     trial.world.befall(spare, Fault::Crash);
     trial.world.set_online(spare, true);
