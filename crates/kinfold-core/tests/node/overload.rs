@@ -70,6 +70,8 @@ fn an_agreement_ends_while_the_backlogs_of_its_guardians_wait() {
     let rotation = world.propose(SPARE[0], Operation::Rotate);
     world.run_for(200);
     assert!(world.done(SPARE[0], rotation));
+    // The backlog really was held up: it waits in line, and is then refused.
+    world.run_for(3_800);
     assert!(world.counters(3).busy_received > 0 && world.status(3).bytes < 1_000_000);
 }
 
