@@ -1,4 +1,4 @@
-// The whole story: create, invite, save, lose every device and two guardians, recover.
+// The whole story: create, invite, save, change phones, lose every device and two guardians, recover.
 // Run it with `bindings/run kotlin story`, which starts the relays.
 package story
 
@@ -74,6 +74,19 @@ suspend fun approve(guardian: Phone, recovery: Recovery) {
     guardian.approve(question.journal, question.id)
 }
 
+/** The request goes by hand, and the pages over any link that the app has between the phones. */
+suspend fun move(old: Phone, new: Phone): Phone {
+    val request = new.requestMove()
+    // The user compares the code.
+    check(parseMoveRequest(request.text).code == request.code)
+    old.moveOut(request.text)
+    var index = 0UL
+    while (!new.moveIn(checkNotNull(old.parcelPage(index)))) index++
+    check(old.situation() is Situation.MovedOut && new.situation() is Situation.InUse)
+    old.shutdown()
+    return new
+}
+
 suspend fun story(folder: Path) {
     val owner = open(folder, "Ada")
     val guardians = listOf("Ben", "Cy", "Di", "Eve", "Flo").map { open(folder, it) }
@@ -93,14 +106,16 @@ suspend fun story(folder: Path) {
     }
     println("identity ${identity.take(8)}: a note and a photo are acknowledged")
 
-    for ((name, lost) in listOf("Ada" to owner, "Ben" to guardians[0], "Cy" to guardians[1])) {
-        lost.shutdown()
-        check(folder.resolve(name).toFile().deleteRecursively())
-    }
-    val left = guardians.drop(2)
+    val left = guardians.drop(2).mapIndexed { index, old -> move(old, open(folder, "new $index")) }
+    println("three guardians changed phones")
+
+    (guardians.take(2) + owner).forEach { it.shutdown() }
     println("the owner's phone and two guardians are gone")
 
+    // A backup brings the home back, and not its vault key.
+    folder.resolve("Ada").toFile().copyRecursively(folder.resolve("Ada's new phone").toFile())
     val phone = open(folder, "Ada's new phone")
+    check(phone.situation() == Situation.Restored(identity))
     val recovery = phone.recover(left[0].recoveryLink(journal).text)
     left.take(2).forEach { approve(it, recovery) }
     takeTurns(left + phone) { phone.recoveryProgress().approvals == 2UL }
