@@ -108,7 +108,7 @@ impl Node {
         {
             Some(Change::ReleaseAll(due))
         } else if wanted_s.is_some_and(|wanted_s| !self.gives_way(&poll, device, wanted_s))
-            && !is_open(|change| matches!(change, Change::Compact(it) if it.is_unasked()))
+            && !is_compacting(&poll)
         {
             self.unasked_compaction(journal, survey)?.map(Change::Compact)
         } else {
@@ -170,7 +170,12 @@ impl Node {
     fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {
         let (mut plan, now_s) = (journal.root.compactions.plan, self.steady_s());
         if let Some(look_s) = plan.look_s {
-            if plan.wanted_s.is_some() || now_s < look_s {
+            // Checking a compaction takes a survey too. So a look uses one that is at hand, and
+            // waits for one that is coming.
+            if plan.wanted_s.is_some()
+                || (survey.is_none()
+                    && (now_s < look_s || is_compacting(&journal.poll(&mut self.rows)?)))
+            {
                 return Ok(());
             }
             let survey = self.survey_once(journal, survey)?;
@@ -231,4 +236,10 @@ impl Node {
                 Motion::Recover(_) => false,
             })
     }
+}
+
+/// Whether a compaction that needs no yeses is proposed.
+fn is_compacting(poll: &Poll) -> bool {
+    let mut changes = poll.proposals.values().filter_map(Proposal::change);
+    changes.any(|change| matches!(change, Change::Compact(it) if it.is_unasked()))
 }

@@ -12,7 +12,7 @@ use crate::{Head, Lane, LogId, Result};
 /// What a device's index says of the bodies that have not been released.
 pub(super) struct Survey {
     /// By branch: what can go, each piece with the length of its value.
-    dead: BTreeMap<usize, Vec<(Span, u64)>>,
+    dead: Vec<Vec<(Span, u64)>>,
     /// Each write that no settled write has replaced, and its chunks.
     needed: BTreeMap<LogId, Spans>,
 }
@@ -33,8 +33,8 @@ impl Survey {
         journal: &Journal,
         named: &'a Named,
     ) -> impl Iterator<Item = u64> {
-        let branches = self.dead.keys();
-        branches.flat_map(|branch| self.pieces(journal, *branch, named)).map(|(_, bytes)| bytes)
+        let branches = 0..self.dead.len();
+        branches.flat_map(|branch| self.pieces(journal, branch, named)).map(|(_, bytes)| bytes)
     }
 
     fn pieces<'a>(
@@ -45,7 +45,7 @@ impl Survey {
     ) -> impl Iterator<Item = (Span, u64)> {
         let log = journal.root.branches[branch].tip.log;
         let kept = [named.get(&log), self.needed.get(&log)];
-        let pieces = self.dead.get(&branch).into_iter().flatten().copied();
+        let pieces = self.dead[branch].iter().copied();
         pieces.filter(move |(span, _)| kept.iter().flatten().all(|kept| !kept.has(span.first)))
     }
 }
@@ -54,10 +54,10 @@ impl Node {
     /// Reads the whole index, which must have seen every settled fact.
     pub(super) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
         let log_of = |place: Place| journal.root.branches[place.branch].tip.log;
-        let mut dead: BTreeMap<usize, Vec<(Span, u64)>> = BTreeMap::new();
+        let mut dead = vec![Vec::new(); journal.root.branches.len()];
         let mut bury = |Write { place, chunks, bytes, .. }| {
             let (start, pieces) =
-                (journal.root.branches[place.branch].start, dead.entry(place.branch).or_default());
+                (journal.root.branches[place.branch].start, &mut dead[place.branch]);
             let mut left_bytes = bytes.unwrap_or(0);
             for span in chunks {
                 let bytes = left_bytes.min(span.count.saturating_mul(CHUNK_BYTES as u64));
@@ -68,10 +68,10 @@ impl Node {
             }
             pieces.push((Span { first: place.seq, count: 1 }, left_bytes));
         };
-        let mut needed: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
+        let mut kept = vec![Vec::new(); journal.root.branches.len()];
         let mut keep = |Write { place, chunks, .. }| {
             let own = Span { first: place.seq, count: 1 };
-            needed.entry(log_of(place)).or_default().extend(chunks.into_iter().chain([own]));
+            kept[place.branch].extend(chunks.into_iter().chain([own]));
         };
         let closed = self.closed_bulk_logs(journal)?;
         let mut used: BTreeMap<usize, Vec<Span>> =
@@ -106,12 +106,16 @@ impl Node {
             let released = journal.released(&mut self.rows, log_of(last))?;
             let unused = Spans::from_iter([settled]).without(&used).without(&released);
             let pieces = unused.iter().map(|span| (span, span.count * CHUNK_BYTES as u64));
-            dead.entry(last.branch).or_default().extend(pieces);
+            dead[last.branch].extend(pieces);
         }
-        for (branch, pieces) in &mut dead {
+        for (branch, pieces) in dead.iter_mut().enumerate().filter(|(_, it)| !it.is_empty()) {
             let released =
-                journal.released(&mut self.rows, journal.root.branches[*branch].tip.log)?;
+                journal.released(&mut self.rows, journal.root.branches[branch].tip.log)?;
             pieces.retain(|(span, _)| !released.has(span.first));
+        }
+        let mut needed: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
+        for (branch, spans) in journal.root.branches.iter().zip(kept) {
+            needed.entry(branch.tip.log).or_default().extend(spans);
         }
         let needed = needed.into_iter().map(|(log, spans)| (log, spans.into_iter().collect()));
         Ok(Survey { dead, needed: needed.collect() })
