@@ -1,5 +1,7 @@
 # Gathering: fewer packets while the relays are behind
 
+This design was replaced in 0.6.0: see [wire-3.md](wire-3.md).
+
 **Decision:** a relay whose echoes wait spaces the writes of its connections by four times that wait, up
 to a second, and asks its phones to do the same. Prompt relays write at once.
 **It passes a model of the storm. It has not run on many machines.**

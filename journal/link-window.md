@@ -1,5 +1,7 @@
 # A window that grows, and turns at a relay's places
 
+This design was replaced in 0.6.0: see [wire-3.md](wire-3.md).
+
 **Decision:** a link's window starts at 1 MiB, and follows its path up to 2 MiB from a phone and 4 MiB from a relay. A peer
 that has been refused a place for 3 s is given one.
 

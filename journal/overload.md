@@ -1,5 +1,7 @@
 # Overload: go by waiting time, not by counts
 
+This design was replaced in 0.6.0: see [wire-3.md](wire-3.md).
+
 **Decision:** a node admits a transfer by how long its work has been waiting, serves one link to the
 end of its window, lets small transfers pass, and books a time for each peer that it turns away.
 A gateway also lets whole phones in only as fast as the relays answer.

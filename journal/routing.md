@@ -1,5 +1,7 @@
 # Reaching 60 mailboxes over two connections
 
+This design was replaced in 0.6.0: see [dialling-or-gateways.md](dialling-or-gateways.md).
+
 ## Problem
 
 A guardian holds about 30 journals, each with two mailboxes. Among 100 relays that is about 45

@@ -1,5 +1,7 @@
 # Urgent frames: an agreement need not wait behind the crowd
 
+This design was replaced in 0.6.0: see [wire-3.md](wire-3.md).
+
 **Decision:** the frames of a live agreement or a large copy are not gathered. If their gateway is behind,
 up to four of a phone's links go straight to their relays. A node counts sending and fetching apart.
 

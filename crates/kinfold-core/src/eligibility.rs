@@ -1,4 +1,4 @@
-//! When the approvals of a proposal are enough, now that a guardian's seat can be revoked (R6).
+//! When the approvals of a proposal are enough, given that a guardian's seat can be revoked (R6).
 //!
 //! A revoked seat's approval cannot start anything. But a guardian that has accepted a proposal
 //! cannot take that back, and the proposal may have been decided already. The others must then be
