@@ -30,6 +30,20 @@ took 1,846 bytes. One challenge added 5.6 KB to the device's two wakes, and on a
 That includes the summaries, which a day with any save swaps anyway. The devices of one owner each challenge alone.
 Sharing a challenge would divide this by their number, but a device can date only a nonce that it made itself.
 
+In CPU, `fleet sim` of `scenarios/day.toml` took 230 s where 0.5.0 took 117 s, and the challenges were most of the difference. A device checked each of its five
+proofs by itself, and unpacked the group's key and hashed the nonce again for each. It now checks one randomly weighted sum, and each proof only if that fails. With 200 identities,
+as medians of three runs side by side on a busy machine:
+
+| | CPU seconds |
+| --- | --- |
+| 0.5.0 | 19.8 |
+| A pairing check for each proof | 40.8 |
+| **One for all five,** with the same history byte for byte | **35.0** |
+| That, with a weekly challenge after the first | 29.4 |
+
+A tenth of the last row is the first challenge, which 0.5.0 did not make within these three days. In the rest no new cost is over 2%. The simulator's days take no time, so it overstates
+all this: a real device pays a few milliseconds a day.
+
 ## What went wrong
 
 The hostile simulator's checker of this claim found both.

@@ -16,7 +16,7 @@ use zeroize::{Zeroize, Zeroizing};
 
 use super::Rng;
 use super::bytes::{Public, Secret};
-use crate::ids::encode;
+use crate::ids::{Hash, encode};
 use crate::limits::HOLDERS_MAX;
 
 /// The basic scheme of the IETF BLS signature draft, with minimal signatures.
@@ -91,18 +91,24 @@ impl Group {
         self.key().is_some_and(|key| signature.0.verify(key, &hash(namespace, message)))
     }
 
-    /// Whether `partial` is guardian `index`'s on `message`.
-    #[must_use]
-    pub fn verify_partial(
+    /// The guardians whose part in `partials` is their own on `message`.
+    ///
+    /// That takes one pairing check if all are good, and otherwise one more for each.
+    pub fn signers(
         &self,
-        index: usize,
         namespace: &[u8],
         message: &[u8],
-        partial: &Partial,
-    ) -> bool {
-        self.commitments().is_some_and(|commitments| {
-            partial.0.verify(share_key(&commitments, index).into(), &hash(namespace, message))
-        })
+        partials: &[(usize, Partial)],
+    ) -> Vec<usize> {
+        let commitments = (!partials.is_empty()).then(|| self.commitments()).flatten();
+        let Some(commitments) = commitments else { return Vec::new() };
+        let hashed = hash(namespace, message);
+        let seed = Hash::of("kinfold 1 weights", &(self, namespace, message, partials));
+        let are_all_good = partials.len() > 1
+            && weighted_sum(&commitments, partials, &mut Rng::new(seed.0))
+                .is_some_and(|(sum, key)| sum.verify(key, &hashed));
+        let good = partials.iter().filter(|it| are_all_good || is_good(&commitments, &hashed, it));
+        good.map(|(index, _)| *index).collect()
     }
 
     /// The group's signature, if a quorum of `partials` is good. The result is always verified.
@@ -119,9 +125,7 @@ impl Group {
         let verified = |quorum| interpolate(quorum).filter(|point| point.verify(key, &hashed));
         let point = verified(first).or_else(|| {
             let commitments = self.commitments()?;
-            let good = partials.iter().filter(|(index, partial)| {
-                partial.0.verify(share_key(&commitments, *index).into(), &hashed)
-            });
+            let good = partials.iter().filter(|it| is_good(&commitments, &hashed, it));
             verified(self.quorum(good)?)
         });
         point.map(GroupSignature)
@@ -184,12 +188,16 @@ impl Point {
         Self(Public(signature.to_compressed()))
     }
 
+    /// The point, if it is in G1 and not zero.
+    fn checked(&self) -> Option<G1Affine> {
+        G1Affine::from_compressed(&self.0.0).into_option().filter(|it| *it != G1Affine::default())
+    }
+
     /// Whether this is `hashed` times the secret of `key`.
     fn verify(&self, key: G2Affine, hashed: &G1Affine) -> bool {
         static MINUS_ONE: LazyLock<G2Prepared> =
             LazyLock::new(|| G2Affine::from(-G2Projective::generator()).into());
-        let signature = G1Affine::from_compressed(&self.0.0).into_option();
-        signature.filter(|point| *point != G1Affine::default()).is_some_and(|signature| {
+        self.checked().is_some_and(|signature| {
             let product =
                 Bls12::multi_miller_loop(&[(&signature, &MINUS_ONE), (hashed, &key.into())]);
             product.final_exponentiation().is_identity().into()
@@ -238,6 +246,30 @@ fn share_key(commitments: &[G2Affine], index: usize) -> G2Projective {
         })
     };
     commitments.iter().rfold(G2Projective::identity(), |sum, term| times_x(sum) + term)
+}
+
+fn is_good(commitments: &[G2Affine], hashed: &G1Affine, (index, part): &(usize, Partial)) -> bool {
+    part.0.verify(share_key(commitments, *index).into(), hashed)
+}
+
+/// The sum of the partials and that of their shares' keys, with the same random weights. No signer
+/// can foresee those, so the errors of two cannot cancel.
+fn weighted_sum(
+    commitments: &[G2Affine],
+    partials: &[(usize, Partial)],
+    rng: &mut Rng,
+) -> Option<(Point, G2Affine)> {
+    let (mut sum, mut factors) = (G1Projective::identity(), vec![Scalar::ZERO; commitments.len()]);
+    for (index, partial) in partials {
+        let mut weight = Scalar::random(&mut rng.0);
+        sum += partial.0.checked()? * weight;
+        for factor in &mut factors {
+            *factor += weight;
+            weight *= Scalar::from(abscissa(*index));
+        }
+    }
+    let key: G2Projective = commitments.iter().zip(factors).map(|(term, by)| term * by).sum();
+    Some((Point(Public(sum.to_compressed())), key.into()))
 }
 
 /// Lagrange interpolation at 0. The caller checks the result, so the parts skip the subgroup check.
@@ -305,9 +337,28 @@ mod tests {
             for claimed in [index, index + 1, usize::MAX] {
                 let own = claimed == index;
                 assert_eq!(group.check_share(claimed, &shares[index]), own);
-                assert_eq!(group.verify_partial(claimed, b"space", b"message", &partial), own);
+                let signers = group.signers(b"space", b"message", &[(claimed, partial.clone())]);
+                assert_eq!(signers, Vec::from_iter(own.then_some(index)));
             }
         }
+    }
+
+    #[test]
+    fn signers_leaves_out_bad_partials_even_if_their_errors_cancel() {
+        let (group, _, shares) = dealt(5, 3);
+        let signers = |given: &[_]| group.signers(b"space", b"message", given);
+        let mut given = partials(&shares);
+        assert_eq!(signers(&given), [0, 1, 2, 3, 4]);
+        let (sum, key) =
+            weighted_sum(&group.commitments().unwrap(), &given, &mut Rng::new([1; 32])).unwrap();
+        assert!(sum.verify(key, &hash(b"space", b"message")), "good partials take one check");
+        for (index, error) in [(1, G1Projective::generator()), (3, -G1Projective::generator())] {
+            let point = &mut given[index].1.0;
+            *point = Point(Public((point.checked().unwrap() + error).to_compressed()));
+        }
+        assert_eq!(signers(&given), [0, 2, 4]);
+        given[0].1 = Partial(Point(Public([0xff; 48])));
+        assert_eq!(signers(&given), [2, 4]);
     }
 
     #[test]
@@ -341,6 +392,7 @@ mod tests {
             assert!(!group.check_share(0, &Share(Secret([0; 32]))));
             assert!(!group.verify(b"space", b"message", &zero_signature));
             assert_eq!(group.combine(b"space", b"message", &partials(&shares)), None);
+            assert!(group.signers(b"space", b"message", &partials(&shares)).is_empty());
         }
     }
 

@@ -175,17 +175,20 @@ impl Node {
             return Ok(());
         }
         proved.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());
-        for (index, seat) in journal.epoch.circle.guardians.iter().enumerate() {
+        let (guardians, mut shares) = (&journal.epoch.circle.guardians, Vec::new());
+        for (index, seat) in guardians.iter().enumerate() {
             if !proved.contains(&(seat.key, at))
                 && let Some(proof) =
                     journal.statement(&mut self.rows, proof_slot(seat.key, device.seat.key))?
                 && let Body::Proof { digest, share, .. } = proof.body
                 && self.sample(journal, seat.key, nonce, &facts)? == Some(digest)
-                && group.verify_partial(index, NAMESPACE, &nonce.0, &share)
             {
-                proved.retain(|(by, _)| *by != seat.key);
-                proved.push((seat.key, at));
+                shares.push((index, share));
             }
+        }
+        for index in group.signers(NAMESPACE, &nonce.0, &shares) {
+            proved.retain(|(by, _)| *by != guardians[index].key);
+            proved.push((guardians[index].key, at));
         }
         if proved != self.keeper.record(journal.id)?.device.proved {
             self.keeper.record_mut(journal.id)?.device.proved = proved;
