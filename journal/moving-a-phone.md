@@ -41,9 +41,49 @@ is current for a key, and that it remembers all that the key has said.
 The store needs no argument of its own. The new phone compares it with the vault as at any opening, so a
 store that was lost or put back between the two steps is one that is behind (R14).
 
-No model was written, since the steps are few enough to try on the real code. One test fails each sync of each phone
-in turn, with and without the write landing. The simulator's kind `moves` puts back a copy of both phones from after
-each call of each move, and offers each the parcel.
+## The model check
+
+`tests/agreement/moves.rs` restates the four steps for three phones, one write at a time. Any phone may ask, leave, read out or take any
+parcel that was ever made, and crash between two writes. A vault, a data folder or both may be copied at any step, and put back later on any
+phone. In every state:
+
+- at most one phone can sign;
+- that phone remembers all that the key has said;
+- unless something was put back, reading and taking alone end the move with the seat and the data.
+
+| Requests | Statements | Copies | States | Runs |
+| --- | --- | --- | --- | --- |
+| 2 | 1 | 1 | 11,500 | Always |
+| 3 | 2 | 1 | 42,315 | With `--ignored` |
+| 2 | 1 | 2 | 749,078 | With `--ignored` |
+
+| Put in | What fails |
+| --- | --- |
+| The parcel leaves before the old vault is replaced | two phones sign |
+| A vault that was put back does not mark its request | two phones sign |
+| The write that takes the vault drops that mark, and a later one takes the seats | two phones sign, after a crash |
+| The new phone keeps its secret | it takes the parcel again, and forgets what it said |
+| The sealed vault is only in memory; each request has a new secret; or the vault is taken before the rows | the move cannot end |
+| A copy that the vault cannot notice | two phones sign. This is R15's limit, and no move can lift it. |
+
+The model found nothing wrong. It leaves out pages, rot, and a new phone that takes seats of its own after it has asked.
+
+## On the real code
+
+One test fails each sync of each phone in turn, with and without the write landing. The `parcel` fuzz target changes pages, and seals
+made-up contents to the request.
+
+The simulator first made each move in no time, and opened copies of both phones offline. That could not show what two phones with one key do
+to a relay or to each other. Spare hosts now play the old phone and the copies, online and under every fault, and the `one_signer` checker reads
+their disks and frames. The first 3,000 seeds found no fault in moves, and two elsewhere:
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 551 | A wait of 60 s ended 17 µs early. Its end was rounded up from a reading that had been rounded down. | A wait counts from the next second. |
+| 2,659 | A guardian was replaced, seated again, and replaced 131 days later. It dropped the facts at once, because the 30 days from its first leaving had never been cleared. | A seat, or an acceptance of one, clears them. |
+
+A copy that is online reports the seat as lost, and the owner then stops counting on the new phone too. That stays: neither the copy nor
+the owner can know that a newer vault is alive.
 
 ## Details that reading turned up
 
@@ -65,3 +105,11 @@ the store has data keys was its own. So this also works for a home that 0.5.0 ha
 
 Only telling the app would leave programs that follow 0.5.0's manual making a second identity. So
 `create_identity` is refused until the old one is recovered or abandoned. A restored draft refuses nothing, since nobody could recover it.
+
+On a real phone the backup brings the sealed vault, and the key store stays behind. That ordinary case gave an error at first.
+
+| A vault that the key does not open | Verdict |
+| --- | --- |
+| Always an error | Each app would have to parse it, and delete the right folder. |
+| Always counts as empty | An app that once passes a wrong key would destroy the only keys of live seats. |
+| **Counts as empty if the file is a copy** | A copy never signs anyway, and the backup still has it. The original under a wrong key stays an error. |

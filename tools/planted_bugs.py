@@ -79,6 +79,8 @@ BUGS: dict[str, list[Edit]] = {
             "covers[index].join(held)) { return Ok(());",
             "covers[index].join(held)) { next = number + 1; continue;",
         ),
+        # R3 would otherwise drop a removed device's heads from those receipts.
+        Edit("journal/vouching.rs", "epoch.has_device(head.log.seat)", "true"),
     ],
     # R10: leavers lose their access at the commit.
     "lock-leavers-out": [
