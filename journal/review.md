@@ -195,6 +195,7 @@ data, wrong value or panic. Each fault below has a test that failed before its f
 | A newcomer at a busy relay | **Its copy stood still for 45 s** after one turn of 3 s. The promise check's seed 1002 under `--narrow` missed its 120 s. | The wait after `busy` doubled with each refusal, and the end of a turn counted as one. So "stay away for 3 s" became 30 to 60 s. | A turn that brought something resets the count, and a longer wait that a peer names is not doubled. |
 | An owner who deleted their identity | **A full relay kept the data for good** (`deletes` seeds 418, 617 and 691). | It had no room for the commit that would have freed the rest, and the phones' monthly visits kept the mailbox alive. | It forgets the mailbox when a member asks for commits only. |
 | Any relay | An entry in memory for each phone that had ever had a seat, even after the mailbox had gone. | Its list of a phone's journals was trimmed only if that phone asked. | A commit takes those who leave off their lists. |
+| A phone that dialled a relay as it started | **30 to 90 s without that relay.** The promise check waited 58 s in seed 1009, and passed. | A relay whose disk was not yet open sent the same alert as one with a crowd. | It closes the connection, and the phone dials again at once. |
 
 The relay's line, the pushes' turns and the handling of forks beside forgotten facts came later, and were read too. No lost wake-up or wrong answer was found in them.
 The depot could also delete its last segment just as another thread began to write there. That was read and not reproduced, and it is fixed.
@@ -235,4 +236,7 @@ Left:
 | A streamed value is there after its vault failed | The manual says that a failed save may have been kept, and the test requires it whole. Kept. |
 | A peer that asks without reading | The bound moved into `sync/session.rs`, and **its test was lost. Restored.** |
 | The test of posted pushes takes several batches | As strict. The retry must still repeat the first batch, and the three pushes are counted over all of them. |
+| The node tests on the one cluster | No assertion changed, and a node's other errors still panic. `quiet.rs` draws delays where it drew an order, which still lets frames of different links pass each other. |
+| An agreement amid backlogs sees its `busy` 3.8 s later | As strict. The rotation still has 200 ms, and the backlog must now stay held up for longer. |
+| In `moves` seeds, a spare that plays another phone counts as put back | Right: its disk is replaced. Only spares are marked. |
 | Tests of trunks, echoes, gathering, SQLite's files and the tray | Gone with what they tested. The others that were removed have a successor under another name. |

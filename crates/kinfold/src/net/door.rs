@@ -91,6 +91,12 @@ impl Hosts {
     fn get(&self, name: Option<&str>) -> Option<Served> {
         self.by_name.read().get(name?).filter(|(host, _)| !host.is_cut()).cloned()
     }
+
+    /// The host whose key a dialler is shown.
+    fn shown(&self, name: Option<&str>) -> Option<Served> {
+        let only = || self.by_name.read().values().next().filter(|_| self.entry.is_relay).cloned();
+        self.get(name).or_else(only).filter(|(host, _)| !host.is_cut())
+    }
 }
 
 impl ResolvesServerCert for Hosts {
@@ -98,11 +104,9 @@ impl ResolvesServerCert for Hosts {
         if let Some(version) = hello.alpn().into_iter().flatten().find_map(tls::wire_version) {
             *self.handshakes.lock().versions.entry(version).or_default() += 1;
         }
-        let only = || self.by_name.read().values().next().filter(|_| self.entry.is_relay).cloned();
-        let (host, _) = self.get(hello.server_name()).or_else(only)?;
+        let (host, _) = self.shown(hello.server_name())?;
         // A full host refuses here, before any signature, and the dialler sees that it is busy.
-        let has_room = !host.is_cut()
-            && host.connections.available_permits() > 0
+        let has_room = host.connections.available_permits() > 0
             && host.takes_dial.get().is_none_or(|takes| takes(tls::dial_rank(&hello)));
         self.handshakes.lock().refused += u64::from(!has_room);
         has_room.then(|| host.credentials.signer.clone())
@@ -177,10 +181,11 @@ impl Door {
         }
         let hello = LazyConfigAcceptor::new(Default::default(), Metered::new(stream)?).await?;
         let rank = tls::dial_rank(&hello.client_hello());
+        let offline = || io::Error::other("the dialled key is not online");
+        // It sends no alert, which would say `busy` and keep the phones away long after a start.
+        self.hosts.shown(hello.client_hello().server_name()).ok_or_else(offline)?;
         let socket = hello.into_stream(self.acceptor.config().clone()).await?;
-        let host = self.hosts.get(socket.get_ref().1.server_name());
-        let (host, serve) =
-            host.ok_or_else(|| io::Error::other("the dialled key is not online"))?;
+        let (host, serve) = self.hosts.get(socket.get_ref().1.server_name()).ok_or_else(offline)?;
         let place = host.connections.clone().try_acquire_owned().map_err(io::Error::other)?;
         let socket = Box::new(tls::Socket::from(socket));
         let served =

@@ -270,6 +270,16 @@ async fn a_full_host_says_busy_until_a_connection_ends() {
     assert!(ann.connect(&bob.contact()).await.is_ok());
 }
 
+/// A phone leaves a busy relay alone for half a minute or more.
+#[tokio::test]
+async fn a_relay_whose_disk_is_not_open_is_unreachable_and_not_busy() {
+    let (mut ann, bob) = (Peer::new(1), Peer::with(9, Entry::RELAY, Bounds::PHONE));
+    bob.network.host.cut();
+    ann.expect_dial_to_fail(bob.contact(), Cause::Unreachable).await;
+    bob.listener.remove(&bob.network.host);
+    ann.expect_dial_to_fail(bob.contact(), Cause::Unreachable).await;
+}
+
 #[tokio::test]
 async fn behind_a_load_balancer_each_address_has_its_own_bound() {
     let entry = Entry { address_connections_max: 1, is_proxied: true, ..Entry::RELAY };
