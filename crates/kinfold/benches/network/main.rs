@@ -1,6 +1,6 @@
 //! Phones and relays on loopback, with real crypto and fsyncs.
 //!
-//!     cargo bench -p kinfold --bench network [-- latency | wake | flash | overload | recovery | connections]
+//!     cargo bench -p kinfold --bench network [-- latency | wake | news | day | first-copy | overload | recovery | connections]
 
 #![allow(clippy::unwrap_used)]
 
@@ -8,12 +8,14 @@
 #[path = "../../tests/sockets/cluster.rs"]
 mod cluster;
 mod connections;
-mod flash;
+
 mod latency;
+mod news;
 mod overload;
 mod process;
 mod proxy;
 mod recovery;
+mod syncs;
 mod wake;
 
 fn main() {
@@ -33,8 +35,14 @@ fn main() {
         if wanted("wake") {
             wake::run().await;
         }
-        if wanted("flash") {
-            flash::run().await;
+        if wanted("news") {
+            news::run().await;
+        }
+        if wanted("day") {
+            news::day().await;
+        }
+        if wanted("first-copy") {
+            news::first_copy().await;
         }
         if wanted("overload") {
             overload::run().await;
