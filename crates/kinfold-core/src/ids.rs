@@ -1,5 +1,6 @@
 //! The names of things: hashes, keys, logs and positions in logs.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -9,8 +10,21 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 macro_rules! name {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, std::hash::Hash)]
         pub struct $name(pub [u8; 32]);
+
+        /// The order of the bytes. The first one nearly always decides, which spares a call.
+        impl Ord for $name {
+            fn cmp(&self, other: &Self) -> Ordering {
+                self.0[0].cmp(&other.0[0]).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -119,7 +119,7 @@ impl Journal {
     pub fn draft(&mut self, rows: &mut Rows, number: u64, founder: &Seat) -> Result<()> {
         self.root.number = number;
         self.epoch.seat_device(founder);
-        self.dirty = true;
+        (self.dirty, self.roster_bytes) = (true, None);
         rows.put(&Self::roster_key(self.id), &self.epoch)
     }
 
@@ -216,6 +216,7 @@ impl Journal {
         rows.put(&self.key(Table::Beginning).number(number), beginning)?;
         rows.put(&Self::roster_key(self.id), &next)?;
         let old = std::mem::replace(&mut self.epoch, next);
+        self.roster_bytes = None;
         let carried =
             |seat: &Seat| old.circle.guardian(seat.key).map(|i| self.root.covers[i].clone());
         let covers =

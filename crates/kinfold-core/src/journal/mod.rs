@@ -50,8 +50,10 @@ pub(crate) struct Journal {
     retired: retired::Retired,
     /// Whether `root` differs from its row.
     pub dirty: bool,
-    /// What that row takes.
+    /// What that row and the roster's take.
     summary_bytes: u64,
+    /// The roster's part of that, once it is known.
+    roster_bytes: Option<u64>,
 }
 
 /// The part of a journal that changes in place. Its row leaves out the retired branches.
@@ -179,7 +181,7 @@ impl Journal {
 
     pub fn empty(id: JournalId) -> Self {
         let (root, epoch, news, retired) = Default::default();
-        Self { id, root, epoch, news, retired, dirty: false, summary_bytes: 0 }
+        Self { id, root, epoch, news, retired, dirty: false, summary_bytes: 0, roster_bytes: None }
     }
 
     pub fn save(&mut self, rows: &mut Rows) -> Result<()> {

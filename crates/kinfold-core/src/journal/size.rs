@@ -38,7 +38,9 @@ impl Journal {
     pub(super) fn weigh_summary(&mut self) {
         let folded = self.folded_root();
         let bytes = Self::root_key(self.id).row_bytes(folded.as_ref().unwrap_or(&self.root))
-            + Self::roster_key(self.id).row_bytes(&self.epoch);
+            + *self
+                .roster_bytes
+                .get_or_insert_with(|| Self::roster_key(self.id).row_bytes(&self.epoch));
         self.summary_bytes = if self.root.number == 0 { 0 } else { bytes };
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Keeper {
     bound: Bound,
     /// `bound` as the vault holds it.
     stored: Vec<u8>,
+    /// Each record that has not changed since it was last encoded, with its id. Most writes change one.
+    encoded: BTreeMap<JournalId, Vec<u8>>,
     changed: BTreeSet<JournalId>,
     own_changed: bool,
     /// The store still has 0.5.0's last change, in the clear.
@@ -172,6 +174,7 @@ impl Keeper {
         if before == self.bound.stamp && before.count > 0 {
             let (records, own) = parts.ok_or_else(crate::rows::unreadable)?;
             self.bound.records.extend(records);
+            self.encoded.clear();
             (self.bound.own, self.bound.stamp) = (own, after);
             // The commit that a killed process left in the page cache may not be on disk yet.
             rows.put(&RowKey::new(0, Table::Version), &crate::rows::STORE_VERSION)?;
@@ -342,11 +345,13 @@ impl Keeper {
     pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
         let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
         self.changed.insert(id);
+        self.encoded.remove(&id);
         Ok(record)
     }
 
     pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
         self.changed.insert(id);
+        self.encoded.remove(&id);
         self.bound.records.entry(id).or_insert(new)
     }
 
@@ -375,6 +380,7 @@ impl Keeper {
             unbound,
             bound,
             stored,
+            encoded: BTreeMap::new(),
             changed: BTreeSet::new(),
             own_changed: false,
             has_old_binding: false,
@@ -385,7 +391,7 @@ impl Keeper {
     }
 
     fn store_bound(&mut self) -> Result<()> {
-        let Bound { records, grounds, .. } = &mut self.bound;
+        let Bound { stamp, records, own, grounds } = &mut self.bound;
         // A vote binds until the vault counts on the commit that ended its epoch.
         grounds.retain(|id, grounds| {
             records
@@ -393,10 +399,17 @@ impl Keeper {
                 .is_some_and(|it| !it.retired && it.chain.saturating_sub(1) <= grounds.epoch)
         });
         self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
-        let named: BTreeSet<_> = records.values().flat_map(Record::keys).collect();
-        self.unbound.seats.retain(|key, _| named.contains(key));
+        let mut named: Vec<_> = records.values().flat_map(Record::keys).collect();
+        named.sort_unstable();
+        self.unbound.seats.retain(|key, _| named.binary_search(&key).is_ok());
         self.stored.clear();
-        encode_into(&mut self.stored, &self.bound);
+        encode_into(&mut self.stored, &(stamp, records.len()));
+        for entry @ (id, _) in records.iter() {
+            self.stored
+                .extend_from_slice(self.encoded.entry(*id).or_insert_with(|| encode(&entry)));
+        }
+        encode_into(&mut self.stored, &(own, grounds));
+        debug_assert!(self.stored == encode(&self.bound));
         self.store_vault()
     }
 

@@ -132,7 +132,7 @@ impl Tree {
         // The more pages a checkpoint rewrites, the more commits should share the next one.
         let rewritten_bytes = released_blocks.saturating_mul(BLOCK_BYTES as u32);
         let log_bytes_max =
-            rewritten_bytes.saturating_mul(2).max(self.header.log_bytes_max / 4 * 3);
+            rewritten_bytes.saturating_mul(3).max(self.header.log_bytes_max / 4 * 3);
         self.header = Header {
             serial: self.header.serial + 1,
             edition: getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))?,

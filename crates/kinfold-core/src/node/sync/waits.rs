@@ -5,7 +5,7 @@ use super::channel::{Channel, State};
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::sync::{BEAT_MS, on_beat};
+use crate::sync::BEAT_MS;
 use crate::wire::Chunks;
 use crate::{Cause, JournalId, Lane};
 
@@ -13,6 +13,8 @@ use crate::{Cause, JournalId, Lane};
 const LOST_MS: u64 = 30_000;
 /// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
 const CLOSING_PATIENCE_MS: u64 = 1_000;
+/// A long fetch is committed on each beat, and its receipts are given on every second one.
+const RECEIPT_BEAT_MS: u64 = 2 * BEAT_MS;
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -77,7 +79,8 @@ impl Node {
         if due_ms.take_if(|due_ms| !expects || *due_ms <= now_ms).is_some() || !expects {
             return false;
         }
-        self.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(on_beat(now_ms + BEAT_MS)));
+        let beat_ms = (now_ms + 1).next_multiple_of(RECEIPT_BEAT_MS);
+        self.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(beat_ms));
         true
     }
 
