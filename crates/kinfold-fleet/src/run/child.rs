@@ -22,9 +22,11 @@ impl Child {
     pub fn spawn<T: DeserializeOwned>(
         role: &str,
         index: usize,
+        environment: &[(&str, &str)],
     ) -> anyhow::Result<(Self, impl Iterator<Item = T> + use<T>)> {
         let name = format!("{role}-{index}");
         let mut command = Command::new(std::env::current_exe()?);
+        command.envs(environment.iter().copied());
         command.args(["fleet", role]).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut process = command.spawn().with_context(|| format!("cannot start {name}"))?;
         let (input, output) =

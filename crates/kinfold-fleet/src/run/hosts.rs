@@ -16,6 +16,10 @@ use super::host::{Change, Cue, Load, Order, Report, Tenant};
 use crate::history::Event;
 use crate::script::{Identity, Script, Window};
 
+/// Each open phone has a thread. glibc would give each an arena, and in time every arena would keep
+/// as much as the largest guardian had needed.
+const ARENAS: (&str, &str) = ("MALLOC_ARENA_MAX", "16");
+
 /// Identities set up together. All their phones are open at once, which bounds the sockets.
 const SETUP_BATCH: usize = 64;
 /// How long the hosts may stay silent while the runner waits for them.
@@ -46,7 +50,7 @@ impl<'a> Hosts<'a> {
         let (sender, reports) = channel();
         let mut children = Vec::new();
         for index in 0..count {
-            let (mut child, messages) = Child::spawn("host", index)?;
+            let (mut child, messages) = Child::spawn("host", index, &[ARENAS])?;
             let sender = sender.clone();
             let mut messages = messages.map(Some).chain([None]);
             thread::spawn(move || {

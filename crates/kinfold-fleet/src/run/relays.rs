@@ -115,7 +115,7 @@ impl Slot {
         relays: Vec<Contact>,
         mail: Option<UrgentMail>,
     ) -> anyhow::Result<()> {
-        let (child, answers) = Child::spawn("relay", index)?;
+        let (child, answers) = Child::spawn("relay", index, &[])?;
         self.process = Some((child, Box::new(answers)));
         let (home, listen) = (self.home.clone(), self.port.local_addr()?);
         self.ask(&Order::Serve { home, listen, relays, mail }).map(drop)
