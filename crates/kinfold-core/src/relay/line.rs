@@ -24,7 +24,7 @@ const WAIT_MS: u64 = 2_000;
 const PLACE_WAITERS_MAX: usize = 32;
 const PLACE_REFUSED_MAX: usize = 64;
 /// For each place: how many phones a second may be let in only to be sent off with the crowd.
-const PLACE_SENT_OFF_PER_S: u64 = 8;
+const PLACE_SENT_OFF_PER_S: u64 = 12;
 /// No phone is let in once the relay is this far ahead of that pace. The last ranks go first.
 const AHEAD_US_MAX: u64 = 40_000_000;
 

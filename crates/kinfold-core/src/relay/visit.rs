@@ -10,7 +10,7 @@ use super::line::{DialRank, Need, Ticket, Verdict};
 use super::mailbox::Caller;
 use super::waking::Heard;
 use super::{Inbox, Mailbox, Mailboxes, lock};
-use crate::limits::{FRAME_BYTES_FULL, LINK_CHANNELS_MAX};
+use crate::limits::LINK_CHANNELS_MAX;
 use crate::statement::{Kind, Statement};
 use crate::sync::{BUSY_MS, Batch, CROWD_MS, Session, Turn};
 use crate::wire::Message;
@@ -18,6 +18,9 @@ use crate::{Counters, DiskError, Error, JournalId, Lane, PeerKey, Result, Time};
 
 /// A frame that only asks about more journals than this is in no hurry.
 const HURRIED_JOURNALS_MAX: usize = 2;
+/// A link waits in line with no more than this of questions, each of which takes this much besides its bytes.
+const PUT_OFF_BYTES_MAX: usize = 256 << 10;
+const MESSAGE_BYTES: usize = 512;
 
 /// One phone's link to a relay.
 ///
@@ -35,7 +38,7 @@ pub struct Visit {
     ticket: Ticket,
     /// What has arrived, and whether it passes the line.
     batches: VecDeque<(Batch, bool)>,
-    /// Questions that need a place, and the size of the frames that have come since the first.
+    /// Questions that need a place, and the weight of the frames that have come since the first.
     put_off: BTreeMap<JournalId, Vec<Message>>,
     put_off_bytes: usize,
     /// The journals whose last question met with a backlog, in either direction, that is still there.
@@ -106,6 +109,7 @@ impl Visit {
             |(_, messages): &Batch| messages.iter().all(|it| matches!(it, Message::Ask(_)));
         let is_few = batches.iter().filter(|it| only_asks(it)).count() <= HURRIED_JOURNALS_MAX;
         for batch in batches {
+            self.put_off_bytes += batch.1.len() * MESSAGE_BYTES;
             let is_backlog = batch.0.is_some_and(|id| self.backlogs.contains(&id));
             let is_hurried = !only_asks(&batch) || (is_few && !is_backlog);
             self.has_saved |= batch.1.iter().any(|it| matches!(it, Message::Run(_)));
@@ -252,7 +256,7 @@ impl Visit {
 
     /// If not, the link waits, or all that it has asked for is refused.
     fn gets_place(&mut self, need: Need, now: Time) -> bool {
-        let may_wait = self.put_off.is_empty() || self.put_off_bytes <= FRAME_BYTES_FULL;
+        let may_wait = self.put_off.is_empty() || self.put_off_bytes <= PUT_OFF_BYTES_MAX;
         let (retry_ms, is_crowd) = match self.ticket.ask(need, now.monotonic_ms) {
             Verdict::Go => return true,
             Verdict::Wait if may_wait => return false,

@@ -7,7 +7,7 @@ use super::gate::{Permit, TURN_MS};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
-    LINK_SMALL_BYTES_MIN, Limits,
+    LINK_SMALL_BYTES_MIN, Limits, RUN_BYTES_FULL,
 };
 use crate::statement::Statement;
 use crate::wire::{Awaits, Header, Message, short_name};
@@ -279,7 +279,8 @@ impl Session {
     ) -> Result<Option<Transfer>, E> {
         let Some(mut waiting) = self.line.pop_front() else { return Ok(None) };
         let out = self.writer(waiting.id);
-        out.reserve(2 * FRAME_BYTES_FULL);
+        // Room for a full frame and its last run, so that it never has to move.
+        out.reserve_exact((FRAME_BYTES_FULL + RUN_BYTES_FULL).saturating_sub(out.len()));
         let is_done = write(&mut waiting.transfer, out)?;
         self.sending.backlog = self.sending.end();
         self.charge();
