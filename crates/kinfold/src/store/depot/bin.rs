@@ -61,14 +61,15 @@ impl OpenBin {
     pub fn open(depot: Arc<Shared>, bin: Bin) -> Result<Self, DiskError> {
         let (state, held_bytes, layers) = depot.read_head(bin)?;
         let layer_bytes = Vec::from_iter(layers.iter().map(Vec::len));
-        let (mut head, mut leaves) = (Head::default(), Vec::<Leaf>::new());
+        let (mut head, mut leaves) =
+            (Head::with_room(layer_bytes.iter().sum()), Vec::<Leaf>::new());
         for (index, layer) in layers.into_iter().enumerate() {
             let mut rest = &layer[..];
             if index == 0 {
                 (leaves, rest) = postcard::take_from_bytes(rest).map_err(|_| malformed())?;
             }
             let start = layer.len() - rest.len();
-            head.add_layer(layer, start).ok_or_else(malformed)?;
+            head.add_layer(&layer, start).ok_or_else(malformed)?;
         }
         number(&mut leaves);
         Ok(Self {
@@ -194,6 +195,9 @@ impl OpenBin {
 
 impl Store for OpenBin {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        if self.leaves.get(self.leaf_from(key)).is_none_or(|leaf| key < &leaf.first[..]) {
+            return Ok(self.head.get(key).map(Vec::from));
+        }
         Ok(self.scan(key, &[key, &[0]].concat(), 1)?.pop().map(|(_, value)| value))
     }
 
@@ -214,7 +218,16 @@ impl Store for OpenBin {
             drop(rows);
             let page = self.read_leaf(index)?;
             let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
-            if !rows.take_while(|(key, _)| *key < to).all(|(key, value)| visit(key, value)) {
+            let (mut shown, mut last_shown) = (0, &[][..]);
+            let goes_on = rows.take_while(|(key, _)| *key < to).all(|(key, value)| {
+                (shown, last_shown) = (shown + 1, key);
+                visit(key, value)
+            });
+            // A leaf that was read through has been sent, and would only push heads out of the cache.
+            if shown > 1 && last_shown == self.leaves[index].last {
+                self.leaf_read = None;
+            }
+            if !goes_on {
                 break;
             }
         }

@@ -10,6 +10,9 @@ use crate::store::changes::{DELETED, PATCHED, WHOLE};
 use crate::store::page::{put_bytes, put_number, take_bytes, take_number};
 use crate::store::patch;
 
+/// About what a mailbox's summary takes in all its layers.
+const ROOM_BYTES: usize = 4 << 10;
+
 #[derive(Default)]
 pub(super) struct Head {
     /// The layers as they were read, and then every key and value since.
@@ -29,13 +32,16 @@ struct Version {
 }
 
 impl Head {
+    /// An empty one for layers of this size, their patched rows and a few changes.
+    pub fn with_room(layer_bytes: usize) -> Self {
+        let (bytes, versions) = (layer_bytes + layer_bytes.min(ROOM_BYTES), layer_bytes.min(32));
+        Self { bytes: Vec::with_capacity(bytes), versions: Vec::with_capacity(versions), layers: 0 }
+    }
+
     /// Adds the next layer, whose changes start at `start`. `None` if it is malformed.
-    pub fn add_layer(&mut self, layer: Vec<u8>, start: usize) -> Option<()> {
+    pub fn add_layer(&mut self, layer: &[u8], start: usize) -> Option<()> {
         let (mut at, end) = (self.bytes.len() + start, self.bytes.len() + layer.len());
-        match self.bytes.is_empty() {
-            true => self.bytes = layer,
-            false => self.bytes.extend(layer),
-        }
+        self.keep(layer);
         while at < end {
             let mut rest = &self.bytes[at..end];
             let place = |bytes: &[u8], rest: &[u8]| {
@@ -56,6 +62,11 @@ impl Head {
         }
         self.layers += 1;
         Some(())
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let newest = self.versions.get(self.find(key)).filter(|it| self.at(&it.key) == key)?;
+        Some(self.at(newest.value.as_ref()?))
     }
 
     /// The rows from `from` on, in order.
