@@ -17,6 +17,9 @@ use crate::{DiskError, Error, MoveRequest, Result};
 /// Each page starts with this. Its last byte is the version.
 const MAGIC: &[u8] = b"KFMOVE\n\x01";
 
+/// A row's key starts with a journal's number and a table. Walks through the store count on that.
+const KEY_BYTES_MIN: usize = 6;
+
 /// Where a page belongs. Pages of two readings never mix, since the store may have changed between.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Place {
@@ -127,6 +130,9 @@ impl Node {
         let (next, opened) = taking.ok_or_else(out_of_turn)?;
         let batch = opened.key.decrypt(&encode(&place), body).and_then(|plain| decode(&plain));
         let (rows, is_last): Batch = batch.ok_or_else(damaged)?;
+        if rows.iter().any(|(key, _)| key.len() < KEY_BYTES_MIN) {
+            return Err(damaged());
+        }
         for (key, value) in rows {
             self.rows.put_bytes(&RowKey::from(&key[..]), &value)?;
         }

@@ -28,7 +28,9 @@ pub const PARCEL: Target = Target {
                 take_changed(scene, split(pages), &whole).expect("a page made the phone fail");
             }
         }
-        Some((scene, [PLAINTEXTS, plain @ ..])) => drop(take_forged(scene, split(plain))),
+        Some((scene, [PLAINTEXTS, plain @ ..])) => {
+            drop(take_forged(scene, split(plain)).and_then(|disk| restart(scene, &disk)))
+        }
         _ => {}
     },
 };
@@ -56,14 +58,13 @@ fn take_changed<'a>(
     Ok(())
 }
 
-fn take_forged<'a>(scene: &Scene, mut plain: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+fn take_forged<'a>(scene: &Scene, mut plain: impl Iterator<Item = &'a [u8]>) -> Result<MemoryDisk> {
     let ((disk, request), rng) = (asking(scene)?, &mut Rng::new([0; 32]));
     let (key, place) = (DataKey::generate(rng), |index| Place { reading: 0, index });
     let vault = [&encode(&key), plain.next().unwrap_or_default()].concat();
     let mut pages = vec![place(0).page(&encode(&seal_vault(request, &vault, rng)?))];
     pages.extend(plain.zip(1..).map(|(batch, index)| place(index).encrypted_page(&key, batch)));
-    take(scene, &disk, pages.iter())?;
-    restart(scene, &disk)
+    take(scene, &disk, pages.iter()).map(|_| disk)
 }
 
 /// A new phone that has made its request. It is the same each time.
@@ -98,4 +99,18 @@ fn take(scene: &Scene, disk: &MemoryDisk, pages: impl Iterator<Item: AsRef<[u8]>
         node.flush()?;
     }
     Ok(false)
+}
+
+/// A repair once stood still on such a row.
+#[test]
+fn a_key_that_is_too_short_is_refused() {
+    let scene = super::story().scenes.iter().find(|scene| scene.has_vault()).unwrap();
+    let VaultContents::Current(blob) = scene.disk.to_disk().vault().load().unwrap() else {
+        panic!("the phone has no vault");
+    };
+    for (key, situation) in [(&[1; 6][..], Situation::InUse), (&[1; 4], Situation::MovingIn)] {
+        let batch = encode(&(vec![(ByteBuf::from(key), ByteBuf::new())], true));
+        let disk = take_forged(scene, [&blob[..], &batch].into_iter()).unwrap();
+        assert_eq!(scene.open(&disk, true).unwrap().situation().unwrap(), situation);
+    }
 }
