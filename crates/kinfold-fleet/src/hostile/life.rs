@@ -21,6 +21,8 @@ pub(super) struct Life {
     dice: Dice,
     /// The turns to draw from. Common ones are repeated.
     turns: Vec<Turn>,
+    /// Whether a device is yet to vanish while others fetch from it.
+    vanishes: bool,
     /// How long guardians hold back a yes to a recovery.
     pub(super) recovery_wait_s: u64,
     /// The phones that have ever been switched off, and those whose clock has ever been set.
@@ -56,12 +58,17 @@ impl Life {
             turns.extend(vec![turn; dice.pick(&counts) * usize::from(is_eventful)]);
         }
         let recovery_wait_s = dice.pick(&[0, 0, 10, 60]) * u64::from(is_eventful);
-        Self { dice, turns, recovery_wait_s, rebooted: BTreeSet::new(), clock_set: BTreeSet::new() }
+        let (vanishes, (rebooted, clock_set)) =
+            (Dice::new("vanish", seed).percent(4), Default::default());
+        Self { dice, turns, vanishes, recovery_wait_s, rebooted, clock_set }
     }
 }
 
 /// Lets at most one thing happen.
 pub(super) fn step(trial: &mut Trial<'_>) -> Result<()> {
+    if std::mem::take(&mut trial.life.vanishes) {
+        return vanish(trial);
+    }
     let (all, life) = (phones(trial), &mut trial.life);
     let (phone, device) = (life.dice.pick(&all), life.dice.pick(&trial.devices));
     match life.dice.pick(&life.turns) {
@@ -123,6 +130,33 @@ fn sync(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
     trial.end_wake(phone);
     trial.world.set_online(phone, stays_online);
     trial.look(phone).map(drop)
+}
+
+/// A device with a large save goes while two guardians fetch it, and no relay is there. The two
+/// are then level with each other, and neither has what the device showed them.
+fn vanish(trial: &mut Trial<'_>) -> Result<()> {
+    let (device, dice) = (trial.plan.devices[0], &mut trial.life.dice);
+    let pair = dice.sample(&trial.plan.holders[..trial.plan.guardian_count], 2);
+    trial.record("vanish", device, format_args!("from {:?}", trial.plan.names_of(&pair)));
+    trial.world.set_relays(RelayState::Down, None);
+    phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, false));
+    trial.call(OWNER, device, Call::Put { key: "key-0".into(), bytes: 400_000 })?;
+    trial.world.set_online(device, true);
+    pair.iter().try_for_each(|phone| trial.begin_wake(*phone))?;
+    let has_begun = |trial: &Trial<'_>| {
+        let stored = |phone| trial.world.counters(phone).map_or(0, |it| it.facts_stored);
+        pair.iter().any(|phone| stored(*phone) > 0)
+    };
+    for _ in 0..1000 {
+        if !has_begun(trial) {
+            trial.run_for(10 * MILLISECOND_US, 0)?;
+        }
+    }
+    trial.world.set_online(device, false);
+    trial.run_for(60 * SECOND_US, 0)?;
+    pair.iter().for_each(|phone| trial.end_wake(*phone));
+    trial.world.set_relays(RelayState::Up, None);
+    Ok(())
 }
 
 pub(super) fn set_clock(trial: &mut Trial<'_>, host: HostId, clock_s: i64) {
