@@ -132,10 +132,12 @@ impl RelayNode {
         [now_ms, self.timers.next(), push_ms].into_iter().flatten().min()
     }
 
-    /// The facts that it holds of journal `id`.
+    /// The facts that it holds of journal `id`. If reading them meets damage, it fails, and the
+    /// mailbox is forgotten.
     pub fn fact_ids(&self, id: JournalId) -> Result<Vec<FactId>> {
         let read = |replica: &mut Replica| replica.journal.fact_ids(&mut replica.rows);
-        Ok(self.mailboxes.look_into(id, self.now, |_, replica| read(replica))?.unwrap_or_default())
+        let facts = self.mailboxes.look_into(id, self.now, |_, replica| read(replica))?;
+        facts.ok_or_else(crate::rows::missing)
     }
 
     /// Counts since it was opened.

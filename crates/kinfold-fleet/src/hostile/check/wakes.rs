@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::{MemoryDisk, Snapshot};
-use kinfold_core::{FactId, Hash, JournalId, Phase, Role, tap};
+use kinfold_core::{DiskError, Error, FactId, Hash, JournalId, Phase, Role, tap};
 
 use crate::hostile::trial::Stage;
 use crate::hostile::truth;
@@ -126,6 +126,10 @@ impl Wake {
             let Some(facts) = world.fact_ids(*peer, journal) else {
                 return Ok(true);
             };
+            // This very read met rot that the peer had yet to notice, so what it held is unknown.
+            if matches!(facts, Err(Error::Disk(DiskError::Damaged(_)))) {
+                return Ok(false);
+            }
             unsent.retain(|fact| !facts.iter().flatten().any(|held| held == *fact));
         }
         ensure!(unsent.is_empty(), "caught up, but no peer has its pending saves {unsent:?}");
