@@ -125,6 +125,10 @@ impl Change {
     /// What an app does, from the first step.
     fn try_once(&mut self, trial: &mut Trial<'_>) -> Result<(), Stop> {
         let request = self.call(trial, self.new.host, Node::request_move)?;
+        if self.request.is_none() {
+            // An earlier copy has no secret. To put that back is to lose the phone, a fault of its own.
+            self.new.copies.drain(..self.new.copies.len() - 1);
+        }
         if *self.request.get_or_insert(request) != request {
             return Err(Stop::Violation(anyhow::anyhow!("the new phone forgot its request")));
         }
