@@ -246,3 +246,29 @@ fn a_wiped_device_commits_when_its_own_proposal_is_all_that_the_closings_lacked(
     world.wake(&[OWNER]);
     assert!(world.done(OWNER, rotation));
 }
+
+/// A friend's news can wait, so its mailbox only announces the receipts.
+#[test]
+fn news_that_comes_while_a_new_holder_fetches_is_not_forgotten_over_the_old_epochs() {
+    const FRIEND: usize = SPARE[0];
+    for delay_ms in (0..1_500).step_by(100) {
+        let mut world = World::unfounded(1, |limits| limits.window_bytes = 128 << 10);
+        world.journal = world.call(OWNER, Node::create_identity).unwrap();
+        let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
+        let friends = world.enlist(OWNER, Role::Friend, &[FRIEND]);
+        let holders = Holders { guardians, friends, threshold: 3, wait_s: 0 };
+        world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+        world.only(&[OWNER, 2, 3, 4]);
+        for _ in 0..2 {
+            world.put(OWNER, "photo", &bytes(1, 500_000));
+            world.propose(OWNER, Operation::Rotate);
+            world.run();
+        }
+        world.weather.delay_ms = 100;
+        world.set_online(FRIEND, true);
+        world.run_for(delay_ms);
+        world.put(OWNER, "photo", &bytes(2, 100_000));
+        world.run_for(20_000);
+        world.assert_equal(&[OWNER, FRIEND]);
+    }
+}

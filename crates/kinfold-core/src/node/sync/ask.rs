@@ -139,6 +139,11 @@ impl Node {
         if !self.give(journal, link, &question, done)? || question.shelves.is_some() {
             self.turn_to_shelves(journal, link, &question, done);
         }
+        // A question about shelves leaves out the recent statements, and may have taken the place of
+        // one that was due for those.
+        if let Some(channel) = self.net.channel(id, link).filter(|_| question.shelves.is_some()) {
+            channel.expect(0, false);
+        }
         Ok(())
     }
 
