@@ -25,3 +25,9 @@ reopens at once, and keeps offline phones open. The tests' delays, shared queues
 - **The node tests:** no assertion changed. Each test's frames were hashed, with their senders, receivers and times, on the old pump and on the cluster. The old pump's
   links were kept from advancing the phones' seeds for this. 274 of 289 tests gave the same hash, and the other 15 within 7% as many frames.
 - **One workload differs on purpose.** The storms of `quiet.rs` picked a random frame among those on their way. Now each frame gets a random delay.
+
+## What the new storms found
+
+One seed in about 1,000 left a wiped guardian short of some receipts, while it said that it had caught up. Its mailbox had announced them with `Changed` during a long fetch.
+The next question was about the old epochs' statements, and that counted as the comparison that was due. No acknowledged save was at risk, and the next news or wake
+mended it. A phone now asks about the recent statements again after the old ones, if the two still differ. A new friend meets the same bug with no fault at all, which is its test.
