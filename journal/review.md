@@ -239,4 +239,6 @@ Left:
 | The node tests on the one cluster | No assertion changed, and a node's other errors still panic. `quiet.rs` draws delays where it drew an order, which still lets frames of different links pass each other. |
 | An agreement amid backlogs sees its `busy` 3.8 s later | As strict. The rotation still has 200 ms, and the backlog must now stay held up for longer. |
 | In `moves` seeds, a spare that plays another phone counts as put back | Right: its disk is replaced. Only spares are marked. |
+| `wakes` does not judge an upload if its own read finds the mailbox rotten | Right: that read is what emptied it. Only damage is excused, and the wake is not counted as checked. |
+| A new phone is not put back to before its request | Right. That copy has no secret, so it is the loss of the new phone, which the guarantees name. |
 | Tests of trunks, echoes, gathering, SQLite's files and the tray | Gone with what they tested. The others that were removed have a successor under another name. |
