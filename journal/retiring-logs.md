@@ -90,9 +90,28 @@ is the rule that changed. It now follows ancestors, and allows an orphan only be
 - Ranking a write read one row for each dead log.
 - The look for space to free read pages of the index again and again, and took 18% of the CPU. It now reads each once.
 
-Time still grows. A device looks through its whole index each week, and that has ten times the keys by year ten. A new guardian or a recovered
-device checks every commit since the genesis. Those are the likely causes of the mean wake's growth, but the last run was not profiled. With a newcomer in every guardian change, and not in one of three, the ratios were alike: 1.2 and 1.5 for the median
-wakes of a guardian and a device, and 1.9 and 2.7 for the means.
+The mean wake still took 1.9 and 2.5 times as long in year ten. A profile of each kind of wake, from disks saved in the fifth year, showed two causes.
+The scrub went down the store's tree once for each row, and an old journal has many small ones. And each **survey**, a device's
+search of its index for what can be freed, read that index twice. By the code, two devices made five or six a week.
+
+Year ten against a first year that took turns with it, one run each on a busy machine:
+
+| | A guardian's median and mean | A device's |
+| --- | --- | --- |
+| Before | 1.17, 1.91 | 1.37, 2.49 |
+| A scrub's step is one walk. A survey is one pass, and the steps of a duty share it. | 1.24, 1.24 | 1.41, 1.53 |
+| A look for space also uses the survey of a compaction's check, and waits for one that is coming | 1.16, 1.20 | 1.35, 1.35 |
+
+A guardian makes no survey, so its gain is the scrub's. In the profile, the second row cut a device's surveys to 0.44 of their time, and the third to 0.63 of that.
+The disk in memory has no checksums, so a scrub's step now costs it almost nothing. On a real store its bytes cost the same in each year.
+
+| Not built | Why |
+| --- | --- |
+| Survey only the keys written since the last time | A check must also know that no live value shares a named chunk, and only the whole index says that. |
+| Look less often as the index grows | Two more weeks of overwrites would count against the quota, to save some tens of milliseconds a week. |
+
+A recovery still grows, by 3 to 4 ms for each epoch. The new device verifies every commit and statement since the genesis: in the profile, signatures were
+nearly half of its time. Skipping them needs a checkpoint that the guardians sign, which would be a new rule.
 
 ## What is left
 
