@@ -445,15 +445,20 @@ impl<'a> Trial<'a> {
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
         self.presence.spoke(self.world.name(from), self.world.now_us());
-        if self.plan.relay_hosts().contains(&from)
+        let is_loss = self.plan.relay_hosts().contains(&from)
             && tap::has_nothing(frame, self.journal)
-            && self.world.fact_ids(from, self.journal).into_iter().flatten().all(|it| it.is_empty())
-        {
+            && self
+                .world
+                .fact_ids(from, self.journal)
+                .into_iter()
+                .flatten()
+                .all(|it| it.is_empty());
+        if is_loss {
             self.wakes.values_mut().for_each(|wake| wake.emptied(from));
             self.emptied.insert(from, self.world.disk(from).version());
         }
         if let Some(wake) = self.wakes.get_mut(&to) {
-            wake.sent(from, frame, self.world.disk(from));
+            wake.sent(from, frame, self.world.disk(from), is_loss);
         }
         let (to, messages) = (self.name(to), fmt::from_fn(|f| f.write_str(&tap::describe(frame))));
         self.record("frame", from, format_args!("to {to}: {messages}"));

@@ -20,6 +20,8 @@ pub(in crate::hostile) struct Wake {
     began: BTreeMap<HostId, Snapshot>,
     /// Frames that were sent to the phone since, each with its sender's disk at that moment.
     in_flight: BTreeMap<(HostId, Hash), Snapshot>,
+    /// Those of them in which a relay says that it has lost the mailbox.
+    losses: Vec<(HostId, Hash)>,
     heard: BTreeMap<HostId, Heard>,
     /// Changes if the phone crashes or its disk fails, either of which ends a real `sync`.
     life: u64,
@@ -37,11 +39,20 @@ struct Heard {
 impl Wake {
     pub(in crate::hostile) fn begin(world: &Stage, phone: HostId, hosts: &[HostId]) -> Self {
         let began = hosts.iter().map(|host| (*host, world.disk(*host).snapshot())).collect();
-        Self { began, in_flight: BTreeMap::new(), heard: BTreeMap::new(), life: world.life(phone) }
+        let (in_flight, losses, heard) = Default::default();
+        Self { began, in_flight, losses, heard, life: world.life(phone) }
     }
 
-    pub(in crate::hostile) fn sent(&mut self, from: HostId, frame: &[u8], disk: &MemoryDisk) {
-        self.in_flight.entry((from, Hash::of("frame", &frame))).or_insert(disk.snapshot());
+    pub(in crate::hostile) fn sent(
+        &mut self,
+        from: HostId,
+        frame: &[u8],
+        disk: &MemoryDisk,
+        is_loss: bool,
+    ) {
+        let id = (from, Hash::of("frame", &frame));
+        self.in_flight.entry(id).or_insert(disk.snapshot());
+        self.losses.extend(is_loss.then_some(id));
     }
 
     /// A relay that has just forgotten a mailbox still has it on its disk, until its next sync.
@@ -122,6 +133,10 @@ impl Wake {
         for (peer, heard) in &self.heard {
             if unsent.is_empty() || world.life(*peer) != heard.life {
                 return Ok(true);
+            }
+            // It has lost what it was given, and word of that has yet to reach the phone.
+            if self.losses.iter().any(|id| id.0 == *peer && self.in_flight.contains_key(id)) {
+                return Ok(false);
             }
             let Some(facts) = world.fact_ids(*peer, journal) else {
                 return Ok(true);
