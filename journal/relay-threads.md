@@ -26,10 +26,8 @@ A visit first works without blocking. If it meets a mailbox that is not in memor
 needs a pairing, it moves to a blocking thread and goes on there. Saves, votes and receipts have half of those threads
 to themselves. Two semaphores do that, with no queue of priorities.
 
-The gate needs to know how long work waits. A frame's own wait is no guide: one that is handled inline has waited for
-nothing that the task can see, and a single prompt frame opens the gate. So each frame reports the same figure, the
-larger of two. One is how late a task that sleeps for 50 ms gets to run. The other is how long the last backlog waited
-for a thread, if none is free now.
+How many links are worked for at once is the core's decision: see [the-line.md](the-line.md). At first the gate went by how late a sleeping
+task ran. That told it of an overload only once every frame was late, and the relay collapsed.
 
 ## A connection's writes
 

@@ -1,6 +1,6 @@
 # The storm on few relays
 
-**Result:** 48 relay cores carry the full storm from cold disks. The aim was 16. With 32 the relays collapse.
+**Result:** 48 relay cores carry the full storm from cold disks. The aim was 16. With 32 the relays collapsed, which led to [the line](the-line.md).
 
 ## What was tried
 
@@ -29,15 +29,14 @@ The first two rows differ in the kill too, so they do not show what the changes 
 ## On one machine
 
 [The benchmark](../docs/figures.md#one-relay) misses its aims of 300 guardians a second on one core and 1,800 on eight, and meets that of 300 from a cold disk. At a twentieth of the
-size and before the changes above, a guardian cost one core 4.4 ms. At full size after them she cost 8.4. Both runs shared their cores with other work, and two runs of the same
+size and before the changes above, a guardian cost one core 4.4 ms. At full size just after them she cost 8.4. Both runs shared their cores with other work, and two runs of the same
 small build gave 4.4 and 7.5. So whether the leaves made the warm case dearer is not known.
 
 ## The collapse
 
 With 32 cores the machines were full within 10 s. The relays sent 8.8 million `busy` answers, and their output fell from 180 MB/s each to
 30 to 60 for most of the storm. Waiting guardians keep their connections and ask again, and each new one costs a handshake before the gate sees it. The gate can also
-shut between loading a guardian's mailboxes and sending her pages, which wastes the loads. Which of these matters most was not measured. Turning
-connections away before the handshake, and deciding once for each frame, are the next things to try.
+shut between loading a guardian's mailboxes and sending her pages, which wastes the loads. [the-line.md](the-line.md) reproduces it and cures it.
 
 ## Two loose ends of the large run
 

@@ -41,10 +41,10 @@ a phone is level only when the digests agree or nothing is lacking, and the next
 
 | | 0.5.0 | Wire 3 |
 | --- | --- | --- |
-| Mechanisms that share out load | About 25 | 3 |
-| Lines of `node/sync` | 3,221 | 2,554 |
-| Lines of `net` | 3,645 | 2,322 |
-| Lines of `sync/` (shared) and `relay/` in the core | None | 1,607 and 2,506 |
+| Mechanisms that share out load | About 25 | 3. A relay's gate has since got [a line](the-line.md), with two steps of refusal. |
+| Lines of `node/sync` | 3,221 | 2,617 |
+| Lines of `net` | 3,645 | 2,377 |
+| Lines of `sync/` (shared) and `relay/` in the core | None | 1,647 and 3,222 |
 | On time in `fleet sim` on the benchmark's script, whose windows are as short as its round trips | 87.3% | 89.5% |
 
 So the core's sync code grew in all. The new lines are a relay that shares nothing with a phone's duties, and features that

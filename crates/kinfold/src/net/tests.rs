@@ -164,6 +164,16 @@ async fn a_shared_listener_answers_only_for_the_online_key_that_was_dialled() {
 }
 
 #[tokio::test]
+async fn a_dialler_whose_rank_is_not_taken_hears_busy() {
+    let [ann, bob] = [1, 2].map(Peer::new);
+    bob.network.host.takes_dial.get_or_init(|| Box::new(|rank| rank < DialRank(200)));
+    let (own, bob) = (&ann.network.host.credentials, bob.contact());
+    assert!(tls::connect(own, &bob, DialRank(199)).await.is_ok());
+    let refused = tls::connect(own, &bob, DialRank(200)).await.map(drop);
+    assert_eq!(refused.map_err(|error| tls::fault(&error)), Err(kinfold_core::Cause::Busy));
+}
+
+#[tokio::test]
 async fn a_key_that_the_dialler_cannot_sign_for_is_refused() {
     let [ann, mut bob, cy] = [1, 2, 3].map(Peer::new);
     let mut signer = (*cy.network.host.credentials.signer).clone();
