@@ -144,6 +144,15 @@ was not measured. Relays that hold receipts back are not why 167 was lost: it ha
 | After each lie of a guardian, compare each hearer's view with that of a twin that is rebuilt from its rows. | 0 in 600 seeds, at more than twice the time. Not kept. |
 | Lead the liar there: wake one honest guardian fewer than a quorum, save, give the receipt to half of the phones, take it back from all, and look at each. | 37 in 500, the first on seed 10. The checkers are unchanged. |
 
+### Two that were no longer caught
+
+On 0.6.0, no seed under 5,000 caught these two.
+
+| Bug | Why | Change | First seed now |
+| --- | --- | --- | --- |
+| `count-later-receipts` | R3 had gained a second guard, which drops a removed device's heads from a receipt. | The plant lifts both. | 389 |
+| `caught-up-after-a-cut` | It needs the only holder to vanish amid a transfer, while another peer is level. | One seed in 25 now does just that. | 66 |
+
 ## The last long runs
 
 Seeds 0 to 99,999, and 0 to 4,999 of each of `liars`, `narrow` and `disks`, were clean on `8d131f7` and

@@ -71,11 +71,12 @@ The model found nothing wrong. It leaves out pages, rot, and a new phone that ta
 ## On the real code
 
 One test fails each sync of each phone in turn, with and without the write landing. The `parcel` fuzz target changes pages, and seals
-made-up contents to the request.
+made-up contents to the request. After 21,000 inputs it found that a row with a key of under 5 bytes made a repair loop for ever. Such
+a page is now refused, and 96,000 more inputs found nothing.
 
 The simulator first made each move in no time, and opened copies of both phones offline. That could not show what two phones with one key do
 to a relay or to each other. Spare hosts now play the old phone and the copies, online and under every fault, and the `one_signer` checker reads
-their disks and frames. The first 3,000 seeds found no fault in moves, and two elsewhere:
+their disks and frames. The first 8,000 seeds found no fault in moves, and two elsewhere:
 
 | Seed | Fault | Fix |
 | --- | --- | --- |
