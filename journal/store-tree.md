@@ -52,8 +52,9 @@ against 54,000 and 65,000. Those runs include the new wire format.
   end always fills the holes, whatever their sizes. Then the file is cut, the log is emptied, and the free blocks that
   are left become zeros. A leaf takes more rows until it wastes at most an eighth of its blocks. Rows of 2.1 KiB would
   otherwise take twice their size. In fifteen tests with rows of 100 B to 128 KiB, the files end within 1.25 times their rows and 1 MiB.
-- **Flash.** A checkpoint rewrites a few pages for each journal, however little came. So the log may grow to twice what the
-  last checkpoint rewrote, from 64 KiB to 1 MiB. Each opening reads it, which is why it is not simply large.
+- **Flash.** A checkpoint rewrites a few pages for each journal, however little came. So the log may grow to three times what the
+  last checkpoint rewrote, from 64 KiB to 1 MiB. With twice, a guardian's wake with 30 new facts wrote 78 KB in the mean, and now 70.
+  Each opening reads it, which is why it is not simply large.
 
 ## What a wake writes
 
@@ -61,7 +62,7 @@ The rules need one sync of the store and one write of the vault for each flush t
 syncs, because its file is renamed (R15). So the floor is 3 syncs. For a guardian with 30 new facts it is about 40 KB: 14 of
 runs, 6 of receipts, a vault of 9, and the rounding to blocks. The runs are written once more at a checkpoint.
 
-`cargo bench -p kinfold --bench network -- flash`, with the other guardians' 120 receipts in each of the guardian's wakes.
+`cargo bench -p kinfold --bench network -- news`, with the other guardians' 120 receipts in each of the guardian's wakes.
 KB of `write_bytes`, as the median and the mean of 100 wakes:
 
 | | The guardian | An owner who saves, and learns that the last save is acknowledged |

@@ -36,7 +36,58 @@ Pairs of runs at the same moment, because the machine's load changed the figure 
 | Receipts that no save waits for stay on the relay for a second, even while other news leaves | 126.4 against 122.7, in one pair on a saturated disk | Yes |
 | The system's allocator in place of mimalloc | 81.9 against 75.9, and 88.8 against 84.1. Phones gain 9% and relays lose 7%. | Yes. With mimalloc, a serving phone also passed its test's bound on memory in a third of runs. mimalloc is last in `942ed23`, and the relays' figures were taken with it. |
 | Never give freed pages back | 132.8 against 126.4, with twice the memory | No |
-| Thin link-time optimisation in place of whole-program | A build takes 60 s on a quiet machine. The other took 9 minutes on a busy one. Their speeds were not compared. | Yes |
+| Thin link-time optimisation in place of whole-program | A build takes 60 s on a quiet machine. The other took 9 minutes on a busy one. Their speeds are compared below. | Yes |
+
+## A second pass
+
+One whole run, set-up included, counted with `perf stat`. For each acknowledged fact it made 150 system calls, 8.7 syncs, 12.5
+writes to sockets, 0.7 handshakes, 0.6 threads and 52 thread switches. The saves and receipts themselves, each to two mailboxes and
+on to the members, explain nearly all of the writes. A sender already joins neighbouring runs under one signature.
+
+| Share of all CPU, in one profile on a busy machine | |
+| --- | --- |
+| The system calls that write and sync the store and the vault | 17% |
+| TLS handshakes, and opening and closing sockets | About 11% |
+| Checking the signatures of facts and statements | 8% |
+| Waking threads, and starting them | About 8% |
+| The allocator | 6% |
+| Threshold signatures | About 6% |
+| Reading and writing sockets | About 5% |
+
+Nothing in the rest took 2%. The variants below ran at the same moment on an idle 32-core machine, three times.
+
+| Change | Facts per CPU second, against the run beside it | Kept |
+| --- | --- | --- |
+| The vault encodes only the records that changed, a roster is weighed once, names compare their first byte first, and checkpoints are rarer | +3.1, +2.4, +3.4% | Yes. They were timed together. Before, the first three took 1.4, 0.6 and 0.5% of the profile, and checkpoints 1.1%. |
+| Whole-program optimisation | +1.7, +2.3, +2.6% | No: a build takes 250 s and not 75. 0.5.0 has it. |
+| 16 arenas for a host's allocator | −2.2, −2.6, −2.4% | Yes: a host's peak falls from 254–277 MiB to 112–124. |
+| The same, and freed pages are kept | −3.1, −2.2, −2.7% | No |
+| 4 threads in each relay, and not 32 | +0.1, +0.2, +0.2% | No. A relay's peak falls from 63–80 MiB to 53–60. |
+
+Only the arenas are the harness's, and they are a loss. So the first row's gain is all the library's.
+
+**The memory** had grown when mimalloc went. glibc gives each running thread an arena, and hands it on to a later thread with
+all that it has kept. A host starts a thread for each wake, so in time each arena had served a guardian. A real phone has one such thread.
+A relay's many threads do the same on a smaller scale.
+
+**Late saves are a matter of latency.** In one run on a busy machine, every late save needed a contact of under 0.2 s, and four in
+five needed one of under 60 ms. Wakes last 2 s here.
+
+**Overload raises the figure.** With the disk saturated, a run gave 238 facts per CPU second, and 16% of saves were on time. More
+saves then share each sync. So the figure means nothing without the share beside it.
+
+## A wake's bytes
+
+`cargo bench -p kinfold --bench network -- day` gave 1,396 KB, where 0.5.0 took 2,020 and the aim was 1.5 times the facts' 581.
+That aim is below the floor. In each of 600 comparisons, a guardian gets a run and four receipts, and gives its own receipt to two
+mailboxes. Those seven signatures are 269 KB, which with the facts makes 1.46 times, before any question, handshake or rotation.
+
+Naming a receipt's author by its place in the roster would save about 115 KB a day, and leaving out its heads' hashes as much again.
+Neither was built. Together they would reach 2.0 times, and a receipt could no longer be checked before its facts had come, which
+R15's proof of a stale vault needs.
+
+In a first copy, each beat of 250 ms made a checkpoint and a receipt, which is 320 syncs in 20 s. Receipts now take every second beat,
+which leaves 240.
 
 ## What was not built
 
