@@ -53,7 +53,7 @@ against 54,000 and 65,000. Those runs include the new wire format.
   are left become zeros. A leaf takes more rows until it wastes at most an eighth of its blocks. Rows of 2.1 KiB would
   otherwise take twice their size. In fifteen tests with rows of 100 B to 128 KiB, the files end within 1.25 times their rows and 1 MiB.
 - **Flash.** A checkpoint rewrites a few pages for each journal, however little came. So the log may grow to three times what the
-  last checkpoint rewrote, from 64 KiB to 1 MiB. With twice, a guardian's wake with 30 new facts wrote 78 KB in the mean, and now 70.
+  last checkpoint rewrote, from 64 KiB to 1 MiB. With twice, a guardian's wake with 30 new facts wrote 78 KB in the mean, and now 70 to 74.
   Each opening reads it, which is why it is not simply large.
 
 ## What a wake writes

@@ -76,6 +76,9 @@ five needed one of under 60 ms. Wakes last 2 s here.
 **Overload raises the figure.** With the disk saturated, a run gave 238 facts per CPU second, and 16% of saves were on time. More
 saves then share each sync. So the figure means nothing without the share beside it.
 
+**Against 0.5.0,** `355c6cf` had 168.7, 168.7 and 171.5 to its 139.0, 141.2 and 143.9, with 99.45 to 99.53% on time. That is 1.20 times. After this
+pass the ratio was 1.22, on a noisier machine. The aim of 250 is missed.
+
 ## A wake's bytes
 
 `cargo bench -p kinfold --bench network -- day` gave 1,396 KB, where 0.5.0 took 2,020 and the aim was 1.5 times the facts' 581.
@@ -87,7 +90,7 @@ Neither was built. Together they would reach 2.0 times, and a receipt could no l
 R15's proof of a stale vault needs.
 
 In a first copy, each beat of 250 ms made a checkpoint and a receipt, which is 320 syncs in 20 s. Receipts now take every second beat,
-which leaves 240.
+which left 240 and 282 in two runs.
 
 ## What was not built
 
