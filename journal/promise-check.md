@@ -682,6 +682,23 @@ whose later epochs it had shown. It was mended before `37b5711`, and only seed 9
 The new part had three mistakes of its own. Its saves were counted against the others' cuts, it went on asking guardians after its recovery had
 committed, and one lie was told about a value that its owner never had.
 
+### With moves and a deletion
+
+These ran on a busy machine too. The first runs of seeds 1001 to 1003 had no moves or deletion yet.
+
+| Seeds | Program | Options | Violations |
+| --- | --- | --- | --- |
+| 1001, 1004 | `7b7374b` | | None |
+| 1002 | `7b7374b` | `--narrow` | 1: a newcomer's copy stood still, so a guardian was not well in 120 s. [Fixed](review.md#a-review-of-the-changes-since-050), and the seed then passed. |
+| 1003 | `7b7374b` | `--slow` | None, but no relay was overloaded. |
+| 1005 to 1012 | Up to `f0aa042` | Each option | None. Two runs waited nearly a minute for a relay that had said `busy` as it started, which is fixed. |
+| 1013 to 1018 | `d076d6a` | Each option | None. Seed 1017 under `--slow` took 107 s and 97 s of the 120 in two runs. In the second, the relays kept falling silent for a minute of that. |
+| 1021 | `10b5d9b` | | None in 11,526 calls, with 1,373 acknowledged |
+| 1022 | `10b5d9b` | `--narrow` | None in 22,653 calls, with 2,549 acknowledged |
+| 1023 | `10b5d9b` | `--relays 5 --slow` | None in 22,091 calls, with 1,589 acknowledged |
+
+On `10b5d9b` the update in place from 0.5.0 passed too, and `tools.faults` with seed 1 restored all 26,269 acknowledged values of 540 identities.
+
 ## Where the checks were wrong
 
 - Finding 12 was first tried with 226 starts on one damaged page, and none provoked it. Only one page

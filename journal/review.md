@@ -240,5 +240,6 @@ Left:
 | An agreement amid backlogs sees its `busy` 3.8 s later | As strict. The rotation still has 200 ms, and the backlog must now stay held up for longer. |
 | In `moves` seeds, a spare that plays another phone counts as put back | Right: its disk is replaced. Only spares are marked. |
 | `wakes` does not judge an upload if its own read finds the mailbox rotten | Right: that read is what emptied it. Only damage is excused, and the wake is not counted as checked. |
+| Nor while a relay's word that it has no mailbox is on its way | Right: the phone cannot know. The relay must really hold nothing, and the excuse ends when the frame arrives. It does not check that the relay had held the save, which other wakes do. |
 | A new phone is not put back to before its request | Right. That copy has no secret, so it is the loss of the new phone, which the guarantees name. |
 | Tests of trunks, echoes, gathering, SQLite's files and the tray | Gone with what they tested. The others that were removed have a successor under another name. |
