@@ -32,6 +32,6 @@ One seed in about 1,000 left a wiped guardian short of some receipts, while it s
 The next question was about the old epochs' statements, and that counted as the comparison that was due. No acknowledged save was at risk, and the next news or wake
 mended it. A phone now asks about the recent statements again after the old ones, if the two still differ. A new friend meets the same bug with no fault at all, which is its test.
 
-After that, the replicas held the same in every storm that was checked, but **9 of the 3,000 seeds of the ignored test still fail,** as about as many did on the old pump. In each, a phone says
-that it has not caught up, because the second device is unreachable. That device may be wiped by the storm, so it seems to have named facts and then lost them. The answer errs on the safe side, and the next wake forgets it. In seed 519
-that device was linked again and held the same, so the phone could have known better. Neither the node nor the test was changed for this.
+After that, the replicas held the same in every storm, but 9 of 3,000 seeds still failed, as about as many did on the old pump. In each, a phone said that it had not caught up,
+because a device that had named facts, and was then wiped, was unreachable. Where that device links again and holds the same, as in seed 519, the phone now drops what it named.
+Otherwise it cannot know, and the test was wrong to ask for "caught up" without proof. It now allows that one shortfall, and requires a new wake to end it.

@@ -82,12 +82,32 @@ impl Storm {
         world.cut_after = None;
         world.run_for(120_000);
         for (journal, owner) in [(world.journal, OWNER), (self.other, OTHER_OWNER)] {
-            let holds = |node: &mut Node| Ok((node.view(journal)?.holds, node.is_caught_up()));
-            let expected = Ok((world.call(owner, holds).unwrap().0, true));
+            let holds = |node: &mut Node| Ok(node.view(journal)?.holds);
+            let expected = Ok(world.call(owner, holds).unwrap());
             let devices = if owner == OWNER { &[OWNER, SECOND][..] } else { &[owner] };
             for &phone in devices.iter().chain(&GUARDIANS) {
                 assert_eq!(world.call(phone, holds), expected, "seed {seed}, phone {phone}");
             }
+        }
+        // A phone may have named facts and then been wiped. Its peer cannot know that they are gone.
+        let frail = Vec::from_iter(self.frail.iter().map(|phone| world.peers[*phone].key));
+        let is_excused = |it: &Shortfall| {
+            it.cause == Cause::Unreachable
+                && it.peer.as_ref().is_some_and(|it| frail.contains(&it.key))
+        };
+        for phone in ROSTER.into_iter().chain([OTHER_OWNER]) {
+            let Outcome { is_over, shortfalls } = world.call(phone, |it| Ok(it.outcome())).unwrap();
+            assert!(is_over && shortfalls.iter().all(is_excused), "seed {seed}: {shortfalls:?}");
+            if !shortfalls.is_empty() {
+                world
+                    .call(phone, |node| {
+                        node.begin_wake();
+                        Ok(())
+                    })
+                    .unwrap();
+                world.run_for(120_000);
+            }
+            assert!(world.call(phone, |it| Ok(it.is_caught_up())).unwrap(), "seed {seed}, {phone}");
         }
     }
 }
@@ -112,9 +132,13 @@ fn replicas_hold_the_same_after_each_of_a_few_storms() {
 }
 
 #[test]
-#[ignore = "takes about a quarter of an hour"]
+#[ignore = "takes several minutes on six cores"]
 fn replicas_hold_the_same_after_each_of_many_storms() {
-    search(0..3_000);
+    std::thread::scope(|scope| {
+        for first in (0..3_000).step_by(500) {
+            scope.spawn(move || search(first..first + 500));
+        }
+    });
 }
 
 #[test]

@@ -35,6 +35,7 @@ impl Node {
             channel.expect(0, false);
         }
         if access == Access::Full && ask.holds == journal.digest() {
+            self.note_lacking(id, link, Vec::new());
             self.mark_fetched(id);
         }
         Ok(())
