@@ -491,9 +491,8 @@ impl<'a> Trial<'a> {
                 let is_new = self.one_commit.applied(*prior, *commit)?;
                 let kind = if is_new { "commit" } else { "commit_copy" };
                 self.record(kind, phone, format_args!("{prior:?} to {commit:?}"));
-                if is_new {
-                    self.note_roster(phone);
-                }
+                // The first to have it may be a phone that shows no roster.
+                self.note_roster(phone);
                 return Ok(());
             }
             Event::Held { .. }
