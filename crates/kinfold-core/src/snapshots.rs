@@ -88,6 +88,7 @@ fn messages() {
             &crate::crypto::SigningSecret::from_bytes([1; 32]),
         )),
         Message::Unadmitted { is_banned: true },
+        Message::Forgotten(vec![HEAD]),
     ];
     insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
 }

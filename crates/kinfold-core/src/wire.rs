@@ -10,10 +10,10 @@ use crate::chain::Beginning;
 use crate::fact::Run;
 use crate::ids::encode_into;
 use crate::journal::Holding;
-use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
+use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX, LACKING_HEADS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
-use crate::{JournalId, LogId, Pass, Request, SeatKey, Turns};
+use crate::{Head, JournalId, LogId, Pass, Request, SeatKey, Turns};
 
 /// The version of this format. It starts every frame.
 pub const WIRE_VERSION: u8 = 3;
@@ -94,6 +94,8 @@ pub(crate) enum Message {
     Unadmitted {
         is_banned: bool,
     },
+    /// Before an answer: acknowledged facts that the mailbox has let go, and now waits to get back.
+    Forgotten(Vec<Head>),
 }
 
 const _: () = assert!(size_of::<Message>() * FRAME_MESSAGES_MAX <= 4 << 20);
@@ -232,6 +234,7 @@ impl Message {
         match self {
             Self::Run(run) => run.is_well_formed(),
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
+            Self::Forgotten(heads) => heads.len() <= LACKING_HEADS_MAX,
             Self::Done(done) => done.lacks.len() <= ITEMS_MAX,
             Self::Ask(ask) => ask.detail.as_ref().is_none_or(|detail| {
                 detail.tags.len() <= ITEMS_MAX

@@ -35,7 +35,7 @@ fn they_hold_on_seeds_that_have_failed() {
         [10069, 1_042_749, 2_089_031, 2_098_268, 40_004_628, 40_007_316, 40_010_633, 49_022_738];
     let honest = honest.map(|seed| (Kind::Honest, seed));
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
-    let moves = [551, 2659].map(|seed| (Kind::Moves, seed));
+    let moves = [551, 2659, 51_003_322, 51_008_845].map(|seed| (Kind::Moves, seed));
     for (kind, seed) in narrow.into_iter().chain(moves).chain(honest).chain(others) {
         let summary = hostile::run(kind, seed..seed + 1, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);

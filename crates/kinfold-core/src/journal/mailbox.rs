@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cut, Journal, Kept, Place, Verdict};
 use crate::fact::FactBody;
-use crate::limits::GRACE_S;
+use crate::limits::{GRACE_S, LACKING_HEADS_MAX};
 use crate::rows::{RowKey, Rows, Table, missing};
 use crate::statement::Kind;
-use crate::{Lane, LogId, PeerKey, Result};
+use crate::{Head, Lane, LogId, PeerKey, Result};
 
 /// Times are noted to within this, so that a member who only asks costs one write a day.
 const DAY_S: u64 = 24 * 3600;
@@ -113,6 +113,9 @@ impl Journal {
     /// refill it as they would a wiped one.
     pub fn start_again(&mut self, rows: &mut Rows) -> Result<()> {
         let (old, mut new) = (self.root.number, Self::empty(self.id));
+        let mut forgotten = self.heads(rows, &self.root.mailbox.pruned)?;
+        forgotten.truncate(LACKING_HEADS_MAX);
+        rows.put(&RowKey::new(0, Table::Forgotten), &forgotten)?;
         for number in 0..self.root.chain {
             let beginning = self.beginning(rows, number)?;
             if new.offer_beginning(rows, number, &beginning, || old + 1)? != Verdict::Stored {
@@ -139,6 +142,17 @@ impl Journal {
             Mailbox { asked_s: self.root.mailbox.asked_s, tail: Some(old), ..Mailbox::default() };
         *self = new;
         Ok(())
+    }
+
+    /// After starting again: the heads of the forgotten facts that have yet to come back.
+    pub fn still_forgotten(&self, rows: &mut Rows) -> Result<Vec<Head>> {
+        let row = RowKey::new(0, Table::Forgotten);
+        let Some(heads) = rows.get::<Vec<Head>>(&row)? else { return Ok(Vec::new()) };
+        let heads = self.not_held(rows, &heads)?;
+        if heads.is_empty() {
+            rows.delete(&row)?;
+        }
+        Ok(heads)
     }
 
     /// Takes back as much of the tail as follows from what is held. Says whether that was anything.

@@ -214,6 +214,13 @@ impl Mailbox {
         {
             self.tell_all(journal, now);
         }
+        // Or a member that lacks them would take itself for level with a mailbox that is empty.
+        if access == Access::Full
+            && let heads = journal.still_forgotten(rows)?
+            && !heads.is_empty()
+        {
+            caller.session.send(self.id, &Message::Forgotten(heads));
+        }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !quota(relay).has_room_for_commit(journal, rows) {
             caller.counters.full_sent += 1;

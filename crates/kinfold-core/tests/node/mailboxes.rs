@@ -76,6 +76,35 @@ fn a_fork_beside_forgotten_facts_does_not_have_a_mailbox_refilled_for_each_save(
 }
 
 #[test]
+fn a_guardian_that_was_long_away_has_not_caught_up_with_a_mailbox_that_let_its_facts_go() {
+    let mut world = World::new(1);
+    world.peers[RELAY].config.limits.total_bytes_max = 600_000;
+    world.restart(RELAY);
+    world.only(&[OWNER, SECOND, 2, 3, 4, 5]);
+    world.put(OWNER, "photo", &bytes(1, 400_000));
+    world.run();
+    world.only(&[]);
+    for _ in 0..2 {
+        world.pass(16 * 24 * 3600);
+        world.wake(&[OWNER, SECOND, 2, 3, 4, 5]);
+    }
+    assert!(world.counters(RELAY).held_bytes < 100_000);
+    let causes = |world: &mut World| {
+        world.only(&[6]);
+        let outcome = world.call(6, |node| Ok(node.outcome())).unwrap();
+        world.only(&[]);
+        assert!(outcome.is_over);
+        Vec::from_iter(outcome.shortfalls.iter().map(|it| it.cause))
+    };
+    for _ in 0..2 {
+        assert_eq!(causes(&mut world), [kinfold_core::Cause::Missing]);
+    }
+    world.wake(&[OWNER]);
+    assert_eq!(causes(&mut world), []);
+    assert!(world.status(6).bytes > 400_000);
+}
+
+#[test]
 fn a_recovery_gets_everything_through_a_pruned_mailbox() {
     for together in [true, false] {
         let mut world = pruned_world();

@@ -7,13 +7,15 @@ use crate::journal::Journal;
 use crate::limits::LACKING_HEADS_MAX;
 use crate::node::Node;
 use crate::sync::Access;
-use crate::{Cause, Contact, Head, JournalId, LinkId, Outcome, PeerKey, Result};
+use crate::{Cause, Contact, Head, JournalId, Lane, LinkId, Outcome, PeerKey, Result};
 
 /// What a wake has seen of one journal.
 #[derive(Default)]
 pub(super) struct TopicEvidence {
     /// Heads that this phone is known to lack, with who holds each and why it waits.
     pub lacking: Vec<(Head, PeerKey, Cause)>,
+    /// Heads that it lacks too, and that this mailbox has let go. Only other members can bring them.
+    forgotten: Option<(PeerKey, Vec<Head>)>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
@@ -85,11 +87,28 @@ impl Node {
         blamed.map(|(head, _, cause)| *cause = why(head)).count() > 0
     }
 
+    pub(super) fn on_forgotten(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        heads: &[Head],
+    ) -> Result<()> {
+        let heads = journal.not_held(&mut self.rows, heads)?;
+        let mailbox = self.net.channel(journal.id, link).filter(|it| it.is_mailbox);
+        if let Some(peer) = mailbox.map(|it| it.reader.peer).filter(|_| !heads.is_empty()) {
+            self.net.topics.entry(journal.id).or_default().evidence.forgotten = Some((peer, heads));
+        }
+        Ok(())
+    }
+
     pub(super) fn drop_held_lacking(&mut self, journal: &Journal) -> Result<()> {
         if let Some(topic) = self.net.topics.get_mut(&journal.id) {
             let heads = Vec::from_iter(topic.evidence.lacking.iter().map(|(head, ..)| *head));
             let heads = journal.not_held(&mut self.rows, &heads)?;
             topic.evidence.lacking.retain(|(head, ..)| heads.contains(head));
+            if let Some((_, heads)) = &mut topic.evidence.forgotten {
+                *heads = journal.not_held(&mut self.rows, heads)?;
+            }
         }
         Ok(())
     }
@@ -123,9 +142,14 @@ impl Node {
             return Findings { peers: Vec::new(), lacks: vec![(None, Cause::OutOfTime)] };
         }
         let Some(topic) = self.net.topics.get(&id) else { return Findings::default() };
-        let TopicEvidence { lacking, is_full, parted } = &topic.evidence;
+        let TopicEvidence { lacking, forgotten, is_full, parted } = &topic.evidence;
         let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));
         let mut lacks: Vec<_> = lacking.iter().map(|(_, peer, why)| (Some(*peer), *why)).collect();
+        if let Some((mailbox, heads)) = forgotten {
+            let waits = |head: &Head| self.net.metered && head.log.lane == Lane::Bulk;
+            let cause = |head| if waits(head) { Cause::Metered } else { Cause::Missing };
+            lacks.extend(heads.iter().map(|head| (Some(*mailbox), cause(head))));
+        }
         for channel in &topic.channels {
             peers.extend(self.standing(id, topic, channel).map(|it| (channel.reader.peer, it)));
         }

@@ -228,6 +228,7 @@ impl Node {
             Message::Denied { chain } => self.on_denied(journal, link, chain)?,
             Message::Unadmitted { is_banned } => self.on_unadmitted(journal, link, is_banned)?,
             Message::Pass(pass) => self.on_pass(journal.id, link, pass)?,
+            Message::Forgotten(heads) => self.on_forgotten(journal, link, &heads)?,
             Message::Changed(digest) => self.on_changed(journal, link, digest),
             Message::Missed => {
                 self.net.channel(journal.id, link).into_iter().for_each(Channel::doubt)
