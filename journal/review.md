@@ -243,3 +243,18 @@ Left:
 | Nor while a relay's word that it has no mailbox is on its way | Right: the phone cannot know. The relay must really hold nothing, and the excuse ends when the frame arrives. It does not check that the relay had held the save, which other wakes do. |
 | A new phone is not put back to before its request | Right. That copy has no secret, so it is the loss of the new phone, which the guarantees name. |
 | Tests of trunks, echoes, gathering, SQLite's files and the tray | Gone with what they tested. The others that were removed have a successor under another name. |
+
+### The last three commits
+
+| Commit | Verdict |
+| --- | --- |
+| 3844ea6: a storm's phone may doubt a wiped peer | The old assertion was wrong, and equal holdings are still required. But the new one is **wider than it need be:** it excuses any phone that the storm may wipe, wiped or not, linked again or not. So it would also excuse seed 519, and the node's fix for that seed has no test. Narrowed by hand to phones wiped in that storm, seeds 0 to 499 and 519 pass, and two of them use the excuse. |
+| ec4fb3c: rosters are noted from every phone that takes a commit | Right. The first roster of an epoch still stands, and only committed ones are noted. A leaver's 30 days may start sooner, but never before the commit. |
+| ece5095: `Forgotten` | Bounded: 16 heads in one row of a mailbox, and 16 for each journal on a phone. From an honest relay it names only settled facts, and the shortfall ends when they come from any peer, so no way was found to a false or endless "not caught up". **It left a false "caught up":** see below. |
+
+As of ece5095, `Forgotten` names what was let go, but not the acknowledged saves that came after and wait in the tail. A metered device holds the former and keeps their chunks back, so the tail stays hidden.
+In a node test with a 100 KB save and a note in the tail, it said on two wakes that it had caught up, and showed the old note. If the mailbox had not started again, it said `Metered` and showed the new one.
+Nothing is lost. Naming all that was settled should close this. By reading only: a phone also keeps just one mailbox's list, so a second relay's shorter one can replace it.
+
+On the release build of ece5095, each run once: the promise check (seed 884101, and 884102 with `--narrow`) found no violation, and the update from 0.5.0 passed.
+`tools.faults` (seed 884103) restored all 23,330 acknowledged facts of 540 identities.
