@@ -44,7 +44,8 @@ While a sweep may still find room, a phone is answered `busy`. It hears `full` o
   A mailbox that does not fit after starting again is now forgotten whole.
 - A mailbox that had started again looked like an empty one. So the very guardian that it started again for, back after 30 days,
   was told that it was level, and said that it had caught up with none of the facts (seeds 50020475 and 51003322, 2 of about 40,000).
-  The mailbox now keeps the heads of what it let go, and names them until they are back. They cannot go in `Has`, since members
+  The mailbox now keeps the heads of what was acknowledged, and names them until they are back. Naming only
+  what it had let go was not enough: a metered device held all that, and missed newer saves in the tail. They cannot go in `Has`, since members
   would then give nothing. A wiped relay knows of no facts, and still cannot say this.
 
 ## Left

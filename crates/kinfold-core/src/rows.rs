@@ -78,7 +78,7 @@ pub(crate) enum Table {
     Passes = 29,
     /// Number 0, in a mailbox: how its members share their pushes among relays.
     Turns = 30,
-    /// Number 0, in a mailbox that has started again: the heads of what it had forgotten.
+    /// Number 0, in a mailbox that has started again: the heads of what was acknowledged by then.
     Forgotten = 31,
 }
 

@@ -113,7 +113,8 @@ impl Journal {
     /// refill it as they would a wiped one.
     pub fn start_again(&mut self, rows: &mut Rows) -> Result<()> {
         let (old, mut new) = (self.root.number, Self::empty(self.id));
-        let mut forgotten = self.heads(rows, &self.root.mailbox.pruned)?;
+        // The acknowledged facts in the tail are out of reach too, until the others are back.
+        let mut forgotten = self.heads(rows, &self.root.settled)?;
         forgotten.truncate(LACKING_HEADS_MAX);
         rows.put(&RowKey::new(0, Table::Forgotten), &forgotten)?;
         for number in 0..self.root.chain {
@@ -144,7 +145,7 @@ impl Journal {
         Ok(())
     }
 
-    /// After starting again: the heads of the forgotten facts that have yet to come back.
+    /// After starting again: the heads of the acknowledged facts that have yet to come back.
     pub fn still_forgotten(&self, rows: &mut Rows) -> Result<Vec<Head>> {
         let row = RowKey::new(0, Table::Forgotten);
         let Some(heads) = rows.get::<Vec<Head>>(&row)? else { return Ok(Vec::new()) };

@@ -1,5 +1,7 @@
 //! A relay that is short of disk keeps only what some member lacks.
 
+use kinfold_core::Cause;
+
 use crate::world::*;
 
 const RELAY: usize = PHONES;
@@ -75,8 +77,8 @@ fn a_fork_beside_forgotten_facts_does_not_have_a_mailbox_refilled_for_each_save(
     assert_eq!([0, 1, 2, 3].map(&mut save), [1; 4]);
 }
 
-#[test]
-fn a_guardian_that_was_long_away_has_not_caught_up_with_a_mailbox_that_let_its_facts_go() {
+/// The mailbox has let go of a photo that all hold but guardian 6, which has been away for 32 days.
+fn pruned_past_a_guardian() -> World {
     let mut world = World::new(1);
     world.peers[RELAY].config.limits.total_bytes_max = 600_000;
     world.restart(RELAY);
@@ -89,19 +91,47 @@ fn a_guardian_that_was_long_away_has_not_caught_up_with_a_mailbox_that_let_its_f
         world.wake(&[OWNER, SECOND, 2, 3, 4, 5]);
     }
     assert!(world.counters(RELAY).held_bytes < 100_000);
-    let causes = |world: &mut World| {
-        world.only(&[6]);
-        let outcome = world.call(6, |node| Ok(node.outcome())).unwrap();
-        world.only(&[]);
-        assert!(outcome.is_over);
-        Vec::from_iter(outcome.shortfalls.iter().map(|it| it.cause))
-    };
+    world
+}
+
+/// Why a wake of `phone` alone falls short.
+fn causes(world: &mut World, phone: usize) -> Vec<Cause> {
+    world.only(&[phone]);
+    let outcome = world.call(phone, |node| Ok(node.outcome())).unwrap();
+    world.only(&[]);
+    assert!(outcome.is_over);
+    outcome.shortfalls.iter().map(|it| it.cause).collect()
+}
+
+#[test]
+fn a_guardian_that_was_long_away_has_not_caught_up_with_a_mailbox_that_let_its_facts_go() {
+    let mut world = pruned_past_a_guardian();
     for _ in 0..2 {
-        assert_eq!(causes(&mut world), [kinfold_core::Cause::Missing]);
+        assert_eq!(causes(&mut world, 6), [Cause::Missing]);
     }
     world.wake(&[OWNER]);
-    assert_eq!(causes(&mut world), []);
+    assert_eq!(causes(&mut world, 6), []);
     assert!(world.status(6).bytes > 400_000);
+}
+
+#[test]
+fn a_metered_device_has_not_caught_up_while_a_newer_save_waits_for_a_refill() {
+    let mut world = pruned_past_a_guardian();
+    let save = world.put(OWNER, "photo", &bytes(2, 100_000));
+    world.wake(&[OWNER, 2, 3, 4, 5, OWNER, 6]);
+    assert!(world.acked(OWNER, save));
+    let set_metered = |world: &mut World, metered| {
+        let set = |node: &mut kinfold_core::Node| {
+            node.set_metered(metered);
+            Ok(())
+        };
+        world.call(SECOND, set).unwrap();
+    };
+    set_metered(&mut world, true);
+    assert_eq!(causes(&mut world, SECOND), [Cause::Metered]);
+    set_metered(&mut world, false);
+    assert_eq!(causes(&mut world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "photo"), [bytes(2, 100_000)]);
 }
 
 #[test]
