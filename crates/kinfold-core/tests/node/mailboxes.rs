@@ -129,6 +129,7 @@ fn a_metered_device_has_not_caught_up_while_a_newer_save_waits_for_a_refill() {
     };
     set_metered(&mut world, true);
     assert_eq!(causes(&mut world, SECOND), [Cause::Metered]);
+    assert!(world.status(SECOND).large_values_wait);
     set_metered(&mut world, false);
     assert_eq!(causes(&mut world, SECOND), []);
     assert_eq!(world.settled(SECOND, "photo"), [bytes(2, 100_000)]);

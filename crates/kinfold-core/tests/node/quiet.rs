@@ -16,6 +16,8 @@ struct Storm {
     other: JournalId,
     /// The phones that get wiped. With a device and a guardian, a receipted fact could be lost.
     frail: &'static [usize],
+    /// Those that were wiped since the last calm.
+    wiped: Vec<usize>,
 }
 
 impl Storm {
@@ -34,12 +36,12 @@ impl Storm {
         }
         world.weather.disorder = Some(Rng::new(rng.bytes()));
         let frail = pick(&mut rng, &[&[SECOND][..], &[5, 6]]);
-        Self { world, rng, other, frail }
+        Self { world, rng, other, frail, wiped: Vec::new() }
     }
 
     /// A save, a rotation or a fault, and then some frames.
     fn strike(&mut self) {
-        let Self { world, rng, frail, .. } = self;
+        let Self { world, rng, frail, wiped, .. } = self;
         let (device, phone) = (pick(rng, &[OWNER, SECOND, OTHER_OWNER]), pick(rng, &ROSTER));
         match rng.below(15) {
             0..4 => {
@@ -50,6 +52,7 @@ impl Storm {
             5..7 => {
                 for node in [pick(rng, frail)].into_iter().chain(PHONES..world.peers.len()) {
                     if rng.below(3) > 0 {
+                        wiped.extend((node < PHONES).then_some(node));
                         world.peers[node].disk.wipe();
                         world.restart(node);
                     }
@@ -90,10 +93,10 @@ impl Storm {
             }
         }
         // A phone may have named facts and then been wiped. Its peer cannot know that they are gone.
-        let frail = Vec::from_iter(self.frail.iter().map(|phone| world.peers[*phone].key));
+        let wiped = Vec::from_iter(self.wiped.drain(..).map(|phone| world.peers[phone].key));
         let is_excused = |it: &Shortfall| {
             it.cause == Cause::Unreachable
-                && it.peer.as_ref().is_some_and(|it| frail.contains(&it.key))
+                && it.peer.as_ref().is_some_and(|it| wiped.contains(&it.key))
         };
         for phone in ROSTER.into_iter().chain([OTHER_OWNER]) {
             let Outcome { is_over, shortfalls } = world.call(phone, |it| Ok(it.outcome())).unwrap();

@@ -44,14 +44,14 @@ impl Node {
     /// On a device: remembers which large values it has left unfetched, so that reads can say so
     /// after this wake too.
     pub(in crate::node) fn note_waiting_values(&mut self, journal: &mut Journal) -> Result<()> {
-        let lacking =
-            self.net.topics.get(&journal.id).into_iter().flat_map(|t| &t.evidence.lacking);
-        let new = lacking.filter(|(.., why)| *why == Cause::Metered).map(|(head, ..)| head);
+        let topic = self.net.topics.get(&journal.id);
+        let lacks = topic.into_iter().flat_map(|topic| topic.evidence.lacks(self.net.metered));
+        let new = lacks.filter(|(.., why)| *why == Cause::Metered).map(|(head, ..)| head);
         let is_drained = !self.net.metered && self.net.has_drained(journal.id);
         let mut heads = Vec::new();
-        for head in new.chain(&journal.root.local.waiting).filter(|_| !is_drained) {
-            if journal.find(&mut self.rows, head)?.is_none() {
-                heads.push(*head);
+        for head in new.chain(journal.root.local.waiting.iter().copied()).filter(|_| !is_drained) {
+            if journal.find(&mut self.rows, &head)?.is_none() {
+                heads.push(head);
             }
         }
         heads.sort_unstable_by_key(|head| (head.log, std::cmp::Reverse(head.seq)));

@@ -22,6 +22,19 @@ pub(super) struct TopicEvidence {
     pub parted: Option<PeerKey>,
 }
 
+impl TopicEvidence {
+    /// Each head that this phone is known to lack, with who named it and why it waits.
+    pub fn lacks(&self, is_metered: bool) -> impl Iterator<Item = (Head, PeerKey, Cause)> {
+        let forgotten = self.forgotten.iter().flat_map(move |(mailbox, heads)| {
+            heads.iter().map(move |head| {
+                let waits = is_metered && head.log.lane == Lane::Bulk;
+                (*head, *mailbox, if waits { Cause::Metered } else { Cause::Missing })
+            })
+        });
+        self.lacking.iter().copied().chain(forgotten)
+    }
+}
+
 /// What a wake has seen of one peer.
 #[derive(Default)]
 pub(super) struct PeerEvidence {
@@ -142,14 +155,10 @@ impl Node {
             return Findings { peers: Vec::new(), lacks: vec![(None, Cause::OutOfTime)] };
         }
         let Some(topic) = self.net.topics.get(&id) else { return Findings::default() };
-        let TopicEvidence { lacking, forgotten, is_full, parted } = &topic.evidence;
+        let TopicEvidence { is_full, parted, .. } = &topic.evidence;
         let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));
-        let mut lacks: Vec<_> = lacking.iter().map(|(_, peer, why)| (Some(*peer), *why)).collect();
-        if let Some((mailbox, heads)) = forgotten {
-            let waits = |head: &Head| self.net.metered && head.log.lane == Lane::Bulk;
-            let cause = |head| if waits(head) { Cause::Metered } else { Cause::Missing };
-            lacks.extend(heads.iter().map(|head| (Some(*mailbox), cause(head))));
-        }
+        let lacks = topic.evidence.lacks(self.net.metered);
+        let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
         for channel in &topic.channels {
             peers.extend(self.standing(id, topic, channel).map(|it| (channel.reader.peer, it)));
         }
