@@ -254,7 +254,7 @@ Left:
 
 As of ece5095, `Forgotten` names what was let go, but not the acknowledged saves that came after and wait in the tail. A metered device holds the former and keeps their chunks back, so the tail stays hidden.
 In a node test with a 100 KB save and a note in the tail, it said on two wakes that it had caught up, and showed the old note. If the mailbox had not started again, it said `Metered` and showed the new one.
-Nothing is lost. Naming all that was settled should close this. By reading only: a phone also keeps just one mailbox's list, so a second relay's shorter one can replace it.
+Nothing is lost. The mailbox now names all that was settled, with that story as a test, and the storms excuse only phones that were wiped. Left, by reading only: a phone also keeps just one mailbox's list, so a second relay's shorter one can replace it.
 
 On the release build of ece5095, each run once: the promise check (seed 884101, and 884102 with `--narrow`) found no violation, and the update from 0.5.0 passed.
 `tools.faults` (seed 884103) restored all 23,330 acknowledged facts of 540 identities.
