@@ -31,8 +31,10 @@ fn they_hold_on_the_other_kinds_of_seed() {
 #[test]
 fn they_hold_on_seeds_that_have_failed() {
     let narrow = [2792, 3984, 4910, 3_114_801].map(|seed| (Kind::Narrow, seed));
-    let honest =
-        [10069, 1_042_749, 2_089_031, 2_098_268, 40_004_628, 40_007_316, 40_010_633, 49_022_738];
+    let honest = [
+        10069, 1_042_749, 2_089_031, 2_098_268, 40_004_628, 40_007_316, 40_010_633, 49_022_738,
+        70_014_944,
+    ];
     let honest = honest.map(|seed| (Kind::Honest, seed));
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
     let moves = [551, 2659, 51_003_322, 51_008_845].map(|seed| (Kind::Moves, seed));

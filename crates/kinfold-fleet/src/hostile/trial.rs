@@ -62,8 +62,8 @@ pub(super) struct Trial<'a> {
     presence: Presence,
     /// The wakes of the phones that are in a `sync`.
     wakes: BTreeMap<HostId, Wake>,
-    /// The version of each relay's disk when it last said that it has no mailbox.
-    emptied: BTreeMap<HostId, u64>,
+    /// Each relay's life and syncs when it last said that it has no mailbox.
+    emptied: BTreeMap<HostId, (u64, u64)>,
     /// The values that came with each recovery's `done`.
     recovered: BTreeMap<Line, Values>,
     lines: Line,
@@ -198,7 +198,7 @@ impl<'a> Trial<'a> {
         self.world.resume(phone);
         self.check()?;
         let mut wake = Wake::begin(&self.world, phone, &super::storm::hosts(self));
-        self.emptied.retain(|relay, version| self.world.disk(*relay).version() == *version);
+        self.emptied.retain(|relay, then| life_and_syncs(&self.world, *relay) == *then);
         self.emptied.keys().for_each(|relay| wake.emptied(*relay));
         self.wakes.insert(phone, wake);
         self.world.set_online(phone, true);
@@ -455,7 +455,7 @@ impl<'a> Trial<'a> {
                 .all(|it| it.is_empty());
         if is_loss {
             self.wakes.values_mut().for_each(|wake| wake.emptied(from));
-            self.emptied.insert(from, self.world.disk(from).version());
+            self.emptied.insert(from, life_and_syncs(&self.world, from));
         }
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from), is_loss);
@@ -545,6 +545,11 @@ impl<'a> Trial<'a> {
             self.durable.note_roster(&status, self.world.now_us());
         }
     }
+}
+
+/// While these stay the same, a relay's disk has none of what it has done meanwhile.
+fn life_and_syncs(world: &Stage, relay: HostId) -> (u64, u64) {
+    (world.life(relay), world.counters(relay).map_or(0, |counters| counters.store_commits))
 }
 
 fn kind(call: &Call) -> &'static str {
