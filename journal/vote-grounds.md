@@ -38,3 +38,18 @@ The same step copies the grounds of a vote that 0.5.0 left open.
 
 With 3 of 5, the grounds took 1.0 KB of the vault for a rotation and 3.4 KB for a guardian change, on
 memory disks. They go with the guardian's first statement after the commit.
+
+## Not cured: a yes that is withdrawn ahead of its commit
+
+Hostile seed 70058798 is stuck, and was the only such one among 100,000. Guardians A, B and C approve a recovery and close for it. B makes the commit. Its
+generation moves on, so its next stance leaves the request out. That stance is pushed at once, while the commit is only announced with `Changed`. Then B, C and
+the new phone are lost. The others hold two closings, but the proposal has two yeses and is no longer eligible, so they follow neither closing. A has closed, and
+cannot vote for a new recovery. By reading, 0.5.0 does the same.
+
+| Cure | What speaks for and against it |
+| --- | --- |
+| A closing counts as its author's yes | Safe, since an honest guardian closes only what was eligible. It would end this seed, but not a case in which the closers did not approve. |
+| A stance keeps its yeses for one more generation | Seems complete: a second recovery needs a quorum that has the first commit. Each reader of a stance's requests must then check their generation, and their bound must allow for both. |
+| A stance names its generation, and waits for that commit | Seems complete too, and changes a signed format. |
+
+None is built. The second looks simplest, and needs the model check to let a stance overtake a commit first.
