@@ -7,8 +7,8 @@ use super::{Bin, Inbox, Mailboxes, Waking};
 use crate::journal::{Journal, News};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{
-    Access, Intake, Push, Quota, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones,
-    on_beat, unnamed_phones,
+    Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones, on_beat,
+    unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Message};
 use crate::{Counters, JournalId, Pass, Result, Role, Time};
@@ -222,7 +222,7 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Forgotten(heads));
         }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
-        if journal.root.chain > 0 && !quota(relay).has_room_for_commit(journal, rows) {
+        if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
             caller.counters.full_sent += 1;
             caller.session.send(self.id, &Message::Full { is_final: false });
         }
@@ -253,7 +253,7 @@ impl Mailbox {
         let intake = Intake {
             journal,
             rows,
-            quota: quota(relay),
+            quota: relay.quota(),
             peer: caller.session.peer,
             access,
             parked: &mut caller.session.parked,
@@ -373,8 +373,4 @@ impl Mailbox {
     fn drop_replica(&mut self, cache: &Cache) {
         cache.charge(self.replica.take().map_or(0, |replica| replica.memory_bytes), 0);
     }
-}
-
-fn quota(relay: &Mailboxes) -> Quota<'_> {
-    Quota::of_relay(&relay.limits, relay.depot.held_bytes())
 }

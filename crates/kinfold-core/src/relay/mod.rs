@@ -30,7 +30,7 @@ pub use self::passes::PassTerms;
 pub use self::visit::{Blocking, Visit};
 pub use self::waking::{PhonePush, PushBudget, PushReason, Turns, Waking};
 use crate::limits::Limits;
-use crate::sync::Gate;
+use crate::sync::{Gate, Quota};
 use crate::{Counters, JournalId, Result, Time};
 
 /// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
@@ -140,6 +140,10 @@ impl Mailboxes {
         let forgotten = lock(&mailbox).forget(self, now);
         self.cache.release(id, mailbox);
         forgotten
+    }
+
+    fn quota(&self) -> Quota<'_> {
+        Quota::of_relay(&self.limits, self.depot.held_bytes())
     }
 
     /// Gives a new link its number, unless there are too many and none is idle.

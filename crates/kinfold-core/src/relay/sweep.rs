@@ -10,7 +10,6 @@ use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
 use crate::journal::Journal;
 use crate::rows::{Rows, missing};
-use crate::sync::Quota;
 use crate::wire::{Ask, Chunks};
 use crate::{DiskError, Error, JournalId, PeerKey, Result, Time};
 
@@ -48,8 +47,7 @@ impl Mailboxes {
         // With no room for the commit that would drop its facts, it goes as a damaged one does (R18).
         if ask.detail.as_ref().is_some_and(|it| it.chunks == Chunks::OnlyCommits)
             && journal.size(rows).fact_bytes > 0
-            && !Quota::of_relay(&self.limits, self.depot.held_bytes())
-                .has_room_for_commit(journal, rows)
+            && !self.quota().has_room_for_commit(journal, rows)
         {
             return Err(missing());
         }

@@ -48,12 +48,8 @@ impl Node {
         let lacks = topic.into_iter().flat_map(|topic| topic.evidence.lacks(self.net.metered));
         let new = lacks.filter(|(.., why)| *why == Cause::Metered).map(|(head, ..)| head);
         let is_drained = !self.net.metered && self.net.has_drained(journal.id);
-        let mut heads = Vec::new();
-        for head in new.chain(journal.root.local.waiting.iter().copied()).filter(|_| !is_drained) {
-            if journal.find(&mut self.rows, &head)?.is_none() {
-                heads.push(head);
-            }
-        }
+        let known = new.chain(journal.root.local.waiting.iter().copied()).filter(|_| !is_drained);
+        let mut heads = journal.not_held(&mut self.rows, &Vec::from_iter(known))?;
         heads.sort_unstable_by_key(|head| (head.log, std::cmp::Reverse(head.seq)));
         heads.dedup_by_key(|head| head.log);
         heads.truncate(LACKING_HEADS_MAX);
