@@ -103,7 +103,7 @@ BUGS: dict[str, list[Edit]] = {
     # R14: a guardian that lost its data folder signs before it has refetched what it vouched for.
     "sign-while-behind": [
         Edit(
-            "node/duties.rs",
+            "node/behind.rs",
             "journal.find_all(&mut self.rows, &record.guardian.held)?.is_none()",
             "false",
         )

@@ -1,5 +1,6 @@
 //! A phone: its journals, its vault and its links, driven by calls and frames.
 
+mod behind;
 mod binding;
 mod cards;
 mod clock;
