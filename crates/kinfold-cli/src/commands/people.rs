@@ -104,8 +104,11 @@ pub struct Accept {
 impl Accept {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let invitation: Invitation = input::token(&self.invitation)?;
-        let (owner, role) = (invitation.owner.clone(), invitation.role);
-        let acceptance = globals.phone()?.accept(invitation)?;
+        let (journal, role) = (invitation.journal, invitation.role);
+        let mut phone = globals.phone()?;
+        let acceptance = phone.accept(invitation)?;
+        // The phone may know better than the invitation whose identity this is.
+        let owner = phone.status(journal)?.owner;
         let code = acceptance.code();
         let json = json!({
             "acceptance": acceptance.to_string(), "code": code, "owner": owner, "role": role,

@@ -1,6 +1,6 @@
 //! `link`, on a guardian, and `recover`, on the new phone.
 
-use kinfold::{OperationId, OperationState, RecoveryLink};
+use kinfold::{OperationId, OperationState, Phase, RecoveryLink, Role};
 use serde_json::json;
 
 use super::{journal_of, operations};
@@ -74,8 +74,20 @@ impl Recover {
         let mut json = operations::to_json(id, &state);
         if let OperationState::Done(_) = state {
             let status = journal_of(&mut phone, None)?;
+            if matches!(
+                status.phase,
+                Phase::Removed | Phase::SeatLost | Phase::Invited | Phase::Deleted
+            ) {
+                let why = "its recovery was done, but this phone is no longer a device of that \
+                           identity: see `kinfold status`";
+                return Err(Kind::Refused.because(why));
+            }
             json["identity"] = json!(status.identity);
-            let line = format!("Recovered. This phone is now {}'s only device.", status.owner);
+            let devices = status.members.iter().filter(|member| member.role == Role::Device);
+            let line = match devices.count() {
+                1 => format!("Recovered. This phone is now {}'s only device.", status.owner),
+                _ => format!("Recovered. This phone is one of {}'s devices.", status.owner),
+            };
             return Ok(Report::new(json)
                 .line(line)
                 .hint("Did you guard anyone? See `kinfold wards`."));

@@ -138,3 +138,17 @@ fn a_demo_that_is_stopped_leaves_nothing() {
     assert_eq!(demo.wait().unwrap().code(), Some(1));
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
 }
+
+#[test]
+fn a_phone_that_was_replaced_does_not_say_that_it_has_recovered() {
+    let mut world = World::founded(1);
+    for phone in ["first", "second"] {
+        world.ok("bob", &["sync"]);
+        let request = world.ask_to_recover(phone, "bob").unwrap();
+        GUARDIANS.iter().for_each(|guardian| drop(world.approve(guardian, &request)));
+        world.start(phone).unwrap();
+        assert_eq!(world.ok(phone, &["recover", "--wait"])["state"], "done");
+    }
+    world.until("first", &["status"], |now| now["own"]["phase"] == "removed").unwrap();
+    world.fails(Kind::Refused, "first", &["recover"]);
+}

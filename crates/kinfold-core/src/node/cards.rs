@@ -57,6 +57,10 @@ impl Node {
             self.rename_owner(journal, &seat)?;
         }
         if may_sign {
+            // Without a word of the journal's own, a token's name for the owner would stay.
+            if role == Role::Device && self.keeper.record(journal.id)?.renamed == (0, 0) {
+                self.keeper.record_mut(journal.id)?.renamed = (0, 1);
+            }
             self.restate_card(journal, role, &seat)?;
             if role == Role::Device {
                 self.hand_over_card_key(journal, seat.key)?;
@@ -128,7 +132,8 @@ impl Node {
             && !name.is_empty()
             && self.is_readable(journal, seat)
         {
-            let count = if record.renamed.0 == epoch.number { record.renamed.1 } else { 0 };
+            // It must outrank the first name, which other devices may state meanwhile.
+            let count = if record.renamed.0 == epoch.number { record.renamed.1.max(1) } else { 0 };
             let record = self.keeper.record_mut(journal.id)?;
             (record.renamed, record.owner) =
                 ((epoch.number, count.saturating_add(1)), name.clone());
@@ -140,11 +145,10 @@ impl Node {
         let (card, said) = (self.card_of(journal, seat)?, self.restated(journal, seat.key)?);
         let record = self.keeper.record(journal.id)?;
         // A statement goes with its seat, so each device repeats the owner's name.
-        let is_renamed = role == Role::Device && record.renamed != (0, 0);
         let now = Restated {
             name: if self.config.name.is_empty() { &card.name } else { &self.config.name }.clone(),
             address: self.config.address.clone(),
-            owner: is_renamed.then(|| (record.renamed, record.owner.clone())),
+            owner: (role == Role::Device).then(|| (record.renamed, record.owner.clone())),
         };
         let first = Restated { name: card.name, address: card.contact.address, owner: None };
         if let Some(key) = record.card_key.as_ref().filter(|_| now != said.unwrap_or(first)) {

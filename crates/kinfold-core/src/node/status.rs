@@ -159,12 +159,16 @@ impl Node {
             let added = record.device.ready && seat.is_some_and(|(_, key)| key != request.seat.key);
             request.journal() == journal.id && !added
         });
+        // A key that it had made before it was removed is no sign that a new seat will come.
+        let is_invited = record.unseated.is_some()
+            && !(record.device.ready
+                && record.invited.is_none_or(|(_, chain)| journal.epoch.removal >= chain));
         Ok(match seat {
             _ if record.is_deleted() || journal.epoch.has_ended() => Phase::Deleted,
             _ if record.recall == Recall::Stale && record.unseated.is_none() => Phase::SeatLost,
             _ if record.retired => Phase::Removed,
-            Some((_, seat)) if journal.is_revoked(seat) && record.unseated.is_none() => {
-                Phase::Removed
+            Some((_, seat)) if journal.is_revoked(seat) => {
+                record.unseated.map_or(Phase::Removed, |_| Phase::Invited)
             }
             _ if recovering => Phase::Recovering,
             _ if record.behind => Phase::CatchingUp,
@@ -174,7 +178,7 @@ impl Node {
             _ if record.founding.is_some() => Phase::Draft,
             Some((Role::Device, _)) if !record.device.ready => Phase::CatchingUp,
             Some(_) => Phase::Active,
-            None if record.unseated.is_some() => Phase::Invited,
+            None if is_invited => Phase::Invited,
             None => Phase::Removed,
         })
     }

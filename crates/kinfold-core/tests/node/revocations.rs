@@ -199,3 +199,53 @@ fn a_phone_whose_notes_never_left_it_gives_up_its_seats_when_it_hears_of_its_rem
     assert_eq!(world.call(STOLEN, |node| node.status(bob)).unwrap().phase, Phase::Removed);
     assert!(is_revoked(&mut world, OWNER));
 }
+
+fn add_again(world: &mut World) {
+    let key = world.enlist(BOBS_OTHER, Role::Device, &[STOLEN])[0];
+    let addition = world.propose(BOBS_OTHER, Operation::AddDevice(key));
+    bobs_side(world);
+    assert!(world.done(BOBS_OTHER, addition));
+}
+
+/// Gives Bob's phone a fresh seat, and lets his other device deliver what it has to.
+fn assert_a_fresh_seat_stays(world: &mut World) {
+    let change = crate::agreement::change_guardians(world, &OTHERS, &[STOLEN]);
+    world.only(&[&ROSTER[..], &BOBS_GUARDIANS].concat());
+    world.approve_all(&OTHERS);
+    world.run();
+    assert!(world.done(OWNER, change));
+    world.wake(&[BOBS_OTHER, OWNER]);
+    assert!(!is_revoked(world, OWNER));
+}
+
+#[test]
+fn a_seat_that_a_phone_accepts_before_it_hears_that_it_was_added_again_is_not_revoked() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    remove(&mut world);
+    add_again(&mut world);
+    assert_a_fresh_seat_stays(&mut world);
+}
+
+#[test]
+fn a_key_that_a_phone_offered_before_its_removal_is_not_offered_again() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    world.enlist(OWNER, Role::Guardian, &[STOLEN]);
+    world.run();
+    remove(&mut world);
+    world.wake(&[STOLEN]);
+    add_again(&mut world);
+    world.only(&[&[STOLEN][..], &BOBS_GUARDIANS].concat());
+    assert_a_fresh_seat_stays(&mut world);
+}
+
+#[test]
+fn a_revoked_seat_fails_no_wake_and_is_never_called_active() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    remove(&mut world);
+    add_again(&mut world);
+    world.put(OWNER, "note", b"hello");
+    world.wake(&[STOLEN, OWNER, STOLEN]);
+    assert_eq!(world.call(STOLEN, |node| Ok(node.outcome().shortfalls)).unwrap(), []);
+    world.enlist(OWNER, Role::Guardian, &[STOLEN]);
+    assert_eq!(world.status(STOLEN).phase, Phase::Invited);
+}

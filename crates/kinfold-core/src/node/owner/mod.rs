@@ -61,10 +61,11 @@ impl Node {
             self.become_ready(journal, &device)?;
             self.review_saves(journal, &device)?;
             if self.keeper.record(journal.id)?.device.ready {
-                self.note_wards(journal)?;
                 self.warn_of_space(journal);
                 self.deliver_revocations(journal, &device)?;
                 if may_sign {
+                    // Before a fetch its seat may be a removed one, whose notes revoke what they name.
+                    self.note_wards(journal)?;
                     self.save_orphans(journal, &device)?;
                     self.challenge_when_due(journal)?;
                     self.reclaim_space(journal, &device)?;

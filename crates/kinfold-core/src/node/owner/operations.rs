@@ -4,6 +4,7 @@ use crate::journal::{Journal, Poll, Starter};
 use crate::limits::{DEVICE_PROPOSALS_MAX, DEVICES_MAX, OPERATIONS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
+use crate::node::seats::check_not_holder;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Device;
 use crate::statement::{Body, Kind, Section};
@@ -72,8 +73,6 @@ impl Node {
 
     /// Stops waiting for an operation that has not won. Guardians who hold it may still commit it.
     pub fn cancel(&mut self, id: OperationId) -> Result<()> {
-        let phase = self.own_journal().map(|own| self.with(own, |node, held| node.phase(held)));
-        let recovering = phase.transpose()? == Some(Phase::Recovering);
         let operation = self.keeper.own().open.iter().find(|operation| operation.id == id);
         let operation =
             operation.ok_or_else(|| Error::NotFound(format!("operation {} is not open", id.0)))?;
@@ -81,10 +80,9 @@ impl Node {
             (OperationState::Committed(_), _) => {
                 return Err(Error::Refused("it has already won".into()));
             }
-            (_, Intent::Recover { .. }) if recovering => {
-                return Err(Error::Refused("only guardians can end a request".into()));
+            (OperationState::Queued, intent) if !matches!(intent, Intent::Recover { .. }) => {
+                "it was cancelled"
             }
-            (OperationState::Queued, _) => "it was cancelled",
             _ => "it was cancelled, though guardians who already hold it may still commit it",
         };
         let why = match operation.intent.clone() {
@@ -187,7 +185,14 @@ impl Node {
         }
         let committed = matches!(operation.state, OperationState::Committed(_));
         if epoch.generation == request.generation {
-            self.set_state(id, OperationState::Proposed(epoch.state));
+            let state = match check_not_holder(epoch, request.seat.phone()) {
+                Ok(()) => OperationState::Proposed(epoch.state),
+                Err(why) => {
+                    self.keeper.record_mut(journal.id)?.unseated = None;
+                    OperationState::Refused(why)
+                }
+            };
+            self.set_state(id, state);
             return Ok(());
         }
         // The epoch in which the request's generation ended.

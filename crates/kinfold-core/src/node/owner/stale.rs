@@ -2,6 +2,7 @@
 
 use crate::journal::Journal;
 use crate::node::Node;
+use crate::node::seats::holds_data;
 use crate::{Entry, Key, Result, Scope, Version};
 
 impl Node {
@@ -42,7 +43,8 @@ impl Node {
         self.with(self.own()?, |node, journal| {
             let record = node.keeper.record(journal.id)?;
             // A new device gets the data whole or not at all.
-            if !record.is_stale() && !record.device.ready {
+            let was_device = node.device(journal).is_none() && holds_data(journal);
+            if !record.is_stale() && !record.device.ready && !was_device {
                 return Err(node.inactive(journal, node.phase(journal)?)?);
             }
             if !journal.root.local.indexed.covers(&journal.root.settled) {

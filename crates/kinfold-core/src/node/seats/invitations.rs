@@ -31,7 +31,7 @@ impl Node {
     pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
         let Invitation { journal: id, role, .. } = *invitation;
         if self.requested_seat(id).is_some() {
-            return Err(Error::Refused("this phone has asked to recover that identity, and takes no other seat until the guardians have answered".into()));
+            return Err(Error::Refused("this phone has asked to recover that identity: cancel that operation before it takes another seat".into()));
         }
         Self::check_mailboxes(&invitation.mailboxes)?;
         self.expect_seat(
@@ -45,7 +45,9 @@ impl Node {
         self.learn_mailboxes(id, &invitation.mailboxes)?;
         // Accepting twice gives one seat. After a commit, that seat may have come and gone.
         let (record, invited) = (self.keeper.record(id)?, Some((role, invitation.chain)));
-        let unseated = record.unseated.filter(|_| record.invited == invited);
+        let own = self.own_journal().filter(|own| *own != id).map(|own| self.keeper.record(own));
+        let is_revoked = own.transpose()?.is_some_and(|own| own.retired);
+        let unseated = record.unseated.filter(|_| record.invited == invited && !is_revoked);
         let seat = match unseated {
             Some(key) => self.seat(id, key)?,
             None => self.new_seat(id)?,

@@ -4,6 +4,7 @@ mod founding;
 mod invitations;
 mod recovery;
 
+pub(super) use self::recovery::check_not_holder;
 use crate::cards::{CardKey, SeatCard};
 use crate::crypto::{Signature, SigningSecret};
 use crate::journal::Journal;
@@ -31,21 +32,18 @@ impl Node {
         Ok(Card { name: self.config.name.clone(), contact })
     }
 
-    /// Gives up a draft, or an identity in which this phone has no seat, so that it can take up
+    /// Gives up an identity of which this phone is not a working device, so that it can take up
     /// another. It shows that identity's data no more, and saves that only it holds are lost.
     pub fn abandon_identity(&mut self) -> Result<()> {
         if self.abandon_restored()? {
             return Ok(());
         }
         match self.with(self.own()?, |node, journal| node.phase(journal))? {
-            Phase::Draft | Phase::Removed | Phase::SeatLost | Phase::Invited | Phase::Deleted => {
-                self.leave_own("this phone abandoned the identity")
-            }
-            Phase::Recovering => Err(Error::Refused("cancel this phone's recovery first".into())),
-            _ => Err(Error::Refused(
+            Phase::Active => Err(Error::Refused(
                 "this phone is a device of its identity: remove it from another device first"
                     .into(),
             )),
+            _ => self.leave_own("this phone abandoned the identity"),
         }
     }
 
@@ -100,17 +98,29 @@ impl Node {
         }
         if role == Role::Device {
             self.check_free(Some(id))?;
+        } else if self.own_journal() == Some(id) {
+            self.check_all_settled(id)?;
+            self.leave_own("this phone became a holder of the identity")?;
         }
         let mut new = Record::new(role);
         // It may have shown this journal before it was put back. A draft had nothing to show.
         if self.keeper.was_stale() && identity.is_some() {
             new.lose_seats();
         }
-        let record = self.add_record(id, new)?;
-        owner.clone_into(&mut record.owner);
-        record.card_key = card_key.clone().or(record.card_key.take());
-        // The journal's own word replaces the token's, once this phone has a seat.
-        (record.cards, record.renamed) = (0, (0, 0));
+        self.add_record(id, new)?;
+        let is_seated = self.with(id, |node, journal| {
+            Ok(node.keeper.record(id)?.seat_in(&journal.epoch).is_some())
+        })?;
+        // Anyone who has seen a token can write another. So a token says whose journal this is only
+        // to a phone that has no key in it yet, and only until the journal itself does.
+        let record = self.keeper.record_mut(id)?;
+        if record.seats.is_empty() {
+            (record.owner, record.renamed) = (owner.into(), (0, 0));
+        }
+        if card_key.is_some() && !(is_seated && record.card_key.is_some()) {
+            record.card_key.clone_from(card_key);
+        }
+        record.cards = 0;
         record.identity = record.identity.or(identity);
         record.contacts.retain(|known| contacts.iter().all(|contact| contact.key != known.key));
         record.contacts.splice(..0, contacts.iter().cloned());
@@ -129,8 +139,7 @@ impl Node {
         record.guardian.resigned_until_s = None;
         if role == Role::Device {
             self.become_own(id)?;
-        } else if self.own_journal() == Some(id) {
-            self.keeper.own_mut().journal = None;
+            self.forget_invitations()?;
         }
         self.with(id, |node, journal| {
             node.note_awaited(journal, seat)?;
@@ -170,6 +179,34 @@ impl Node {
         }
     }
 
+    /// Fails if a holder's seat in its own journal would hide saves that no guardian may have.
+    fn check_all_settled(&mut self, id: JournalId) -> Result<()> {
+        self.with(id, |_, journal| {
+            if holds_data(journal)
+                && journal.branches().any(|(tip, _)| !journal.root.settled.has(tip))
+            {
+                return Err(Error::Refused(
+                    "this phone holds saves of that identity that were never acknowledged, which a \
+                     holder's seat would hide: export what you need and abandon the identity first"
+                        .into(),
+                ));
+            }
+            Ok(())
+        })
+    }
+
+    /// Makes each next acceptance use a new key. The ones that wait are in the notes of a device
+    /// seat that may have been removed, so their revocations may be on the way.
+    fn forget_invitations(&mut self) -> Result<()> {
+        for id in self.journals() {
+            let record = self.keeper.record(id)?;
+            if record.role != Role::Device && record.invited.is_some() {
+                self.keeper.record_mut(id)?.invited = None;
+            }
+        }
+        Ok(())
+    }
+
     fn become_own(&mut self, id: JournalId) -> Result<()> {
         if self.own_journal().is_some_and(|old| old != id) {
             self.leave_own("this phone joined another identity")?;
@@ -189,11 +226,11 @@ impl Node {
         record.retire();
         (self.data_keys, self.reader) = Default::default();
         self.keeper.own_mut().journal = None;
-        Ok(())
+        self.forget_invitations()
     }
 }
 
 /// Whether this phone has facts of `journal`, and has been given a key to them.
-fn holds_data(journal: &Journal) -> bool {
+pub(super) fn holds_data(journal: &Journal) -> bool {
     journal.fact_count() > 0 && journal.root.local.newest_key.is_some()
 }

@@ -2,7 +2,10 @@
 
 use crate::node::Node;
 use crate::node::record::{Intent, Record};
-use crate::{Busy, Error, JournalId, OperationId, RecoveryLink, Request, Result, Role, SeatKey};
+use crate::roster::Epoch;
+use crate::{
+    Busy, Error, JournalId, OperationId, PeerKey, RecoveryLink, Request, Result, Role, SeatKey,
+};
 
 impl Node {
     /// What a guardian gives an owner who has lost every device.
@@ -52,6 +55,15 @@ impl Node {
         {
             return Err(Error::Refused("this phone is already a device of that identity".into()));
         }
+        if self.keeper.record(link.journal).is_ok() {
+            let phone = PeerKey(self.keeper.phone().public());
+            self.with(link.journal, |_, journal| {
+                match journal.epoch.generation >= link.generation {
+                    true => check_not_holder(&journal.epoch, phone).map_err(Error::Refused),
+                    false => Ok(()),
+                }
+            })?;
+        }
         // A device that lost only its data folder gets everything back without a recovery.
         let refetches = |r: &Record| r.behind && r.device.ready && !r.seats.is_empty();
         if self.keeper.record(link.journal).is_ok_and(refetches) {
@@ -92,5 +104,16 @@ impl Node {
     /// The seat that this phone's open request asks for in journal `id`.
     pub(in crate::node) fn requested_seat(&self, id: JournalId) -> Option<SeatKey> {
         self.keeper.own().request_for(id).map(|request| request.seat.key)
+    }
+}
+
+/// Says why no request of `phone` can win in the generation of `epoch`. A holder that has resigned
+/// is in the roster until a guardian change.
+pub(in crate::node) fn check_not_holder(epoch: &Epoch, phone: PeerKey) -> Result<(), String> {
+    match epoch.circle.seats().any(|seat| seat.phone() == phone) {
+        true => Err("the roster names this phone as a guardian or friend, so it cannot be a \
+                     device too: recover on another phone"
+            .into()),
+        false => Ok(()),
     }
 }

@@ -43,8 +43,9 @@ impl Node {
         let own = PeerKey(self.keeper.phone().public());
         let Some(channel) = self.net.channel(id, link) else { return Ok(false) };
         if done.shelved.is_none() || channel.reader.access < Access::Full {
-            // The commits are all that a phone without a seat can expect.
-            if journal.epoch.seats().any(|(_, seat)| seat.phone() == own) {
+            // The commits are all that a phone with no seat, or a revoked one, can expect.
+            let mut seats = journal.epoch.seats();
+            if seats.any(|(_, seat)| seat.phone() == own && !journal.is_revoked(seat.key)) {
                 channel.trouble = Some(Cause::Denied);
             }
             return self.give_commits(journal, link, done.chain).map(|()| false);
