@@ -16,7 +16,7 @@ use crate::statement::{Section, Statement};
 use crate::{Head, JournalId, LogId, Pass, Request, SeatKey, Turns};
 
 /// The version of this format. It starts every frame.
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 
 /// The start of a frame. Messages follow it to the frame's end.
 #[derive(Clone, Copy, Debug, PartialEq)]
