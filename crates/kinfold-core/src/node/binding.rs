@@ -4,7 +4,10 @@
 //! vault's stamp before it. So a node that opens can tell a crash between the two writes, which it
 //! completes, from an old data folder or an old vault.
 
+#[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 mod contents_2;
+#[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
+mod contents_3;
 pub(super) mod moving;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +28,7 @@ use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Time, Vault, VaultContents};
 
 /// The version of the vault's contents.
-const VAULT_VERSION: u32 = 3;
+const VAULT_VERSION: u32 = 4;
 /// On how many days a phone with a stale vault asks for the seats that it has forgotten.
 const SEARCH_DAYS: u8 = 30;
 
@@ -40,7 +43,7 @@ pub(super) struct Keeper {
     encoded: BTreeMap<JournalId, Vec<u8>>,
     changed: BTreeSet<JournalId>,
     own_changed: bool,
-    /// The store still has 0.5.0's last change, in the clear.
+    /// The store's copy of the last change is still that of an earlier release.
     has_old_binding: bool,
     unbound_changed: bool,
     /// The clock as the vault holds it, and whether it waits for the vault's next write.
@@ -96,10 +99,19 @@ struct Stamp {
 }
 
 /// The records that one change replaced, and all of [`Own`].
-type Parts = (Vec<(JournalId, Record)>, Own);
+#[derive(Deserialize)]
+struct Parts {
+    records: Vec<(JournalId, Record)>,
+    own: Own,
+}
 
-/// One change to [`Bound`]: the stamps before and after, and the parts that changed.
-type Binding<R, O> = (Stamp, Stamp, Vec<(JournalId, R)>, O);
+/// One change to [`Bound`], as the store has it.
+struct Binding {
+    before: Stamp,
+    after: Stamp,
+    /// `None` if another vault wrote them.
+    parts: Option<Parts>,
+}
 
 /// How far 0.5.0 came with its last repair. It cut out damaged rows before it noted which were gone.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -109,11 +121,25 @@ pub(super) enum OldRepair {
     Ended,
 }
 
+impl Parts {
+    fn of_earlier_release(
+        records: Vec<(JournalId, impl Into<Record>)>,
+        own: impl Into<Own>,
+    ) -> Self {
+        let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
+        Self { records, own: own.into() }
+    }
+}
+
 impl Unbound {
     fn new(rng: &mut Rng) -> Self {
+        Self::of(SigningSecret::generate(rng), DataKey::generate(rng))
+    }
+
+    fn of(phone: SigningSecret, local: DataKey) -> Self {
         Self {
-            phone: SigningSecret::generate(rng),
-            local: DataKey::generate(rng),
+            phone,
+            local,
             seats: BTreeMap::new(),
             seal_keys: BTreeMap::new(),
             repair: OldRepair::Never,
@@ -139,8 +165,8 @@ impl Keeper {
         let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
         let (version, rest) = take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
         let mut keeper = match version {
-            1 | 2 => {
-                let (unbound, bound) = contents_2::read(version, rest).ok_or_else(unreadable)?;
+            1..VAULT_VERSION => {
+                let (unbound, bound) = read_contents(version, rest).ok_or_else(unreadable)?;
                 let stored = encode(&bound);
                 Self::with(vault, unbound, bound, stored)
             }
@@ -168,11 +194,11 @@ impl Keeper {
 
     /// Compares the store with the vault, and completes a change that a crash cut in two.
     pub fn compare(&mut self, rows: &mut Rows) -> Result<Standing> {
-        let Some((before, after, parts)) = self.read_binding(rows)? else {
+        let Some(Binding { before, after, parts }) = self.read_binding(rows)? else {
             return Ok(Standing::StoreBehind);
         };
         if before == self.bound.stamp && before.count > 0 {
-            let (records, own) = parts.ok_or_else(crate::rows::unreadable)?;
+            let Parts { records, own } = parts.ok_or_else(crate::rows::unreadable)?;
             self.bound.records.extend(records);
             self.encoded.clear();
             (self.bound.own, self.bound.stamp) = (own, after);
@@ -190,17 +216,22 @@ impl Keeper {
 
     /// The store's copy of the last change. Its parts hold names and card keys, so they are
     /// encrypted, and only the vault that wrote them can read them.
-    fn read_binding(&mut self, rows: &mut Rows) -> Result<Option<(Stamp, Stamp, Option<Parts>)>> {
-        let Some((before, after, cipher)) = rows.get::<(Stamp, Stamp, ByteBuf)>(&binding_key())?
-        else {
-            let old = rows.get::<contents_2::Binding>(&binding_key_2())?.map(Binding::from);
-            self.has_old_binding = old.is_some();
-            return Ok(
-                old.map(|(before, after, records, own)| (before, after, Some((records, own))))
-            );
-        };
-        let plain = self.local_key().decrypt(&encode(&after), &cipher).map(Erased);
-        Ok(Some((before, after, plain.and_then(|plain| decode(&plain.0)))))
+    fn read_binding(&mut self, rows: &mut Rows) -> Result<Option<Binding>> {
+        for version in [VAULT_VERSION, 3] {
+            let row = rows.get::<(Stamp, Stamp, ByteBuf)>(&binding_key(version))?;
+            if let Some((before, after, cipher)) = row {
+                self.has_old_binding = version != VAULT_VERSION;
+                let plain = self.local_key().decrypt(&encode(&after), &cipher).map(Erased);
+                let parts = plain.and_then(|plain| match version {
+                    VAULT_VERSION => decode(&plain.0),
+                    _ => contents_3::read_parts(&plain.0),
+                });
+                return Ok(Some(Binding { before, after, parts }));
+            }
+        }
+        let old = rows.get::<contents_2::Binding>(&binding_key_2())?;
+        self.has_old_binding = old.is_some();
+        Ok(old.map(Binding::from))
     }
 
     /// Syncs the store and then the vault, each only if it changed.
@@ -226,9 +257,10 @@ impl Keeper {
             let parts = Erased(encode(&(records, &self.bound.own)));
             let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
             if std::mem::take(&mut self.has_old_binding) {
-                rows.delete(&binding_key_2())?;
+                unbind(rows)?;
             }
-            rows.put(&binding_key(), &(before, self.bound.stamp, ByteBuf::from(cipher)))?;
+            let row = (before, self.bound.stamp, ByteBuf::from(cipher));
+            rows.put(&binding_key(VAULT_VERSION), &row)?;
         }
         if rows.dirty > Dirty::No {
             counters.store_commits += 1;
@@ -435,8 +467,17 @@ pub(super) fn unbind(rows: &mut Rows) -> Result<()> {
     rows.delete_range(&binding_key_2(), &binding_key_2().end())
 }
 
-fn binding_key() -> RowKey {
-    binding_key_2().bytes(&[VAULT_VERSION as u8])
+/// Reads what follows the version, in a vault of this release or an earlier one.
+fn read_contents(version: u32, bytes: &[u8]) -> Option<(Unbound, Bound)> {
+    match version {
+        1 | 2 => contents_2::read(version, bytes),
+        3 => contents_3::read(bytes),
+        _ => decode(bytes),
+    }
+}
+
+fn binding_key(version: u32) -> RowKey {
+    binding_key_2().bytes(&[version as u8])
 }
 
 /// Where 0.5.0 put its last change. It counts until this release has made one.

@@ -1,7 +1,8 @@
 //! The vault's contents as 0.5.0 stored them, and their conversion to today's.
 //!
 //! The types here never change. Those that they borrow are signed or hashed, so their encodings
-//! are fixed too. A field that is new since then gets its first value in the conversions below.
+//! are fixed too. A field that is new since then starts as it does in a new record, unless a
+//! conversion below says more.
 
 use std::collections::BTreeMap;
 
@@ -22,23 +23,14 @@ pub(super) fn read(version: u32, bytes: &[u8]) -> Option<(super::Unbound, super:
         if version == 1 { ((0, 0), bytes) } else { take_from_bytes(bytes).ok()? };
     let Contents { phone, local, seats, repair, stamp, records, own } = crate::ids::decode(bytes)?;
     let search = super::Search { days_left, answered_day };
-    let unbound = super::Unbound {
-        phone,
-        local,
-        seats,
-        seal_keys: BTreeMap::new(),
-        repair,
-        search,
-        clock: None,
-        moving: super::Moving::No,
-    };
+    let unbound = super::Unbound { seats, repair, search, ..super::Unbound::of(phone, local) };
     let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
     Some((unbound, super::Bound { stamp, records, own: own.into(), grounds: BTreeMap::new() }))
 }
 
 /// The store's copy of the last change to the vault.
 #[derive(Deserialize)]
-pub(super) struct Binding(super::Binding<Record, Own>);
+pub(super) struct Binding(super::Stamp, super::Stamp, Vec<(JournalId, Record)>, Own);
 
 #[derive(Deserialize)]
 struct Contents {
@@ -74,7 +66,7 @@ struct Record {
 }
 
 #[derive(Deserialize)]
-struct GuardianRecord {
+pub(super) struct GuardianRecord {
     held: Vec<Head>,
     vote: Option<Statement>,
     closing: Option<Statement>,
@@ -109,7 +101,7 @@ struct DeviceRecord {
 }
 
 #[derive(Deserialize)]
-struct Own {
+pub(super) struct Own {
     journal: Option<JournalId>,
     open: Vec<OpenOperation>,
     finished: Vec<(OperationId, OperationState)>,
@@ -135,6 +127,9 @@ enum Intent {
     Compact,
     Recover { request: Request, threshold: u8, expected_bytes: u64 },
     Withdraw(String),
+    // Only 0.6.0 stored these.
+    CancelCompactions,
+    Delete,
 }
 
 #[derive(Deserialize)]
@@ -146,23 +141,18 @@ enum OperationState {
     Refused(String),
 }
 
-impl From<Binding> for super::Binding<record::Record, record::Own> {
-    fn from(Binding((before, after, records, own)): Binding) -> Self {
-        let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
-        (before, after, records, own.into())
+impl From<Binding> for super::Binding {
+    fn from(Binding(before, after, records, own): Binding) -> Self {
+        Self { before, after, parts: Some(super::Parts::of_earlier_release(records, own)) }
     }
 }
 
 impl From<Record> for record::Record {
     fn from(old: Record) -> Self {
         Self {
-            role: old.role,
             owner: old.owner,
             identity: old.identity,
             contacts: old.contacts,
-            mailboxes: Vec::new(),
-            card_key: None,
-            cards: 0,
             seats: old.seats,
             unseated: old.unseated,
             invited: old.invited,
@@ -174,10 +164,8 @@ impl From<Record> for record::Record {
             lost: old.lost,
             founding: old.founding,
             retired: old.retired,
-            told_of_end_s: None,
             // No note has this digest, so each is written again, with its revocations.
             noted: old.noted.then_some(0),
-            renamed: (0, 0),
             version: old.version,
             skips: old.skips,
             chain: old.chain,
@@ -185,6 +173,7 @@ impl From<Record> for record::Record {
             behind: old.behind,
             guardian: old.guardian.into(),
             device: old.device.into(),
+            ..Self::new(old.role)
         }
     }
 }
@@ -202,6 +191,7 @@ impl From<GuardianRecord> for record::GuardianRecord {
             taken_over: old.taken_over,
             resigned_until_s: old.resigned_until_s,
             free_at_s: old.free_at_s,
+            ..Self::default()
         }
     }
 }
@@ -230,9 +220,8 @@ impl From<DeviceRecord> for record::DeviceRecord {
             objections: old.objections,
             challenged: moment(old.challenged_s),
             wants_challenge: old.wants_challenge,
-            challenges: Vec::new(),
             proved: old.proved.into_iter().map(|(seat, at_s)| (seat, moment(at_s))).collect(),
-            revoking: record::Revoking::default(),
+            ..Self::default()
         }
     }
 }
@@ -245,6 +234,7 @@ impl From<Own> for record::Own {
             finished: old.finished.into_iter().map(|(id, state)| (id, state.into())).collect(),
             operations: old.operations,
             recovery: old.recovery,
+            ..Self::default()
         }
     }
 }
@@ -273,6 +263,8 @@ impl From<Intent> for record::Intent {
                 Self::Recover { request, threshold, expected_bytes }
             }
             Intent::Withdraw(why) => Self::Withdraw(why),
+            Intent::CancelCompactions => Self::CancelCompactions,
+            Intent::Delete => Self::Delete,
         }
     }
 }

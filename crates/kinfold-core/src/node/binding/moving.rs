@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Keeper, Unbound, VAULT_VERSION};
 use crate::crypto::{DataKey, Erased, Rng, Sealed, SigningSecret};
-use crate::ids::{decode, encode};
+use crate::ids::encode;
 use crate::{Error, MoveRequest, Result, Time};
 
 const CONTEXT: &[u8] = b"kinfold 1 move";
@@ -35,6 +35,8 @@ pub(in crate::node) struct Asking {
 /// The first page of a parcel, opened.
 pub(in crate::node) struct Opened {
     pub key: DataKey,
+    /// The version of the vault's contents in `blob`.
+    version: u32,
     blob: Erased,
 }
 
@@ -81,7 +83,9 @@ impl Asking {
         let other = || Error::Invalid("this parcel is for another phone, or is damaged".into());
         let plain = self.secret.open(CONTEXT, vault).ok_or_else(other)?;
         match postcard::take_from_bytes::<(DataKey, u32)>(&plain) {
-            Ok(((key, VAULT_VERSION), blob)) => Ok(Opened { key, blob: Erased(blob.to_vec()) }),
+            Ok(((key, version @ 3..=VAULT_VERSION), blob)) => {
+                Ok(Opened { key, version, blob: Erased(blob.to_vec()) })
+            }
             _ => Err(Error::Invalid("the old phone has a newer Kinfold: update this one".into())),
         }
     }
@@ -130,11 +134,10 @@ impl Keeper {
     pub fn arrive(&mut self, asking: &Asking, opened: &Opened, now: Time) -> Result<()> {
         let malformed = || Error::Invalid("this parcel is malformed".into());
         let (mut unbound, bound) =
-            postcard::take_from_bytes::<Unbound>(&opened.blob.0).map_err(|_| malformed())?;
-        decode::<super::Bound>(bound).ok_or_else(malformed)?;
+            super::read_contents(opened.version, &opened.blob.0).ok_or_else(malformed)?;
         unbound.moving = Moving::Arrived { request: asking.request(), is_copy: asking.is_copy };
         unbound.clock = unbound.clock.map(|clock| clock.carried_to(now));
-        self.replace(unbound, bound.to_vec())
+        self.replace(unbound, encode(&bound))
     }
 
     fn blank(&mut self, moving: Moving, rng: &mut Rng) -> Result<()> {
