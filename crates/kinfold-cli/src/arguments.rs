@@ -45,6 +45,22 @@ pub struct Globals {
     pub output: Output,
 }
 
+impl Arguments {
+    /// Parses this process's arguments. A pasted message with a token in it is no option, though
+    /// it may begin with a dash, as forwarded mail does.
+    pub fn read() -> Result<Self, clap::Error> {
+        Self::try_parse().or_else(|error| {
+            let words = std::env::args_os().map(|word| match word.to_str() {
+                Some(text) if text.starts_with('-') && input::holds_token(text) => {
+                    format!(" {text}").into()
+                }
+                _ => word,
+            });
+            Self::try_parse_from(words).ok().filter(|it| it.command.takes_token()).ok_or(error)
+        })
+    }
+}
+
 impl Globals {
     /// The phone's folder.
     pub fn home(&self) -> Result<PathBuf> {
@@ -83,7 +99,7 @@ pub enum Command {
 
     /// Make an identity, with this phone as its first device
     Create,
-    /// Give up a draft, or an identity in which this phone has no seat, and its data with it
+    /// Give up an identity of which this phone is no working device, and its data with it
     Abandon,
     /// Print an invitation to be a guardian, a friend or a device
     Invite(people::Invite),
@@ -178,6 +194,21 @@ pub enum Command {
 }
 
 impl Command {
+    fn takes_token(&self) -> bool {
+        use Command::{Accept, Admit, Card, Devices, Move, Pass, Recover, Requests};
+        matches!(
+            self,
+            Accept(_)
+                | Admit(_)
+                | Card(_)
+                | Devices(_)
+                | Move(_)
+                | Pass(_)
+                | Recover(_)
+                | Requests(_)
+        )
+    }
+
     pub fn run(self, globals: &Globals) -> Result<ExitCode> {
         let report = match self {
             Self::Fleet(command) => return Ok(kinfold_fleet::command::run(command)),

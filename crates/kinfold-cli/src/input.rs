@@ -15,8 +15,8 @@ use crate::failure::{About, Kind, Result};
 const TEXT_BYTES_MAX: u64 = 64 << 20;
 /// The shortest start of a key or id that picks it out.
 const PREFIX_CHARS_MIN: usize = 6;
-/// Even when mail has wrapped it, a token has this many letters and digits in a row.
-const TOKEN_RUN_BYTES_MIN: usize = 24;
+/// Every token has more letters and digits than this after its `kinfold`, and hardly any path.
+const TOKEN_CHARS_MIN: usize = 48;
 
 /// Opens `path`, or standard input for `-`.
 pub fn open(path: &Path) -> Result<Box<dyn Read>> {
@@ -52,10 +52,14 @@ pub fn token<T: FromStr<Err: Display>>(words: &[String]) -> Result<T> {
 
 /// Whether `word` names a file, even one that is missing, and is not a pasted message.
 fn names_file(word: &str) -> bool {
-    let mut runs = word.split(|character: char| !character.is_alphanumeric());
-    let holds_token =
-        word.to_lowercase().contains("kinfold") && runs.any(|run| run.len() >= TOKEN_RUN_BYTES_MIN);
-    word == "-" || Path::new(word).exists() || (word.contains(['/', '.']) && !holds_token)
+    word == "-" || Path::new(word).exists() || (word.contains(['/', '.']) && !holds_token(word))
+}
+
+/// Whether `message` seems to have a token in it, however that is wrapped or grouped.
+pub fn holds_token(message: &str) -> bool {
+    let letters = message.to_lowercase().replace(|it: char| !it.is_alphanumeric() && it != '/', "");
+    let mut runs = letters.split('/').filter_map(|run| run.split_once("kinfold"));
+    runs.any(|(_, rest)| rest.len() >= TOKEN_CHARS_MIN)
 }
 
 /// Picks the one of `candidates` that `wanted` means, by its name or the start of its id.
@@ -115,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_message_with_a_token_is_not_taken_for_a_file() {
-        let token = "kinfold-link-0123456789abcdefghjkmnpqrstvwxyz";
+        let token = format!("kinfold-link-{}", "0123456789abcdefghjkmnpqrstvwxyz".repeat(2));
         assert!(!names_file(&format!("{token}.")) && !names_file(&format!("w/ love: {token}")));
         assert!(names_file("kinfold-link.txt") && names_file("missing/link") && names_file("-"));
     }

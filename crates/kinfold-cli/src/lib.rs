@@ -17,15 +17,13 @@ mod stop;
 
 use std::process::ExitCode;
 
-use clap::Parser;
-
 use crate::arguments::Arguments;
 pub use crate::failure::{Failure, Kind, Result};
 use crate::output::Output;
 
 /// Runs the program on this process's arguments.
 pub fn main() -> ExitCode {
-    let Arguments { globals, command } = match Arguments::try_parse() {
+    let Arguments { globals, command } = match Arguments::read() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
             return fail(Output { json: true, quiet: false }, &Kind::Invalid.because(error));

@@ -2,12 +2,12 @@
 
 use std::fs::DirBuilder;
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use kinfold::limits::{Limits, NAME_BYTES_MAX};
-use kinfold::{Config, Contact, Listener, PeerKey, PhoneOptions};
+use kinfold::{Config, Contact, PeerKey, PhoneOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{About, Kind, Result};
@@ -57,6 +57,9 @@ impl Settings {
             return Err(Kind::Refused.because("this phone exists; edit the file instead"))
                 .at(&path);
         }
+        if let Some(address) = self.listen {
+            TcpListener::bind(address).about(format!("cannot listen on {address}"))?;
+        }
         DirBuilder::new().recursive(true).mode(0o700).create(home).at(home)?;
         let text = toml::to_string(self).map_err(|error| Kind::Invalid.because(error))?;
         let mut file = tempfile::NamedTempFile::new_in(home).at(home)?;
@@ -70,20 +73,19 @@ impl Settings {
         std::fs::remove_file(home.join(FILE)).at(home)
     }
 
-    /// The options that open this phone, offline. Call it inside the runtime.
-    pub fn options(self, home: &Path) -> Result<PhoneOptions> {
+    /// The options that open this phone, offline and not listening.
+    pub fn options(self, home: &Path) -> PhoneOptions {
         let mut options = PhoneOptions::new(home);
         options.online = false;
         options.operator = self.operator;
-        options.listener = self.listen.map(Listener::bind).transpose()?;
         options.config = Config {
             name: self.name,
-            address: self.address,
+            address: self.address.or(self.listen.map(|at| at.to_string())),
             relays: self.relays,
             limits: self.limits.unwrap_or_default(),
             ..Config::default()
         };
-        Ok(options)
+        options
     }
 
     fn check(&self) -> Result<()> {

@@ -155,6 +155,7 @@ impl Cluster {
     ) -> Result<Value> {
         let start = Instant::now();
         loop {
+            crate::stop::check()?;
             let last = match self.run(name, arguments) {
                 Ok(value) if wanted(&value) => return Ok(value),
                 Ok(value) => value.to_string(),

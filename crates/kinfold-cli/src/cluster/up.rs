@@ -17,6 +17,8 @@ use crate::stop;
 
 /// The folder of pid files. It also marks its parent as a cluster's.
 const PIDS: &str = "kinfold-pids";
+/// This file is there from before a new cluster's first process until the cluster is whole.
+const UNFINISHED: &str = "kinfold-unfinished";
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -38,7 +40,11 @@ impl Up {
         let spinner = globals.output.spinner("Starting");
         spinner.enable_steady_tick(std::time::Duration::from_millis(100));
         let mut cluster = Cluster::open(&std::env::current_exe()?, &self.dir, Lifetime::Detached)?;
-        if self.dir.join(PIDS).is_dir() {
+        let unfinished = self.dir.join(UNFINISHED);
+        if unfinished.exists() {
+            let why = "an earlier `up` did not finish; remove what it left with `down --delete`";
+            return Err(Kind::Refused.because(why)).at(&self.dir);
+        } else if self.dir.join(PIDS).is_dir() {
             let phones = GUARDIANS.into_iter().chain([OWNER]).map(String::from);
             for name in cluster.relays().into_iter().chain(phones) {
                 if cluster.home(&name).exists() && running(&pid_path(&self.dir, &name))?.is_none() {
@@ -48,10 +54,12 @@ impl Up {
         } else if self.dir.read_dir().at(&self.dir)?.next().is_some() {
             return Err(Kind::Invalid.because("the folder is not empty")).at(&self.dir);
         } else {
-            fs::create_dir(self.dir.join(PIDS)).at(&self.dir)?;
+            File::create(&unfinished)
+                .and_then(|_| fs::create_dir(self.dir.join(PIDS)))
+                .at(&self.dir)?;
             if let Err(failure) = cluster.found(self.relays.into(), &[]).and_then(|_| stop::check())
             {
-                // Half a cluster is of no use, and a later `up` would take it for a whole one.
+                // Half a cluster is of no use.
                 drop(cluster);
                 for entry in self.dir.read_dir().at(&self.dir)? {
                     let path = entry?.path();
@@ -61,6 +69,7 @@ impl Up {
                 (!existed).then(|| fs::remove_dir(&self.dir)).transpose().at(&self.dir)?;
                 return Err(failure);
             }
+            fs::remove_file(&unfinished).at(&unfinished)?;
         }
         stop::check()?;
         let (relays, owner) = (cluster.relays(), self.dir.join(OWNER));
@@ -104,7 +113,8 @@ impl Down {
         }
         stopping.iter().try_for_each(|path| File::open(path).and_then(|f| f.lock()).at(path))?;
         if self.delete {
-            fs::remove_dir_all(&self.dir).at(&self.dir)?;
+            // Of a link, it would remove only the link.
+            fs::canonicalize(&self.dir).and_then(fs::remove_dir_all).at(&self.dir)?;
         }
         Ok(Report::new(json!({ "stopped": stopping.len(), "deleted": self.delete })).line(format!(
             "Stopped {}, and {} {}.",

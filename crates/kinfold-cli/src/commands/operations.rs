@@ -9,7 +9,7 @@ use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Report, table, word};
+use crate::output::{Output, Report, table, word};
 
 #[derive(clap::Args)]
 pub struct Waiting {
@@ -255,7 +255,14 @@ fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) ->
             for question in phone.questions()? {
                 if Some(question.journal) == own && !shown.contains(&question.id) {
                     let line = format!("{}. Code: {}", requests::subject(&question), question.code);
+                    let Output { json, quiet } = globals.output;
                     spinner.suspend(|| globals.output.hint(&line));
+                    // These drop advice, and no other command can get the code meanwhile.
+                    if (json || quiet) && phone.is_alone() {
+                        let mut asked = to_json(id, &state(phone, id)?);
+                        asked["code"] = question.code.into();
+                        globals.output.show(Report::new(asked).line(line))?;
+                    }
                     shown.push(question.id);
                 }
             }

@@ -30,6 +30,8 @@ impl Daemon {
         let level = if output.quiet { "warn" } else { "info" };
         let filter = EnvFilter::try_from_env("KINFOLD_LOG").unwrap_or_else(|_| level.into());
         let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        // It would report a failed write on standard error too, and panic when that fails.
+        let logs = logs.log_internal_errors(false);
         if output.json {
             logs.json().init();
         } else {

@@ -20,6 +20,9 @@ use crate::settings::Settings;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A wait says what stands in its way once it has lasted this long, and looks again as often.
 const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
+/// How long past its timeout a command waits for another process to answer. A call that was told
+/// to take that long needs a moment more.
+const ANSWER_SLACK: Duration = Duration::from_secs(5);
 
 /// A phone, wherever it is open.
 pub struct Client {
@@ -52,7 +55,7 @@ impl Client {
         mut look: impl FnMut(&mut Self) -> Result<Result<T, String>>,
     ) -> Result<T> {
         let start = Instant::now();
-        let (mut explained, mut said) = (start, BTreeSet::new());
+        let (mut explained, mut said, mut before) = (start, BTreeSet::new(), None);
         self.connect()?;
         loop {
             let missing = match look(self)? {
@@ -65,8 +68,12 @@ impl Client {
             }
             if explained.elapsed() >= EXPLAIN_EVERY {
                 explained = Instant::now();
-                if let Some(why) = self.obstacles()?.filter(|why| said.insert(why.clone())) {
-                    output.hint(&format!("Still waiting: {why}."));
+                // What is missing is no news while it changes.
+                let stands = before.replace(missing.clone()).filter(|before| *before == missing);
+                for why in stands.into_iter().chain(self.obstacles()?) {
+                    if said.insert(why.clone()) {
+                        output.hint(&format!("Still waiting: {why}."));
+                    }
                 }
             }
             self.notices(LOOK_EVERY)?;
@@ -88,7 +95,9 @@ impl Client {
         let settings = Settings::load(home)?;
         match door::enter(home, Caller::Command, timeout.unwrap_or(door::PATIENCE), door::pause)? {
             Entry::Served(stream) => Self::greet(stream, None, timeout),
-            Entry::Own(door) => prepare(Host::open(home, settings, door)?)?.into_client(timeout),
+            Entry::Own(door) => {
+                prepare(Host::open(home, settings, door, Caller::Command)?)?.into_client(timeout)
+            }
         }
     }
 
@@ -97,8 +106,14 @@ impl Client {
         host: Option<Host>,
         timeout: Option<Duration>,
     ) -> Result<Self> {
+        // The kernel takes a connection for a host that is suspended, too.
+        let patience =
+            |wait: Option<Duration>| wait.filter(|_| host.is_none())?.checked_add(ANSWER_SLACK);
+        stream.set_read_timeout(patience(timeout.or(Some(door::PATIENCE - ANSWER_SLACK))))?;
         let mut frame = vec![0; read_length(&mut stream)?];
         stream.read_exact(&mut frame).map_err(cut)?;
+        stream.set_read_timeout(patience(timeout))?;
+        stream.set_write_timeout(patience(timeout))?;
         let greeting: String = decode(&frame)?;
         if greeting != GREETING {
             let message = format!("{greeting} serves this phone; restart it as {GREETING}");
@@ -121,6 +136,12 @@ fn read_length(stream: &mut UnixStream) -> Result<usize> {
     frame_length(u32::from_le_bytes(length))
 }
 
-fn cut(_: io::Error) -> Failure {
-    Kind::Failed.because("`kinfold serve` stopped, so the last step may or may not have been taken")
+fn cut(error: io::Error) -> Failure {
+    let (kind, what) = match error.kind() {
+        io::ErrorKind::WouldBlock => {
+            (Kind::Busy, "the `kinfold serve` or `watch` that has this phone open does not answer")
+        }
+        _ => (Kind::Failed, "`kinfold serve` stopped"),
+    };
+    kind.because(format!("{what}, so the last step may or may not have been taken"))
 }

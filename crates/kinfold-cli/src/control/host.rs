@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold::Phone;
+use kinfold::{Listener, Phone, PhoneOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixListener;
@@ -46,17 +46,29 @@ impl Host {
     ) -> Result<Self> {
         let settings = Settings::load(home)?;
         match door::enter(home, Caller::Server, patience.unwrap_or(Duration::MAX), pause)? {
-            Entry::Own(door) => Self::open(home, settings, door)?.shared(),
+            Entry::Own(door) => Self::open(home, settings, door, Caller::Server)?.shared(),
             Entry::Served(_) => {
                 Err(Kind::Refused.because("another process already serves this phone")).at(home)
             }
         }
     }
 
-    pub(super) fn open(home: &Path, settings: Settings, door: Door) -> Result<Self> {
+    pub(super) fn open(
+        home: &Path,
+        settings: Settings,
+        door: Door,
+        caller: Caller,
+    ) -> Result<Self> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let opening = async { Phone::open(settings.options(home)?).await.at(home) };
+        let opening = async {
+            // A command must work on a machine that has left the network of that address.
+            let listener = match settings.listen.map(Listener::bind).transpose() {
+                Err(_) if caller == Caller::Command => None,
+                bound => bound?,
+            };
+            Phone::open(PhoneOptions { listener, ..settings.options(home) }).await.at(home)
+        };
         let turns = Arc::new(Semaphore::new(LARGE_CALLS_MAX));
         Ok(Self { phone: runtime.block_on(opening)?, runtime, turns, door })
     }

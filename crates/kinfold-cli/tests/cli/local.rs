@@ -162,6 +162,10 @@ fn tokens_survive_pasting_and_a_typo_is_caught() {
     assert_eq!(world.ok("nobody", &[&["card"], &words[..]].concat())["name"], OWNER);
     assert_eq!(world.ok("nobody", &["card", str(&path)])["name"], OWNER);
     assert!(world.plain("nobody", &["card", "-"], wrapped.as_bytes()).status.success());
+    let groups: Vec<_> = card.as_bytes().chunks(4).map(|w| str::from_utf8(w).unwrap()).collect();
+    for message in [format!("Here it is. {}", groups.join(" ")), format!("--- Forwarded\n{card}")] {
+        assert_eq!(world.ok("nobody", &["card", &message])["name"], OWNER);
+    }
     let typo =
         format!("{}{}{}", &card[..30], if &card[30..31] == "2" { 3 } else { 2 }, &card[31..]);
     assert!(world.fails(Kind::Invalid, "nobody", &["card", &typo]).contains("typo"));
@@ -222,6 +226,7 @@ fn up_and_down_keep_a_cluster_and_its_data() {
     world.ok("local/ann", &["put", "other", "again", "--wait"]);
     assert_eq!(world.value("local/ann", "note"), b"hello");
     world.fails(Kind::NotFound, "-", &["down", str(world.dir.path()), "--delete"]);
-    assert_eq!(world.ok("-", &["down", running.1, "--delete"])["stopped"], 8);
+    std::os::unix::fs::symlink(&path, world.home("link")).unwrap();
+    assert_eq!(world.ok("-", &["down", str(&world.home("link")), "--delete"])["stopped"], 8);
     assert!(!path.exists());
 }

@@ -16,4 +16,5 @@ mod passes;
 mod people;
 mod recovering;
 mod saving;
+mod stuck;
 mod support;
