@@ -3,11 +3,15 @@
 import asyncio
 import os
 import shutil
+import subprocess
+import sys
 import tempfile
 import time
 import unittest
+import warnings
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from unittest import mock
 
 import kinfold
 from kinfold import (
@@ -37,7 +41,7 @@ from story import (
 class MemoryVault(kinfold.Vault):
     def __init__(self) -> None:
         self.stored: kinfold.StoredVault | None = None
-        self.failure: Exception | None = None
+        self.failure: BaseException | None = None
 
     def load(self) -> kinfold.StoredVault | None:
         if self.failure:
@@ -230,14 +234,28 @@ class AppVault(OnePhone):
         await restored.shutdown()
 
     async def test_a_phone_resumes_after_its_vault_fails(self) -> None:
-        for failure in (kinfold.VaultError.Locked(), RuntimeError("undeclared")):
+        undeclared = (RuntimeError(), asyncio.CancelledError(), SystemExit(), KeyboardInterrupt())
+        for failure in (kinfold.VaultError.Locked(), *undeclared):
             self.vault.failure = failure
             with self.assertRaises(KinfoldError.Disk):
                 await self.owner.put(NOTE, b"not confirmed")
             self.vault.failure = None
-            async with asyncio.timeout(60):
-                while not await self.can_save():
-                    await asyncio.sleep(0.05)
+            await self.resume()
+
+    async def test_a_store_that_nothing_awaits_has_stored_nothing(self) -> None:
+        async def store(_: bytes) -> None:
+            pass
+
+        with mock.patch.object(self.vault, "store", store), warnings.catch_warnings():
+            warnings.simplefilter("ignore")
+            with self.assertRaisesRegex(KinfoldError.Disk, "async"):
+                await self.owner.put(NOTE, b"not confirmed")
+        await self.resume()
+
+    async def resume(self) -> None:
+        async with asyncio.timeout(60):
+            while not await self.can_save():
+                await asyncio.sleep(0.05)
 
     async def can_save(self) -> bool:
         try:
@@ -245,6 +263,56 @@ class AppVault(OnePhone):
         except KinfoldError.Disk:
             return False
         return True
+
+
+# The phone's thread is inside Python, and without its lock, when the program ends. It asks for the
+# lock again while the interpreter is being torn down, which `Slow` draws out.
+EXITS_AMID_A_CALLBACK = """
+import asyncio, sys, threading, time, kinfold
+
+class Slow:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+def linger():
+    if armed and threading.current_thread() is not threading.main_thread():
+        inside.set()
+        time.sleep(0.2)
+
+class Vault(kinfold.Vault):
+    def load(self):
+        return None
+    def store(self, blob):
+        if sys.argv[2] == "vault":
+            linger()
+        elif armed:
+            time.sleep(0.1)
+
+class Loop(asyncio.SelectorEventLoop):
+    def call_soon_threadsafe(self, *arguments):
+        linger()
+
+async def main():
+    global armed, phone, call
+    options = kinfold.PhoneOptions(home=sys.argv[1], name="Ada", relays=[])
+    phone = await kinfold.open_phone(options, Vault())
+    armed, asyncio.get_running_loop().__class__ = True, Loop
+    call = asyncio.create_task(phone.create_identity())
+    while not inside.is_set():
+        await asyncio.sleep(0.001)
+
+armed, inside, sys.modules["slow"] = False, threading.Event(), Slow()
+asyncio.SelectorEventLoop().run_until_complete(main())
+"""
+
+
+class Exit(unittest.TestCase):
+    def test_a_program_may_end_while_the_phone_is_calling_it(self) -> None:
+        for callback in ("vault", "continuation"):
+            with self.subTest(callback), tempfile.TemporaryDirectory() as home:
+                program = [sys.executable, "-c", EXITS_AMID_A_CALLBACK, home, callback]
+                ended = subprocess.run(program, cwd=Path(__file__).parent, capture_output=True)
+                self.assertEqual(ended.returncode, 0, ended.stderr)
 
 
 class WithGuardians(OnePhone):

@@ -1,5 +1,7 @@
 # These take the place of UniFFI's helpers of the same names. See journal/bindings.md.
 
+import atexit
+
 
 class _UniffiRustBufferBuilder(_UniffiRustBufferBuilder):
     """Gathers the parts in Python, and goes to Rust once, for a buffer of the right size."""
@@ -53,14 +55,51 @@ _UniffiConverterRustBuffer.lower = classmethod(_uniffi_lower)
 _UniffiConverterRustBuffer.lift = classmethod(_uniffi_lift)
 
 
+def _uniffi_trait_interface_call_with_error(
+    call_status: typing.Any,
+    make_call: typing.Callable[[], object],
+    write_return_value: typing.Callable[[object], None],
+    error_type: type[Exception],
+    lower_error: typing.Callable[[Exception], _UniffiRustBuffer],
+) -> None:
+    # The call has failed until it is known to have worked, whatever is thrown and wherever.
+    call_status.code = _UniffiRustCallStatus.CALL_UNEXPECTED_ERROR
+    try:
+        try:
+            result = make_call()
+        except error_type as error:
+            call_status.error_buf = lower_error(error)
+            call_status.code = _UniffiRustCallStatus.CALL_ERROR
+            return
+        if isinstance(result, typing.Awaitable):
+            raise TypeError("a vault's methods cannot be async: nothing would await them")
+        write_return_value(result)
+        call_status.code = _UniffiRustCallStatus.CALL_SUCCESS
+    except BaseException as error:
+        call_status.error_buf = _UniffiFfiConverterString.lower(repr(error))
+
+
 @_UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK
-def _uniffi_continuation_callback(handle: int, poll_code: int) -> None:
+def _uniffi_continue(handle: int, poll_code: int) -> None:
     eventloop, future = _UniffiContinuationHandleMap.remove(handle)
     if poll_code == _UNIFFI_RUST_FUTURE_POLL_READY and asyncio._get_running_loop() is eventloop:
         # The poll itself found the call done, so the loop need not be woken to say so.
         _uniffi_set_future_result(future, poll_code)
     else:
         eventloop.call_soon_threadsafe(_uniffi_set_future_result, future, poll_code)
+
+
+# crates/kinfold-ffi/src/python.rs says why Rust must not call Python once that has begun to exit.
+_UniffiLib.kinfold_python_start.restype = _UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK
+_uniffi_continuation_callback = _UniffiLib.kinfold_python_start(_uniffi_continue)
+_uniffi_is_exiting = False
+
+
+@atexit.register
+def _uniffi_exit() -> None:
+    global _uniffi_is_exiting
+    _uniffi_is_exiting = True
+    _UniffiLib.kinfold_python_exit()
 
 
 async def _uniffi_rust_call_async(
@@ -72,15 +111,16 @@ async def _uniffi_rust_call_async(
     error_converter: object,
 ) -> object:
     try:
-        eventloop, has_waited = _uniffi_get_event_loop(), False
+        eventloop = _uniffi_get_event_loop()
+        # Every call lets other tasks run at least once. It does so before it starts, because a
+        # cancellation after it is done would hide what it did.
+        await asyncio.sleep(0)
         while True:
+            if _uniffi_is_exiting:
+                raise RuntimeError("Python is exiting: register exit hooks after importing kinfold")
             future = eventloop.create_future()
             handle = _UniffiContinuationHandleMap.insert((eventloop, future))
             poll(rust_future, _uniffi_continuation_callback, handle)
-            # Every call lets other tasks run at least once.
-            if future.done() and not has_waited:
-                await asyncio.sleep(0)
-            has_waited = True
             if await future == _UNIFFI_RUST_FUTURE_POLL_READY:
                 return lift(_uniffi_rust_call_with_error(error_converter, complete, rust_future))
     finally:

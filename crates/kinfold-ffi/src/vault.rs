@@ -7,6 +7,7 @@ use kinfold::{DiskError, VaultContents};
 
 use crate::bytes::Bytes;
 use crate::error::KinfoldError;
+use crate::python::unless_exiting;
 
 /// Their backups leave the phone, and may take the home folder along.
 const IS_PHONE: bool = cfg!(any(target_os = "android", target_os = "ios"));
@@ -17,7 +18,7 @@ pub fn choose(
     key: Option<Bytes>,
     app: Option<Box<dyn Vault>>,
 ) -> Result<Option<Box<dyn kinfold::Vault>>, KinfoldError> {
-    let app = app.map(|app| Box::new(AppVault(app)) as Box<dyn kinfold::Vault>);
+    let app = app.map(|app| Box::new(AppVault(Some(app))) as Box<dyn kinfold::Vault>);
     let Some(key) = key.map(|key| kinfold::crypto::Erased(key.0)) else {
         if IS_PHONE && app.is_none() {
             return Err(KinfoldError::invalid("on a phone, the options need a vault key"));
@@ -74,12 +75,30 @@ pub enum VaultError {
     Failed { reason: String },
 }
 
-/// The app's vault as the library wants it.
-struct AppVault(Box<dyn Vault>);
+/// The app's vault as the library wants it. It is there until this is dropped.
+struct AppVault(Option<Box<dyn Vault>>);
+
+impl AppVault {
+    fn call<T>(
+        &self,
+        call: impl FnOnce(&dyn Vault) -> Result<T, VaultError>,
+    ) -> Result<T, VaultError> {
+        let result = self.0.as_deref().and_then(|vault| unless_exiting(|| call(vault)));
+        result.unwrap_or_else(|| Err(VaultError::Failed { reason: "the app is exiting".into() }))
+    }
+}
+
+impl Drop for AppVault {
+    /// Freeing the app's object is a call into the app too.
+    fn drop(&mut self) {
+        unless_exiting(|| self.0 = None);
+        std::mem::forget(self.0.take());
+    }
+}
 
 impl kinfold::Vault for AppVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
-        Ok(match self.0.load()? {
+        Ok(match self.call(|vault| vault.load())? {
             None => VaultContents::Empty,
             Some(StoredVault { blob, copied: false }) => VaultContents::Current(blob.0),
             Some(StoredVault { blob, copied: true }) => VaultContents::Copied(blob.0),
@@ -87,7 +106,7 @@ impl kinfold::Vault for AppVault {
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        Ok(self.0.store(Bytes(blob.to_vec()))?)
+        Ok(self.call(|vault| vault.store(Bytes(blob.to_vec())))?)
     }
 }
 
