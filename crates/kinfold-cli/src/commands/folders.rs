@@ -144,9 +144,9 @@ impl Export {
         let mut other_contexts = phone.contexts()?;
         other_contexts.retain(|context| *context != prefix.context);
 
-        let versions = || entries.iter().flat_map(|entry| &entry.versions);
-        let (files, bytes) = (versions().count(), versions().map(|version| version.bytes).sum());
-        let bar = globals.output.bytes_bar("Exporting", bytes);
+        let versions = entries.iter().flat_map(|entry| &entry.versions);
+        let bar = globals.output.bytes_bar("Exporting", versions.map(|it| it.bytes).sum());
+        let (mut files, mut bytes) = (0usize, 0);
         let mut destination = Destination::open(&self.dir, self.overwrite)?;
         let all = entries.iter().flat_map(|entry| {
             let versions = entry.versions.iter().cloned().enumerate();
@@ -158,14 +158,19 @@ impl Export {
                 Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),
                 None => values::read(phone, version, bar.wrap_write(file)),
             };
-            destination.write(name, version.save.fact, preferred, fill).about(key)
+            if destination.write(name, version.save.fact, preferred, fill).about(key)? {
+                (files, bytes) = (files + 1, bytes + version.bytes);
+            }
+            Ok(())
         })?;
+        bar.finish_and_clear();
+        let unreadable = destination.unreadable();
         let aside = destination.finish().at(&self.dir)?;
         let moved =
             aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
         let report = Report::new(json!({
             "files": files, "bytes": bytes, "set_aside": aside, "other_contexts": other_contexts,
-            "may_be_outdated": may_be_outdated,
+            "may_be_outdated": may_be_outdated, "unreadable": unreadable,
         }));
         let report = report
             .lines(moved)
@@ -174,15 +179,25 @@ impl Export {
                 !other_contexts.is_empty(),
                 "Other contexts have keys too: see `kinfold contexts`, and pass --context.",
             );
+        let report = fail_if_unreadable(globals, report, &unreadable)?;
         if !may_be_outdated {
             return Ok(report);
         }
-        bar.finish_and_clear();
         globals.output.show(report)?;
         Err(Kind::Busy.because(
             "large values wait for an unmetered link, so some files may be old or missing",
         ))
     }
+}
+
+/// Passes on the report of an export, or shows it and fails if the values of some `keys` are not in it.
+pub fn fail_if_unreadable(globals: &Globals, report: Report, keys: &[String]) -> Result<Report> {
+    let Some(first) = keys.first() else { return Ok(report) };
+    globals.output.show(report.lines(keys.iter().map(|key| format!("Not exported: {key}"))))?;
+    let count = counted(keys.len(), "value");
+    Err(Kind::Failed.because(format!(
+        "the rest was exported, but this phone no longer holds {count}, first that of {first}"
+    )))
 }
 
 /// What is under `dir`, apart from the phone's `home`. Refuses, before anything is saved, a file
@@ -349,7 +364,10 @@ fn is_unchanged(
     let mut held = blake3::Hasher::new();
     match value {
         Some(value) => drop(held.update(value)),
-        None => values::read(phone, version, &mut held)?,
+        None => match values::read(phone, version, &mut held) {
+            Err(failure) if failure.kind == Kind::NotFound => return Ok(false),
+            read => read?,
+        },
     }
     let found = file.open().and_then(|opened| source::hash(opened.into_file()));
     Ok(found.is_ok_and(|found| found == held.finalize()))

@@ -6,6 +6,7 @@ use indicatif::HumanBytes;
 use kinfold::{Entry, Key};
 use serde_json::json;
 
+use super::folders::fail_if_unreadable;
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
 use crate::destination::{ASIDE, Destination};
@@ -39,19 +40,24 @@ impl Export {
                             }
                             Ok(())
                         });
-                    written.about(&key.name)?;
-                    (files, bytes) = (files + 1, bytes + version.bytes);
+                    if written.about(&key.name)? {
+                        (files, bytes) = (files + 1, bytes + version.bytes);
+                    }
                 }
             }
             page = phone.list_stale(Some(last), PAGE_ENTRIES)?;
         }
+        let unreadable = destination.unreadable();
         let aside = destination.finish().at(&self.dir)?;
         let moved =
             aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
-        let report =
-            json!({ "files": files, "bytes": bytes, "set_aside": aside, "may_be_stale": true });
+        let report = json!({
+            "files": files, "bytes": bytes, "set_aside": aside, "may_be_stale": true,
+            "unreadable": unreadable,
+        });
         let (files, bytes) = (counted(files, "file"), HumanBytes(bytes));
-        Ok(Report::new(report).lines(moved).line(format!("Exported {files} ({bytes}). {WARNING}")))
+        let done = format!("Exported {files} ({bytes}). {WARNING}");
+        fail_if_unreadable(globals, Report::new(report).lines(moved).line(done), &unreadable)
     }
 }
 

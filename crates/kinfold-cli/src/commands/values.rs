@@ -83,9 +83,13 @@ pub fn read_each<T>(
             bytes += next.1.bytes;
             batch.push(next);
         }
-        let values = phone.read_many(batch.iter().map(|(_, version)| version.clone()).collect())?;
-        for ((item, version), value) in batch.into_iter().zip(values) {
-            visit(phone, item, &version, Some(&value))?;
+        let values = match phone.read_many(batch.iter().map(|(_, it)| it.clone()).collect()) {
+            // Reading them one by one shows which is gone.
+            Err(failure) if failure.kind == Kind::NotFound => Vec::new(),
+            values => values?,
+        };
+        for (index, (item, version)) in batch.into_iter().enumerate() {
+            visit(phone, item, &version, values.get(index).map(|value| &value[..]))?;
         }
     }
     Ok(())

@@ -28,6 +28,7 @@ pub struct Destination {
     /// Files that this export made. Two keys can name one file where letter case is ignored.
     written_inodes: HashSet<u64>,
     aside: Vec<SetAside>,
+    unreadable: Vec<String>,
 }
 
 /// A value that is not at the path of its key.
@@ -71,29 +72,43 @@ impl Destination {
             let message = "the folder is not empty; name another, or pass --overwrite";
             return Err(Kind::Invalid.because(message)).at(path);
         }
-        Ok(Self { root, written_inodes: HashSet::new(), aside: Vec::new() })
+        Ok(Self { root, written_inodes: HashSet::new(), aside: Vec::new(), unreadable: Vec::new() })
     }
 
-    /// Writes one value of `key` through `fill`. Its file appears only when whole.
+    /// Writes one value of `key` through `fill`, and says whether it did. Its file appears only when
+    /// whole. A value that the phone no longer holds is noted, so that the others still get out.
     pub fn write(
         &mut self,
         key: &str,
         fact: FactId,
         preferred: bool,
         fill: impl FnOnce(&mut dyn Write) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let place = if preferred { self.place(key)? } else { Err(Why::ConcurrentValue) };
-        let (folder, name) = match place {
-            Ok(place) => place,
-            Err(why) => {
-                let name = aside_name(key, fact);
-                let path = format!("{ASIDE}/{name}");
-                self.aside.push(SetAside { key: key.into(), path, why });
-                (self.aside_folder()?, name)
-            }
+        let (folder, name, why) = match place {
+            Ok((folder, name)) => (folder, name, None),
+            Err(why) => (self.aside_folder()?, aside_name(key, fact), Some(why)),
         };
-        self.written_inodes.insert(replace(&folder, &name, |file| fill(file))?);
-        Ok(())
+        let mut is_gone = false;
+        let fill =
+            |file: &mut dyn Write| fill(file).inspect_err(|it| is_gone = it.kind == Kind::NotFound);
+        match replace(&folder, &name, |file| fill(file)) {
+            Ok(inode) => drop(self.written_inodes.insert(inode)),
+            Err(_) if is_gone => self.unreadable.push(key.into()),
+            Err(failure) => return Err(failure),
+        }
+        let path = format!("{ASIDE}/{name}");
+        self.aside.extend(why.filter(|_| !is_gone).map(|why| SetAside {
+            key: key.into(),
+            path,
+            why,
+        }));
+        Ok(!is_gone)
+    }
+
+    /// The keys of the values that could not be read.
+    pub fn unreadable(&self) -> Vec<String> {
+        self.unreadable.clone()
     }
 
     /// Writes the index of what was set aside, and returns it.
@@ -250,6 +265,20 @@ mod tests {
         };
         let mut destination = Destination::open(out.path(), false).unwrap();
         destination.write("a", FactId::default(), true, fill).unwrap();
+    }
+
+    #[test]
+    fn a_value_that_is_gone_is_named_and_the_rest_is_written() {
+        let out = tempfile::tempdir().unwrap();
+        let mut destination = Destination::open(out.path(), false).unwrap();
+        let gone = |file: &mut dyn Write| {
+            file.write_all(b"half")?;
+            Err(Kind::NotFound.because("gone"))
+        };
+        assert!(!destination.write("a", FactId::default(), true, gone).unwrap());
+        assert!(destination.write("b", FactId::default(), true, |_| Ok(())).unwrap());
+        assert_eq!(destination.unreadable(), ["a"]);
+        assert!(!out.path().join("a").exists() && out.path().join("b").exists());
     }
 
     #[test]
