@@ -80,6 +80,8 @@ pub(crate) enum Table {
     Turns = 30,
     /// Number 0, in a mailbox that has started again: the heads of what was acknowledged by then.
     Forgotten = 31,
+    /// On a guardian: until when its yeses to recoveries hold releases back.
+    Yeses = 60,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,7 +139,7 @@ impl Growth {
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
         let chain = [
             Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
-            Liar, Released, Retired,
+            Liar, Released, Retired, Yeses,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),

@@ -3,13 +3,15 @@
 //! Bodies go only after a second commit, the release. So the chain alone shows whether a compaction
 //! was cancelled in time, and no replica has to take a peer's word for it.
 
+mod opposition;
 mod released;
 mod spans;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::opposition::Opposition;
 pub(crate) use self::spans::Spans;
-use super::{Journal, Place};
+use super::{Cut, Journal, Place};
 use crate::fact::FactBody;
 use crate::limits::{COMPACTIONS_MAX, GRACE_S, UNASKED_WAIT_S};
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
@@ -47,8 +49,22 @@ pub(crate) struct Waiting {
     pub is_agreed: bool,
     /// On a guardian: the epoch in which it last spoke of this wait, and whether that was over.
     pub said: Option<(u64, bool)>,
-    /// On a device: whether it names only bodies that nothing needs, once that is known.
-    pub is_sound: Option<bool>,
+    pub check: Check,
+}
+
+/// What a device has found out about a wait. The first two are stored as 0.6.0's `Option<bool>` was.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Check {
+    /// The app has not been told of it.
+    #[default]
+    Unseen,
+    /// The verdict of 0.6.0, which let values go that it could not see.
+    Old(bool),
+    /// The device lacks facts or keys that the check needs. A deletion stays at this.
+    Pending,
+    /// All that it names has been replaced.
+    Passed,
+    Failed,
 }
 
 /// When a device proposes its next compaction, in steady time.
@@ -71,7 +87,17 @@ impl Waiting {
 
     /// What a device's objection to it names.
     pub fn id(&self) -> Hash {
-        Hash::of("kinfold 1 waiting", &self.epoch)
+        Self::id_in(self.epoch)
+    }
+
+    /// The same for any wait that begins with `epoch`, which may be still to come.
+    pub fn id_in(epoch: u64) -> Hash {
+        Hash::of("kinfold 1 waiting", &epoch)
+    }
+
+    /// What a device names among its objections until it is sure of this compaction.
+    pub fn doubt(&self) -> Hash {
+        Hash::of("kinfold 1 doubt", &self.epoch)
     }
 
     pub fn left_s(&self, now_s: u64) -> u64 {
@@ -144,9 +170,14 @@ impl Journal {
     }
 
     pub fn has_settled_heads_of(&self, rows: &mut Rows, compaction: &Compaction) -> Result<bool> {
+        Ok(self.settled_below(rows, compaction)?.is_some())
+    }
+
+    /// The heads of `compaction` and their ancestors, if all are settled here.
+    pub fn settled_below(&self, rows: &mut Rows, compaction: &Compaction) -> Result<Option<Cut>> {
         let heads: Vec<Head> = compaction.logs.iter().map(|(head, _)| *head).collect();
-        let named = self.find_all(rows, &heads)?;
-        Ok(named.is_some_and(|named| self.root.settled.covers(&named.ancestors)))
+        let below = self.find_all(rows, &heads)?.map(|named| named.ancestors);
+        Ok(below.filter(|below| self.root.settled.covers(below)))
     }
 
     /// The compaction that began `epoch`, if it still waits.
@@ -174,9 +205,6 @@ impl Journal {
                 let most =
                     if compaction.is_unasked() { COMPACTIONS_MAX / 2 } else { COMPACTIONS_MAX };
                 (waiting >= most).then_some("too many compactions wait for their release")
-            }
-            Change::CancelCompactions => {
-                (waiting == 0).then_some("nothing is waiting to be cancelled")
             }
             Change::Delete => self.deletion().map(|_| "a deletion is waiting already"),
             Change::End => self.deletion().is_none().then_some("no deletion is waiting"),

@@ -27,7 +27,7 @@ mod vouching;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::compaction::{Spans, Waiting};
+pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;

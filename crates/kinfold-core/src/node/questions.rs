@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::Node;
-use crate::journal::{Journal, Waiting};
+use crate::journal::Journal;
 use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
 use crate::proposal::{Change, Motion, Proposal};
-use crate::roster::{Circle, Device, Seat};
-use crate::statement::{Body, Kind, Section, Slot};
+use crate::roster::{Circle, Seat};
+use crate::statement::{Body, Kind, Section};
 use crate::{
     Answer, Error, Event, Hash, Holder, JournalId, Question, Request, Result, Role, SeatKey,
     Subject, same_name, text,
@@ -89,41 +89,14 @@ impl Node {
     /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
         self.with(self.own()?, |node, journal| {
-            if node.asked(journal)?.iter().all(|(p, _)| p.question() != Some(question)) {
+            // Its yeses may have come in since the person read it.
+            if node.asked(journal)?.iter().all(|(p, _)| p.question() != Some(question))
+                && !journal.names_of_waits(&mut node.rows)?.contains(&question)
+            {
                 return Err(unknown(question));
             }
             node.add_objection(journal, question)
         })
-    }
-
-    /// Objects to a question, or to a compaction or deletion that waits.
-    pub(super) fn add_objection(&mut self, journal: &Journal, id: Hash) -> Result<()> {
-        let mut open: Vec<_> =
-            self.asked(journal)?.iter().filter_map(|(p, _)| p.question()).collect();
-        open.extend(journal.root.compactions.waiting.iter().map(Waiting::id));
-        let objections = &mut self.keeper.record_mut(journal.id)?.device.objections;
-        objections.retain(|old| *old != id && open.contains(old));
-        objections.insert(0, id);
-        objections.truncate(REQUESTS_MAX);
-        self.due.insert(journal.id);
-        Ok(())
-    }
-
-    pub(super) fn publish_objections(
-        &mut self,
-        journal: &mut Journal,
-        device: &Device,
-    ) -> Result<()> {
-        let objections = &self.keeper.record(journal.id)?.device.objections;
-        if !objections.is_empty() {
-            let (body, seat) = (Body::Objections(objections.clone()), device.seat.key);
-            let said =
-                journal.statement(&mut self.rows, Slot::new(0, Kind::Objections, seat, 0))?;
-            if said.is_none_or(|said| said.body != body) {
-                self.say(journal, seat, 0, body)?;
-            }
-        }
-        Ok(())
     }
 
     /// A yes to a recovery that is given now, with the steady time at which its wait is over.
@@ -136,7 +109,7 @@ impl Node {
 
     /// The open proposals that need a yes, each with its approvals. A device sees them all, so
     /// that its person can read out the code of their own change, or object to a thief's.
-    fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {
+    pub(super) fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {
         let (poll, record) = (journal.poll(&mut self.rows)?, self.keeper.record(journal.id)?);
         let handed = record.guardian.requests.iter().map(|(request, _)| request);
         let handed = handed.filter(|request| request.generation >= journal.epoch.generation);

@@ -10,7 +10,7 @@ const NEW: usize = SPARE[1];
 const ROSTER: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, FRIEND];
 const RELAY: usize = PHONES;
 
-fn pass_days(world: &mut World, days: u64, phones: &[usize]) {
+pub fn pass_days(world: &mut World, days: u64, phones: &[usize]) {
     world.only(&[]);
     world.pass(days * DAY_S + 10);
     world.only(phones);

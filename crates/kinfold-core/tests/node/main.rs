@@ -4,6 +4,7 @@
 
 mod agreement;
 mod bounds;
+mod cancels;
 mod cards;
 mod copies;
 mod deletion;

@@ -4,21 +4,55 @@ use super::Spans;
 use crate::fact::{FactBody, Run};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
-use crate::proposal::{Compaction, Span};
+use crate::proposal::{Change, Compaction, Span};
 use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::{Head, LogId, Result};
 
 impl Journal {
     /// Whether every body that `run` lacks has been released.
     pub(in crate::journal) fn may_lack_bodies(&self, rows: &mut Rows, run: &Run) -> Result<bool> {
-        let mut released_to = 0;
+        let (mut released_to, mut last) = (0, None);
         for (seq, body) in (run.first..).zip(&run.bodies) {
-            if matches!(body, FactBody::Dropped(_)) && seq >= released_to {
-                let Some(span) = self.released_at(rows, run.log, seq)? else { return Ok(false) };
-                released_to = span.end();
+            if matches!(body, FactBody::Dropped(_)) {
+                last = Some(seq);
+                if seq >= released_to {
+                    let Some(span) = self.released_at(rows, run.log, seq)? else {
+                        return Ok(false);
+                    };
+                    released_to = span.end();
+                }
             }
         }
-        Ok(true)
+        match last {
+            Some(seq) if self.highest(run.log) >= run.first || self.is_forked(run.log) => {
+                self.awaits_released_head(rows, run.log, seq)
+            }
+            _ => Ok(true),
+        }
+    }
+
+    /// Whether more than one branch of `log` is held.
+    pub fn is_forked(&self, log: LogId) -> bool {
+        self.branches().filter(|(_, branch)| branch.tip.log == log).nth(1).is_some()
+    }
+
+    /// Whether a release names `seq` of `log` below a head that is not held. A fact that is new here
+    /// is below no head that is, so only then can it be the one that was released, and not its rival.
+    fn awaits_released_head(&self, rows: &mut Rows, log: LogId, seq: u64) -> Result<bool> {
+        let unapplied = &self.root.compactions.released;
+        for epoch in unapplied.iter().copied().chain(1..self.root.chain) {
+            let proposal = self.winner(rows, epoch.saturating_sub(1))?;
+            if let Some(Change::Compact(compaction)) = proposal.change()
+                && (unapplied.contains(&epoch) || proposal.is_outdated())
+            {
+                for (head, spans) in compaction.named() {
+                    if head.log == log && spans.has(seq) && self.find(rows, &head)?.is_none() {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the body of `head` has been released.

@@ -11,6 +11,16 @@ impl Spans {
         self.from(seq).first().is_some_and(|span| span.first <= seq)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn covers(&self, span: Span) -> bool {
+        self.from(span.first)
+            .first()
+            .is_some_and(|it| it.first <= span.first && span.end() <= it.end())
+    }
+
     pub fn meets(&self, other: &Self) -> bool {
         self.iter()
             .any(|span| other.from(span.first).first().is_some_and(|it| it.first < span.end()))

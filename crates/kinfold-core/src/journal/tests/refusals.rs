@@ -162,3 +162,31 @@ fn branches_are_bounded_except_for_those_that_a_closing_names() {
     assert_eq!(replica.run(&run), Verdict::Stored);
     assert!(replica.is_settled(&head));
 }
+
+#[test]
+fn only_the_released_side_of_a_fork_may_lack_its_body() {
+    let people = People::new(1);
+    let (trunk, fork) = people.run(0, None, &[], &[1]);
+    let [(released, head), (rival, _)] = [2, 3].map(|body| people.run(0, Some(fork), &[], &[body]));
+    let strip =
+        |run: &Run| Run { bodies: vec![FactBody::Dropped(run.bodies[0].hash())], ..run.clone() };
+    let logs = vec![(head, vec![crate::proposal::Span { first: 2, count: 1 }])];
+    let compaction =
+        crate::proposal::Compaction { terms: crate::proposal::Compaction::UNASKED, logs };
+    let replica = || {
+        let mut replica = people.replica();
+        for change in [Change::Compact(compaction.clone()), Change::ReleaseAll(vec![1])] {
+            let epoch = replica.journal.epoch.clone();
+            let (proposal, said) = people.propose(&epoch, change);
+            replica.statement(&said);
+            (0..3)
+                .for_each(|by| _ = replica.statement(&people.closing(by, &epoch, &proposal, &[])));
+        }
+        assert_eq!(replica.run(&trunk), Verdict::Stored);
+        replica
+    };
+    let (mut first, mut second) = (replica(), replica());
+    let verdicts = [strip(&released), strip(&rival), rival.clone()].map(|run| first.run(&run));
+    assert_eq!(verdicts, [Verdict::Stored, Verdict::Refused, Verdict::Stored]);
+    assert_eq!([rival, strip(&released)].map(|run| second.run(&run)), [Verdict::Stored; 2]);
+}

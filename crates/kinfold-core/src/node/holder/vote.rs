@@ -141,8 +141,7 @@ impl Node {
         poll: &Poll,
         approved: &mut Vec<ProposalId>,
     ) -> Result<()> {
-        let (eligible, unasked) =
-            (poll.eligible(journal), self.quota().may_approve_unasked(journal, &self.rows));
+        let eligible = poll.eligible(journal);
         if eligible.iter().any(|id| id.recovery) {
             return Ok(());
         }
@@ -154,7 +153,7 @@ impl Node {
                 }
                 // Half of the quota is kept for what people approve.
                 None => {
-                    (unasked || *change == Change::End)
+                    self.has_room_for(journal, change)
                         && eligible.is_empty()
                         && approved.len() < APPROVALS_MAX / 2
                 }

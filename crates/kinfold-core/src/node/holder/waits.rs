@@ -5,10 +5,11 @@
 //! folder, does not start again, and devices know when to propose the release.
 
 use crate::journal::{Journal, Poll, Waiting};
-use crate::limits::COMPACTIONS_MAX;
+use crate::limits::{COMPACTIONS_MAX, GRACE_S};
 use crate::node::Node;
 use crate::proposal::{Change, Proposal};
-use crate::statement::{Body, Kind, Section, Statement};
+use crate::rows::Table;
+use crate::statement::{Body, Kind, Section};
 use crate::{Answer, Hash, Result};
 
 impl Node {
@@ -48,6 +49,8 @@ impl Node {
     /// Says what this guardian has left to wait: when a wait ends or grows, and for a newcomer.
     pub(super) fn publish_waits(&mut self, journal: &mut Journal) -> Result<()> {
         self.time_compactions(journal)?;
+        // It starts to count as soon as a yes is final.
+        self.awaits_recovery(journal)?;
         let me = self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let (now_s, epoch, dealt) = (self.steady_s(), journal.epoch.number, journal.epoch.dealt);
         let is_news = |waiting: &Waiting| {
@@ -66,6 +69,14 @@ impl Node {
         Ok(())
     }
 
+    /// Whether the chain has room for `change`, which needs no yes. Whatever ends a wait always fits,
+    /// since each wait took room or yeses to begin.
+    pub(in crate::node) fn has_room_for(&self, journal: &Journal, change: &Change) -> bool {
+        let ends = matches!(change, Change::End | Change::CancelCompactions);
+        (ends && !journal.root.compactions.waiting.is_empty())
+            || self.quota().may_approve_unasked(journal, &self.rows)
+    }
+
     /// Whether this guardian holds back its approval of `change` for the sake of R17 or R18.
     pub(super) fn holds_back(
         &mut self,
@@ -82,20 +93,47 @@ impl Node {
         let ends = |it: &&Waiting| {
             change.released().contains(&it.epoch) || (it.deletes && *change == Change::End)
         };
-        let Some(left_s) = waiting.iter().filter(ends).map(|it| it.left_s(self.steady_s())).max()
-        else {
+        let mut ended = waiting.iter().filter(ends).peekable();
+        if ended.peek().is_none() {
             return Ok(false);
-        };
+        }
+        if ended.clone().any(|it| it.left_s(self.steady_s()) > 0) {
+            return Ok(true);
+        }
         // An objection stands across epochs, so a thief cannot outrun it by rotating.
-        let said = journal.statements(&mut self.rows, Section::STANDING, Kind::Objections)?;
-        let objects = |said: &Statement| matches!(&said.body, Body::Objections(to) if waiting.iter().any(|it| to.contains(&it.id())));
+        let opposition = journal.opposition(&mut self.rows)?;
         // Nor must a removal come too late, or a recovery that it has said yes to.
         let cancels =
             |change: &Change| matches!(change, Change::CancelCompactions | Change::RemoveDevice(_));
-        let mut requests = self.keeper.record(journal.id)?.guardian.requests.iter();
-        Ok(left_s > 0
-            || said.iter().any(objects)
+        Ok(ended.any(|it| opposition.holds_back(it))
             || poll.proposals.values().filter_map(Proposal::change).any(cancels)
-            || requests.any(|(_, answer)| matches!(answer, Answer::Waiting(_) | Answer::Approved)))
+            || self.awaits_recovery(journal)?)
+    }
+
+    /// Whether a yes of this guardian's to a recovery is held back, or became final in the last 30
+    /// days. One that is older may be to a request that was given up, and cannot be withdrawn.
+    fn awaits_recovery(&mut self, journal: &Journal) -> Result<bool> {
+        let requests = self.keeper.record(journal.id)?.guardian.requests.iter();
+        let open = requests.filter(|(request, _)| request.generation >= journal.epoch.generation);
+        if open.clone().any(|(_, answer)| matches!(answer, Answer::Waiting(_))) {
+            return Ok(true);
+        }
+        let yeses = open.filter(|(_, answer)| *answer == Answer::Approved);
+        let yeses = Vec::from_iter(yeses.map(|(request, _)| request.id()));
+        if yeses.is_empty() {
+            return Ok(false);
+        }
+        // Steady time is one phone's own. If the row is lost, the 30 days begin again.
+        let yeses = Hash::of("kinfold 1 yeses", &(self.keeper.phone().public(), yeses));
+        let row = journal.key(Table::Yeses);
+        let until_s = match self.rows.get::<(Hash, u64)>(&row)? {
+            Some((timed, until_s)) if timed == yeses => until_s,
+            _ => {
+                let until_s = self.end_of_wait(GRACE_S);
+                self.rows.put(&row, &(yeses, until_s))?;
+                until_s
+            }
+        };
+        Ok(!self.has_waited(journal.id, until_s))
     }
 }

@@ -2,8 +2,8 @@
 //! and asks for their release (R17).
 
 use super::survey::Survey;
-use crate::journal::{Journal, Poll, Waiting};
-use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX};
+use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
+use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
 use crate::node::record::Intent;
 use crate::node::{DAY_S, Node};
 use crate::proposal::{Change, Compaction, Motion, Proposal};
@@ -18,6 +18,8 @@ const QUOTA_PARTS: u64 = 64;
 const GATHER_S: u64 = 21 * DAY_S;
 /// A commit voids the yeses to an open change, so compactions and releases wait this long for one.
 const GIVE_WAY_S: u64 = 14 * DAY_S;
+/// A doubt that outlasts a wait by this much is of a device that sleeps or cannot check.
+const DOUBT_S: u64 = 14 * DAY_S;
 
 impl Node {
     /// How much of its quota the journal uses, and how much of that can come back. It reads the
@@ -62,37 +64,25 @@ impl Node {
 
     /// Proposes whichever is due first: a cancellation, a release or a compaction.
     pub(super) fn reclaim_space(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        if !journal.root.local.indexed.covers(&journal.root.settled) {
-            return Ok(());
-        }
         self.time_compactions(journal)?;
         let survey = &mut None;
         self.check_compactions(journal, survey)?;
-        self.look_for_space(journal, survey)?;
+        let is_indexed = journal.root.local.indexed.covers(&journal.root.settled);
+        if is_indexed {
+            self.look_for_space(journal, survey)?;
+        }
+        let opposition = journal.opposition(&mut self.rows)?;
+        let cancels = self.must_cancel(journal, &opposition)?;
         let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
-        // After a theft, the owner gets the whole wait again to undo what the thief wrote, unless
-        // the journal would run out of room meanwhile.
-        let has_room = journal.root.bytes < self.config.limits.journal_bytes_max / 3;
-        let objections = &self.keeper.record(journal.id)?.device.objections;
-        let cancels = |it: &Waiting| {
-            it.is_sound == Some(false)
-                || (it.since > it.epoch && has_room)
-                || objections.contains(&it.id())
-        };
-        let cancels = compactions.waiting.iter().any(cancels);
-        let due = compactions
-            .waiting
-            .iter()
-            .filter(|it| it.is_agreed && it.is_sound == Some(true) && !it.deletes);
+        let due = compactions.waiting.iter().filter(|it| {
+            it.is_agreed && !it.deletes && !self.doubts(journal, it) && !opposition.holds_back(it)
+        });
         let (due_s, due) =
-            (due.clone().map(|it| it.until_s).min(), due.map(|it| it.epoch).collect());
+            (due.clone().map(|it| it.until_s).min(), Vec::from_iter(due.map(|it| it.epoch)));
         let wanted_s =
             compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
-        if !cancels && due_s.or(wanted_s).is_none() {
+        if self.is_cancelling() || !(cancels || (is_indexed && due_s.or(wanted_s).is_some())) {
             return Ok(());
-        }
-        if cancels {
-            self.object_to_waiting(journal)?;
         }
 
         let poll = journal.poll(&mut self.rows)?;
@@ -106,7 +96,7 @@ impl Node {
         } else if due_s.is_some_and(|due_s| !self.gives_way(&poll, device, due_s))
             && !is_open(|change| !change.released().is_empty())
         {
-            Some(Change::ReleaseAll(due))
+            self.release(journal, survey, due)?
         } else if wanted_s.is_some_and(|wanted_s| !self.gives_way(&poll, device, wanted_s))
             && !is_compacting(&poll)
         {
@@ -123,16 +113,29 @@ impl Node {
         self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })
     }
 
-    /// Stops the guardians from releasing or ending anything until all that waits is cancelled.
-    pub(super) fn object_to_waiting(&mut self, journal: &Journal) -> Result<()> {
-        let objections = &self.keeper.record(journal.id)?.device.objections;
-        let ids = Vec::from_iter(journal.root.compactions.waiting.iter().map(Waiting::id));
-        match ids.first() {
-            Some(id) if ids.iter().all(|id| !objections.contains(id)) => {
-                self.add_objection(journal, *id)
-            }
-            _ => Ok(()),
+    /// Whether this device holds the release of `waiting` back. After a theft, the owner gets the whole
+    /// wait again to undo what the thief wrote, unless the journal would run out of room meanwhile.
+    pub(super) fn doubts(&self, journal: &Journal, waiting: &Waiting) -> bool {
+        let has_room = journal.root.bytes < self.config.limits.journal_bytes_max / 3;
+        !waiting.deletes
+            && (waiting.check != Check::Passed || (waiting.since > waiting.epoch && has_room))
+    }
+
+    fn must_cancel(&mut self, journal: &Journal, opposition: &Opposition) -> Result<bool> {
+        if opposition.objects || self.objects_to_waits(journal)? {
+            return Ok(true);
         }
+        let now_s = self.steady_s();
+        let is_stuck = |it: &Waiting| {
+            opposition.has_unseated(it)
+                || (opposition.holds_back(it) && now_s >= it.until_s.saturating_add(DOUBT_S))
+        };
+        // A cancellation would end the deletion too, and a doubt is enough to stop a release.
+        if let Some(deletion) = journal.deletion() {
+            return Ok(is_stuck(deletion));
+        }
+        let is_unwanted = |it: &Waiting| it.check != Check::Pending && self.doubts(journal, it);
+        Ok(journal.root.compactions.waiting.iter().any(|it| is_unwanted(it) || is_stuck(it)))
     }
 
     /// Guardians cannot see what a compaction names, so each device looks, and tells its app.
@@ -141,30 +144,65 @@ impl Node {
         journal: &mut Journal,
         survey: &mut Option<Survey>,
     ) -> Result<()> {
+        let mut is_blind = false;
         for index in 0..journal.root.compactions.waiting.len() {
             let waiting = journal.root.compactions.waiting[index];
-            if waiting.is_sound.is_some() {
-                continue;
+            if waiting.check == Check::Unseen {
+                self.emit(if waiting.deletes {
+                    Event::DeletionWaits
+                } else {
+                    Event::CompactionWaits
+                });
             }
-            // Guardians may have said yes although this device objected.
-            let question =
-                journal.winner(&mut self.rows, waiting.epoch.saturating_sub(1))?.id().hash;
-            let is_wanted = !self.keeper.record(journal.id)?.device.objections.contains(&question);
-            if waiting.deletes {
-                (journal.root.compactions.waiting[index].is_sound, journal.dirty) =
-                    (Some(is_wanted), true);
-                self.emit(Event::DeletionWaits);
-            } else if let compaction = journal.compaction(&mut self.rows, waiting.epoch)?
-                && journal.has_settled_heads_of(&mut self.rows, &compaction)?
-            {
-                let survey = self.survey_once(journal, survey)?;
-                journal.root.compactions.waiting[index].is_sound =
-                    Some(is_wanted && survey.allows(&compaction));
-                journal.dirty = true;
-                self.emit(Event::CompactionWaits);
+            let check = match waiting.check {
+                Check::Passed => Check::Passed,
+                Check::Failed | Check::Old(false) => Check::Failed,
+                // A later one has more heads, so it would be read in vain.
+                _ if waiting.deletes || is_blind => Check::Pending,
+                _ => self.check(journal, survey, waiting.epoch)?,
+            };
+            journal.dirty |= check != waiting.check;
+            journal.root.compactions.waiting[index].check = check;
+            is_blind |= check == Check::Pending && !waiting.deletes;
+            if is_blind && waiting.left_s(self.steady_s()) <= GRACE_S {
+                // Or a device that only ever has a metered link would keep all space from coming back.
+                self.fetch_closed(journal)?;
             }
         }
         Ok(())
+    }
+
+    /// Checks the compaction that began `epoch`.
+    fn check(&mut self, journal: &Journal, made: &mut Option<Survey>, epoch: u64) -> Result<Check> {
+        let compaction = journal.compaction(&mut self.rows, epoch)?;
+        let below = journal.settled_below(&mut self.rows, &compaction)?;
+        if below.is_none_or(|below| !journal.root.local.indexed.covers(&below)) {
+            return Ok(Check::Pending);
+        }
+        let survey = self.survey_once(journal, made)?;
+        let is_sound = survey.allows(journal, &mut self.rows, &compaction)?;
+        Ok(if is_sound { Check::Passed } else { Check::Failed })
+    }
+
+    /// The release of the compactions that began `epochs`, if each passes its check once more.
+    fn release(
+        &mut self,
+        journal: &mut Journal,
+        survey: &mut Option<Survey>,
+        epochs: Vec<u64>,
+    ) -> Result<Option<Change>> {
+        for index in 0..journal.root.compactions.waiting.len() {
+            let epoch = journal.root.compactions.waiting[index].epoch;
+            if epochs.contains(&epoch)
+                && let check = self.check(journal, survey, epoch)?
+                && check != Check::Passed
+            {
+                (journal.root.compactions.waiting[index].check, journal.dirty) = (check, true);
+                self.due.insert(journal.id);
+                return Ok(None);
+            }
+        }
+        Ok(Some(Change::ReleaseAll(epochs)))
     }
 
     fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {

@@ -7,6 +7,7 @@ mod history;
 mod index;
 mod indexing;
 mod keys;
+mod objections;
 mod operations;
 mod orphans;
 mod read;
@@ -55,7 +56,6 @@ impl Node {
         if let Some(device) = self.device(journal) {
             if may_sign {
                 self.sign_base(journal, &device)?;
-                self.publish_objections(journal, &device)?;
             }
             self.note_request(journal, &device)?;
             self.become_ready(journal, &device)?;
@@ -72,7 +72,8 @@ impl Node {
                 }
             }
         }
-        self.advance_operations(journal, may_sign)
+        self.advance_operations(journal, may_sign)?;
+        if may_sign { self.publish_objections(journal) } else { Ok(()) }
     }
 
     /// Signs a base if a removal has none yet, or if this device needs one of its own (R11).

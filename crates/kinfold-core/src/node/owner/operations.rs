@@ -18,24 +18,27 @@ impl Node {
     /// before them. It outlives a crash.
     pub fn propose(&mut self, operation: Operation) -> Result<OperationId> {
         self.with(self.own()?, |node, journal| {
+            let cancels =
+                matches!(operation, Operation::CancelCompactions | Operation::CancelDeletion);
             match node.phase(journal)? {
                 Phase::Active => {}
                 // Whatever needs no roster can wait in the queue.
                 Phase::CatchingUp
-                    if matches!(operation, Operation::Rotate | Operation::Compact) => {}
+                    if cancels || matches!(operation, Operation::Rotate | Operation::Compact) => {}
                 Phase::SeatLost => return Err(Error::Refused(Busy::SeatLost.to_string())),
                 phase => return Err(node.inactive(journal, phase)?),
             }
             node.end_removed_seats(journal)?;
             let removes = matches!(operation, Operation::RemoveDevice(_));
             let queued = node.keeper.own().open.len();
-            if queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
+            if !cancels && queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
                 return Err(Error::Busy(Busy::Overloaded));
             }
             if !matches!(
                 operation,
                 Operation::Compact | Operation::SetHolders(_) | Operation::Delete
-            ) && !node.quota().may_approve_unasked(journal, &node.rows)
+            ) && !cancels
+                && !node.quota().may_approve_unasked(journal, &node.rows)
             {
                 let why = "the identity's commits have used their room: a guardian change, even to \
                            the same guardians, allows a few more operations";
@@ -45,12 +48,8 @@ impl Node {
                 Operation::Rotate => Intent::Rotate,
                 Operation::Compact => Intent::Compact,
                 Operation::Delete => Intent::Delete,
-                Operation::CancelDeletion if journal.deletion().is_none() => {
-                    return Err(Error::Invalid("no deletion is waiting".into()));
-                }
                 Operation::CancelCompactions | Operation::CancelDeletion => {
-                    node.object_to_waiting(journal)?;
-                    Intent::CancelCompactions
+                    return node.queue_cancel(journal);
                 }
                 Operation::RemoveDevice(phone) => Intent::RemoveDevice(phone),
                 Operation::ReplaceKey => {
@@ -85,7 +84,12 @@ impl Node {
             }
             _ => "it was cancelled, though guardians who already hold it may still commit it",
         };
+        let operation = operation.clone();
         let why = match operation.intent.clone() {
+            Intent::Delete | Intent::Compact => {
+                self.with(self.own()?, |node, journal| node.object_to_own(journal, &operation))?;
+                "it was cancelled".into()
+            }
             Intent::Deal(circle) => self.with(self.own()?, |node, journal| {
                 node.forget_acceptances(journal, &circle, why.into())
             })?,
@@ -259,6 +263,15 @@ impl Node {
                 self.set_state(id, OperationState::Refused(why.clone()));
                 return Ok(());
             }
+            // Its objection makes each of the owner's devices propose the same.
+            if matches!(operation.intent, Intent::CancelCompactions)
+                && number + 1 == journal.epoch.number
+                && winner.change() == Some(&Change::CancelCompactions)
+            {
+                self.set_state(id, OperationState::Committed(winner.prior));
+                self.set_state(id, OperationState::Done(winner.prior));
+                return Ok(());
+            }
             // A change of guardians makes these no less urgent.
             let lasts =
                 matches!(operation.intent, Intent::RemoveDevice(_) | Intent::CancelCompactions);
@@ -266,17 +279,6 @@ impl Node {
                 let why = format!("it lost to {}", winner.describe(self.card_key(journal.id)));
                 return self.refuse_change(journal, operation, why);
             }
-        }
-        // The objection that began it makes each of the owner's devices propose the same.
-        if matches!(operation.intent, Intent::CancelCompactions)
-            && journal.root.compactions.waiting.is_empty()
-            && let Some(last) = journal.epoch.number.checked_sub(1)
-            && let winner = journal.winner(&mut self.rows, last)?
-            && matches!(winner.change(), Some(Change::CancelCompactions))
-        {
-            self.set_state(id, OperationState::Committed(winner.prior));
-            self.set_state(id, OperationState::Done(winner.prior));
-            return Ok(());
         }
         let Some(device) = device else {
             let why = "this phone has been removed as a device since it was queued".into();
@@ -292,6 +294,13 @@ impl Node {
         let proposals_left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
         if !may_sign || made || proposals_left == 0 {
             return Ok(());
+        }
+        if matches!(intent, Intent::CancelCompactions) {
+            self.object_to_destruction(journal)?;
+            if !self.has_room_for(journal, &Change::CancelCompactions) {
+                let why = "nothing is waiting, and this device objects to all that is proposed";
+                return self.refuse_change(journal, operation, why.into());
+            }
         }
         // The epoch's last proposal must not wait for people, or no removal could follow it. A
         // rotation ends the epoch, and the operation is proposed in the next.
@@ -437,7 +446,7 @@ impl Node {
         Ok(())
     }
 
-    fn set_state(&mut self, id: OperationId, state: OperationState) {
+    pub(super) fn set_state(&mut self, id: OperationId, state: OperationState) {
         let open = &self.keeper.own().open;
         let Some(index) = open.iter().position(|open| open.id == id && open.state != state) else {
             return;
@@ -465,9 +474,6 @@ fn check(journal: &Journal, intent: &Intent) -> Result<(), String> {
             Err("that phone is not one of the devices".into())
         }
         Intent::RemoveDevice(phone) => epoch.circle.check(without(*phone)),
-        Intent::CancelCompactions if journal.root.compactions.waiting.is_empty() => {
-            Err("no compaction is waiting".into())
-        }
         Intent::Delete if journal.deletion().is_some() => {
             Err("a deletion is waiting already".into())
         }

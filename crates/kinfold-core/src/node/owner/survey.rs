@@ -1,4 +1,8 @@
-//! Which bodies of a journal are still needed, and which a compaction may name (R17).
+//! Which bodies of a journal a compaction may name (R17).
+//!
+//! Only a write that a settled write has replaced may go, with its chunks. What the index does not
+//! show as replaced stays: chunks may get their value years later, and a fact that this device cannot
+//! open may be one that another device can.
 
 use std::collections::BTreeMap;
 
@@ -7,24 +11,49 @@ use crate::journal::{Journal, Place, Spans};
 use crate::limits::{CHUNK_BYTES, COMPACTION_SPANS_MAX};
 use crate::node::Node;
 use crate::proposal::{Compaction, Span};
+use crate::rows::Rows;
 use crate::{Head, Lane, LogId, Result};
 
 /// What a device's index says of the bodies that have not been released.
 pub(super) struct Survey {
-    /// By branch: what can go, each piece with the length of its value.
+    /// By branch: what has been replaced, each piece with the length of its value.
     dead: Vec<Vec<(Span, u64)>>,
-    /// Each write that no settled write has replaced, and its chunks.
-    needed: BTreeMap<LogId, Spans>,
+    /// The writes that have not, with their chunks, where a replaced one may have the same position.
+    needed: Named,
+    released: Named,
 }
 
 /// Positions that compactions name.
 pub(super) type Named = BTreeMap<LogId, Spans>;
 
 impl Survey {
-    /// Whether `compaction` names nothing that is needed.
-    pub fn allows(&self, compaction: &Compaction) -> bool {
-        let mut named = compaction.named();
-        named.all(|(head, spans)| self.needed.get(&head.log).is_none_or(|it| !spans.meets(it)))
+    /// Whether all that `compaction` names has been replaced, and none of it is needed.
+    pub fn allows(
+        &self,
+        journal: &Journal,
+        rows: &mut Rows,
+        compaction: &Compaction,
+    ) -> Result<bool> {
+        for (head, mut spans) in compaction.named().filter(|(_, spans)| !spans.is_empty()) {
+            if self.needed.get(&head.log).is_some_and(|needed| spans.meets(needed)) {
+                return Ok(false);
+            }
+            if let Some(gone) =
+                self.released.get(&head.log).filter(|_| !journal.is_forked(head.log))
+            {
+                spans = spans.without(gone);
+            }
+            let mut next = journal.find(rows, &head)?;
+            while let Some(top) = next {
+                let dead = self.dead[top.branch].iter().map(|(span, _)| *span);
+                spans = spans.without(&dead.filter(|span| span.first <= top.seq).collect());
+                next = journal.below(top, journal.root.branches[top.branch].start);
+            }
+            if !spans.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The length of each piece that can go and that is not in `named`.
@@ -44,49 +73,54 @@ impl Survey {
         named: &'a Named,
     ) -> impl Iterator<Item = (Span, u64)> {
         let log = journal.root.branches[branch].tip.log;
-        let kept = [named.get(&log), self.needed.get(&log)];
+        let kept = [named, &self.needed, &self.released].map(|spans| spans.get(&log));
         let pieces = self.dead[branch].iter().copied();
         pieces.filter(move |(span, _)| kept.iter().flatten().all(|kept| !kept.has(span.first)))
     }
 }
 
 impl Node {
-    /// Reads the whole index, which must have seen every settled fact.
+    /// Reads the whole index.
     pub(super) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
-        let log_of = |place: Place| journal.root.branches[place.branch].tip.log;
-        let mut dead = vec![Vec::new(); journal.root.branches.len()];
+        let branches = &journal.root.branches;
+        let (mut released, mut forked) = (Named::new(), Vec::new());
+        for log in branches.iter().map(|branch| branch.tip.log) {
+            released.insert(log, journal.released(&mut self.rows, log)?);
+            forked.push(journal.is_forked(log));
+        }
+        let mut dead = vec![Vec::new(); branches.len()];
         let mut bury = |Write { place, chunks, bytes, .. }| {
-            let (start, pieces) =
-                (journal.root.branches[place.branch].start, &mut dead[place.branch]);
+            let (start, log) = (branches[place.branch].start, branches[place.branch].tip.log);
+            // A release names positions, so in a forked log it may have been another branch's.
+            let mut add = |span: Span, bytes| {
+                if forked[place.branch] || !released[&log].covers(span) {
+                    dead[place.branch].push((span, bytes));
+                }
+            };
             let mut left_bytes = bytes.unwrap_or(0);
             for span in chunks {
                 let bytes = left_bytes.min(span.count.saturating_mul(CHUNK_BYTES as u64));
                 left_bytes -= bytes;
-                pieces.extend(
-                    (span.first > start && span.end() <= place.seq).then_some((span, bytes)),
-                );
+                if log.lane == Lane::Bulk && span.first > start && span.end() <= place.seq {
+                    add(span, bytes);
+                }
             }
-            pieces.push((Span { first: place.seq, count: 1 }, left_bytes));
+            add(Span { first: place.seq, count: 1 }, left_bytes);
         };
-        let mut kept = vec![Vec::new(); journal.root.branches.len()];
+        let mut needed: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
         let mut keep = |Write { place, chunks, .. }| {
-            let own = Span { first: place.seq, count: 1 };
-            kept[place.branch].extend(chunks.into_iter().chain([own]));
+            let (log, own) = (branches[place.branch].tip.log, Span { first: place.seq, count: 1 });
+            if log.lane == Lane::Bulk || forked[place.branch] {
+                needed.entry(log).or_default().extend(chunks.into_iter().chain([own]));
+            }
         };
-        let closed = self.closed_bulk_logs(journal)?;
-        let mut used: BTreeMap<usize, Vec<Span>> =
-            closed.iter().map(|last| (last.branch, Vec::new())).collect();
         let mut writes = AllWrites::new(journal, &mut self.rows)?;
         // One key's last settled write in each branch.
         let mut settled = Vec::<Write>::new();
         while writes.visit_key(&mut self.rows, |write| {
-            let Place { branch, seq } = write.place;
-            if let Some(used) = used.get_mut(&branch) {
-                used.extend(write.chunks.iter().copied().chain([Span { first: seq, count: 1 }]));
-            }
             if !journal.root.settled.has(write.place) {
                 keep(write);
-            } else if settled.last().is_some_and(|later| later.place.branch == branch) {
+            } else if settled.last().is_some_and(|it| it.place.branch == write.place.branch) {
                 bury(write);
             } else {
                 settled.push(write);
@@ -99,26 +133,8 @@ impl Node {
             }
             settled.drain(..).for_each(&mut keep);
         }
-        // Chunks that have no value: their device was lost while it sent them, or ran 0.5.0.
-        for last in closed {
-            let settled = Span::between(journal.root.branches[last.branch].start + 1, last.seq + 1);
-            let used = used.remove(&last.branch).into_iter().flatten().collect();
-            let released = journal.released(&mut self.rows, log_of(last))?;
-            let unused = Spans::from_iter([settled]).without(&used).without(&released);
-            let pieces = unused.iter().map(|span| (span, span.count * CHUNK_BYTES as u64));
-            dead[last.branch].extend(pieces);
-        }
-        for (branch, pieces) in dead.iter_mut().enumerate().filter(|(_, it)| !it.is_empty()) {
-            let released =
-                journal.released(&mut self.rows, journal.root.branches[branch].tip.log)?;
-            pieces.retain(|(span, _)| !released.has(span.first));
-        }
-        let mut needed: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
-        for (branch, spans) in journal.root.branches.iter().zip(kept) {
-            needed.entry(branch.tip.log).or_default().extend(spans);
-        }
         let needed = needed.into_iter().map(|(log, spans)| (log, spans.into_iter().collect()));
-        Ok(Survey { dead, needed: needed.collect() })
+        Ok(Survey { dead, needed: needed.collect(), released })
     }
 
     /// What the waiting compactions name. With `asked`, only those that have yeses.
@@ -170,24 +186,5 @@ impl Node {
             }
         }
         Ok(logs.into_iter().collect())
-    }
-
-    /// The last settled fact of each bulk log for whose chunks no value can still come: the one that
-    /// this device writes, and those of removed devices.
-    fn closed_bulk_logs(&mut self, journal: &Journal) -> Result<Vec<Place>> {
-        let stream = self.keeper.record(journal.id)?.device.stream;
-        let own = self.device(journal).map(|device| (device.number, stream));
-        let mut closed = Vec::new();
-        for last in journal.root.settled.places() {
-            let tip = journal.root.branches[last.branch].tip;
-            if tip.log.lane == Lane::Bulk
-                && journal.root.local.indexed.has(Place { seq: tip.seq, ..last })
-                && (own == Some((tip.log.seat, tip.log.stream))
-                    || journal.removal_of(&mut self.rows, tip.log.seat)?.is_some())
-            {
-                closed.push(last);
-            }
-        }
-        Ok(closed)
     }
 }

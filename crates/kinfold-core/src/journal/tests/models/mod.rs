@@ -5,6 +5,7 @@
 //! `cargo test --release -p kinfold-core --lib models -- --include-ignored --nocapture`.
 
 mod deletion;
+mod objections;
 mod room;
 pub(super) mod stage;
 mod survival;

@@ -1,7 +1,8 @@
 //! Compactions among facts and proposals that no call of today's device makes (R17).
 
 use super::*;
-use crate::ids::encode;
+use crate::ids::{decode, encode};
+use crate::journal::Check;
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::statement::Body;
 use crate::{Head, Lane, Scope};
@@ -32,6 +33,47 @@ impl Stage {
         })
     }
 
+    fn wake_guardians(&mut self) -> Result<()> {
+        (0..3).try_for_each(|_| self.wake(&[&[RELAY][..], &GUARDIANS].concat()))
+    }
+
+    /// The tablet then stays away, because a thief's program would check nothing.
+    fn propose_as_thief(&mut self, change: Change) -> Result<()> {
+        let id = self.story.journal;
+        self.node(TABLET).with(id, |node, journal| {
+            let proposer = node.device(journal).expect("it is a device").seat.key;
+            let motion = Motion::Change { proposer, nonce: 0, change };
+            let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
+            let said = node.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal));
+            said.map(drop)
+        })?;
+        self.wake(&[TABLET, RELAY])?;
+        self.wake_guardians()
+    }
+
+    /// Has a compaction committed that names `seq` below `head`, and that no device has heard of.
+    fn compact_away(&mut self, head: Head, seq: u64) -> Result<()> {
+        let logs = vec![(head, vec![Span { first: seq, count: 1 }])];
+        self.propose_as_thief(Change::Compact(Compaction { terms: Compaction::UNASKED, logs }))
+    }
+
+    /// Puts the first commit in a device's store, as if it had come to this `verdict` on it.
+    fn hand_compaction(&mut self, device: usize, verdict: Check) -> Result<()> {
+        let id = self.story.journal;
+        let commit =
+            self.node(GUARDIANS[0]).with(id, |node, it| it.beginning(&mut node.rows, 1))?;
+        self.node(device).with(id, |node, journal| {
+            journal.offer_beginning(&mut node.rows, 1, &commit, || 0)?;
+            journal.root.compactions.waiting[0].check = verdict;
+            Ok(())
+        })
+    }
+
+    fn waits(&mut self) -> Result<bool> {
+        let id = self.story.journal;
+        self.node(GUARDIANS[0]).with(id, |_, it| Ok(it.waiting_compaction(1).is_some()))
+    }
+
     fn photo(&mut self) -> Result<Vec<u8>> {
         let versions = self.node(OWNER).get(&"photo".into(), Scope::Settled)?;
         self.node(OWNER).read(&versions[0])
@@ -41,28 +83,11 @@ impl Stage {
 #[test]
 fn another_device_cancels_a_thiefs_compaction_of_a_live_value() -> Result<()> {
     let (mut stage, photo) = Stage::with_photo()?;
-    let id = stage.story.journal;
-    stage.node(TABLET).with(id, |node, journal| {
-        let logs = vec![(photo, vec![Span { first: 1, count: 1 }])];
-        let change = Change::Compact(Compaction { terms: Compaction::UNASKED, logs });
-        let proposer = node.device(journal).expect("it is a device").seat.key;
-        let proposal = Proposal {
-            prior: journal.epoch.state,
-            motion: Motion::Change { proposer, nonce: 0, change },
-        };
-        node.say(journal, proposer, journal.epoch.number, Body::Proposal(Box::new(proposal)))
-    })?;
-    // The tablet stays away from here on, because a thief's program would not check it.
-    stage.wake(&[TABLET, RELAY])?;
-    let guardians = [&[RELAY][..], &GUARDIANS].concat();
-    (0..3).try_for_each(|_| stage.wake(&guardians))?;
-    let waiting = |stage: &mut Stage| {
-        stage.node(GUARDIANS[0]).with(id, |_, it| Ok(it.waiting_compaction(1).is_some()))
-    };
-    assert!(waiting(&mut stage)?);
+    stage.compact_away(photo, 1)?;
+    assert!(stage.waits()?);
     stage.wake(&[OWNER, RELAY])?;
-    (0..3).try_for_each(|_| stage.wake(&guardians))?;
-    assert!(!waiting(&mut stage)?);
+    stage.wake_guardians()?;
+    assert!(!stage.waits()?);
     stage.pass_weeks(14)?;
     assert_eq!(stage.photo()?, PHOTO);
     Ok(())
@@ -84,22 +109,67 @@ fn a_replaced_write_that_borrows_the_chunks_of_a_live_value_does_not_take_them_a
 }
 
 #[test]
-fn chunks_without_a_value_go_if_they_are_the_devices_own_or_a_removed_ones() -> Result<()> {
+fn chunks_whose_value_comes_long_after_their_devices_removal_are_still_there() -> Result<()> {
     let (mut stage, _) = Stage::with_photo()?;
-    for device in [OWNER, TABLET] {
-        stage.write_bulk(device, true, &[1; CHUNK_BYTES])?;
-    }
+    let chunk = stage.write_bulk(TABLET, true, &[1; CHUNK_BYTES])?;
+    stage.write_bulk(OWNER, true, &[1; CHUNK_BYTES])?;
     stage.rounds(3)?;
-    let chunks = |stage: &mut Stage| {
-        Ok::<_, crate::Error>(stage.node(OWNER).space()?.reclaimable_bytes / CHUNK_BYTES as u64)
-    };
-    assert_eq!(chunks(&mut stage)?, 1, "the tablet may still send a value for its own");
-    let tablet = stage.key(TABLET);
+    let (tablet, id) = (stage.key(TABLET), stage.story.journal);
     stage.node(OWNER).propose(Operation::RemoveDevice(tablet))?;
     stage.finish_operations(OWNER)?;
-    assert_eq!(chunks(&mut stage)?, 2);
+    assert!(stage.node(OWNER).space()?.reclaimable_bytes < 100);
     stage.pass_weeks(22)?;
-    assert!(stage.node(OWNER).space()?.used_bytes < 3 * CHUNK_BYTES as u64);
-    assert_eq!(stage.photo()?, PHOTO);
+    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.rows, &chunk))?);
+    Ok(())
+}
+
+#[test]
+fn a_compaction_that_passed_the_check_of_an_earlier_version_is_checked_again() -> Result<()> {
+    // The second verdict is wrong too, and only the check before the release can catch it.
+    for verdict in [decode(&encode(&Some(true))).expect("it reads"), Check::Passed] {
+        let (mut stage, _) = Stage::with_photo()?;
+        let (chunk, id) = (stage.write_bulk(TABLET, true, &[1; CHUNK_BYTES])?, stage.story.journal);
+        stage.rounds(3)?;
+        stage.compact_away(chunk, chunk.seq)?;
+        for device in [OWNER, TABLET] {
+            stage.hand_compaction(device, verdict)?;
+        }
+        stage.rounds(4)?;
+        assert_eq!(stage.waits()?, verdict == Check::Passed);
+        stage.pass_weeks(15)?;
+        assert!(!stage.waits()?);
+        assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.rows, &chunk))?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back() -> Result<()> {
+    let (mut stage, photo) = Stage::with_photo()?;
+    let id = stage.story.journal;
+    let junk = stage.node(TABLET).with(id, |node, journal| {
+        let key = crate::crypto::DataKey::generate(&mut node.rng);
+        node.keep_data_key(journal, 1_000, &key)?;
+        node.write_fact(
+            journal,
+            Lane::Bulk,
+            true,
+            b"under a key that is still to come",
+            Vec::new(),
+            0,
+        )
+    })?;
+    stage.rounds(3)?;
+    stage.compact_away(junk, photo.seq)?;
+    let honest = [&[OWNER, RELAY][..], &GUARDIANS].concat();
+    stage.wake(&honest)?;
+    stage.sleep(91 * 24 * 3600);
+    stage.hand_compaction(TABLET, Check::Passed)?;
+    stage.propose_as_thief(Change::ReleaseAll(vec![1]))?;
+    assert!(stage.waits()?);
+    stage.sleep(14 * 24 * 3600);
+    (0..4).try_for_each(|_| stage.wake(&honest))?;
+    assert!(!stage.waits()?, "it cancels in the end");
+    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.rows, &photo))?);
     Ok(())
 }

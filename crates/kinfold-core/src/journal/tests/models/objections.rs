@@ -1,0 +1,132 @@
+//! An objection against all that can end its seat (R17, R18), on a production replica.
+//!
+//! The owner has one device, and a thief has another. After a deletion or a compaction has begun to
+//! wait, every order of five steps is tried.
+
+use super::super::{People, Replica, seat};
+use super::{Broken, Model, require, search};
+use crate::chain::{Beginning, Commit};
+use crate::crypto::{Rng, Signature, SigningSecret, threshold};
+use crate::journal::Waiting;
+use crate::proposal::{Change, Compaction, Motion, Proposal};
+use crate::roster::Seat;
+use crate::statement::{Body, Statement};
+use crate::{Hash, SeatKey};
+
+const STEPS_MAX: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    /// The owner objects to the wait,
+    Object,
+    /// or to the question that began it.
+    ObjectToQuestion,
+    /// Her device replaces its key,
+    NewKey,
+    /// and says again what it objects to.
+    Speak,
+    /// The thief proposes a seat that claims her phone, and signs that it has no objection.
+    Unseat,
+    Rotate,
+}
+
+struct Objections {
+    people: People,
+    wait: Change,
+    signature: threshold::GroupSignature,
+}
+
+/// A replica, and what the owner's device knows.
+struct Play {
+    replica: Replica,
+    key: SeatKey,
+    objections: Vec<Hash>,
+    is_silent: bool,
+}
+
+impl Objections {
+    fn commit(
+        &self,
+        Replica { rows, journal, .. }: &mut Replica,
+        proposer: SeatKey,
+        change: Change,
+    ) -> Hash {
+        let motion = Motion::Change { proposer, nonce: 0, change };
+        let proposal = Proposal { prior: journal.epoch.state, motion };
+        let (next, id) = (journal.epoch.follow(&proposal).unwrap(), proposal.id());
+        let commit = Commit { proposal, signature: self.signature.clone(), closings: Vec::new() };
+        journal.begin(rows, &Beginning::Commit(commit), next).unwrap();
+        id.hash
+    }
+
+    fn play(&self, steps: &[Step]) -> Play {
+        let [thief, owner] = [0, 1].map(|device| &self.people.genesis.devices[device]);
+        let mut replica = self.people.replica();
+        let question = self.commit(&mut replica, thief.key, self.wait.clone());
+        let mut play = Play { replica, key: owner.key, objections: Vec::new(), is_silent: false };
+        for (version, step) in (1..).zip(steps) {
+            match step {
+                Step::Object => play.objections = vec![Waiting::id_in(1)],
+                Step::ObjectToQuestion => play.objections = vec![question],
+                Step::Speak => {}
+                Step::Rotate => drop(self.commit(&mut play.replica, thief.key, Change::Rotate)),
+                Step::NewKey | Step::Unseat => {
+                    let fresh = seat(&SigningSecret::from_bytes([version as u8; 32]));
+                    let fresh = Seat { card: owner.card.clone(), ..fresh };
+                    let proposer = if *step == Step::NewKey { play.key } else { thief.key };
+                    (play.key, play.is_silent) = (fresh.key, true);
+                    self.commit(
+                        &mut play.replica,
+                        proposer,
+                        Change::SeatDevice(fresh, Signature::NONE),
+                    );
+                }
+            }
+            if !matches!(step, Step::Rotate | Step::NewKey) {
+                let is_hers = !steps[..version as usize].contains(&Step::Unseat);
+                let body =
+                    Body::Objections(if is_hers { play.objections.clone() } else { Vec::new() });
+                play.replica.hear(&Statement::new(play.key, 0, version, body));
+                play.is_silent = false;
+            }
+        }
+        play
+    }
+}
+
+impl Model for Objections {
+    type State = Vec<Step>;
+    type Key = Vec<Step>;
+
+    fn key(&self, steps: &Vec<Step>) -> Vec<Step> {
+        let mut key = steps.clone();
+        key.dedup_by(|next, last| next == last && !matches!(next, Step::NewKey));
+        key
+    }
+
+    fn visit(&mut self, steps: &Vec<Step>) -> Result<Vec<Vec<Step>>, Broken> {
+        use Step::*;
+        let Play { replica: Replica { mut rows, journal, .. }, objections, is_silent, .. } =
+            self.play(steps);
+        let waiting =
+            journal.root.compactions.waiting.first().ok_or("the chain cancels no more")?;
+        let is_held = journal.opposition(&mut rows).unwrap().holds_back(waiting);
+        let is_unseated = steps.contains(&Unseat);
+        require(is_held || objections.is_empty(), "an objection is never lost")?;
+        require(is_held || !is_unseated, "nothing ends once she can no longer object")?;
+        let has_cause = !objections.is_empty() || is_unseated || is_silent;
+        require(has_cause || !is_held, "a wait that nobody opposes ends")?;
+        let next = [Object, ObjectToQuestion, NewKey, Speak, Unseat, Rotate];
+        let next = next.into_iter().filter(|_| steps.len() < STEPS_MAX);
+        Ok(next.map(|step| [steps, &[step][..]].concat()).collect())
+    }
+}
+
+#[test]
+fn no_end_of_a_seat_takes_an_objection_with_it() {
+    let compaction = Compaction { terms: Compaction::ASKED, logs: Vec::new() };
+    for wait in [Change::Delete, Change::Compact(compaction)] {
+        let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
+        assert_eq!(search(Objections { people: People::new(1), wait, signature }), Ok(()));
+    }
+}

@@ -1,0 +1,120 @@
+//! How a device says no: its objections, its doubts and the owner's cancel (R12, R17, R18).
+//!
+//! A proposal dies with its epoch, and a device may sleep before it can make another. So whatever
+//! must stop a release or the end is also said in the device's standing objections.
+
+use crate::journal::{Journal, Waiting};
+use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
+use crate::node::Node;
+use crate::node::record::{Intent, OpenOperation};
+use crate::proposal::{Change, Proposal};
+use crate::statement::{Body, Kind, Slot};
+use crate::{Hash, OperationId, OperationState, Result};
+
+/// A device's statement also has a doubt, and three names for a cancel.
+const OBJECTIONS_MAX: usize = REQUESTS_MAX - 4;
+
+impl Node {
+    /// Queues the owner's cancel. The phone may not have heard yet of what waits, so it is never
+    /// refused here, and ends only with a commit.
+    pub(super) fn queue_cancel(&mut self, journal: &Journal) -> Result<OperationId> {
+        let is_crowded = self.keeper.own().open.len() >= OPERATIONS_MAX;
+        for open in self.keeper.own().open.clone() {
+            let why = match open.intent {
+                Intent::Delete | Intent::Compact if !has_won(&open) => "it was cancelled",
+                Intent::CancelCompactions if is_crowded => "a later cancel took its place",
+                _ => continue,
+            };
+            self.set_state(open.id, OperationState::Refused(why.into()));
+        }
+        self.object_to_destruction(journal)?;
+        self.due.insert(journal.id);
+        Ok(self.queue(Intent::CancelCompactions))
+    }
+
+    /// Whether the owner has asked for a cancel that has not won yet.
+    pub(super) fn is_cancelling(&self) -> bool {
+        let mut open = self.keeper.own().open.iter();
+        open.any(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
+    }
+
+    /// Objects to each deletion and compaction that guardians are being asked about.
+    pub(super) fn object_to_destruction(&mut self, journal: &Journal) -> Result<()> {
+        let poll = journal.poll(&mut self.rows)?;
+        let destroys =
+            |it: &&Proposal| matches!(it.change(), Some(Change::Delete | Change::Compact(_)));
+        for question in poll.proposals.values().filter(destroys).filter_map(Proposal::question) {
+            self.add_objection(journal, question)?;
+        }
+        Ok(())
+    }
+
+    /// Objects to the proposal of a deletion or compaction that this device no longer wants.
+    pub(super) fn object_to_own(&mut self, journal: &Journal, open: &OpenOperation) -> Result<()> {
+        let Some((epoch, seat)) = open.proposed else { return Ok(()) };
+        let poll = journal.poll(&mut self.rows)?;
+        let made = poll.made_by(seat).find(|(nonce, _)| *nonce == open.nonce);
+        let question = made.and_then(|(_, proposal)| proposal.question());
+        self.add_objection(journal, question.unwrap_or(Waiting::id_in(epoch + 1)))
+    }
+
+    /// Objects to a question, or to a compaction or deletion that waits.
+    pub(in crate::node) fn add_objection(&mut self, journal: &Journal, id: Hash) -> Result<()> {
+        let (asked, waits) = (self.asked(journal)?, journal.names_of_waits(&mut self.rows)?);
+        let record = self.keeper.record_mut(journal.id)?;
+        // A store that is behind does not show all that is open.
+        let is_open = |old: &Hash| {
+            record.behind
+                || waits.contains(old)
+                || *old == Waiting::id_in(journal.epoch.number + 1)
+                || asked.iter().any(|(it, _)| it.question() == Some(*old))
+        };
+        let others =
+            record.device.objections.iter().copied().filter(|old| *old != id && is_open(old));
+        let mut objections = Vec::from_iter(others);
+        objections.sort_by_key(|old| !waits.contains(old));
+        objections.truncate(OBJECTIONS_MAX - 1);
+        objections.insert(0, id);
+        record.device.objections = objections;
+        self.due.insert(journal.id);
+        Ok(())
+    }
+
+    /// Whether this device objects to anything that waits.
+    pub(super) fn objects_to_waits(&mut self, journal: &Journal) -> Result<bool> {
+        let objections = &self.keeper.record(journal.id)?.device.objections;
+        Ok(!objections.is_empty()
+            && journal.names_of_waits(&mut self.rows)?.iter().any(|name| objections.contains(name)))
+    }
+
+    /// Says what this device objects to and doubts, if that has changed. It vouches for no fact, so
+    /// a device that is catching up does it too.
+    pub(in crate::node) fn publish_objections(&mut self, journal: &mut Journal) -> Result<()> {
+        let Some(device) = self.device(journal) else { return Ok(()) };
+        let (record, waiting) =
+            (self.keeper.record(journal.id)?, &journal.root.compactions.waiting);
+        let mut named = Vec::new();
+        if self.is_cancelling() {
+            // A removal or a release may end some of the waits, and this epoch may begin another.
+            named.extend([waiting.first(), waiting.last()].into_iter().flatten().map(Waiting::id));
+            named.push(Waiting::id_in(journal.epoch.number + 1));
+        }
+        if record.device.ready {
+            named.extend(waiting.iter().find(|it| self.doubts(journal, it)).map(Waiting::doubt));
+        }
+        named.extend(&record.device.objections);
+        named.truncate(REQUESTS_MAX);
+        // Guardians wait to hear from a new key, since the objections of the old one are gone.
+        let is_due = !named.is_empty() || waiting.iter().any(|it| it.epoch < device.joined);
+        let (body, seat) = (Body::Objections(named), device.seat.key);
+        let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Objections, seat, 0))?;
+        if said.map_or(is_due, |said| said.body != body) {
+            self.say(journal, seat, 0, body)?;
+        }
+        Ok(())
+    }
+}
+
+fn has_won(operation: &OpenOperation) -> bool {
+    matches!(operation.state, OperationState::Committed(_))
+}

@@ -1,0 +1,197 @@
+//! A cancel or an objection is never refused, lost or ignored, and every other wait ends (R17, R18).
+
+use kinfold_core::*;
+
+use crate::deletion::pass_days;
+use crate::world::*;
+
+const YES: [usize; 3] = [2, 3, 4];
+
+/// `device` asks for `operation`, and a quorum says yes while it is offline. Nothing is committed yet.
+fn approved(world: &mut World, device: usize, operation: Operation) -> OperationId {
+    let id = world.propose(device, operation);
+    world.only(&ROSTER);
+    world.only(&[]);
+    world.approve_all(&YES);
+    id
+}
+
+fn deleting(world: &mut World) {
+    approved(world, OWNER, Operation::Delete);
+    pass_days(world, 0, &ROSTER);
+    assert!(world.status(2).deleting_s.is_some());
+}
+
+/// Whether the identity is gone after `phones` have been online now and then for 40 days.
+fn ends(world: &mut World, phones: &[usize]) -> bool {
+    [0, 31, 9].into_iter().for_each(|days| pass_days(world, days, phones));
+    world.status(2).phase == Phase::Deleted
+}
+
+/// A value that was overwritten, and whose compaction has just been committed.
+fn compacting(world: &mut World) {
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    world.put(OWNER, "photo", b"overwritten");
+    [0, 8, 22].into_iter().for_each(|days| pass_days(world, days, &ROSTER));
+    assert_eq!(world.call(OWNER, Node::space).unwrap().waiting_bytes, 100_000);
+}
+
+fn is_compacted(world: &mut World) -> bool {
+    !world.get(OWNER, "photo", Scope::History).unwrap().contains(&bytes(1, 100_000))
+}
+
+#[test]
+fn a_cancel_counts_before_its_phone_has_heard_of_the_deletion() {
+    for (device, is_committed) in [(OWNER, true), (SECOND, true), (OWNER, false), (SECOND, false)] {
+        let mut world = World::new(1);
+        approved(&mut world, OWNER, Operation::Delete);
+        if is_committed {
+            pass_days(&mut world, 0, &GUARDIANS);
+        }
+        let cancel = world.propose(device, Operation::CancelDeletion);
+        world.wake(&[device]);
+        assert!(!ends(&mut world, &GUARDIANS));
+        assert!(!ends(&mut world, &ROSTER) && world.done(device, cancel));
+        assert_eq!(world.status(2).deleting_s, None);
+    }
+}
+
+#[test]
+fn a_deletion_whose_operation_was_cancelled_does_not_end_the_identity() {
+    let mut world = World::new(1);
+    let deletion = approved(&mut world, OWNER, Operation::Delete);
+    world.call(OWNER, |node| node.cancel(deletion)).unwrap();
+    assert!(!ends(&mut world, &ROSTER));
+    assert_eq!(world.status(2).deleting_s, None);
+}
+
+#[test]
+fn an_objection_to_the_question_holds_while_its_device_sleeps() {
+    let mut world = World::new(1);
+    approved(&mut world, OWNER, Operation::Delete);
+    let question = world.call(SECOND, Node::questions).unwrap().remove(0);
+    world.call(SECOND, |node| node.object(question.id)).unwrap();
+    world.wake(&[SECOND]);
+    assert!(!ends(&mut world, &GUARDIANS));
+    pass_days(&mut world, 0, &[OWNER, 2, 3, 4]);
+    assert_eq!(world.status(2).deleting_s, None, "another device carries it through");
+}
+
+#[test]
+fn a_new_key_drops_no_cancel_and_stops_no_deletion() {
+    for cancels in [true, false] {
+        let mut world = World::new(1);
+        deleting(&mut world);
+        world.only(&[]);
+        world.propose(OWNER, Operation::ReplaceKey);
+        world.wake(&[OWNER, 2, 3, 4]);
+        if cancels {
+            world.propose(OWNER, Operation::CancelDeletion);
+            world.wake(&[OWNER]);
+        }
+        assert!(!ends(&mut world, &GUARDIANS));
+        assert_eq!(ends(&mut world, &ROSTER), !cancels);
+    }
+}
+
+#[test]
+fn a_device_whose_seat_another_has_ended_need_not_object() {
+    let mut world = World::new(1);
+    deleting(&mut world);
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    let seating = world.propose(OWNER, Operation::AddDevice(phone));
+    assert!(!ends(&mut world, &ROSTER) && world.done(OWNER, seating));
+    assert_eq!(world.status(2).deleting_s, None);
+}
+
+#[test]
+fn a_cancel_fits_a_chain_that_has_no_room_for_rotations() {
+    let mut world = World::with_limits(1, |limits| limits.chain_bytes_max = 300_000);
+    while let Ok(rotation) = world.call(OWNER, |node| node.propose(Operation::Rotate)) {
+        world.run();
+        _ = world.call(OWNER, |node| node.cancel(rotation));
+    }
+    deleting(&mut world);
+    let cancel = world.propose(OWNER, Operation::CancelDeletion);
+    assert!(!ends(&mut world, &ROSTER) && world.done(OWNER, cancel));
+    let needless = world.propose(OWNER, Operation::CancelDeletion);
+    world.run();
+    assert!(matches!(world.operation(OWNER, needless), OperationState::Refused(_)));
+}
+
+#[test]
+fn a_device_that_is_catching_up_can_cancel() {
+    let mut world = World::new(1);
+    world.put(SECOND, "photo", &bytes(1, 300_000));
+    world.run();
+    deleting(&mut world);
+    world.only(&[]);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    world.propose(SECOND, Operation::CancelDeletion);
+    world.wake(&[SECOND]);
+    assert_eq!(world.status(SECOND).phase, Phase::CatchingUp);
+    assert!(!ends(&mut world, &GUARDIANS));
+}
+
+#[test]
+fn a_devices_own_cancelling_of_compactions_spares_a_deletion() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 250_000);
+    compacting(&mut world);
+    world.put(OWNER, "note", &bytes(2, 5_000));
+    world.put(OWNER, "note", b"overwritten");
+    [0, 50].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    [0, 20].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    deleting(&mut world);
+    pass_days(&mut world, 21, &ROSTER);
+    assert!(is_compacted(&mut world), "so the journal has room, and the second could be cancelled");
+    assert!(ends(&mut world, &ROSTER));
+}
+
+#[test]
+fn a_metered_device_holds_a_release_back_until_it_has_fetched_enough_to_check() {
+    for wakes_again in [true, false] {
+        let mut world = World::new(1);
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+        world.put(OWNER, "photo", &bytes(1, 100_000));
+        world.put(OWNER, "photo", &bytes(2, 100_000));
+        [0, 8, 22].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+        assert!(world.peers[SECOND].events.contains(&Event::CompactionWaits));
+        assert!(world.status(SECOND).bytes < 100_000);
+        let awake = [if wakes_again { SECOND } else { OWNER }, OWNER, 2, 3, 4];
+        [70, 21].into_iter().for_each(|days| pass_days(&mut world, days, &awake));
+        assert_eq!(is_compacted(&mut world), wakes_again);
+        [14, 8, 22, 91].into_iter().for_each(|days| pass_days(&mut world, days, &awake));
+        assert!(is_compacted(&mut world));
+    }
+}
+
+#[test]
+fn the_cancel_of_a_device_that_then_sleeps_costs_one_more_wait() {
+    let mut world = World::new(1);
+    compacting(&mut world);
+    world.only(&[]);
+    world.propose(OWNER, Operation::Rotate);
+    world.wake(&[OWNER, 2, 3, 4]);
+    world.propose(SECOND, Operation::CancelCompactions);
+    world.wake(&[SECOND]);
+    for (days, is_gone) in [(0, false), (8, false), (22, false), (61, false), (30, true)] {
+        pass_days(&mut world, days, &[OWNER, 2, 3, 4]);
+        assert_eq!(is_compacted(&mut world), is_gone);
+    }
+}
+
+#[test]
+fn a_yes_to_a_recovery_holds_the_end_back_for_thirty_days() {
+    let mut world = World::new(1);
+    deleting(&mut world);
+    pass_days(&mut world, 20, &ROSTER);
+    world.recover(SPARE[0], &[2, 3]);
+    world.recover(SPARE[1], &[4]);
+    for (days, phase) in [(0, Phase::Active), (29, Phase::Active), (1, Phase::Deleted)] {
+        pass_days(&mut world, days, &ROSTER);
+        assert_eq!(world.status(2).phase, phase);
+    }
+}
