@@ -311,7 +311,8 @@ class Exit(unittest.TestCase):
         for callback in ("vault", "continuation"):
             with self.subTest(callback), tempfile.TemporaryDirectory() as home:
                 program = [sys.executable, "-c", EXITS_AMID_A_CALLBACK, home, callback]
-                ended = subprocess.run(program, cwd=Path(__file__).parent, capture_output=True)
+                here = Path(__file__).parent
+                ended = subprocess.run(program, cwd=here, capture_output=True, check=False)
                 self.assertEqual(ended.returncode, 0, ended.stderr)
 
 

@@ -75,7 +75,7 @@ def _uniffi_trait_interface_call_with_error(
             raise TypeError("a vault's methods cannot be async: nothing would await them")
         write_return_value(result)
         call_status.code = _UniffiRustCallStatus.CALL_SUCCESS
-    except BaseException as error:
+    except BaseException as error:  # noqa: BLE001 - Rust reports it
         call_status.error_buf = _UniffiFfiConverterString.lower(repr(error))
 
 

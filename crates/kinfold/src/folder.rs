@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -91,6 +91,22 @@ impl<T> At<T> for io::Result<T> {
             _ => DiskError::Failed(format!("{}: {error}", path.display())),
         })
     }
+}
+
+/// Fails unless `path` still names `file`. Writes and syncs of a file that was deleted or replaced
+/// succeed, and keep nothing.
+pub(crate) fn check_name(path: &Path, file: &File) -> Result<(), DiskError> {
+    let (named, open) = (fs::metadata(path).at(path)?, file.metadata().at(path)?);
+    if (named.dev(), named.ino()) != (open.dev(), open.ino()) {
+        return Err(DiskError::Failed(format!("{} was replaced while in use", path.display())));
+    }
+    Ok(())
+}
+
+/// For bytes that need not be written now. Some file systems need room even to overwrite, and a full
+/// disk must not stop reads.
+pub(crate) fn unless_full(result: Result<(), DiskError>) -> Result<(), DiskError> {
+    result.or_else(|error| if error == DiskError::Full { Ok(()) } else { Err(error) })
 }
 
 /// Whether a read met a bad sector, or failed the file system's own checksum.

@@ -1,47 +1,49 @@
 //! A vault in a folder, which notices when it is put back from a copy (R15).
 //!
-//! The folder holds one file, `vault.N`, where N counts the blobs stored so far. Its two halves
-//! take the blobs in turn, so a torn write leaves the last one whole. After each write the file
-//! takes the next name. So an old copy gives itself away however it comes back:
+//! The folder holds one file, `vault.N`, where N counts the blobs stored so far. After each write the
+//! file takes the next name. So an old copy gives itself away however it comes back:
 //!
 //! - Copied over the folder, it lies beside the newer file under its older name.
 //! - In place of the newer file, it has another origin than the one written in it.
+//! - As a hard link, it is the newer file under an older name, since that file is never replaced.
 //!
 //! Renaming a parent folder, changing owners, modes or times, rebooting and updating the system
-//! change neither.
+//! change none of that.
 
+mod halves;
 mod origin;
 mod sealed;
 mod slot;
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::fs;
+use std::path::{Path, PathBuf};
 
-use self::origin::Origin;
+use kinfold_core::{DiskError, Vault, VaultContents};
+
+use self::halves::Halves;
 pub use self::sealed::SealedVault;
 use self::slot::Slot;
-use crate::folder::{At, Folder, lay_out, open_private, without_read_ahead};
-use kinfold_core::{DiskError, Vault, VaultContents};
+use crate::folder::{At, Folder, check_name, open_private, unless_full};
 
 const PREFIX: &str = "vault.";
 const UNFINISHED: &str = "unfinished";
-/// Halves are whole blocks, so that a write to one never touches the other.
-const BLOCK_BYTES: usize = 4096;
 
 /// A [`Vault`] in one folder, in the clear. On a phone, use a [`SealedVault`].
 pub struct FileVault {
-    /// The serial numbers in the names of the folder's files, in order. More than one means a copy.
-    serials: Vec<u64>,
-    /// The newest file, once it is known to be no copy.
-    current: Option<Current>,
+    /// `None` until the folder has been read, and after an error.
+    found: Option<Found>,
     folder: Folder,
 }
 
-struct Current {
-    file: File,
-    origin: Origin,
-    half_bytes: usize,
+/// What the folder holds.
+#[derive(Default)]
+struct Found {
+    /// The serial numbers in the names of its files, in order. More than one means a copy.
+    names: Vec<u64>,
+    /// The highest serial number in a name or a slot.
+    serial: u64,
+    /// The newest file, if its slot was written into that very file.
+    original: Option<Halves>,
 }
 
 impl FileVault {
@@ -49,84 +51,113 @@ impl FileVault {
     ///
     /// Fails with [`DiskError::InUse`] if it is open already, here or in another process.
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
-        let folder = Folder::open(dir)?;
-        let mut serials = Vec::new();
-        for entry in fs::read_dir(dir).at(dir)? {
-            serials.extend(entry.at(dir)?.file_name().to_str().and_then(serial_of));
-        }
-        serials.sort_unstable();
-        Ok(Self { serials, current: None, folder })
+        Ok(Self { found: None, folder: Folder::open(dir)? })
     }
 
-    /// Writes `blob` to a new file with room to grow, which replaces the file named `name`.
-    fn write_new(&self, name: &str, serial: u64, blob: &[u8]) -> Result<Current, DiskError> {
+    fn path(&self, serial: u64) -> PathBuf {
+        self.folder.path().join(name_of(serial))
+    }
+
+    /// Reads the folder, and the newest slot of its newest file.
+    fn read(&self) -> Result<(Found, Option<Slot>), DiskError> {
+        let (dir, mut names) = (self.folder.path(), Vec::new());
+        for entry in fs::read_dir(dir).at(dir)? {
+            names.extend(entry.at(dir)?.file_name().to_str().and_then(serial_of));
+        }
+        names.sort_unstable();
+        let Some(&named) = names.last() else { return Ok((Found::default(), None)) };
+        let (halves, slot) = Halves::read(&self.path(named), named)?;
+        let (origin, lock) = (halves.origin, self.folder.lock_file());
+        let is_original = match slot.format {
+            1 => {
+                !self.is_converted()?
+                    && origin.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?
+            }
+            _ => origin.made(slot.mark),
+        };
+        let (serial, original) = (named.max(slot.serial), is_original.then_some(halves));
+        Ok((Found { names, serial, original }, Some(slot)))
+    }
+
+    /// Whether the folder has held a later format than 1, whose mark says too little. Its lock is
+    /// then one byte long.
+    fn is_converted(&self) -> Result<bool, DiskError> {
+        Ok(self.folder.lock_file().metadata().at(self.folder.path())?.len() > 0)
+    }
+
+    fn note_converted(&self) -> Result<(), DiskError> {
+        if self.is_converted()? {
+            return Ok(());
+        }
+        unless_full(self.folder.lock_file().set_len(1).at(self.folder.path()))
+    }
+
+    /// Writes `blob` to a new file, which replaces the file named by `named`.
+    fn write_new(&self, named: u64, serial: u64, blob: &[u8]) -> Result<Halves, DiskError> {
         let path = self.folder.path().join(UNFINISHED);
         self.folder.remove(UNFINISHED)?;
-        let file = open_private(&path).at(&path)?;
-        let origin = Origin::of(&file).at(&path)?;
-        let half_bytes = (Slot::length(blob) * 5 / 4).next_multiple_of(BLOCK_BYTES);
-        // Real blocks, not a hole, so that later writes fit on a full disk.
-        lay_out(&file, 0..2 * half_bytes as u64).at(&path)?;
-        let current = Current { file, origin, half_bytes };
-        self.write(&current, serial, blob)?;
-        current.file.sync_all().at(&path)?;
-        self.folder.rename(UNFINISHED, name)?;
-        Ok(current)
+        let mut halves = Halves::new(open_private(&path).at(&path)?, &path)?;
+        halves.write(&path, serial, blob)?;
+        self.folder.rename(UNFINISHED, &name_of(named)).map(|()| halves)
     }
 
-    fn write(&self, current: &Current, serial: u64, blob: &[u8]) -> Result<(), DiskError> {
-        let bytes = Slot::encode(serial, current.origin.mark(), blob)?;
-        let offset = serial % 2 * current.half_bytes as u64;
-        current.file.write_all_at(&bytes.0, offset).at(self.folder.path())
+    /// Gives the file named by `named` the name of its newest slot.
+    fn finish(&mut self, halves: Halves, named: u64, serial: u64) -> Result<(), DiskError> {
+        self.folder.rename(&name_of(named), &name_of(serial))?;
+        check_name(&self.path(serial), &halves.file)?;
+        self.found = Some(Found { names: vec![serial], serial, original: Some(halves) });
+        Ok(())
     }
 }
 
 impl Vault for FileVault {
-    /// If the newest blob is damaged and the one before it is not, that one comes back as `Copied`.
+    /// If the newest blob is lost from both halves and an older one is there, that comes back as
+    /// `Copied`.
     fn load(&mut self) -> Result<VaultContents, DiskError> {
-        self.current = None;
-        let Some(&serial) = self.serials.last() else { return Ok(VaultContents::Empty) };
-        let path = self.folder.path().join(name_of(serial));
-        let file = open_private(&path).and_then(without_read_ahead).at(&path)?;
-        let origin = Origin::of(&file).at(&path)?;
-        let half_bytes = file.metadata().at(&path)?.len() as usize / 2;
-        let Some(mut slot) = Slot::read_newest(&file, &path, half_bytes)? else {
-            return Err(DiskError::Damaged(format!("{} fails its checksum", path.display())));
+        self.found = None;
+        let (mut found, slot) = self.read()?;
+        let Some(mut slot) = slot else {
+            self.found = Some(found);
+            return Ok(VaultContents::Empty);
         };
-        let is_original = match slot.format {
-            1 => origin.made_in_format_1(slot.mark, &file, self.folder.lock_file()).at(&path)?,
-            _ => origin.made(slot.mark),
+        // A store that was cut short leaves its slot one ahead of the name, and never more.
+        let named = match found.names[..] {
+            [named] if matches!(slot.serial.checked_sub(named), Some(0 | 1)) => Some(named),
+            _ => None,
         };
-        if self.serials.len() > 1 || slot.serial < serial || !is_original {
+        let Some((named, mut halves)) =
+            named.and_then(|named| Some((named, found.original.take()?)))
+        else {
+            self.found = Some(found);
             return Ok(VaultContents::Copied(std::mem::take(&mut slot.blob)));
+        };
+        if slot.serial > named {
+            halves.mend(&self.path(named))?;
+            self.finish(halves, named, slot.serial)?;
+        } else {
+            unless_full(halves.mend(&self.path(named)))?;
+            self.found = Some(Found { original: Some(halves), ..found });
         }
-        self.current = Some(Current { file, origin, half_bytes });
-        if slot.serial > serial {
-            // A store was cut short, maybe before its sync. Finish it before anyone relies on it.
-            self.store(&slot.blob)?;
+        if slot.format > 1 {
+            self.note_converted()?;
         }
         Ok(VaultContents::Current(std::mem::take(&mut slot.blob)))
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        let last = self.serials.last().copied();
-        let serial = last.map_or(Some(1), |last| last.checked_add(1)).ok_or(DiskError::Full)?;
-        let name = name_of(last.unwrap_or(serial));
-        let current = match self.current.take() {
-            Some(current) if Slot::length(blob) <= current.half_bytes => {
-                self.write(&current, serial, blob)?;
-                current.file.sync_data().at(self.folder.path())?;
-                current
-            }
-            _ => self.write_new(&name, serial, blob)?,
+        let Found { names, serial, original } = match self.found.take() {
+            Some(found) => found,
+            None => self.read()?.0,
         };
-        for &copy in self.serials.iter().rev().skip(1) {
-            self.folder.remove(&name_of(copy))?;
-        }
-        self.folder.rename(&name, &name_of(serial))?;
-        self.serials = vec![serial];
-        self.current = Some(current);
-        Ok(())
+        let serial = serial.checked_add(1).ok_or(DiskError::Full)?;
+        let (&named, copies) = names.split_last().unwrap_or((&serial, &[]));
+        let halves = match original {
+            Some(mut halves) => halves.write(&self.path(named), serial, blob).map(|()| halves)?,
+            None => self.write_new(named, serial, blob)?,
+        };
+        copies.iter().try_for_each(|copy| self.folder.remove(&name_of(*copy)))?;
+        self.finish(halves, named, serial)?;
+        self.note_converted()
     }
 }
 

@@ -7,6 +7,9 @@ use std::os::unix::fs::MetadataExt;
 /// How a slot stores an [`Origin`]: three numbers, in little-endian.
 pub(super) type Mark = [u8; 24];
 
+/// Copying a vault's file takes less than this.
+const COPYING_NS_MAX: u64 = 40_000_000;
+
 /// What the file system gave a file when it made it. No copy can choose any of it.
 ///
 /// ext4 and XFS use a freed inode again at once, so the inode alone proves little there. They
@@ -51,9 +54,12 @@ impl Origin {
         let names_lock =
             [birth_ns(lock), in_ns(changed.ctime(), changed.ctime_nsec())].contains(&marked_ns);
         // A copy that keeps the times was written before it was born.
-        let has_kept_times = in_ns(file.mtime(), file.mtime_nsec()) < self.birth_ns;
+        // Any other was written as it was born. That counts against a file only where 0.5.0 would
+        // have marked its birth, which is often the lock's too.
+        let age_min_ns = if file.created().is_ok() { COPYING_NS_MAX } else { 0 };
+        let looks_copied = in_ns(file.mtime(), file.mtime_nsec()) < self.birth_ns + age_min_ns;
         let is_born_then = [0, marked_ns].contains(&self.birth_ns);
-        Ok(inode == self.inode && (is_born_then || (names_lock && !has_kept_times)))
+        Ok(inode == self.inode && (is_born_then || (names_lock && !looks_copied)))
     }
 }
 

@@ -9,6 +9,16 @@ use super::FileVault;
 
 /// Starts a sealed blob. A plain one starts with its version, which is never 0.
 const SEALED: &[u8] = &[0];
+/// A blob is sealed with this while the earlier vault still has it, and so may go on without the file.
+const HANDING_OVER: &[u8] = b"handing over";
+
+/// How the file holds its blob.
+#[derive(Clone, Copy, PartialEq)]
+enum Held {
+    Plain,
+    HandingOver,
+    Sealed,
+}
 
 /// A [`FileVault`] whose file is useless without the app's key.
 ///
@@ -29,7 +39,9 @@ impl SealedVault {
     /// If `dir` holds a plain [`FileVault`], that is sealed in place.
     pub fn new(dir: impl Into<PathBuf>, key: &[u8; 32]) -> Self {
         let key = DataKey::derive("kinfold 1 vault key", key);
-        Self { dir: dir.into(), key, file: None, earlier: None }
+        // The working directory may change before the folder is opened again.
+        let dir = dir.into();
+        Self { dir: std::path::absolute(&dir).unwrap_or(dir), key, file: None, earlier: None }
     }
 
     /// Takes over from the vault that the app used before. Its blob moves here, and it is left
@@ -50,53 +62,70 @@ impl SealedVault {
         }
     }
 
-    /// What the file holds, and whether that was sealed.
-    fn load_file(&mut self) -> Result<(VaultContents, bool), DiskError> {
-        // After a failed write, only the folder knows what it holds.
+    /// What the file holds, and how.
+    fn load_file(&mut self) -> Result<(VaultContents, Held), DiskError> {
+        // The folder may have been deleted or replaced.
         self.file = None;
         let stored = self.file.insert(FileVault::open(&self.dir)?).load()?;
         let Some(cipher) = blob_of(&stored).and_then(|blob| blob.strip_prefix(SEALED)) else {
-            return Ok((stored, false));
+            return Ok((stored, Held::Plain));
         };
-        match (self.key.decrypt(&[], cipher), stored) {
-            (Some(blob), VaultContents::Current(_)) => Ok((VaultContents::Current(blob), true)),
-            (Some(blob), _) => Ok((VaultContents::Copied(blob), true)),
+        let open = |(context, held)| Some((self.key.decrypt(context, cipher)?, held));
+        let ways = [(&[][..], Held::Sealed), (HANDING_OVER, Held::HandingOver)];
+        match (ways.into_iter().find_map(open), stored) {
+            (Some((blob, held)), VaultContents::Current(_)) => {
+                Ok((VaultContents::Current(blob), held))
+            }
+            (Some((blob, held)), _) => Ok((VaultContents::Copied(blob), held)),
             // These are the only keys of live seats, and the right key may yet be found.
             (None, VaultContents::Current(_)) => Err(DiskError::Failed(format!(
                 "the vault in {} was sealed on this phone under another key; if that key is gone \
                  for good, delete that folder, and the phone opens as a restored one",
                 self.dir.display()
             ))),
-            (None, _) => Ok((VaultContents::Empty, false)),
+            (None, _) => Ok((VaultContents::Empty, Held::Plain)),
         }
+    }
+
+    fn seal(&mut self, context: &[u8], blob: &[u8]) -> Result<(), DiskError> {
+        let unloaded = || DiskError::Failed("the vault was not loaded first".into());
+        let sealed = [SEALED, &self.key.encrypt(context, blob)].concat();
+        self.file.as_mut().ok_or_else(unloaded)?.store(&sealed)
     }
 }
 
 impl Vault for SealedVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
-        let ((stored, is_sealed), earlier) = (self.load_file()?, self.load_earlier()?);
-        // A plain file beside the app's own vault was not in use.
-        let contents = if !is_sealed && self.earlier.is_some() { earlier } else { stored };
+        let ((stored, held), earlier) = (self.load_file()?, self.load_earlier()?);
+        let contents = match (&earlier, held) {
+            (VaultContents::Empty, _) | (VaultContents::Copied(_), Held::Sealed) => stored,
+            // Either may have the only keys of live seats, so neither is given up.
+            (_, Held::Sealed) if blob_of(&earlier) != blob_of(&stored) => {
+                return Err(DiskError::Failed(format!(
+                    "the app's vault and the one in {} hold different keys; to go on with the \
+                     app's, delete that folder, or else open the phone without the app's",
+                    self.dir.display()
+                )));
+            }
+            // The file was never in use, and the app's vault may have gone on.
+            _ => earlier,
+        };
         // Storing a copy would make it look current. The node stores it once it has taken note.
         if let VaultContents::Current(blob) = &contents
-            && (!is_sealed || self.earlier.is_some())
+            && (held != Held::Sealed || self.earlier.is_some())
         {
-            // The file keeps the blob before the last one too.
-            self.store(blob)?;
             self.store(blob)?;
         }
         Ok(contents)
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        let unloaded = || DiskError::Failed("the vault was not loaded first".into());
-        let sealed = [SEALED, &self.key.encrypt(&[], blob)].concat();
-        self.file.as_mut().ok_or_else(unloaded)?.store(&sealed)?;
-        if let Some(earlier) = &mut self.earlier {
-            earlier.store(&[])?;
+        if self.earlier.is_some() {
+            self.seal(HANDING_OVER, blob)?;
+            self.earlier.iter_mut().try_for_each(|earlier| earlier.store(&[]))?;
             self.earlier = None;
         }
-        Ok(())
+        self.seal(&[], blob)
     }
 }
 

@@ -4,18 +4,12 @@
 //! its serial number (8), the [`Mark`] of the file's origin (24), the blob, and an XXH3 of all
 //! that (8).
 
-use std::cmp::Reverse;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-
 use kinfold_core::DiskError;
 use kinfold_core::crypto::Erased;
 use xxhash_rust::xxh3::xxh3_64;
 use zeroize::Zeroizing;
 
 use super::origin::Mark;
-use crate::folder::At;
 
 const MAGIC: &[u8; 8] = b"KFVAULT\n";
 /// Format 1 differs only in its mark.
@@ -44,9 +38,15 @@ impl Slot {
         HEADER_BYTES + blob.len() + CHECKSUM_BYTES
     }
 
-    pub(super) fn encode(serial: u64, mark: Mark, blob: &[u8]) -> Result<Erased, DiskError> {
+    /// The slot, and then zeros up to `half_bytes`.
+    pub(super) fn encode(
+        serial: u64,
+        mark: Mark,
+        blob: &[u8],
+        half_bytes: usize,
+    ) -> Result<Erased, DiskError> {
         let length = u32::try_from(blob.len()).map_err(|_| DiskError::Full)?;
-        let mut bytes = Vec::with_capacity(Self::length(blob));
+        let mut bytes = Vec::with_capacity(half_bytes);
         bytes.extend_from_slice(MAGIC);
         bytes.extend_from_slice(&FORMAT.to_le_bytes());
         bytes.extend_from_slice(&length.to_le_bytes());
@@ -55,42 +55,25 @@ impl Slot {
         bytes.extend_from_slice(blob);
         let checksum = xxh3_64(&bytes);
         bytes.extend_from_slice(&checksum.to_le_bytes());
+        bytes.resize(half_bytes, 0);
         Ok(Erased(bytes))
     }
 
-    /// The newest slot in the two halves of `file` that is not torn or damaged. An error if a later
-    /// version wrote it. The other slot is not read, because each start-up would pay for that.
-    pub(super) fn read_newest(
-        file: &File,
-        path: &Path,
-        half_bytes: usize,
-    ) -> Result<Option<Self>, DiskError> {
-        let Some(room_bytes) = half_bytes.checked_sub(Self::length(&[])) else { return Ok(None) };
-        let mut headers = Vec::new();
-        for offset in [0, half_bytes as u64] {
-            let mut bytes = [0; HEADER_BYTES];
-            file.read_exact_at(&mut bytes, offset).at(path)?;
-            let header = Header::parse(&bytes).filter(|header| header.blob_bytes <= room_bytes);
-            headers.extend(header.map(|header| (header, offset)));
+    /// The slot at the start of `half`, unless it is torn or damaged. An error if a later version
+    /// wrote it.
+    pub(super) fn decode(half: &[u8]) -> Result<Option<Self>, DiskError> {
+        let sound = Header::parse(half).and_then(|header| {
+            let (checked, rest) =
+                half.split_at_checked(HEADER_BYTES.checked_add(header.blob_bytes)?)?;
+            rest.starts_with(&xxh3_64(checked).to_le_bytes()).then_some((header, checked))
+        });
+        let Some((Header { format, serial, mark, .. }, checked)) = sound else { return Ok(None) };
+        if format > FORMAT {
+            return Err(DiskError::Failed(format!(
+                "the vault has format {format}, and this version of Kinfold reads format {FORMAT}"
+            )));
         }
-        headers.sort_by_key(|(header, _)| Reverse((header.format > FORMAT, header.serial)));
-        for (Header { format, blob_bytes, serial, mark }, offset) in headers {
-            let end = HEADER_BYTES + blob_bytes;
-            let mut blob = Zeroizing::new(vec![0; end + CHECKSUM_BYTES]);
-            file.read_exact_at(&mut blob, offset).at(path)?;
-            if blob[end..] != xxh3_64(&blob[..end]).to_le_bytes() {
-                continue;
-            }
-            if format > FORMAT {
-                return Err(DiskError::Failed(format!(
-                    "the vault has format {format}, and this version of Kinfold reads format {FORMAT}"
-                )));
-            }
-            blob.truncate(end);
-            blob.drain(..HEADER_BYTES);
-            return Ok(Some(Self { format, serial, mark, blob }));
-        }
-        Ok(None)
+        Ok(Some(Self { format, serial, mark, blob: checked[HEADER_BYTES..].to_vec().into() }))
     }
 }
 

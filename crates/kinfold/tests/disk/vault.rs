@@ -97,23 +97,76 @@ fn a_clone_is_a_copy_but_a_moved_folder_is_not() {
 }
 
 #[test]
-fn damage_never_passes_an_older_blob_as_current() {
+fn a_hard_link_never_brings_an_older_blob_back() {
+    for stores_since in 1..5 {
+        for length in [10, 50_000] {
+            let home = tempdir().unwrap();
+            let dir = home.path().join("vault");
+            store(&dir, b"old");
+            shell(home.path(), "cp -al vault backup");
+            (1..=stores_since).for_each(|seed| store(&dir, &pattern(seed, length)));
+            shell(home.path(), "cp -al vault later; rm -r vault; mv backup vault");
+            // One store behind, the name is that of a store which was cut short.
+            let expected = if stores_since == 1 { Found::Current } else { Found::Copied };
+            (0..2).for_each(|_| assert!(load(&dir) == expected(pattern(stores_since, length))));
+
+            store(&dir, b"afresh");
+            assert_eq!(load(&dir), Found::Current(b"afresh".into()));
+            shell(home.path(), "rm -r vault; mv later vault");
+            assert_eq!(load(&dir), Found::Current(b"afresh".into()), "no link keeps the old seats");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_replaced_while_it_is_open_takes_no_blob() {
+    let dir = tempdir().unwrap();
+    let mut vault = FileVault::open(dir.path()).unwrap();
+    vault.store(b"old").unwrap();
+    shell(dir.path(), "cp vault.1 copy; mv copy vault.1");
+    assert!(matches!(vault.store(b"new"), Err(DiskError::Failed(_))));
+    assert_eq!(found(&mut vault), Found::Copied(b"old".into()));
+}
+
+#[test]
+fn damage_to_one_half_costs_nothing_and_is_mended() {
     let dir = tempdir().unwrap();
     store(dir.path(), b"older");
     store(dir.path(), b"newer");
     let file = dir.path().join("vault.2");
     let half = length(&file) / 2;
     for bit in 0..61 * 8 {
-        flip_bit(&file, bit);
-        assert_eq!(load(dir.path()), Found::Copied(b"older".into()));
-        flip_bit(&file, half * 8 + bit);
+        let bits = [bit, half * 8 + bit];
+        for bit in bits {
+            flip_bit(&file, bit);
+            assert_eq!(load(dir.path()), Found::Current(b"newer".into()));
+        }
+        bits.iter().for_each(|bit| flip_bit(&file, *bit));
         assert_eq!(load(dir.path()), Found::Damaged);
-        flip_bit(&file, bit);
-        assert_eq!(load(dir.path()), Found::Current(b"newer".into()));
-        flip_bit(&file, half * 8 + bit);
+        bits.iter().for_each(|bit| flip_bit(&file, *bit));
     }
     truncate(&file, 0);
     assert_eq!(load(dir.path()), Found::Damaged);
+}
+
+/// 0.6.0 kept the blob before the last in the other half.
+#[test]
+fn damage_never_passes_an_older_blob_as_current() {
+    let dir = tempdir().unwrap();
+    store(dir.path(), b"older");
+    let older = fs::read(dir.path().join("vault.1")).unwrap();
+    store(dir.path(), b"newer");
+    let (file, half) = (dir.path().join("vault.2"), older.len() / 2);
+    let both = [&fs::read(&file).unwrap()[..half], &older[half..]].concat();
+    for bit in 0..61 * 8 {
+        fs::write(&file, &both).unwrap();
+        flip_bit(&file, bit);
+        assert_eq!(load(dir.path()), Found::Copied(b"older".into()));
+        flip_bit(&file, half as u64 * 8 + bit);
+        assert_eq!(load(dir.path()), Found::Damaged);
+        flip_bit(&file, bit);
+        assert_eq!(load(dir.path()), Found::Current(b"newer".into()));
+    }
 }
 
 #[test]
@@ -142,7 +195,7 @@ fn a_change_of_metadata_makes_no_copy() {
 /// Writes `b"blob"` as 0.5.0 did, with the file's birth or else the change time of the lock.
 fn store_in_format_1(dir: &Path, has_birth_times: bool) {
     drop(FileVault::open(dir).unwrap());
-    shell(dir, "sleep 0.05; touch vault.2");
+    shell(dir, "sleep 0.05; touch vault.2; sleep 0.06");
     let [file, lock] = ["vault.2", "lock"].map(|name| dir.join(name).metadata().unwrap());
     let birth = file.created().unwrap_or(SystemTime::now()).duration_since(UNIX_EPOCH).unwrap();
     let time = match has_birth_times {
@@ -177,11 +230,39 @@ fn a_file_of_format_1_outlives_new_metadata_and_still_notices_a_copy() {
     }
 }
 
+/// A file that was born in the same tick as the lock has the lock's time for its mark.
+#[test]
+fn a_copy_of_format_1_is_noticed_on_the_same_inode_and_beside_the_same_lock() {
+    let dir = tempdir().unwrap();
+    store_in_format_1(dir.path(), false);
+    let (file, blob) = (dir.path().join("vault.2"), || b"blob".to_vec());
+    let (bytes, written) = (fs::read(&file).unwrap(), file.metadata().unwrap().modified().unwrap());
+    let set_written = |time| fs::File::open(&file).unwrap().set_modified(time).unwrap();
+    if let Ok(born) = file.metadata().unwrap().created() {
+        set_written(born);
+        assert_eq!(load(dir.path()), Found::Copied(blob()), "a copy is written as it is born");
+        set_written(written);
+    }
+    assert_eq!(load(dir.path()), Found::Current(blob()));
+    store(dir.path(), b"converted");
+    shell(dir.path(), "mv vault.3 vault.2");
+    fs::write(&file, bytes).unwrap();
+    assert_eq!(load(dir.path()), Found::Copied(blob()));
+}
+
 const SECRET: &[u8] = b"a secret blob";
 
 fn shows_the_secret(dir: &Path) -> bool {
     let mut files = fs::read_dir(dir).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
     files.any(|bytes| bytes.windows(SECRET.len()).any(|part| part == SECRET))
+}
+
+#[test]
+fn no_byte_of_an_earlier_blob_stays_in_the_file() {
+    let dir = tempdir().unwrap();
+    (0..2).for_each(|_| store(dir.path(), &SECRET.repeat(400)));
+    store(dir.path(), b"short");
+    assert!(!shows_the_secret(dir.path()));
 }
 
 #[test]
@@ -237,4 +318,42 @@ fn a_sealed_vault_takes_over_from_the_apps_own_and_empties_it() {
         assert_eq!(found(&mut *app.vault()), Found::Current(Vec::new()));
         assert_eq!(found(&mut open()), Found::Current(b"newer".into()));
     }
+}
+
+/// An app's vault that can be read and not written.
+struct Locked(Box<dyn Vault>);
+
+impl Vault for Locked {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.0.load()
+    }
+
+    fn store(&mut self, _: &[u8]) -> Result<(), DiskError> {
+        Err(DiskError::Failed("locked".into()))
+    }
+}
+
+#[test]
+fn a_handover_that_failed_does_not_outlive_what_the_apps_vault_did_since() {
+    let (dir, app) = (tempdir().unwrap(), MemoryDisk::default());
+    let open = || SealedVault::new(dir.path(), &[1; 32]);
+    app.vault().store(b"older").unwrap();
+    assert!(open().replacing(Box::new(Locked(app.vault()))).load().is_err());
+    app.vault().store(b"newer").unwrap();
+    assert_eq!(found(&mut open().replacing(app.vault())), Found::Current(b"newer".into()));
+    assert_eq!(found(&mut open()), Found::Current(b"newer".into()));
+}
+
+#[test]
+fn of_two_vaults_that_were_both_in_use_neither_is_erased() {
+    let (dir, app) = (tempdir().unwrap(), MemoryDisk::default());
+    let open = || SealedVault::new(dir.path(), &[1; 32]);
+    app.vault().store(b"the app's").unwrap();
+    let mut alone = open();
+    alone.load().and_then(|_| alone.store(b"the file's")).unwrap();
+    drop(alone);
+    let refusal = open().replacing(app.vault()).load().err().unwrap();
+    assert!(refusal.to_string().contains("different keys"), "{refusal}");
+    assert_eq!(found(&mut *app.vault()), Found::Current(b"the app's".into()));
+    assert_eq!(found(&mut open()), Found::Current(b"the file's".into()));
 }
