@@ -4,6 +4,12 @@
 use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use kinfold::limits::VALUE_BYTES_MAX;
+
+/// A spool keeps this much in memory.
+const SPOOL_MEMORY_BYTES: usize = 1 << 20;
 
 /// Reads a file, and fails in place of its end if the file changed meanwhile.
 ///
@@ -27,6 +33,11 @@ impl Steady {
     /// Its length if that is known, or else 0.
     pub fn expected_bytes(&self) -> u64 {
         self.began.as_ref().map_or(0, |(found, start)| found.len().saturating_sub(*start))
+    }
+
+    /// Whether it is a pipe or a device, whose bytes another program may still have to make.
+    pub fn is_stream(&self) -> bool {
+        self.began.is_none()
     }
 
     /// The file, for a reading that need not be steady.
@@ -53,6 +64,14 @@ impl Steady {
         self.began = None;
         Ok(())
     }
+}
+
+/// Reads `stream` to its end, or to just past the longest value, and returns that with its length.
+/// What does not fit in memory waits in `folder`, in a file with no name.
+pub fn spool(stream: impl Read, folder: &Path) -> io::Result<(u64, impl Read + 'static)> {
+    let mut spool = tempfile::spooled_tempfile_in(SPOOL_MEMORY_BYTES, folder);
+    let bytes = io::copy(&mut stream.take(VALUE_BYTES_MAX + 1), &mut spool)?;
+    spool.rewind().map(|()| (bytes, spool))
 }
 
 /// The hash of all that `reader` yields.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, IsTerminal, Read, Write};
+use std::io::{self, BufRead, IsTerminal, Read, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
@@ -17,7 +17,7 @@ use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, Terminal, counted, table, when, word};
-use crate::source::Steady;
+use crate::source::{Steady, spool};
 
 /// How much of a fact's hash names a version in a table.
 const VERSION_DIGITS: usize = 12;
@@ -115,26 +115,53 @@ pub struct Put {
 
 impl Put {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let file = |file: File| {
-            Steady::new(file).map(|it| (it.expected_bytes(), Box::new(it) as Box<dyn Read>))
-        };
-        let (bytes, source) = match (self.value, self.file.as_deref()) {
-            (Some(value), _) => (0, Box::new(io::Cursor::new(value)) as _),
+        let key = self.writing.context.key(self.key);
+        let (mut phone, bytes, source) = match (self.value, self.file.as_deref()) {
+            (Some(value), _) => (globals.phone()?, 0, Box::new(io::Cursor::new(value)) as _),
             (None, Some(path)) if path != Path::new("-") => {
-                File::open(path).and_then(file).at(path)?
+                open_for(File::open(path).and_then(Steady::new).at(path)?, &key, globals)?
             }
             (None, None) if io::stdin().is_terminal() => {
                 return Err(Kind::Invalid.because("give a value, pass --file, or pipe one in"));
             }
-            (None, _) => file(io::stdin().as_fd().try_clone_to_owned()?.into())?,
+            (None, _) => {
+                let input = Steady::new(io::stdin().as_fd().try_clone_to_owned()?.into())?;
+                open_for(input, &key, globals)?
+            }
         };
-        let mut phone = globals.phone()?;
-        let key = self.writing.context.key(self.key);
         let replaces = self.replacing.saves(&mut phone, &key)?.or(self.new.then(Vec::new));
         let source = globals.output.bytes_bar("Saving", bytes).wrap_read(source);
         let save = values::save(&mut phone, key.clone(), source, bytes, replaces)?;
         saved(&mut phone, globals, key, save, self.writing.wait)
     }
+}
+
+/// Opens the phone to save `input` under `key`. Returns the input too, after its length or 0.
+///
+/// A pipe may be fed by commands that need this phone, as in `get note | sed ... | put note`. So the
+/// phone is taken only once the pipe has ended. And a pipe ends the same way if they fail, so an
+/// empty one replaces nothing.
+fn open_for(input: Steady, key: &Key, globals: &Globals) -> Result<(Client, u64, Box<dyn Read>)> {
+    if !input.is_stream() {
+        return Ok((globals.phone()?, input.expected_bytes(), Box::new(input)));
+    }
+    let (home, mut input) = (globals.home()?, io::BufReader::new(input));
+    let served = Client::open_served(&home, globals.timeout)?;
+    let is_empty = input.fill_buf()?.is_empty();
+    let (mut phone, bytes, input): (_, _, Box<dyn Read>) = match served {
+        Some(phone) => (phone, 0, Box::new(input)),
+        None => {
+            let (bytes, spool) = spool(input, &home).at(&home)?;
+            values::check_length(bytes)?;
+            (globals.phone()?, bytes, Box::new(spool))
+        }
+    };
+    if is_empty && phone.get(key.clone(), Scope::Latest)?.iter().any(|version| version.bytes > 0) {
+        let why = "the input was empty, as it is when a command before this one fails, so nothing \
+                   was saved; to empty the value, give '' as the value";
+        return Err(Kind::Invalid.because(why));
+    }
+    Ok((phone, bytes, input))
 }
 
 #[derive(clap::Args)]

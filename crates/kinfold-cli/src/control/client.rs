@@ -43,6 +43,12 @@ impl Client {
         Self::open_with(home, timeout, Host::shared)
     }
 
+    /// The same if another process shares the phone already, so that this one keeps no command out.
+    pub fn open_served(home: &Path, timeout: Option<Duration>) -> Result<Option<Self>> {
+        Settings::load(home)?;
+        door::served(home)?.map(|stream| Self::greet(stream, None, timeout)).transpose()
+    }
+
     /// Whether the phone goes offline when this command ends.
     pub fn is_alone(&self) -> bool {
         self.host.is_some()

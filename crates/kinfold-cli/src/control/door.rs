@@ -54,13 +54,7 @@ pub fn enter(
     mut pause: impl FnMut() -> Duration,
 ) -> Result<Entry> {
     let path = home.join("run");
-    DirBuilder::new().recursive(true).mode(0o700).create(&path).at(&path)?;
-    let folder = File::open(&path).at(&path)?;
-    let mut socket = path.join(SOCKET);
-    if SocketAddr::from_pathname(&socket).is_err() {
-        // A socket's path has about 100 bytes at most, so name the folder by its descriptor.
-        socket = format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into();
-    }
+    let (folder, socket) = open_folder(&path)?;
     let next = path.join(NEXT);
     let claim = (caller == Caller::Server).then(|| File::create(&next)).transpose().at(&next)?;
     let mut waited = Duration::ZERO;
@@ -78,10 +72,8 @@ pub fn enter(
             Some(Err(TryLockError::Error(error))) => return Err(error).at(&path),
             Some(Err(TryLockError::WouldBlock)) | None => {}
         }
-        match UnixStream::connect(&socket) {
-            Ok(stream) => return Ok(Entry::Served(stream)),
-            Err(e) if matches!(e.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {}
-            Err(error) => return Err(error).at(&path),
+        if let Some(stream) = connect(&socket).at(&path)? {
+            return Ok(Entry::Served(stream));
         }
         if waited >= patience {
             let message = "another kinfold command has this phone open; \
@@ -89,6 +81,34 @@ pub fn enter(
             return Err(Kind::Busy.because(message)).at(home);
         }
         waited += pause();
+    }
+}
+
+/// Connects to the process that serves `home`, if one does. It takes no lock.
+pub fn served(home: &Path) -> Result<Option<UnixStream>> {
+    let path = home.join("run");
+    let (_folder, socket) = open_folder(&path)?;
+    connect(&socket).at(&path)
+}
+
+/// The folder, and a path to its socket that holds while the folder is open.
+fn open_folder(path: &Path) -> Result<(File, PathBuf)> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)?;
+    let folder = File::open(path).at(path)?;
+    let mut socket = path.join(SOCKET);
+    if SocketAddr::from_pathname(&socket).is_err() {
+        // A socket's path has about 100 bytes at most, so name the folder by its descriptor.
+        socket = format!("/proc/self/fd/{}/{SOCKET}", folder.as_raw_fd()).into();
+    }
+    Ok((folder, socket))
+}
+
+fn connect(socket: &Path) -> std::io::Result<Option<UnixStream>> {
+    match UnixStream::connect(socket) {
+        Err(e) if matches!(e.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) => {
+            Ok(None)
+        }
+        connected => connected.map(Some),
     }
 }
 

@@ -38,7 +38,7 @@ fn a_second_process_works_through_the_first_even_in_a_long_folder() {
 }
 
 #[test]
-fn a_put_that_is_cut_off_saves_nothing_and_blocks_others_only_clearly() {
+fn a_put_that_is_cut_off_saves_nothing_and_blocks_no_other() {
     let mut world = World::draft();
     for serving in [false, true] {
         if serving {
@@ -47,14 +47,41 @@ fn a_put_that_is_cut_off_saves_nothing_and_blocks_others_only_clearly() {
         let mut put =
             world.command(OWNER).args(["put", "cut"]).stdin(Stdio::piped()).spawn().unwrap();
         put.stdin.as_mut().unwrap().write_all(&vec![1; 3 << 20]).unwrap();
-        if !serving {
-            let why = world.fails(Kind::Busy, OWNER, &["list", "--timeout", "100ms"]);
-            assert!(why.contains("another kinfold command"), "{why}");
-        }
+        world.ok(OWNER, &["list", "--timeout", "100ms"]);
         put.kill().unwrap();
         put.wait().unwrap();
         world.fails(Kind::NotFound, OWNER, &["get", "cut"]);
     }
+}
+
+#[test]
+fn a_pipeline_on_one_home_saves_its_edit_or_nothing() {
+    let world = World::draft();
+    let note = vec![b'a'; 3 << 20];
+    assert!(world.plain(OWNER, &["put", "note"], &note).status.success());
+    let spawn = |arguments: [&str; 2]| {
+        let mut command = world.command(OWNER);
+        command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let mut put = spawn(["put", "note"]);
+    let mut input = put.stdin.take().unwrap();
+    input.write_all(&note).unwrap();
+
+    let mut get = spawn(["get", "note"]);
+    let mut output = std::io::BufReader::new(get.stdout.take().unwrap());
+    assert!(!std::io::BufRead::fill_buf(&mut output).unwrap().is_empty());
+    let why = world.fails(Kind::Busy, OWNER, &["list", "--timeout", "100ms"]);
+    assert!(why.contains("another kinfold command"), "{why}");
+    std::io::copy(&mut output, &mut input).unwrap();
+    drop(input);
+    assert!(get.wait().unwrap().success() && put.wait().unwrap().success());
+    assert!(world.value(OWNER, "note") == note.repeat(2));
+
+    assert_eq!(world.plain(OWNER, &["put", "note"], b"").status.code(), Some(2));
+    assert!(world.value(OWNER, "note") == note.repeat(2));
+    world.ok(OWNER, &["put", "note", ""]);
+    assert!(world.plain(OWNER, &["put", "new"], b"").status.success());
+    assert_eq!([world.value(OWNER, "note"), world.value(OWNER, "new")], [b"", b""]);
 }
 
 #[test]

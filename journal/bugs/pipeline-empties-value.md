@@ -1,0 +1,17 @@
+# A pipeline on one home emptied the value that it edited
+
+**Case:** pipeline-empties-value. **Found by** the tester of the command line (a model).
+
+**How it showed.** `kinfold get note | sed ... | kinfold put note` hung for 30 s, saved an empty value and exited with 0.
+
+**Cause.** `put` held the phone while it waited for input, so `get` gave up. `put` cannot tell that end of a pipe from any other.
+
+**Fix.** Without `serve`, `put` reads a pipe to its end before it takes the phone. And an empty pipe never replaces a value, since `get`
+can fail for other reasons.
+
+**Test.** `local::a_pipeline_on_one_home_saves_its_edit_or_nothing`. It also took over the check that a command which holds the phone
+keeps others out with a clear message, from the test of a `put` that is cut off, which now holds nothing.
+
+**Cost.** Past 1 MiB the input waits in a file with no name in the home, which needs that room. To empty a value, give `''` as the value.
+
+**Given up.** Reading only the first piece early: in `(get a; get b) | put c` the second `get` would still be shut out, and half would be saved.
