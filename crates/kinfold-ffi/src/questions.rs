@@ -31,7 +31,7 @@ pub struct Question {
     pub rivals: Vec<QuestionId>,
     /// The names of the owner's devices that object.
     pub objections: Vec<String>,
-    /// When this phone last had news from one of the owner's devices, in seconds since 1970.
+    /// When one of the owner's devices last made its daily challenge, in seconds since 1970.
     pub owner_active_s: Option<u64>,
 }
 

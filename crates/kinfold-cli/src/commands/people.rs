@@ -219,9 +219,14 @@ impl Found {
         self.rules.apply(&mut holders, 0);
         let identity = phone.found(phones(Role::Device), holders.clone())?;
         let guardians = counted(holders.guardians.len(), "guardian");
-        Ok(Report::new(json!({ "identity": identity, "holders": holders }))
+        let devices = Vec::from_iter(admitted.iter().filter(|one| one.role() == Role::Device));
+        let seated = Vec::from_iter(devices.iter().map(|one| acceptance_json(one)));
+        let reads =
+            |one: &&Acceptance| format!("{} is a device too, and reads everything.", one.name());
+        Ok(Report::new(json!({ "identity": identity, "holders": holders, "devices": seated }))
             .line(format!("Founded {identity}."))
             .line(format!("Any {} of its {guardians} can restore it.", holders.threshold))
+            .lines(devices.iter().map(reads))
             .hint_if(phone.is_alone(), SYNC_HINT))
     }
 }

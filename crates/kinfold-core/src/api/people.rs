@@ -144,7 +144,7 @@ pub struct Question {
     pub rivals: Vec<Hash>,
     /// The names of the owner's devices that object.
     pub objections: Vec<String>,
-    /// When this phone last received something new from one of the owner's devices.
+    /// When one of the owner's devices last challenged its guardians, as each does once a day.
     pub owner_active_s: Option<u64>,
 }
 

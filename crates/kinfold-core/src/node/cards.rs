@@ -9,7 +9,7 @@ use crate::journal::Journal;
 use crate::limits::NAME_BYTES_MAX;
 use crate::roster::Seat;
 use crate::statement::{Body, Kind, Section, Slot};
-use crate::{Card, Contact, Hash, JournalId, Result, Role, SeatKey};
+use crate::{Card, Contact, Hash, JournalId, Result, Role, SeatKey, same_name};
 
 impl Node {
     pub(super) fn card_key(&self, id: JournalId) -> Option<&CardKey> {
@@ -19,6 +19,25 @@ impl Node {
     /// The card that `seat` was taken with.
     pub(crate) fn first_card(&self, id: JournalId, seat: &Seat) -> Card {
         seat.first_card(self.card_key(id))
+    }
+
+    /// Names the owner of journal `id` to someone who must decide on a request. Any one device can
+    /// rename its owner, and anyone can take a name, so neither may make this pass for another.
+    pub(super) fn owner_to_decide_for(&self, id: JournalId) -> Result<String> {
+        let record = self.keeper.record(id)?;
+        let mut marks = Vec::new();
+        if let Some(first) = record.first_owner.as_ref().filter(|first| **first != record.owner) {
+            marks.push(format!("renamed from \"{first}\""));
+        }
+        let mut others =
+            self.keeper.records().iter().filter(|(other, it)| **other != id && !it.retired);
+        if others.any(|(_, other)| same_name(&other.owner, &record.owner)) {
+            marks.extend(record.identity.map(|identity| format!("identity {identity:.12}")));
+        }
+        Ok(match marks.is_empty() || record.role == Role::Device {
+            true => record.owner.clone(),
+            false => format!("{} ({})", record.owner, marks.join(", ")),
+        })
     }
 
     /// The newest card of `seat`.
@@ -116,6 +135,9 @@ impl Node {
                 && name.len() <= NAME_BYTES_MAX
             {
                 let record = self.keeper.record_mut(journal.id)?;
+                if name != record.owner {
+                    record.first_owner.get_or_insert_with(|| record.owner.clone());
+                }
                 (record.renamed, record.owner) = (renamed, name);
             }
         }

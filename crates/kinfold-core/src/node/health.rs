@@ -11,6 +11,16 @@ use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey, Tr
 
 const NAMESPACE: &[u8] = b"kinfold 1 health";
 
+/// The part of a challenge's nonce that comes before its time.
+const NONCE_SECRET_BYTES: usize = 24;
+
+/// When a device made the challenge with `nonce`, by its own clock. Releases before 0.7.0 had a
+/// hash in that place, which is no time that a clock shows.
+pub(super) fn challenged_at_s(nonce: &Hash) -> Option<u64> {
+    let at_s = u64::from_le_bytes(nonce.0[NONCE_SECRET_BYTES..].try_into().ok()?);
+    (at_s < 1 << 40).then_some(at_s)
+}
+
 impl Node {
     /// Challenges every guardian now. Each answers in its next wake.
     pub fn check_health(&mut self) -> Result<()> {
@@ -107,9 +117,12 @@ impl Node {
     }
 
     /// No guardian can foresee it. It ties a challenge to its time, so that an older one in a data
-    /// folder that was put back cannot pass for the newest.
+    /// folder that was put back cannot pass for the newest. It ends with that time in the clear.
     fn nonce(&self, journal: &Journal, at: Moment) -> Hash {
-        Hash::of("kinfold 1 nonce", &self.keeper.local_key().encrypt(&journal.id.0, &encode(&at)))
+        let secret = self.keeper.local_key().encrypt(&journal.id.0, &encode(&at));
+        let mut nonce = Hash::of("kinfold 1 nonce", &secret);
+        nonce.0[NONCE_SECRET_BYTES..].copy_from_slice(&at.wall_s.to_le_bytes());
+        nonce
     }
 
     /// When this device made the last challenge that a guardian met.
@@ -171,7 +184,7 @@ impl Node {
             return Ok(());
         };
         let (at, mut proved) = (record.device.challenged, record.device.proved.clone());
-        if nonce != self.nonce(journal, at) {
+        if nonce.0[..NONCE_SECRET_BYTES] != self.nonce(journal, at).0[..NONCE_SECRET_BYTES] {
             return Ok(());
         }
         proved.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());

@@ -181,7 +181,7 @@ impl Node {
             questions.push(Question {
                 id,
                 journal: journal.id,
-                owner: self.keeper.record(journal.id)?.owner.clone(),
+                owner: self.owner_to_decide_for(journal.id)?,
                 asker: asker.unwrap_or_default(),
                 subject,
                 joining,

@@ -50,6 +50,8 @@ pub(super) struct Record {
     pub noted: Option<u64>,
     /// The epoch in which `owner` was last renamed, and how many renames there have been.
     pub renamed: (u64, u64),
+    /// The owner's name when this phone took its seat, once the journal has given another.
+    pub first_owner: Option<String>,
 
     /// The version of its last statement.
     pub version: u64,
@@ -125,6 +127,8 @@ pub(super) struct DeviceRecord {
     /// The time of the last challenge that each guardian met.
     pub proved: Vec<(SeatKey, Moment)>,
     pub revoking: Revoking,
+    /// Whether it has made an invitation to be a device.
+    pub has_invited_device: bool,
 }
 
 /// A time by both clocks.
@@ -162,6 +166,8 @@ pub(super) struct OpenOperation {
     pub state: OperationState,
     /// The epoch in which it was last proposed, and by which seat.
     pub proposed: Option<(u64, SeatKey)>,
+    /// The genesis and commits that the phone held when it was asked for this.
+    pub chain: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,6 +208,7 @@ impl Record {
             told_of_end_s: None,
             noted: None,
             renamed: (0, 0),
+            first_owner: None,
             version: 0,
             skips: Vec::new(),
             chain: 0,

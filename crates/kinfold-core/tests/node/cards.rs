@@ -106,3 +106,38 @@ fn a_newcomer_cannot_hide_behind_a_familiar_name() {
         assert_eq!(marked, usize::from(is_marked), "{guardians:?}");
     }
 }
+
+#[test]
+fn a_request_says_whose_identity_it_is_about_whatever_a_device_has_renamed_its_owner() {
+    let mut world = World::new(2);
+    let owner_in_request = |world: &mut World| {
+        world.run();
+        world.call(2, Node::questions).unwrap().remove(0).owner
+    };
+    world.propose(OWNER, Operation::Delete);
+    assert_eq!(owner_in_request(&mut world), "phone-0");
+    rename(&mut world, OWNER, "phone-7");
+    assert_eq!(owner_in_request(&mut world), "phone-7 (renamed from \"phone-0\")");
+    world.found(NEW, &[], &GUARDIANS, 0);
+    let identity = world.status(OWNER).identity.unwrap();
+    assert!(owner_in_request(&mut world).ends_with(&format!(", identity {identity:.12})")));
+}
+
+#[test]
+fn a_guardian_is_told_when_the_owner_was_active_and_not_when_it_fetched() {
+    const DAY_S: u64 = 24 * 3600;
+    let mut world = World::new(2);
+    let active_s = |world: &mut World| {
+        world.recover(NEW, &[2]);
+        world.call(2, Node::questions).unwrap()[0].owner_active_s.unwrap()
+    };
+    let founded_s = active_s(&mut world);
+    world.only(&[]);
+    world.pass(2 * DAY_S);
+    world.put(OWNER, "note", b"her last");
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    world.pass(20 * DAY_S);
+    world.wake(&[2]);
+    assert_eq!((active_s(&mut world) - founded_s) / DAY_S, 2);
+}

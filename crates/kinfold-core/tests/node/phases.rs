@@ -1,5 +1,7 @@
 //! From every phase a phone can finish or give up, and it keeps the seats that it holds for others.
 
+mod overtaken;
+
 use kinfold_core::*;
 
 use crate::world::*;

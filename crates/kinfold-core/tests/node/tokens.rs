@@ -33,3 +33,13 @@ fn the_journal_corrects_the_name_that_a_first_invitation_gave() {
     assert!(world.done(OWNER, change));
     assert_eq!(world.status(NEW).owner, "phone-0");
 }
+
+#[test]
+fn someone_who_was_invited_as_a_friend_cannot_answer_as_a_device() {
+    let mut world = World::unfounded(2, |_| {});
+    world.call(OWNER, Node::create_identity).unwrap();
+    let mut invitation = world.call(OWNER, |node| node.invite(Role::Friend)).unwrap();
+    invitation.role = Role::Device;
+    let acceptance = world.call(NEW, |node| node.accept(&invitation)).unwrap();
+    assert!(matches!(world.call(OWNER, |node| node.admit(&acceptance)), Err(Error::Refused(_))));
+}

@@ -247,6 +247,8 @@ impl From<OpenOperation> for record::OpenOperation {
             intent: old.intent.into(),
             state: old.state.into(),
             proposed: old.proposed,
+            // One that was never proposed may be as old as the identity.
+            chain: old.proposed.map_or(0, |(epoch, _)| epoch.saturating_add(1)),
         }
     }
 }

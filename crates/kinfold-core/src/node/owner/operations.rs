@@ -1,5 +1,7 @@
 //! A device's operations, from the queue to done or refused (R9, R12).
 
+mod overtaken;
+
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::{DEVICE_PROPOSALS_MAX, DEVICES_MAX, OPERATIONS_MAX};
 use crate::node::Node;
@@ -21,7 +23,7 @@ impl Node {
             let cancels =
                 matches!(operation, Operation::CancelCompactions | Operation::CancelDeletion);
             match node.phase(journal)? {
-                Phase::Active => {}
+                Phase::Active => node.check_roster(journal)?,
                 // Whatever needs no roster can wait in the queue.
                 Phase::CatchingUp
                     if cancels || matches!(operation, Operation::Rotate | Operation::Compact) => {}
@@ -62,7 +64,10 @@ impl Node {
                 }
                 Operation::SetHolders(holders) => Intent::Deal(node.circle(journal, &holders)?),
             };
-            if queued == 0 {
+            // A device that it has yet to hear of may be the very one that was stolen.
+            let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
+                if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));
+            if queued == 0 && (node.net.has_fetched(journal.id) || !may_be_new) {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
             node.due.insert(journal.id);
@@ -116,6 +121,11 @@ impl Node {
     }
 
     pub(in crate::node) fn queue(&mut self, intent: Intent) -> OperationId {
+        let journal = match &intent {
+            Intent::Recover { request, .. } => Some(request.journal()),
+            _ => self.own_journal(),
+        };
+        let chain = journal.and_then(|id| self.keeper.records().get(&id)).map_or(0, |it| it.chain);
         let (nonce, own) = (self.rng.u64(), self.keeper.own_mut());
         own.operations = own.operations.wrapping_add(1);
         let id = OperationId(own.operations);
@@ -125,6 +135,7 @@ impl Node {
             intent,
             state: OperationState::Queued,
             proposed: None,
+            chain,
         });
         id
     }
@@ -188,7 +199,12 @@ impl Node {
             return Ok(());
         }
         let committed = matches!(operation.state, OperationState::Committed(_));
-        if epoch.generation == request.generation {
+        // An earlier request of its own may have begun the generation of the link that it was given.
+        let has_won = self.device(journal).is_some_and(|device| {
+            device.joined == request.generation && device.joined >= operation.chain.max(1)
+        });
+        let generation = request.generation - u64::from(has_won);
+        if epoch.generation == generation {
             let state = match check_not_holder(epoch, request.seat.phone()) {
                 Ok(()) => OperationState::Proposed(epoch.state),
                 Err(why) => {
@@ -201,13 +217,13 @@ impl Node {
         }
         // The epoch in which the request's generation ended.
         let mut last = journal.epoch_at(&mut self.rows, epoch.generation.saturating_sub(1))?;
-        while last.generation > request.generation {
+        while last.generation > generation {
             last = journal.epoch_at(&mut self.rows, last.generation - 1)?;
         }
         if !committed {
             self.set_state(id, OperationState::Proposed(last.state));
         }
-        if epoch.device(request.seat.key).is_some() {
+        if has_won || epoch.device(request.seat.key).is_some() {
             if !committed {
                 // It may have been ready in a seat that it was invited to.
                 let device = &mut self.keeper.record_mut(journal.id)?.device;
@@ -284,6 +300,11 @@ impl Node {
             let why = "this phone has been removed as a device since it was queued".into();
             return self.refuse_change(journal, operation, why);
         };
+        if let Some(winner) = self.overtaken_by(journal, operation)? {
+            let winner = winner.describe(self.card_key(journal.id));
+            let why = format!("it would undo {winner}, of which this phone had not heard");
+            return self.refuse_change(journal, operation, why);
+        }
         let proposer = device.seat.key;
         let poll = journal.poll(&mut self.rows)?;
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;

@@ -17,6 +17,9 @@ impl Node {
     pub fn invite(&mut self, role: Role) -> Result<Invitation> {
         let id = self.own()?;
         self.with(id, |node, journal| node.keep_cards(journal, false))?;
+        if role == Role::Device && !self.keeper.record(id)?.device.has_invited_device {
+            self.keeper.record_mut(id)?.device.has_invited_device = true;
+        }
         let mut invitation = self.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         invitation.mailboxes = self.mailboxes_to_name(id);
@@ -68,6 +71,18 @@ impl Node {
         if !accepted.is_genuine() || *name != self.first_card(accepted.journal, &accepted.seat).name
         {
             return Err(Error::Invalid("this acceptance has a bad signature".into()));
+        }
+        // Whoever accepts can write any role, and a genesis seats each in the one that they wrote.
+        let record = self.keeper.record(accepted.journal)?;
+        if accepted.role == Role::Device
+            && record.founding.is_some()
+            && !record.device.has_invited_device
+        {
+            return Err(Error::Refused(
+                "this acceptance is to be a device, which can read everything, and this phone has \
+                 invited none"
+                    .into(),
+            ));
         }
         if self.admitted()?.len() >= ADMITTED_MAX {
             return Err(Error::Refused(format!(

@@ -2,6 +2,7 @@
 
 use crate::journal::{Journal, News};
 use crate::node::Node;
+use crate::node::health::challenged_at_s;
 use crate::statement::{Body, Statement};
 use crate::sync::{Access, Push, UNHURRIED_MS};
 use crate::wire::Awaits;
@@ -111,8 +112,10 @@ impl Node {
             }
             News::Statement(statement) => {
                 self.check_own_statement(id, statement)?;
-                if journal.epoch.device(statement.author).is_some() {
-                    journal.root.owner_active_s = Some(self.now.wall_s);
+                // The time of a fetch says nothing of when the device last worked.
+                if let Body::Challenge { nonce, .. } = &statement.body {
+                    let at_s = challenged_at_s(nonce).map(|at_s| at_s.min(self.now.wall_s));
+                    journal.root.owner_active_s = journal.root.owner_active_s.max(at_s);
                 }
                 if statement.body == Body::Revoked {
                     self.emit(Event::Revoked(id));
@@ -127,7 +130,6 @@ impl Node {
                 }
             }
             News::Facts(run, ids) => {
-                journal.root.owner_active_s = Some(self.now.wall_s);
                 let Some(record) = self.keeper.records().get(&id) else { return Ok(()) };
                 let mut devices = journal.epoch.devices.iter();
                 let own =
