@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::cards::CardKey;
+use crate::chain::Beginning;
 use crate::crypto::Signature;
 use crate::proposal::ProposalId;
 use crate::roster::{Circle, Epoch, Seat};
@@ -42,6 +43,8 @@ pub(super) struct Record {
     pub recall: Recall,
     /// The key that will sign the genesis.
     pub founding: Option<SeatKey>,
+    /// The genesis that it has signed, until a quorum of guardians is known to hold it.
+    pub genesis: Option<Box<Beginning>>,
     /// It has left the roster and only serves the commits.
     pub retired: bool,
     /// Set once the identity has been deleted: when this phone last began to tell the mailboxes so.
@@ -204,6 +207,7 @@ impl Record {
             lost: Vec::new(),
             recall: Recall::Whole,
             founding: None,
+            genesis: None,
             retired: false,
             told_of_end_s: None,
             noted: None,
