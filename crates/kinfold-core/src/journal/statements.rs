@@ -79,7 +79,7 @@ impl Journal {
             if current || slot.section == Section::STANDING {
                 let statement: Statement = rows.need(&key)?;
                 let fits = !current || self.is_allowed(rows, &self.epoch, &statement)?;
-                kept = fits && signer(&self.epoch, &statement).is_some();
+                kept = fits && self.signer(rows, &self.epoch, &statement)?.is_some();
                 early.extend((kept && current).then_some(statement));
             }
             match (kept, self.is_shelved(slot.section)) {
@@ -142,7 +142,7 @@ impl Journal {
             Body::Unready(id) => {
                 self.proposed_guardian(rows, *id, statement.author)?.map(|phone| phone.0)
             }
-            _ => signer(epoch, statement),
+            _ => self.signer(rows, epoch, statement)?,
         };
         let genuine = |key| checked || statement.signature.verify(&key, &digest);
         if !key.is_some_and(genuine) || !self.is_allowed(rows, epoch, statement)? {
@@ -172,6 +172,22 @@ impl Journal {
         self.news.push(News::Statement(statement.clone()));
         self.count_statement(rows, statement)?;
         Ok(Verdict::Stored)
+    }
+
+    /// The key that must have signed `statement`, if it is to be kept.
+    fn signer(
+        &self,
+        rows: &mut Rows,
+        epoch: &Epoch,
+        statement: &Statement,
+    ) -> Result<Option<[u8; 32]>> {
+        Ok(match (signer(epoch, statement), &statement.body) {
+            // Or a thief could silence a device's warning against his recovery by removing it.
+            (None, Body::Objections(_)) => {
+                self.former_device(rows, statement.author)?.map(|device| device.seat.key.0)
+            }
+            (key, _) => key,
+        })
     }
 
     /// A receipt replaces an older one, so it must count for at least as much from the start.
@@ -285,6 +301,12 @@ fn signer(epoch: &Epoch, statement: &Statement) -> Option<[u8; 32]> {
         // A leaver may still read everything, so its revocation still matters.
         let mut holders = epoch.circle.seats().chain(&epoch.leavers);
         return holders.find(|seat| seat.key == statement.author).map(|seat| seat.key.0);
+    }
+    if let Body::Waits { .. } = statement.body
+        && epoch.leavers.iter().any(|seat| seat.key == statement.author)
+    {
+        // It hands its count on to the newcomers.
+        return Some(statement.author.0);
     }
     let (role, seat) = epoch.seat(statement.author)?;
     let needed = match &statement.body {

@@ -8,7 +8,7 @@
 //! | --- | --- | --- | --- |
 //! | First step | New facts | Approvals that need no yes | New facts and new journals |
 //! | Second step | Bases, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
-//! | The bound | Facts that closings name | The rest. On a phone, each recovery adds a quarter. | Commits and statements |
+//! | The bound | Facts that closings name | The rest. Each recovery adds a quarter. | Commits and statements |
 
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
@@ -67,11 +67,7 @@ impl<'a> Quota<'a> {
             |bytes: u64| bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64);
         let disk_bytes = self
             .total_left(rows, limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
-        // Whoever makes up an identity can recover it at will, so on a relay that earns no more.
-        let most_bytes =
-            quota_bytes.saturating_mul(RELAY_QUOTAS).saturating_add(STATEMENT_BYTES_MAX as u64);
-        let disk_bytes =
-            if self.is_relay { disk_bytes.min(left(u64::MAX, most_bytes)) } else { disk_bytes };
+        let disk_bytes = disk_bytes.min(self.relay_left(journal, rows, limits.chain_bytes_max));
         Admission {
             room_bytes: left(weight_bytes, quota_bytes.saturating_mul(ROW_QUOTAS))
                 .min(total_room_bytes),
@@ -95,10 +91,11 @@ impl<'a> Quota<'a> {
         if self.is_relay && journal.root.chain == 0 {
             return self.total_room_bytes(rows) > 0;
         }
-        // A thief can fill three quarters, and one recovery may need the fourth. So on a phone each
-        // leaves another for the next. Whoever makes up an identity can recover it at will.
-        let recoveries = if self.is_relay { 0 } else { journal.root.room.recoveries };
+        // A thief can fill three quarters, and one recovery may need the fourth. So each leaves
+        // another for the next.
+        let recoveries = journal.root.room.recoveries;
         self.total_left(rows, self.limits.reserved_bytes_max()) > 0
+            && self.relay_left(journal, rows, 0) > 0
             && self.is_chain_under(journal, rows, 4 + recoveries)
     }
 
@@ -126,10 +123,26 @@ impl<'a> Quota<'a> {
     fn is_chain_under(&self, journal: &Journal, rows: &Rows, quarters: u64) -> bool {
         // A new replica takes all commits before any fact, so each head in their closings waits in
         // a row that the guardians never had. It must still get to the end of their chain.
-        let waiting = if self.is_relay { 0 } else { journal.root.waiting };
-        let waiting_bytes = waiting.saturating_mul(WAITING_ROW_BYTES_MIN);
+        let waiting_bytes = journal.root.waiting.saturating_mul(WAITING_ROW_BYTES_MIN);
         journal.size(rows).chain_bytes.saturating_sub(waiting_bytes)
             < (self.limits.chain_bytes_max / 4).saturating_mul(quarters)
+    }
+
+    /// What one journal may still take of a relay, if its chain counts for `chain_bytes_min` at least.
+    /// Whoever makes up an identity can recover it at will, so that must not raise this bound.
+    fn relay_left(&self, journal: &Journal, rows: &Rows, chain_bytes_min: u64) -> u64 {
+        if !self.is_relay {
+            return u64::MAX;
+        }
+        let Limits { journal_bytes_max, chain_bytes_max, .. } = *self.limits;
+        let fact_bytes_max = journal_bytes_max
+            .saturating_mul(RELAY_QUOTAS)
+            .saturating_add(STATEMENT_BYTES_MAX as u64);
+        let size = journal.size(rows);
+        let chain_bytes = size.chain_bytes.max(chain_bytes_min);
+        let over_bytes = chain_bytes.saturating_sub(chain_bytes_max);
+        let fact_bytes_left = fact_bytes_max.saturating_sub(size.fact_bytes + over_bytes);
+        fact_bytes_left.saturating_add(chain_bytes_max.saturating_sub(chain_bytes))
     }
 
     fn total_left(&self, rows: &Rows, most_bytes: u64) -> u64 {

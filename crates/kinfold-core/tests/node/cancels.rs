@@ -195,3 +195,19 @@ fn a_yes_to_a_recovery_holds_the_end_back_for_thirty_days() {
         assert_eq!(world.status(2).phase, phase);
     }
 }
+
+#[test]
+fn guardians_that_all_leave_at_once_hand_their_wait_on() {
+    let (mut world, all) = (World::new(1), Vec::from_iter(0..PHONES));
+    deleting(&mut world);
+    pass_days(&mut world, 25, &[]);
+    let change = crate::agreement::change_guardians(&mut world, &[], &SPARE[..5]);
+    world.wake(&[&[OWNER][..], &SPARE[..5], &YES].concat());
+    world.approve_all(&YES);
+    pass_days(&mut world, 0, &GUARDIANS);
+    for (days, phase) in [(0, Phase::Active), (4, Phase::Active), (2, Phase::Deleted)] {
+        pass_days(&mut world, days, &all);
+        assert_eq!(world.status(SPARE[0]).phase, phase);
+    }
+    assert!(world.done(OWNER, change));
+}

@@ -126,3 +126,15 @@ fn recoveries_do_not_add_to_what_one_identity_may_take_of_a_relay() {
     let stored = stored_bytes(&mut world, RELAY);
     assert!((1_800_000..2_050_000).contains(&stored), "{stored}");
 }
+
+#[test]
+fn a_recovery_leaves_a_relay_room_for_the_next() {
+    let mut world = World::new(1);
+    world.peers[RELAY].config.limits.chain_bytes_max = 100_000;
+    world.restart(RELAY);
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    world.run_for(60_000);
+    assert!(world.done(SPARE[0], recovery));
+    assert_eq!(spin(&mut world, SPARE[0], 50), 50, "the phones go round the relay");
+    assert!((120_000..125_000 + OVERSHOOT_BYTES).contains(&stored_bytes(&mut world, RELAY)));
+}

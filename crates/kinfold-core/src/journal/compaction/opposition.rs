@@ -1,15 +1,17 @@
 //! What speaks against the waits of a journal (R17, R18). Guardians hold back for it, and devices cancel.
 //!
 //! An *objection* is the owner's word, and stands against every wait. A *doubt* is a device's own, and
-//! stands against one compaction and those after it. A seat's objections go when the seat ends, so
-//! the chain has to speak for it then.
+//! stands against one compaction and those after it. Both count only while their seat lasts, so
+//! the chain has to speak for a seat that ends.
 
 use super::Waiting;
 use crate::journal::Journal;
+use crate::limits::GENERATION_BRANCHES_MAX;
 use crate::proposal::{Change, Motion};
+use crate::roster::Device;
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Section};
-use crate::{Hash, Result};
+use crate::{Hash, Result, SeatKey};
 
 #[derive(Default)]
 pub(crate) struct Opposition {
@@ -44,7 +46,9 @@ impl Journal {
         let Some(first) = waiting.iter().map(|it| it.epoch).min() else { return Ok(found) };
         let (mut speakers, mut named) = (Vec::new(), Vec::new());
         for said in self.statements(rows, Section::STANDING, Kind::Objections)? {
-            if let Body::Objections(to) = said.body {
+            if let Body::Objections(to) = said.body
+                && self.epoch.device(said.author).is_some()
+            {
                 speakers.push(said.author);
                 named.extend(to);
             }
@@ -69,6 +73,22 @@ impl Journal {
             number = before.removal;
         }
         Ok(found)
+    }
+
+    /// The device that had the seat `key` in this generation, and has left. A thief can make seats
+    /// without end, so only the first count, which are as many as can ever start a log.
+    pub fn former_device(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<Device>> {
+        let first = self.epoch_at(rows, self.epoch.generation)?;
+        let later = (first.devices_seated..self.epoch.devices_seated).take(GENERATION_BRANCHES_MAX);
+        for number in first.devices.iter().map(|device| device.number).chain(later) {
+            if let Some(tenure) = self.tenure(rows, number)?
+                && tenure.key == key
+                && tenure.left.is_some()
+            {
+                return Ok(self.epoch_at(rows, tenure.joined)?.device(key).cloned());
+            }
+        }
+        Ok(None)
     }
 
     /// What an objection to a wait may name: the wait, or the question that began it.

@@ -9,8 +9,11 @@ use crate::limits::{COMPACTIONS_MAX, GRACE_S};
 use crate::node::Node;
 use crate::proposal::{Change, Proposal};
 use crate::rows::Table;
-use crate::statement::{Body, Kind, Section};
-use crate::{Answer, Hash, Result};
+use crate::statement::{Body, Kind, Section, Slot};
+use crate::{Answer, Hash, Result, SeatKey};
+
+/// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
+const STALE_S: u64 = 3600;
 
 impl Node {
     /// Starts the waits that are new, and shortens each to what a quorum has left.
@@ -46,7 +49,7 @@ impl Node {
         Ok(())
     }
 
-    /// Says what this guardian has left to wait: when a wait ends or grows, and for a newcomer.
+    /// Says what this guardian has left to wait: when a wait ends or grows, and for newcomers.
     pub(super) fn publish_waits(&mut self, journal: &mut Journal) -> Result<()> {
         self.time_compactions(journal)?;
         // It starts to count as soon as a yes is final.
@@ -57,16 +60,38 @@ impl Node {
             let (said_in, was_over) = waiting.said.unwrap_or((waiting.epoch, false));
             said_in < waiting.since.max(dealt) || was_over != (waiting.left_s(now_s) == 0)
         };
-        let waiting = &mut journal.root.compactions.waiting;
-        let Some((_, seat)) = me.filter(|_| waiting.iter().any(is_news)) else { return Ok(()) };
+        let Some((_, seat)) = me else { return Ok(()) };
+        if !journal.root.compactions.waiting.iter().any(is_news)
+            && !self.must_hand_on(journal, seat)?
+        {
+            return Ok(());
+        }
         let mut left_s = Vec::new();
-        for waiting in waiting {
+        for waiting in &mut journal.root.compactions.waiting {
             waiting.said = Some((epoch, waiting.left_s(now_s) == 0));
             left_s.push((waiting.epoch, waiting.left_s(now_s)));
         }
         left_s.truncate(COMPACTIONS_MAX);
         self.say(journal, seat, 0, Body::Waits { epoch, left_s })?;
         Ok(())
+    }
+
+    /// Whether a guardian change is proposed, and what this guardian last said is out of date. It may
+    /// have no seat to speak from afterwards.
+    fn must_hand_on(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        let waiting = &journal.root.compactions.waiting;
+        let is_deal = |it: &Proposal| matches!(it.change(), Some(Change::Deal { .. }));
+        if waiting.is_empty() || !journal.poll(&mut self.rows)?.proposals.values().any(is_deal) {
+            return Ok(false);
+        }
+        let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Waits, seat, 0))?;
+        let Some(Body::Waits { left_s: said, .. }) = said.map(|it| it.body) else {
+            return Ok(true);
+        };
+        Ok(waiting.iter().take(COMPACTIONS_MAX).any(|it| {
+            let most_s = it.left_s(self.steady_s()) + STALE_S;
+            !said.iter().any(|(epoch, left_s)| *epoch == it.epoch && *left_s < most_s)
+        }))
     }
 
     /// Whether the chain has room for `change`, which needs no yes. Whatever ends a wait always fits,
