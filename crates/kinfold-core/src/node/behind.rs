@@ -3,28 +3,78 @@
 use super::Node;
 use crate::journal::Journal;
 use crate::rows::Dirty;
-use crate::{Event, Result};
+use crate::{Event, Head, Result, Role};
 
 impl Node {
     /// Ends "catching up" once the store holds all that the vault remembers (R14).
     pub(super) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
-        let keyless = record.device.ready
-            && journal.root.local.newest_key.is_none()
-            && self.device(journal).is_some();
-        if !record.behind || journal.root.chain < record.chain || keyless {
-            return Ok(());
+        let was_behind = self.keeper.record(journal.id)?.behind;
+        let has_caught_up = was_behind && self.holds_all_remembered(journal)?;
+        if self.own_journal() == Some(journal.id) {
+            // Its operations, its keys and its saves all rest on the commits that it holds.
+            self.bind_roster(journal)?;
+            self.review_missing(journal, was_behind)?;
         }
-        let shown = journal.find_all(&mut self.rows, &record.shown)?;
-        if !shown.is_some_and(|shown| journal.root.settled.covers(&shown.ancestors))
-            || journal.find_all(&mut self.rows, &record.guardian.held)?.is_none()
-        {
+        if !has_caught_up {
             return Ok(());
         }
         self.keeper.record_mut(journal.id)?.behind = false;
         self.restore_vote(journal)?;
         self.emit(Event::Settled(journal.id));
         journal.try_commit(&mut self.rows)
+    }
+
+    /// Whether its epoch is surely no older than one that it has shown. If so, the vault remembers it.
+    pub(super) fn bind_roster(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.keeper.record(journal.id)?;
+        if record.is_stale() || journal.root.chain < record.chain {
+            return Ok(false);
+        }
+        if journal.root.chain > record.chain {
+            self.keeper.record_mut(journal.id)?.chain = journal.root.chain;
+        }
+        Ok(true)
+    }
+
+    fn holds_all_remembered(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.keeper.record(journal.id)?;
+        let keyless = record.device.ready
+            && journal.root.local.newest_key.is_none()
+            && self.device(journal).is_some();
+        // What it showed may have come back without bodies, ahead of what replaced it. A guardian
+        // shows no values, so that does not hold it up.
+        let shows_values = record.role == Role::Device;
+        if journal.root.chain < record.chain
+            || keyless
+            || (shows_values && !journal.has_settled_releases(&mut self.rows)?)
+        {
+            return Ok(false);
+        }
+        let shown = journal.find_all(&mut self.rows, &record.shown)?;
+        if !shown.is_some_and(|shown| journal.root.settled.covers(&shown.ancestors))
+            || journal.find_all(&mut self.rows, &record.guardian.held)?.is_none()
+        {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Keeps a device unsure while it lacks saves of its own that a peer may have. A draft has no
+    /// peers.
+    fn review_missing(&mut self, journal: &Journal, was_behind: bool) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        if !was_behind && !record.device.unsure {
+            return Ok(());
+        }
+        let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
+        let is_asked = self.net.has_drained(journal.id);
+        let missing = journal.not_held(&mut self.rows, &record.device.written)?;
+        let unsure = record.founding.is_none() && missing.iter().any(|it| !is_asked || waits(it));
+        if unsure != record.device.unsure {
+            self.keeper.record_mut(journal.id)?.device.unsure = unsure;
+            self.emit(Event::Settled(journal.id));
+        }
+        Ok(())
     }
 
     /// Makes the vault remember the view that is about to be shown.

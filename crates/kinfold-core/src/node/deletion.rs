@@ -61,7 +61,7 @@ impl Node {
         };
         if self.own_journal() == Some(id) {
             self.refuse_all("the identity has been deleted");
-            (self.data_keys, self.reader, self.indexing) = Default::default();
+            (self.reader, self.indexing) = Default::default();
         }
         // Its own journal notes which ones it holds.
         self.due.extend(self.own_journal());

@@ -39,7 +39,7 @@ pub use self::moving::Taken;
 pub use self::owner::Upload;
 pub use self::situation::Situation;
 use self::timers::{Timer, Timers};
-use crate::crypto::{DataKey, Rng};
+use crate::crypto::Rng;
 use crate::journal::Journal;
 use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::sync::Quota;
@@ -86,7 +86,6 @@ pub struct Node {
     indexing: Option<owner::Indexing>,
     spools: owner::Spools,
     parcel: moving::Parcel,
-    data_keys: Vec<(u64, DataKey)>,
     reader: owner::Reader,
     events: Vec<Event>,
     /// Each [`Event::Held`] that waits for a commit.

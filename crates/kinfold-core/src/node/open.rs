@@ -89,7 +89,6 @@ impl Node {
             indexing: None,
             spools: Default::default(),
             parcel: Default::default(),
-            data_keys: Vec::new(),
             reader: Default::default(),
             events: Vec::new(),
             held: Vec::new(),
@@ -169,9 +168,6 @@ impl Node {
         record.skip_versions();
         record.guardian.stance = record.guardian.stance.map(|_| crate::Hash::default());
         let device = &mut record.device;
-        let current: Vec<_> =
-            device.written.iter().filter(|h| h.log.stream == device.stream).copied().collect();
-        device.unsure |= journal.find_all(&mut self.rows, &current)?.is_none();
         // Even if nothing seems to be missing: a lost folder may hold facts that the vault never knew.
         device.stream = device.stream.wrapping_add(1);
         self.redraft(journal)?;

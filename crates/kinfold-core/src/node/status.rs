@@ -176,7 +176,9 @@ impl Node {
             Some(_) if record.is_stale() => Phase::CatchingUp,
             _ if journal.root.halted => Phase::Halted,
             _ if record.founding.is_some() => Phase::Draft,
-            Some((Role::Device, _)) if !record.device.ready => Phase::CatchingUp,
+            Some((Role::Device, _)) if !record.device.ready || record.device.unsure => {
+                Phase::CatchingUp
+            }
             Some(_) => Phase::Active,
             None if is_invited => Phase::Invited,
             None => Phase::Removed,
@@ -189,18 +191,6 @@ impl Node {
             true => Ok(()),
             false => Err(self.inactive(journal, self.phase(journal)?)?),
         }
-    }
-
-    /// Whether its epoch is surely no older than one that it has shown. If so, the vault remembers it.
-    fn bind_roster(&mut self, journal: &Journal) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
-        if record.is_stale() || journal.root.chain < record.chain {
-            return Ok(false);
-        }
-        if journal.root.chain > record.chain {
-            self.keeper.record_mut(journal.id)?.chain = journal.root.chain;
-        }
-        Ok(true)
     }
 
     /// Why a phone in `phase` cannot do what it was asked.

@@ -325,7 +325,7 @@ fn idle_links_give_way_to_phones_that_wait() {
 }
 
 #[test]
-fn a_wiped_device_whose_new_saves_fill_its_quota_still_catches_up() {
+fn a_wiped_device_saves_nothing_past_its_quota_and_catches_up() {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 10_000);
     world.only(&[]);
     let backup = world.peers[OWNER].disk.snapshot();
@@ -334,9 +334,11 @@ fn a_wiped_device_whose_new_saves_fill_its_quota_still_catches_up() {
     world.only(&[]);
     world.peers[OWNER].disk.restore_data(&backup);
     world.restart(OWNER);
-    world.put(OWNER, "new", &bytes(2, 9_000));
+    let put = |node: &mut Node| node.put(&"new".into(), &bytes(2, 9_000));
+    assert_eq!(world.call(OWNER, put), Err(Error::Busy(Busy::CatchingUp)));
     world.only(&ROSTER);
     assert_eq!(world.settled(OWNER, "old"), [bytes(1, 9_000)]);
+    assert!(matches!(world.call(OWNER, put), Err(Error::Full { .. })));
 }
 
 #[test]

@@ -13,7 +13,7 @@ fn is_busy<T>(result: Result<T>) -> bool {
 }
 
 #[test]
-fn an_old_copy_of_a_device_writes_before_it_syncs_and_both_facts_survive() {
+fn an_old_copy_of_a_device_writes_only_once_it_has_synced_and_both_facts_survive() {
     let mut world = World::new(2);
     let backup = world.peers[OWNER].disk.snapshot();
     let old = world.put(OWNER, "old", b"1");
@@ -25,6 +25,8 @@ fn an_old_copy_of_a_device_writes_before_it_syncs_and_both_facts_survive() {
 
     assert!(is_busy(world.get(OWNER, "old", Scope::Settled)), "its view must not go back");
     assert!(world.acked(OWNER, old));
+    assert!(is_busy(world.call(OWNER, |node| node.put(&"new".into(), b"3"))));
+    world.wake(&[OWNER]);
     let new = world.put(OWNER, "new", b"3");
     world.only(&ROSTER);
     assert!(world.acked(OWNER, new));

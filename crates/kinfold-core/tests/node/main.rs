@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod agreement;
+mod behind;
 mod bounds;
 mod cancels;
 mod cards;
@@ -15,6 +16,7 @@ mod history;
 mod index;
 mod life;
 mod links;
+mod live;
 mod mailboxes;
 mod moving;
 mod offers;

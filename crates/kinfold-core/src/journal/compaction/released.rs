@@ -60,6 +60,17 @@ impl Journal {
         Ok(self.released_at(rows, head.log, head.seq)?.is_some())
     }
 
+    /// Whether all is settled here that replaced the bodies which releases have let go.
+    pub fn has_settled_releases(&self, rows: &mut Rows) -> Result<bool> {
+        for &epoch in &self.root.compactions.released {
+            let compaction = self.compaction(rows, epoch)?;
+            if !self.has_settled_heads_of(rows, &compaction)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether any body has been released.
     pub fn has_released(&self, rows: &mut Rows) -> Result<bool> {
         let table = self.key(Table::Released);

@@ -113,7 +113,7 @@ fn replace_wrapped(
     for number in 0..=journal.epoch.dealt {
         node.rows.delete(&journal.key(Table::DataKey).number(number)).ok()?;
     }
-    node.data_keys.clear();
+    node.reader = Default::default();
     journal.root.local.keys = 0;
     key.decrypt(&journal.id.0, &old)
 }

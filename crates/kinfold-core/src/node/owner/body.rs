@@ -29,7 +29,18 @@ pub(super) struct Mutation<'a> {
     /// The author's wall clock. It follows the other fields, and facts of 0.5.0 end before it.
     #[serde(skip)]
     pub saved_s: Option<u64>,
+    /// It follows the clock, and facts of 0.6.0 end before it.
+    #[serde(skip)]
+    pub dismissed: Option<Dismissed>,
 }
+
+/// The writes of its key that a write replaces though they are not its ancestors: those in each of
+/// these logs, up to that position. Their seats had left, so naming them as parents would settle
+/// all that is below them, a thief's writes too (R5).
+pub(super) type Dismissed = Vec<(LogId, u64)>;
+
+/// The most logs that one write lists. A write that would need more lists none.
+pub(super) const DISMISSED_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Value<'a> {
@@ -83,18 +94,35 @@ impl Value<'_> {
 }
 
 impl<'a> Mutation<'a> {
-    pub fn encode(key: &'a Key, value: Value<'a>, saved_s: u64) -> Vec<u8> {
-        let mut plain =
-            encode(&Self { context: &key.context, name: &key.name, value, saved_s: None });
+    pub fn encode(
+        key: &'a Key,
+        value: Value<'a>,
+        saved_s: u64,
+        dismissed: Option<&Dismissed>,
+    ) -> Vec<u8> {
+        let (context, name) = (&key.context, &key.name);
+        let mut plain = encode(&Self { context, name, value, saved_s: None, dismissed: None });
         encode_into(&mut plain, &saved_s);
+        dismissed.inspect(|dismissed| encode_into(&mut plain, dismissed));
         plain
     }
 
     pub fn decode(plain: &'a [u8]) -> Option<Self> {
         let (mutation, rest) = postcard::take_from_bytes(plain).ok()?;
-        let saved_s = if rest.is_empty() { None } else { Some(decode(rest)?) };
-        Some(Self { saved_s, ..mutation })
+        if rest.is_empty() {
+            return Some(mutation);
+        }
+        let (saved_s, rest) = postcard::take_from_bytes(rest).ok()?;
+        Some(Self { saved_s: Some(saved_s), dismissed: decode_dismissed(rest)?, ..mutation })
     }
+}
+
+/// Decodes the end of a write, in a fact or in the index.
+pub(super) fn decode_dismissed(rest: &[u8]) -> Option<Option<Dismissed>> {
+    if rest.is_empty() {
+        return Some(None);
+    }
+    decode(rest).filter(|logs: &Dismissed| logs.len() <= DISMISSED_MAX).map(Some)
 }
 
 impl Node {

@@ -1,7 +1,8 @@
 //! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
 //!
-//! A write replaces exactly the writes of its key that are its ancestors. The index does not
-//! change when facts settle: a read picks, in each branch, the last write that its scope includes.
+//! A write replaces exactly the writes of its key that are its ancestors, or that it dismisses. The
+//! index does not change when facts settle: a read picks, in each branch, the last write that its
+//! scope includes.
 
 use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
@@ -70,7 +71,7 @@ impl Node {
         let mut versions = Vec::with_capacity(writes.len());
         for write in writes {
             let Some(bytes) = write.bytes else { continue };
-            let (save, state) = (write.head(journal), save_state(journal, write.place));
+            let (save, state) = (write.head(journal), self.state_at(journal, write.place)?);
             let (device, device_name) = self.author(journal, save.log.seat)?;
             versions.push(Version {
                 may_be_outdated: !journal.root.local.waiting.is_empty(),
@@ -95,20 +96,52 @@ impl Node {
     ) -> Result<(Vec<Write>, Vec<Write>)> {
         let (mut writes, mut orphans) = (Vec::new(), Vec::new());
         for write in newest {
-            let seat = journal.root.branches[write.place.branch].tip.log.seat;
-            let live = scope == Scope::Latest && journal.epoch.has_device(seat);
-            if live || journal.root.settled.has(write.place) {
-                writes.push(write);
-            } else {
-                let left = journal.tenure(&mut self.rows, seat)?.and_then(|tenure| tenure.left);
+            if scope != Scope::Latest {
                 writes.extend(self.settled_write(journal, key, &write)?);
-                orphans.extend(left.filter(|_| scope == Scope::Latest).map(|left| (left, write)));
+            } else if self.state_at(journal, write.place)? == SaveState::Orphaned {
+                let live = self.live(journal)?;
+                writes.extend(self.write_within(journal, key, &write, &live)?);
+                orphans.push(write);
+            } else {
+                writes.push(write);
             }
         }
-        // An orphan comes last, until a device that knew of the removal writes the key.
-        orphans.retain(|(left, _)| writes.iter().all(|write| write.key_number <= *left));
         let (current, _) = self.rank(journal, writes)?;
-        Ok((current, orphans.into_iter().map(|(_, write)| write).collect()))
+        let mut shown = Vec::new();
+        for orphan in self.rank(journal, orphans)?.0 {
+            let mut is_dismissed = false;
+            for write in &current {
+                is_dismissed |= match write.dismissed {
+                    Some(_) => write.dismisses(journal, &mut self.rows, &orphan)?,
+                    // It does not say which orphans its author held, so it ends them all.
+                    None => write.follows_end_of(journal, &mut self.rows, &orphan)?,
+                };
+            }
+            shown.extend((!is_dismissed).then_some(orphan));
+        }
+        Ok((current, shown))
+    }
+
+    /// The facts that are settled, or that settle once the current devices' saves are acknowledged.
+    /// Those of a seat that has left are live only if a current device has built on them.
+    pub(super) fn live(&mut self, journal: &Journal) -> Result<Cut> {
+        let mut live = self.followed(journal)?;
+        for (tip, _) in journal.live_branches() {
+            live.join(&journal.closure(&mut self.rows, tip)?.ancestors);
+        }
+        Ok(live)
+    }
+
+    /// How safe the fact at `place` is.
+    pub(super) fn state_at(&mut self, journal: &Journal, place: Place) -> Result<SaveState> {
+        let seat = journal.root.branches[place.branch].tip.log.seat;
+        Ok(if journal.root.settled.has(place) {
+            SaveState::Acknowledged
+        } else if journal.epoch.has_device(seat) || self.live(journal)?.has(place) {
+            SaveState::Pending
+        } else {
+            SaveState::Orphaned
+        })
     }
 
     /// Splits writes of one key into the current and the replaced. The current are ordered by how
@@ -134,7 +167,15 @@ impl Node {
             current.push((cut, write));
         }
         current.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
-        Ok((current.into_iter().map(|(_, write)| write).collect(), replaced))
+        let mut kept = Vec::new();
+        for (_, write) in &current {
+            let mut is_dismissed = false;
+            for (_, other) in &current {
+                is_dismissed |= other.dismisses(journal, &mut self.rows, write)?;
+            }
+            if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
+        }
+        Ok((kept, replaced))
     }
 }
 
@@ -150,15 +191,4 @@ pub(super) fn check_key(context: &str, name: &str) -> Result<()> {
         return Ok(());
     };
     Err(Error::Invalid(why))
-}
-
-/// How safe the fact at `place` is.
-pub(super) fn save_state(journal: &Journal, place: Place) -> SaveState {
-    if journal.root.settled.has(place) {
-        SaveState::Acknowledged
-    } else if journal.epoch.has_device(journal.root.branches[place.branch].tip.log.seat) {
-        SaveState::Pending
-    } else {
-        SaveState::Orphaned
-    }
 }

@@ -27,6 +27,7 @@ pub(in crate::node) struct Indexing {
 impl Node {
     /// Opens the new facts, and adds them to the index unless more are on their way.
     pub(in crate::node) fn index_in_batches(&mut self, journal: &mut Journal) -> Result<()> {
+        self.note_orphaned(journal)?;
         if !self.net.expects(journal, Lane::Main) {
             return self.index(journal);
         }
@@ -113,12 +114,12 @@ impl Node {
                 let Some((_, key)) = &last_key else { return Ok(false) };
                 if !envelope.chunk
                     && let Some(plain) = envelope.open(key, journal.id, log, seq, cipher)
-                    && let Some(Mutation { context, name, value, saved_s }) =
+                    && let Some(mutation @ Mutation { context, name, .. }) =
                         Mutation::decode(&plain)
                     && check_key(context, name).is_ok()
-                    && value.is_well_formed()
+                    && mutation.value.is_well_formed()
                 {
-                    let write = Write::new(place, fact, number, value, saved_s);
+                    let write = Write::new(place, fact, number, mutation);
                     indexing.writes.add(&mut self.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -156,18 +157,13 @@ impl Indexing {
 }
 
 impl Write {
-    fn new(
-        place: Place,
-        fact: FactId,
-        key_number: u64,
-        value: Value<'_>,
-        saved_s: Option<u64>,
-    ) -> Self {
+    fn new(place: Place, fact: FactId, key_number: u64, mutation: Mutation<'_>) -> Self {
+        let Mutation { value, saved_s, dismissed, .. } = mutation;
         let (bytes, chunks) = match value {
             Value::Deleted => (None, Vec::new()),
             Value::Whole(bytes) => (Some(bytes.len() as u64), Vec::new()),
             Value::Chunks { bytes, spans } => (Some(bytes), spans),
         };
-        Self { place, fact, key_number, bytes, chunks, saved_s }
+        Self { place, fact, key_number, bytes, chunks, saved_s, dismissed }
     }
 }

@@ -55,13 +55,14 @@ impl Node {
         journal: &Journal,
         number: u64,
     ) -> Result<Option<DataKey>> {
-        if let Some((_, key)) = self.data_keys.iter().find(|(cached, _)| *cached == number) {
+        if let Some((_, key)) = self.reader(journal).keys.iter().find(|(of, _)| *of == number) {
             return Ok(Some(key.clone()));
         }
         let key = self.stored_key(journal, &journal.key(Table::DataKey).number(number))?;
         if let Some(key) = &key {
-            self.data_keys.truncate(CACHED_KEYS_MAX - 1);
-            self.data_keys.insert(0, (number, key.clone()));
+            let cached = &mut self.reader(journal).keys;
+            cached.truncate(CACHED_KEYS_MAX - 1);
+            cached.insert(0, (number, key.clone()));
         }
         Ok(key)
     }

@@ -143,10 +143,8 @@ impl Node {
         let done = |head: &crate::Head| head.log.seat != device.number && shown(head.log, head.seq);
         let written: Vec<_> =
             record.device.written.iter().copied().filter(|head| !done(head)).collect();
-        let unsure = record.device.unsure && !self.net.has_drained(journal.id);
-        if (&written, unsure) != (&record.device.written, record.device.unsure) {
-            let record = &mut self.keeper.record_mut(journal.id)?.device;
-            (record.written, record.unsure) = (written, unsure);
+        if written != record.device.written {
+            self.keeper.record_mut(journal.id)?.device.written = written;
             self.emit(crate::Event::Settled(journal.id));
         }
         if acknowledged {

@@ -134,7 +134,7 @@ impl Node {
 
     /// What is settled, and what settles with this device's next write.
     pub(super) fn followed(&mut self, journal: &Journal) -> Result<Cut> {
-        let heads = self.seen(journal, None)?;
+        let heads = self.seen(journal)?;
         let mut cut = journal.find_all(&mut self.rows, &heads)?.ok_or_else(missing)?.ancestors;
         cut.join(&journal.root.settled);
         Ok(cut)

@@ -1,7 +1,7 @@
 //! Reading the owner's data.
 
 use super::body::{Mutation, Value};
-use super::index::{RESERVED, check_key, save_state};
+use super::index::{RESERVED, check_key};
 use super::writes::Keys;
 use crate::journal::Journal;
 use crate::limits::LISTED_VERSIONS_MAX;
@@ -58,22 +58,21 @@ impl Node {
                 return Err(node.inactive(journal, node.phase(journal)?)?);
             }
             if record.behind {
-                return match (shown, own) {
+                // A position proves nothing: the save may be from an identity that was abandoned.
+                let is_known =
+                    record.shown.contains(save) || journal.find(&mut node.rows, save)?.is_some();
+                return match (own, shown) {
                     // Its own logs cannot have forked, or it would have lost its seat.
-                    (true, true) => Ok(SaveState::Acknowledged),
-                    (true, false) => Err(Error::Busy(Busy::CatchingUp)),
-                    (false, _) => Ok(SaveState::Pending),
+                    (true, true) if is_known => Ok(SaveState::Acknowledged),
+                    (true, false) => Ok(SaveState::Pending),
+                    _ => Err(Error::Busy(Busy::CatchingUp)),
                 };
             }
             let Some(place) = journal.find(&mut node.rows, save)? else {
                 let unsure = record.device.unsure || !record.device.ready;
                 return Ok(if unsure { SaveState::Pending } else { SaveState::Lost });
             };
-            // What it wrote from a seat that it replaced becomes an ancestor of its next fact.
-            let adopted = node.device(journal).is_some()
-                && node.adopted(journal)?.iter().any(|head| head.log == save.log);
-            Ok(match save_state(journal, place) {
-                SaveState::Orphaned if adopted => SaveState::Pending,
+            Ok(match node.state_at(journal, place)? {
                 SaveState::Acknowledged if !shown => {
                     node.bind_view(journal).map(|()| SaveState::Acknowledged)?
                 }
@@ -97,6 +96,9 @@ impl Node {
         }
         if !journal.root.local.indexed.covers(&journal.root.settled) {
             return Err(Error::Busy(Busy::Keys));
+        }
+        if self.reader(journal).orphaned.is_none() {
+            self.note_orphaned(journal)?;
         }
         self.bind_view(journal)
     }

@@ -1,5 +1,8 @@
 //! What a device keeps in memory from one read to the next.
 
+use std::collections::BTreeMap;
+
+use crate::crypto::DataKey;
 use crate::fact::FactBody;
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::node::Node;
@@ -16,8 +19,13 @@ pub(in crate::node) struct Reader {
     number: u64,
     /// The runs that were read last.
     runs: Vec<Opened>,
-    /// Facts of seats that have left, among which no orphan remains.
-    pub(super) without_orphans: Cut,
+    /// The data keys that were used last, by their numbers.
+    pub(super) keys: Vec<(u64, DataKey)>,
+    /// Facts of seats that have left, among which no orphan remains, and the epoch in which that
+    /// holds. A later removal can orphan what was live, or the write that dismissed one.
+    without_orphans: (u64, Cut),
+    /// By branch: the first orphaned fact, as the app was last told.
+    pub(super) orphaned: Option<BTreeMap<usize, u64>>,
     authors: Vec<(u32, (PeerKey, String))>,
 }
 
@@ -72,6 +80,14 @@ impl Node {
             self.reader = Reader { number: journal.root.number, ..Reader::default() };
         }
         &mut self.reader
+    }
+
+    pub(super) fn without_orphans(&mut self, journal: &Journal) -> &mut Cut {
+        let (epoch, cut) = &mut self.reader(journal).without_orphans;
+        if *epoch != journal.epoch.number {
+            (*epoch, *cut) = (journal.epoch.number, Cut::default());
+        }
+        cut
     }
 
     /// Forgets the names of authors, one of which may have changed.

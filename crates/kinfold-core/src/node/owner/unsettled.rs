@@ -3,13 +3,16 @@
 //! No guardian will acknowledge an orphan, so a recovery would not restore it. It stays until its
 //! key is written again, and the owner chooses whether that keeps it or discards it.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
 use super::body::{Mutation, Value};
 use super::index::{RESERVED, check_key};
 use super::writes::Write;
 use crate::journal::{Journal, Place};
-use crate::limits::ORPHANS_COUNTED_MAX;
+use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Node;
-use crate::{Error, Head, Key, Lane, Orphan, Result, Scope};
+use crate::{Error, Event, Head, Key, Lane, Orphan, Result, Scope};
 
 impl Node {
     /// Up to `count` orphans. Fewer means the end. To go on, pass the last one's `save` as `after`.
@@ -35,16 +38,49 @@ impl Node {
         })
     }
 
-    /// Saves again the preferred value that the key has without its orphans, or deletes the key if
-    /// it has none. The orphans stay in its history.
+    /// Saves again the value that the key has without its orphans, or deletes the key if it has
+    /// none. The orphans stay in its history. A key with several values is a conflict, since any
+    /// save would replace them all.
     pub fn discard_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
-            let (current, _) = node.split_orphan(journal, orphan)?;
-            match current.iter().find(|write| write.bytes.is_some()) {
-                Some(write) => node.write_again(journal, &orphan.key, write.place),
-                None => node.write_mutation(journal, &orphan.key, Lane::Main, Value::Deleted),
+            let (mut current, _) = node.split_orphan(journal, orphan)?;
+            current.retain(|write| write.bytes.is_some());
+            match &current[..] {
+                [] => node.write_mutation(journal, &orphan.key, Lane::Main, Value::Deleted),
+                [only] => node.write_again(journal, &orphan.key, only.place),
+                _ => Err(Error::Conflict),
             }
         })
+    }
+
+    /// Tells the app of the keys whose writes have become orphans or have stopped being so.
+    pub(super) fn note_orphaned(&mut self, journal: &Journal) -> Result<()> {
+        let facts = self.orphaned_facts(journal)?.into_iter();
+        let now = BTreeMap::from_iter(facts.map(|(branch, seqs)| (branch, *seqs.start())));
+        let record = self.keeper.record(journal.id)?;
+        let (is_ready, is_news) = (record.device.ready, journal.epoch.removal >= record.chain);
+        let before = self.reader(journal).orphaned.replace(now.clone());
+        let Some(before) = before.or(is_news.then(BTreeMap::new)).filter(|_| is_ready) else {
+            return Ok(());
+        };
+        let places = journal.branches().flat_map(|(tip, _)| {
+            let [one, other] =
+                [&before, &now].map(|it| it.get(&tip.branch).copied().unwrap_or(tip.seq + 1));
+            (one.min(other)..one.max(other)).map(move |seq| Place { seq, ..tip })
+        });
+        let places = Vec::from_iter(places.take(CHANGED_KEYS_MAX + 1));
+        if places.len() > CHANGED_KEYS_MAX {
+            self.emit(Event::Changed(None));
+            return Ok(());
+        }
+        let mut keys = Vec::new();
+        for place in places {
+            keys.extend(self.key_at(journal, place)?);
+        }
+        if !keys.is_empty() {
+            self.emit(Event::Changed(Some(keys)));
+        }
+        Ok(())
     }
 
     /// The facts of this phone's earlier seats that its present seat has yet to settle or repeat.
@@ -59,18 +95,31 @@ impl Node {
         Ok(if self.device(journal).is_some() { facts.sum() } else { 0 })
     }
 
-    /// How many orphans this phone can read, up to [`ORPHANS_COUNTED_MAX`].
+    /// How many orphans this phone holds, up to [`ORPHANS_COUNTED_MAX`]. A fact that it cannot open
+    /// yet may be one, so it counts.
     pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
-        let record = self.keeper.record(journal.id)?;
-        if self.own_journal() != Some(journal.id)
-            || !record.device.ready
-            || record.behind
-            || unsettled_of_the_departed(journal).is_empty()
-        {
+        if self.own_journal() != Some(journal.id) || unsettled_of_the_departed(journal).is_empty() {
             return Ok(0);
         }
         self.index_waiting(journal)?;
-        Ok(self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64)
+        let mut count = self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64;
+        for (branch, seqs) in self.orphaned_facts(journal)? {
+            count += seqs.end() - journal.root.local.indexed.get(branch).max(seqs.start() - 1);
+        }
+        Ok(count.min(ORPHANS_COUNTED_MAX as u64))
+    }
+
+    /// Each branch of a seat that has left, with the positions in it that are not live.
+    fn orphaned_facts(&mut self, journal: &Journal) -> Result<Vec<(usize, RangeInclusive<u64>)>> {
+        let mut facts = unsettled_of_the_departed(journal);
+        if !facts.is_empty() {
+            let live = self.live(journal)?;
+            for (branch, seqs) in &mut facts {
+                *seqs = (live.get(*branch) + 1).max(*seqs.start())..=*seqs.end();
+            }
+            facts.retain(|(_, seqs)| !seqs.is_empty());
+        }
+        Ok(facts)
     }
 
     /// The current writes of the orphan's key, and the orphan's own. It must still be one.
@@ -89,8 +138,8 @@ impl Node {
         count: usize,
     ) -> Result<Vec<(Key, Write)>> {
         let mut found = Vec::new();
-        for (branch, seqs) in unsettled_of_the_departed(journal) {
-            let passed = self.reader(journal).without_orphans.get(branch);
+        for (branch, seqs) in self.orphaned_facts(journal)? {
+            let passed = self.without_orphans(journal).get(branch);
             let first = match after {
                 Some(after) if after.branch > branch => continue,
                 Some(after) if after.branch == branch => after.seq + 1,
@@ -105,7 +154,7 @@ impl Node {
                 let orphan = self.orphan_at(journal, place)?;
                 is_clear &= orphan.is_none();
                 if is_clear {
-                    self.reader(journal).without_orphans.raise(place);
+                    self.without_orphans(journal).raise(place);
                 }
                 found.extend(orphan);
             }
@@ -113,15 +162,17 @@ impl Node {
         Ok(found)
     }
 
-    fn orphan_at(&mut self, journal: &Journal, place: Place) -> Result<Option<(Key, Write)>> {
+    /// The app's key that the fact at `place` writes, if any.
+    fn key_at(&mut self, journal: &Journal, place: Place) -> Result<Option<Key>> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
-        let Some(Mutation { context, name, .. }) = Mutation::decode(&plain) else {
-            return Ok(None);
-        };
-        if context.starts_with(RESERVED) || check_key(context, name).is_err() {
-            return Ok(None);
-        }
-        let key = Key::new(context, name);
+        let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
+        Ok(key.filter(|Key { context, name }| {
+            !context.starts_with(RESERVED) && check_key(context, name).is_ok()
+        }))
+    }
+
+    fn orphan_at(&mut self, journal: &Journal, place: Place) -> Result<Option<(Key, Write)>> {
+        let Some(key) = self.key_at(journal, place)? else { return Ok(None) };
         let newest = self.newest(journal, &key)?;
         let (_, orphans) = self.current(journal, &key, newest, Scope::Latest)?;
         Ok(orphans.into_iter().find(|write| write.place == place).map(|write| (key, write)))
@@ -129,7 +180,7 @@ impl Node {
 }
 
 /// Each branch of a seat that has left, with the positions in it that are not settled.
-fn unsettled_of_the_departed(journal: &Journal) -> Vec<(usize, std::ops::RangeInclusive<u64>)> {
+fn unsettled_of_the_departed(journal: &Journal) -> Vec<(usize, RangeInclusive<u64>)> {
     let departed = journal.branches().filter(|(_, b)| !journal.epoch.has_device(b.tip.log.seat));
     let unsettled = departed.map(|(tip, branch)| {
         (tip.branch, journal.root.settled.get(tip.branch).max(branch.start) + 1..=tip.seq)

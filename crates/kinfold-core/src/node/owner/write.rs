@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::body::{Envelope, Mutation, Value};
+use super::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
+use super::writes::Write;
 use crate::crypto::Signature;
 use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
@@ -72,7 +73,7 @@ impl Node {
         base: Base,
         mut parents: Vec<Head>,
     ) -> Result<()> {
-        parents.extend(self.seen(journal, None)?);
+        parents.extend(self.seen(journal)?);
         self.append(journal, device, Lane::Main, parents, Some(base), |_, _| Vec::new())?;
         self.seal(journal)
     }
@@ -91,8 +92,14 @@ impl Node {
         // Deletes may go a little over the quota, or a full journal could never be compacted.
         let slack_bytes =
             if let Value::Deleted = value { self.config.limits.journal_bytes_max / 16 } else { 0 };
-        let (plain, parents) =
-            (Mutation::encode(key, value, self.now.wall_s), self.seen(journal, Some(key))?);
+        let mut parents = self.seen(journal)?;
+        // If those heads are all the tips, they are above every write.
+        let is_above_all =
+            parents.len() >= journal.root.branches.len() && journal.epoch.removal == 0;
+        let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
+        let dismissed = dismissed(journal, &writes);
+        parents.extend(self.replaced(journal, key, writes, &parents)?);
+        let plain = Mutation::encode(key, value, self.now.wall_s, dismissed.as_ref());
         self.write_fact(journal, lane, false, &plain, parents, slack_bytes)
     }
 
@@ -131,7 +138,10 @@ impl Node {
         slack_bytes: u64,
     ) -> Result<Head> {
         let device = self.writer(journal)?;
-        let key_number = journal.root.local.newest_key.ok_or(Error::Busy(Busy::Keys))?;
+        // Key `e + 1` is that of epoch `e`, so a seat that has left has none above `removal`.
+        let is_secret = |number: &u64| journal.root.chain == 0 || *number > journal.epoch.removal;
+        let key_number =
+            journal.root.local.newest_key.filter(is_secret).ok_or(Error::Busy(Busy::Keys))?;
         let key = self.data_key(journal, key_number)?.ok_or_else(missing)?;
         journal.root.room = self.check_room(journal, plain.len() as u64, slack_bytes)?;
         let (id, envelope) = (journal.id, Envelope { key_number, chunk });
@@ -140,12 +150,11 @@ impl Node {
         })
     }
 
-    /// This phone's seat, if it may save now.
+    /// This phone's seat, if it may save now. One that is catching up may not: it would miss its own
+    /// earlier writes, a removal, or most of what counts against the quota (R14).
     pub(super) fn writer(&mut self, journal: &Journal) -> Result<Device> {
         match (self.phase(journal)?, self.device(journal)) {
-            (Phase::Draft | Phase::Active | Phase::CatchingUp | Phase::Halted, Some(device)) => {
-                Ok(device)
-            }
+            (Phase::Draft | Phase::Active | Phase::Halted, Some(device)) => Ok(device),
             (Phase::SeatLost, _) => Err(Error::Refused(Busy::SeatLost.to_string())),
             (phase, _) => Err(self.inactive(journal, phase)?),
         }
@@ -172,6 +181,9 @@ impl Node {
     /// removed is not adopted if it comes back, or a recovery would not have restored it all.
     pub(super) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
+        if self.device(journal).is_none() {
+            return Ok(heads);
+        }
         for head in &self.keeper.record(journal.id)?.device.written {
             if journal.tenure(&mut self.rows, head.log.seat)?.is_some_and(|it| it.left.is_some())
                 && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
@@ -183,22 +195,30 @@ impl Node {
         Ok(heads)
     }
 
-    /// The heads that a write names: the main lanes of the current devices, what this phone wrote
-    /// from an earlier seat, and the writes of `key` that it replaces. A removed device's later
-    /// writes are left out, so that they do not settle (R11).
-    pub(super) fn seen(&mut self, journal: &Journal, key: Option<&Key>) -> Result<Vec<Head>> {
+    /// The heads that every write names: the main lanes of the current devices, and what this phone
+    /// wrote from an earlier seat.
+    pub(super) fn seen(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let main = journal.live_branches().map(|(_, branch)| branch.tip);
         let mut heads: Vec<Head> = main.filter(|tip| tip.log.lane == Lane::Main).collect();
         heads.extend(self.adopted(journal)?);
-        let Some(key) = key.filter(|_| heads.len() < journal.root.branches.len()) else {
-            return Ok(heads);
-        };
-        let mut writes = self.newest(journal, key)?;
+        Ok(heads)
+    }
+
+    /// The heads that a write of `key` names besides `seen`, given the key's newest `writes`. The
+    /// unsettled ones of a seat that has left are left out, so that they do not settle (R11).
+    fn replaced(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        mut writes: Vec<Write>,
+        seen: &[Head],
+    ) -> Result<Vec<Head>> {
         if writes.iter().any(|write| journal.is_retired(write.place)) {
             // Naming a write takes a row to be read, and an old key has one in many retired logs.
-            let below = journal.find_held(&mut self.rows, &heads)?.ancestors;
+            let below = journal.find_held(&mut self.rows, seen)?.ancestors;
             writes.retain(|write| !below.has(write.place));
         }
+        let mut heads = Vec::new();
         for write in writes {
             let log = journal.root.branches[write.place.branch].tip.log;
             let live = journal.epoch.has_device(log.seat);
@@ -291,6 +311,27 @@ impl Node {
         let lineage = journal.lineage_of(&mut self.rows, &run, after)?.ok_or_else(missing)?;
         Ok(Unsigned { seat, run, ids: Vec::new(), after, lineage, weight_bytes: 0 })
     }
+}
+
+/// What a write dismisses, given its key's newest `writes`: those that it cannot name as parents, and
+/// all that those dismissed, since a compaction may drop them.
+fn dismissed(journal: &Journal, writes: &[Write]) -> Option<Dismissed> {
+    let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
+    let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
+    let is_settled = |log, seq| {
+        let mut branches =
+            journal.branches().filter(|(_, branch)| branch.tip.log == log).peekable();
+        branches.peek().is_some()
+            && branches.all(|(tip, _)| journal.root.settled.has(Place { seq, ..tip }))
+    };
+    let mut logs = BTreeMap::new();
+    for (log, seq) in held.chain(earlier) {
+        if !journal.epoch.has_device(log.seat) && !is_settled(log, seq) {
+            let last = logs.entry(log).or_default();
+            *last = seq.max(*last);
+        }
+    }
+    (logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect())
 }
 
 pub(super) fn check_own_key(key: &Key) -> Result<()> {

@@ -6,7 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{decode, encode_into};
+use super::body::{Dismissed, decode_dismissed};
+use crate::ids::encode_into;
 use crate::journal::{Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
 use crate::packed::{Cursor, Loader};
@@ -28,6 +29,9 @@ pub(super) struct Write {
     pub chunks: Vec<Span>,
     /// Its author's wall clock.
     pub saved_s: Option<u64>,
+    /// It follows the other fields, if the fact has it.
+    #[serde(skip)]
+    pub dismissed: Option<Dismissed>,
 }
 
 /// A way through the keys, which only moves forward.
@@ -58,6 +62,20 @@ impl Write {
     pub fn head(&self, journal: &Journal) -> Head {
         let log = journal.root.branches[self.place.branch].tip.log;
         Head { log, seq: self.place.seq, fact: self.fact }
+    }
+
+    /// Whether it replaces `other` without descending from it. Only a write under a key from after
+    /// the end of the other's seat can, so no two dismiss each other, and none a current device's.
+    pub fn dismisses(&self, journal: &Journal, rows: &mut Rows, other: &Self) -> Result<bool> {
+        let Head { log, seq, .. } = other.head(journal);
+        Ok(self.dismissed.iter().flatten().any(|(listed, last)| *listed == log && seq <= *last)
+            && self.follows_end_of(journal, rows, other)?)
+    }
+
+    /// Whether its data key is from after the end of the seat that wrote `other`.
+    pub fn follows_end_of(&self, journal: &Journal, rows: &mut Rows, other: &Self) -> Result<bool> {
+        let tenure = journal.tenure(rows, other.head(journal).log.seat)?;
+        Ok(tenure.and_then(|tenure| tenure.left).is_some_and(|left| left < self.key_number))
     }
 }
 
@@ -136,6 +154,7 @@ impl NewWrites {
         push_branch(&mut self.entry, write.place.branch);
         let key_bytes = self.entry.len();
         encode_into(&mut self.entry, write);
+        write.dismissed.as_ref().inspect(|dismissed| encode_into(&mut self.entry, dismissed));
         let (key, value) = self.entry.split_at(key_bytes);
         self.newest.add(rows, key, value)
     }
@@ -198,7 +217,9 @@ fn visit_from(
 
 fn read_write(journal: &Journal, value: &[u8]) -> Result<Write> {
     let held = |write: &Write| write.place.seq > 0 && journal.root.local.indexed.has(write.place);
-    decode(value).filter(held).ok_or_else(unreadable)
+    let (write, rest) = postcard::take_from_bytes(value).map_err(|_| unreadable())?;
+    let write = decode_dismissed(rest).map(|dismissed| Write { dismissed, ..write });
+    write.filter(held).ok_or_else(unreadable)
 }
 
 fn push_key(entry: &mut Vec<u8>, context: &str, name: &str) {

@@ -132,8 +132,11 @@ impl Node {
         let record = self.keeper.record_mut(id)?;
         if std::mem::take(&mut record.retired) {
             record.role = role;
-            record.device =
-                DeviceRecord { needs_base: record.device.needs_base, ..DeviceRecord::default() };
+            // Its saves count as unsafe until they are settled, dismissed or known to be lost.
+            let DeviceRecord { needs_base, written, unsure, .. } =
+                std::mem::take(&mut record.device);
+            let written = if role == Role::Device { written } else { Vec::new() };
+            record.device = DeviceRecord { needs_base, written, unsure, ..DeviceRecord::default() };
         }
         (record.unseated, record.invited) = (Some(seat), None);
         record.guardian.resigned_until_s = None;
@@ -224,7 +227,7 @@ impl Node {
         let record = self.keeper.record_mut(old)?;
         record.founding = None;
         record.retire();
-        (self.data_keys, self.reader) = Default::default();
+        (self.reader, self.indexing) = Default::default();
         self.keeper.own_mut().journal = None;
         self.forget_invitations()
     }

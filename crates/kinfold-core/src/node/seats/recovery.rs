@@ -82,7 +82,7 @@ impl Node {
         let seat = self.new_seat(link.journal)?;
         let request = Request::new(link, seat.clone(), self.keeper.secret(seat.key)?);
         let Record { device, invited, .. } = self.keeper.record_mut(link.journal)?;
-        (device.ready, device.written) = (false, Vec::new());
+        device.ready = false;
         // A seat in the genesis, which an invitation may yet bring, can have no base.
         device.needs_base |= invited.is_none();
         let intent = Intent::Recover {

@@ -1,0 +1,100 @@
+//! A device that may hold less than it showed or wrote answers busy (R14).
+
+use kinfold_core::memory::Snapshot;
+use kinfold_core::*;
+
+use crate::world::*;
+
+const DAY_S: u64 = 24 * 3600;
+const OTHERS: [usize; 6] = [OWNER, 2, 3, 4, 5, 6];
+const CATCHING_UP: Error = Error::Busy(Busy::CatchingUp);
+
+fn put_back(world: &mut World, phone: usize, backup: &Snapshot) {
+    world.only(&[]);
+    world.peers[phone].disk.restore_data(backup);
+    world.restart(phone);
+}
+
+fn try_put(world: &mut World, phone: usize, key: &str) -> Result<Head> {
+    world.call(phone, |node| node.put(&key.into(), b"new"))
+}
+
+#[test]
+fn an_old_folder_takes_no_save_until_it_has_asked_for_its_pending_ones() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "note", b"pending");
+    world.run();
+    for _ in 0..2 {
+        put_back(&mut world, OWNER, &backup);
+        let Status { phase, pending_facts, lost_facts, .. } = world.status(OWNER);
+        assert_eq!((phase, pending_facts, lost_facts), (Phase::CatchingUp, 1, 0));
+        assert_eq!(world.call(OWNER, |node| node.delete(&"note".into())), Err(CATCHING_UP));
+        assert_eq!(world.get(OWNER, "note", Scope::Latest), Err(CATCHING_UP));
+        world.wake(&[OWNER]);
+    }
+    world.call(OWNER, |node| node.delete(&"note".into())).unwrap();
+    world.only(&ROSTER);
+    assert!(world.settled(SECOND, "note").is_empty());
+}
+
+#[test]
+fn a_folder_from_before_a_removal_shows_no_roster_and_takes_no_save() {
+    let mut world = World::new(1);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.only(&[OWNER]);
+    let removal = world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    world.only(&GUARDIANS);
+    world.wake(&[OWNER]);
+    assert!(world.done(OWNER, removal));
+    put_back(&mut world, OWNER, &backup);
+    assert_eq!(try_put(&mut world, OWNER, "password"), Err(CATCHING_UP));
+    assert_eq!(world.status(OWNER).epoch, None);
+    world.only(&OTHERS);
+    try_put(&mut world, OWNER, "password").unwrap();
+}
+
+#[test]
+fn a_refetch_after_a_compaction_shows_no_value_from_before_the_one_that_went() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"first");
+    world.run();
+    let backup = world.peers[SECOND].disk.snapshot();
+    world.put(OWNER, "note", b"second");
+    world.run();
+    assert_eq!(world.settled(SECOND, "note"), [b"second"]);
+    world.only(&OTHERS);
+    world.put(OWNER, "note", &bytes(1, 200_000));
+    for _ in 0..30 {
+        world.only(&[]);
+        world.pass(5 * DAY_S);
+        world.only(&OTHERS);
+    }
+    assert_eq!(world.get(OWNER, "note", Scope::History).unwrap().len(), 1);
+    put_back(&mut world, SECOND, &backup);
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    world.wake(&[SECOND]);
+    assert_eq!(world.get(SECOND, "note", Scope::Settled), Err(CATCHING_UP));
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(false);
+    world.only(&[]);
+    world.wake(&[SECOND]);
+    assert!(world.settled(SECOND, "note") == [bytes(1, 200_000)]);
+}
+
+#[test]
+fn a_save_of_an_abandoned_draft_is_never_called_acknowledged() {
+    let mut world = World::unfounded(1, |_| {});
+    world.call(OWNER, Node::create_identity).unwrap();
+    let gone = world.put(OWNER, "first", b"in the draft");
+    world.call(OWNER, Node::abandon_identity).unwrap();
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    let kept = world.put(OWNER, "second", b"in the identity");
+    world.only(&OTHERS);
+    world.only(&[]);
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    assert_eq!(world.call(OWNER, |node| node.save_state(&gone)), Err(CATCHING_UP));
+    assert!(world.acked(OWNER, kept));
+}
