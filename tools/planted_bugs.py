@@ -155,7 +155,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # `status` shows whatever epoch and roster the data folder has.
     "old-folder-shows-old-roster": [
-        Edit("node/status.rs", "record.is_stale() || journal.root.chain < record.chain", "false")
+        Edit("node/behind.rs", "record.is_stale() || journal.root.chain < record.chain", "false")
     ],
     "wait-ignores-orphans": [Edit("node/status.rs", "orphaned_saves,", "orphaned_saves: 0,")],
     "recoverable-for-ever": [Edit("node/health.rs", "age <= PROOF_AGE_S_MAX", "age < u64::MAX")],
