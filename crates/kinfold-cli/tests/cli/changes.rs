@@ -145,7 +145,8 @@ fn a_waiting_period_holds_back_a_yes_that_can_be_withdrawn() {
 #[test]
 fn a_deletion_needs_yeses_shows_while_it_waits_and_can_be_cancelled() {
     let world = World::founded(2);
-    world.fails(Kind::Invalid, OWNER, &["delete-account", "--cancel"]);
+    // The phone cannot be sure that nothing waits, and this must not stop the later deletion.
+    world.ok(OWNER, &["delete-account", "--cancel", "--wait"]);
     let id = world.ok(OWNER, &["delete-account"])["operation"].to_string();
     let asked = world.until("bob", &["requests"], |now| now["requests"][0].is_object()).unwrap();
     assert_eq!(asked["requests"][0]["subject"], "deletion");

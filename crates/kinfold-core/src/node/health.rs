@@ -106,6 +106,9 @@ impl Node {
             let place = journal.below(top, 1 + self.rng.below(top.seq)).unwrap_or(top);
             facts.push(journal.head_at(&mut self.rows, place)?);
         }
+        // A release between a proof and its check would spoil the proof.
+        let named = self.named_by_waiting(journal, false)?;
+        facts.retain(|head| named.get(&head.log).is_none_or(|spans| !spans.has(head.seq)));
         let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
         let nonce = self.nonce(journal, now);
         self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
@@ -141,7 +144,9 @@ impl Node {
     pub(super) fn prove(&mut self, journal: &mut Journal) -> Result<()> {
         let challenges =
             journal.root.recent.iter().filter(|item| item.slot.kind == Kind::Challenge);
-        let asked = challenges.fold(0u64, |sum, item| sum.wrapping_add(item.id));
+        // A challenge may be older than a compaction, and its answer changes with the release.
+        let waits = journal.root.compactions.waiting.iter().map(|waiting| waiting.epoch);
+        let asked = challenges.map(|item| item.id).chain(waits).fold(0, u64::wrapping_add);
         let me = self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let Some(me) = me.filter(|_| asked != journal.root.local.answered) else { return Ok(()) };
         let deal = self.deal_at(journal, journal.epoch.dealt)?;

@@ -244,3 +244,23 @@ fn an_open_save_outlasts_other_saves_a_compaction_and_a_new_key() {
     assert_eq!(world.settled(SECOND, "film"), [film]);
     assert_eq!(world.settled(SECOND, "other"), [bytes(3, 100_000)]);
 }
+
+#[test]
+fn a_release_spoils_no_proof_whether_the_device_proposed_it_or_slept_through_it() {
+    let mut world = World::new(1);
+    (0..40).for_each(|n| _ = world.put(OWNER, "note", &bytes(n, 10)));
+    world.run();
+    pass_days(&mut world, 1, &[SECOND]);
+    pass_days(&mut world, 28, &[OWNER, 2, 3, 4, 5, 6]);
+    world.pass(UNASKED_WAIT_S);
+    // The guardians answer a challenge and approve the release in the same wake.
+    world.wake(&[2, 3, 4, 5, 6, OWNER]);
+    world.wake(&[GUARDIANS, GUARDIANS, GUARDIANS].concat());
+    world.pass(8 * DAY_S);
+    for (device, day) in [(OWNER, 118), (SECOND, 1)] {
+        world.wake(&[device]);
+        assert_eq!(space(&mut world, device).reclaimable_bytes, 0);
+        let guardians = world.call(device, Node::health).unwrap().guardians;
+        assert!(guardians.iter().all(|it| it.proved_s >= Some(1_800_000_000 + day * DAY_S)));
+    }
+}

@@ -138,7 +138,11 @@ impl Node {
     }
 
     /// What the waiting compactions name. With `asked`, only those that have yeses.
-    pub(super) fn named_by_waiting(&mut self, journal: &Journal, asked: bool) -> Result<Named> {
+    pub(in crate::node) fn named_by_waiting(
+        &mut self,
+        journal: &Journal,
+        asked: bool,
+    ) -> Result<Named> {
         let mut named: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
         for waiting in journal
             .root
