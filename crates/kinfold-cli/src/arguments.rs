@@ -9,7 +9,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    care, chain, data, folders, moving, operations, orphans, passes, people, recovery, relay,
+    care, chain, data, folders, list, moving, operations, orphans, passes, people, recovery, relay,
     requests, running, space, stale, status,
 };
 use crate::control::Client;
@@ -117,7 +117,7 @@ pub enum Command {
     /// Delete a key
     Delete(data::Delete),
     /// List keys
-    List(data::List),
+    List(list::List),
     /// List the contexts that have keys
     Contexts,
     /// Save every file in a folder
@@ -217,7 +217,7 @@ impl Command {
             Self::Relay(command) => return command.run(globals).map(succeed),
             Self::Watch => return running::watch(globals).map(succeed),
             Self::Get(command) => return command.run(globals).map(succeed),
-            Self::List(command) => command.run(globals),
+            Self::List(command) => return command.run(globals).map(succeed),
             Self::Demo(command) => command.run(globals),
             Self::Up(command) => command.run(globals),
             Self::Down(command) => command.run(),

@@ -17,6 +17,8 @@ const TEXT_BYTES_MAX: usize = 64 << 10;
 /// More than the largest token holds. It bounds the search for a token's end.
 const PAYLOAD_BYTES_MAX: usize = 12 << 10;
 const KIND_BYTES_MAX: usize = 24;
+/// What follows a token's kind is taken for its body if it is this long, and starts as a version does.
+const BODY_BYTES_MIN: usize = 16;
 
 /// Crockford's alphabet, which reads look-alike letters as digits.
 const BASE32: Encoding = data_encoding_macro::new_encoding! {
@@ -56,6 +58,16 @@ pub(crate) fn from_text(kind: &str, text: &str) -> Result<(u8, Vec<u8>)> {
     // A reply may quote the same token again.
     if payloads.any(|other| other != first) {
         return Err(invalid("it holds several tokens, so give one at a time"));
+    }
+    // Or a token that was damaged would be passed over for an older one that its message quotes.
+    let whole = with_checksum(kind, first.clone()).replace('-', "");
+    let is_damaged = |body: &str| {
+        let seems_token = body.starts_with('0') && body.len() >= BODY_BYTES_MIN;
+        let is_quote = whole.contains(&body.replace('-', ""));
+        seems_token && !is_quote && payload(kind, body).is_none()
+    };
+    if bodies().any(is_damaged) {
+        return Err(invalid("it also holds one with a typo or cut short, so give one at a time"));
     }
     match first.split_first() {
         Some((&version @ 1..=VERSION, bytes)) => Ok((version, bytes.to_vec())),
@@ -173,6 +185,9 @@ mod tests {
         assert!(error(" \r\n").contains("empty"));
         assert!(error("hello").contains("should begin with \"kinfold-card-\""));
         assert!(error(&(to_text("card", b"a") + &to_text("card", b"b"))).contains("several"));
+        let (new, quoted) = (to_text("card", b"the right one"), to_text("card", b"a wrong one"));
+        assert!(error(&format!("{}\n> {quoted}", &new[..new.len() - 1])).contains("typo"));
+        assert!(from_text("card", &format!("{new}\n> {}", &new[..new.len() - 1])).is_ok());
         assert!(error(&with_checksum("card", vec![VERSION + 1])).contains("another version"));
         assert!(error(&"a".repeat(TEXT_BYTES_MAX + 1)).contains("longer than 64 KiB"));
     }

@@ -1,6 +1,5 @@
-//! `put`, `get`, `delete`, `list`, `contexts` and `wait`.
+//! `put`, `get`, `delete`, `contexts` and `wait`.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, IsTerminal, Read, Write};
 use std::os::fd::AsFd;
@@ -16,11 +15,11 @@ use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{About, Kind, Result};
-use crate::output::{Report, Terminal, counted, table, when, word};
+use crate::output::{Report, Terminal, counted, json_line, when, word};
 use crate::source::{Steady, spool};
 
 /// How much of a fact's hash names a version in a table.
-const VERSION_DIGITS: usize = 12;
+pub const VERSION_DIGITS: usize = 12;
 
 pub const LARGE_VALUES_WAIT: &str =
     "This may be outdated: large values wait for an unmetered link.";
@@ -211,7 +210,7 @@ impl Get {
                 about["replaces"] =
                     versions.iter().map(|version| json!(version.save.fact)).collect();
             }
-            let about = about.to_string();
+            let about = json_line(&about);
             write!(out, "{},\"base64\":\"", &about[..about.len() - 1])?;
             let mut encoder = EncoderWriter::new(out, &STANDARD);
             values::read(&mut phone, version, &mut encoder)?;
@@ -230,58 +229,6 @@ impl Get {
             globals.output.hint(&format!("The key has {count} values: see --nth."));
         }
         Ok(())
-    }
-}
-
-#[derive(clap::Args)]
-pub struct List {
-    /// Only keys that start with this
-    #[arg(default_value = "", hide_default_value = true)]
-    prefix: String,
-    /// Only keys with a value that is not acknowledged
-    #[arg(long, conflicts_with = "settled")]
-    pending: bool,
-    /// Also show each version's name, device and time
-    #[arg(long, short)]
-    long: bool,
-    #[command(flatten)]
-    reading: Reading,
-}
-
-impl List {
-    pub fn run(self, globals: &Globals) -> Result<Report> {
-        let prefix = self.reading.context.key(&self.prefix);
-        let mut phone = globals.phone()?;
-        let mut entries = values::entries(&mut phone, &prefix, self.reading.scope())?;
-        if self.pending {
-            entries.retain(|e| e.versions.iter().any(|v| v.state != SaveState::Acknowledged));
-        }
-        if globals.output.json {
-            let keys = entries.iter().map(|entry| {
-                let versions: Vec<_> = entry.versions.iter().map(version_json).collect();
-                serde_json::value::to_raw_value(
-                    &json!({ "key": entry.key.name, "versions": versions }),
-                )
-            });
-            // As text, a long listing takes far less memory than as a tree.
-            let keys = keys.collect::<Result<Vec<_>, _>>()?;
-            return Ok(Report::new(BTreeMap::from([("keys", keys)])));
-        }
-        if journal_of(&mut phone, None)?.large_values_wait {
-            globals.output.hint(LARGE_VALUES_WAIT);
-        }
-        let all = entries.iter().flat_map(|e| e.versions.iter().map(|v| (e.key.name.clone(), v)));
-        if self.long {
-            let rows = all.map(|(key, v)| {
-                let (name, device) =
-                    (format!("{:.VERSION_DIGITS$}", v.save.fact), v.device_name.clone());
-                [word(v.state), v.bytes.to_string(), name, device, saved_when(v.saved_s), key]
-            });
-            let header = ["STATE", "BYTES", "VERSION", "DEVICE", "SAVED", "KEY"];
-            return Ok(Report::new(()).lines(table(header, rows)));
-        }
-        let rows = all.map(|(key, v)| [word(v.state), v.bytes.to_string(), key]);
-        Ok(Report::new(()).lines(table(["STATE", "BYTES", "KEY"], rows)))
     }
 }
 
@@ -335,7 +282,7 @@ fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>>
     Ok(versions)
 }
 
-fn version_json(version: &Version) -> Value {
+pub fn version_json(version: &Version) -> Value {
     let Version { save, bytes, state, device, device_name, saved_s, may_be_outdated } = version;
     json!({
         "fact": save.fact, "bytes": bytes, "state": state, "device": device,

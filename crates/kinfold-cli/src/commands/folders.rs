@@ -1,6 +1,6 @@
 //! `import` and `export`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -20,7 +20,7 @@ use super::values::{self, Saves};
 use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::{Client, PIECE_BYTES};
-use crate::destination::{ASIDE, Destination};
+use crate::destination::{ASIDE, Destination, Why};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, word};
 use crate::source::{self, Steady};
@@ -52,7 +52,8 @@ pub struct Source {
 #[derive(Default)]
 pub struct Found {
     pub files: Vec<Source>,
-    /// Links, devices, and the phone's own home, whose keys must never leave it.
+    /// Links, devices, what an export set aside, and the phone's own home, whose keys must never
+    /// leave it.
     pub skipped: Vec<String>,
     pub failed: Vec<Unread>,
 }
@@ -80,25 +81,29 @@ impl Import {
         let bar = globals.output.bytes_bar("Importing", files.iter().map(|file| file.bytes).sum());
         let mut run = Importing { bar, failed, tally: Tally::default(), batch: Batch::default() };
         // A file that the phone has already is left alone, so that an import can be run again or
-        // resumed without using more of the quota.
+        // resumed without using more of the quota. Any of several values will do, or two devices
+        // would each replace the other's for ever.
         let mut alike = Vec::new();
         for file in &files {
-            match held.remove(&key(file)).as_deref() {
-                Some([held]) if held.bytes == file.bytes && held.state != SaveState::Orphaned => {
-                    alike.push((file, held.clone()));
-                }
-                _ => run.save(&mut phone, key(file), file)?,
-            }
+            let held = held.remove(&key(file)).into_iter().flatten();
+            let held = held.filter(|it| it.bytes == file.bytes && it.state != SaveState::Orphaned);
+            alike.extend(held.map(|version| (file, version)));
         }
+        let mut unchanged = HashSet::new();
         values::read_each(&mut phone, alike, |phone, file, version, value| {
-            if !is_unchanged(phone, file, version, value).at(&file.path)? {
-                return run.save(phone, key(file), file);
+            if !unchanged.contains(&file.name)
+                && is_unchanged(phone, file, version, value).at(&file.path)?
+            {
+                unchanged.insert(&file.name);
+                run.bar.inc(file.bytes);
+                run.tally.add(version.save, file.bytes);
+                run.tally.unchanged += 1;
             }
-            run.bar.inc(file.bytes);
-            run.tally.add(version.save, file.bytes);
-            run.tally.unchanged += 1;
             Ok(())
         })?;
+        for file in files.iter().filter(|file| !unchanged.contains(&file.name)) {
+            run.save(&mut phone, key(file), file)?;
+        }
         run.flush(&mut phone)?;
         run.bar.finish_and_clear();
 
@@ -147,18 +152,22 @@ impl Export {
         let versions = entries.iter().flat_map(|entry| &entry.versions);
         let bar = globals.output.bytes_bar("Exporting", versions.map(|it| it.bytes).sum());
         let (mut files, mut bytes) = (0usize, 0);
-        let mut destination = Destination::open(&self.dir, self.overwrite)?;
+        let mut destination = Destination::open(&self.dir, self.overwrite, &globals.home()?)?;
         let all = entries.iter().flat_map(|entry| {
             let versions = entry.versions.iter().cloned().enumerate();
-            versions.map(|(index, version)| ((&entry.key.name, index == 0), version))
+            versions.map(|(index, version)| ((&entry.key, index == 0), version))
         });
         values::read_each(&mut phone, all, |phone, (key, preferred), version, value| {
-            let name = key.strip_prefix(&self.prefix).unwrap_or(key);
+            let path = match self.reading.scope() {
+                _ if preferred => Ok(key.name.strip_prefix(&self.prefix).unwrap_or(&key.name)),
+                Scope::History => Err(Why::EarlierValue),
+                Scope::Latest | Scope::Settled => Err(Why::ConcurrentValue),
+            };
             let fill = |file: &mut dyn io::Write| match value {
                 Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),
                 None => values::read(phone, version, bar.wrap_write(file)),
             };
-            if destination.write(name, version.save.fact, preferred, fill).about(key)? {
+            if destination.write(key, path, version.save.fact, fill).about(&key.name)? {
                 (files, bytes) = (files + 1, bytes + version.bytes);
             }
             Ok(())
@@ -235,7 +244,7 @@ pub fn walk(dir: &Path, home: &Path) -> Result<Found> {
             all.files.push(Source { path, name, bytes: found.len() });
         } else if !found.is_dir() {
             all.skipped.push(name);
-        } else if place(&found) == home_place {
+        } else if place(&found) == home_place || name.eq_ignore_ascii_case(ASIDE) {
             entries.skip_current_dir();
             all.skipped.push(name);
         }

@@ -4,6 +4,7 @@ pub mod care;
 pub mod chain;
 pub mod data;
 pub mod folders;
+pub mod list;
 pub mod moving;
 pub mod operations;
 pub mod orphans;

@@ -53,6 +53,12 @@ impl Orphans {
         }
         // One save ends all the orphans of its key. It keeps the one that the listing shows last.
         let last: BTreeMap<_, _> = orphans.into_iter().map(|it| (it.key.clone(), it)).collect();
+        if let Some(name) =
+            self.keys.iter().find(|name| last.keys().filter(|key| key.name == **name).count() > 1)
+        {
+            let why = format!("\"{name}\" has orphans in several contexts, so pass --context");
+            return Err(Kind::Invalid.because(why));
+        }
         let (keys, mut saves) = (last.len(), Saves::default());
         for (key, orphan) in last {
             let save =

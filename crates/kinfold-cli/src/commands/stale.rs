@@ -9,7 +9,7 @@ use serde_json::json;
 use super::folders::fail_if_unreadable;
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
-use crate::destination::{ASIDE, Destination};
+use crate::destination::{ASIDE, Destination, Why};
 use crate::failure::{About, Result};
 use crate::output::{Report, counted, word};
 
@@ -25,21 +25,22 @@ impl Export {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
         let mut page = phone.list_stale(None, PAGE_ENTRIES)?;
-        let mut destination = Destination::open(&self.dir, false)?;
+        let mut destination = Destination::open(&self.dir, false, &globals.home()?)?;
         let (mut files, mut bytes) = (0usize, 0);
         while let Some(last) = page.last().map(|entry| entry.key.clone()) {
             for Entry { key, versions, .. } in page {
                 for (rank, version) in versions.iter().enumerate() {
-                    let written =
-                        destination.write(&path(&key), version.save.fact, rank == 0, |file| {
-                            for index in 0.. {
-                                let Some(chunk) = phone.read_stale(version.clone(), index)? else {
-                                    break;
-                                };
-                                file.write_all(&chunk)?;
-                            }
-                            Ok(())
-                        });
+                    let path = path(&key);
+                    let path = if rank == 0 { Ok(&*path) } else { Err(Why::ConcurrentValue) };
+                    let written = destination.write(&key, path, version.save.fact, |file| {
+                        for index in 0.. {
+                            let Some(chunk) = phone.read_stale(version.clone(), index)? else {
+                                break;
+                            };
+                            file.write_all(&chunk)?;
+                        }
+                        Ok(())
+                    });
                     if written.about(&key.name)? {
                         (files, bytes) = (files + 1, bytes + version.bytes);
                     }

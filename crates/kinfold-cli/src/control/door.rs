@@ -56,7 +56,9 @@ pub fn enter(
     let path = home.join("run");
     let (folder, socket) = open_folder(&path)?;
     let next = path.join(NEXT);
-    let claim = (caller == Caller::Server).then(|| File::create(&next)).transpose().at(&next)?;
+    // A lock needs no right to write, and another user's server may have made the file.
+    let open = || File::open(&next).or_else(|_| File::create(&next));
+    let claim = (caller == Caller::Server).then(open).transpose().at(&next)?;
     let mut waited = Duration::ZERO;
     loop {
         let may_try = match &claim {

@@ -1,5 +1,5 @@
-//! Writing one file of an export. It appears only when it is whole, and nobody may read it who could
-//! not read the file that it replaces. A new one is for its owner alone.
+//! Writing one file of an export. It appears only when it is whole and on the disk, and nobody may
+//! read it who could not read the file that it replaces. A new one is for its owner alone.
 
 use std::fs::{File, Permissions};
 use std::io;
@@ -18,21 +18,25 @@ use crate::stop;
 /// The attribute that holds a file's access control list.
 const ACL: &str = "system.posix_acl_access";
 
-/// Fills a new file, puts it at `name` and returns its inode. That never writes through a link of
-/// either kind.
+/// A file or folder, by its device and inode.
+pub type Inode = (u64, u64);
+
+/// Fills a new file, puts it at `name` and returns its inode, or `None` if the disk takes no such
+/// name. That never writes through a link of either kind.
 pub fn replace(
     folder: &Dir,
     name: &str,
     fill: impl FnOnce(&mut File) -> Result<()>,
-) -> Result<u64> {
+) -> Result<Option<Inode>> {
     let create = |name: &str, flags| {
         let flags = flags | OFlags::WRONLY | OFlags::CLOEXEC;
         openat(folder, name, flags, Mode::RUSR | Mode::WUSR).map(File::from)
     };
-    let prepare = |file: &mut File| -> Result<u64> {
+    let prepare = |file: &mut File| -> Result<Inode> {
         fill(file)?;
         inherit(folder, name, file)?;
-        Ok(file.metadata()?.ino())
+        file.sync_all()?;
+        Ok(file.metadata().map(|made| (made.dev(), made.ino()))?)
     };
     // A file without a name goes with its process, however that ends.
     let mut file = match create(".", OFlags::TMPFILE) {
@@ -50,20 +54,44 @@ pub fn replace(
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     let link = |name: &str| linkat(CWD, &path, folder, name, AtFlags::SYMLINK_FOLLOW);
     match link(name) {
-        Err(Errno::EXIST) => by_rename(folder, name, |it| Ok(link(it).map_err(io::Error::from)?))?,
-        linked => linked.map_err(io::Error::from)?,
+        Err(Errno::EXIST) => {
+            by_rename(folder, name, |it| Ok(link(it).map(|()| inode).map_err(io::Error::from)?))
+        }
+        linked => Ok(named(folder, linked.map_err(io::Error::from))?.then_some(inode)),
     }
-    Ok(inode)
+}
+
+/// Makes a new name in `folder` durable, and says whether the disk took that name.
+pub fn named(folder: &Dir, naming: io::Result<()>) -> io::Result<bool> {
+    if naming.as_ref().is_err_and(refuses_name) {
+        return Ok(false);
+    }
+    naming?;
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    File::from(openat(folder, ".", flags, Mode::empty())?).sync_all().map(|()| true)
+}
+
+/// Whether a disk takes no such name, as FAT and NTFS take none with a colon.
+pub fn refuses_name(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::INVAL | Errno::ILSEQ | Errno::NAMETOOLONG))
 }
 
 /// Lets `make` put a file under another name, and moves it to `name`.
-fn by_rename<T>(folder: &Dir, name: &str, make: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+fn by_rename<T>(
+    folder: &Dir,
+    name: &str,
+    make: impl FnOnce(&str) -> Result<T>,
+) -> Result<Option<T>> {
     let partial = format!(".kinfold-{}.partial", std::process::id());
     stop::hold_back(|| {
-        let made = make(&partial)
-            .and_then(|made| Ok(folder.rename(&partial, folder, name).map(|()| made)?));
-        // The first failure is the one to report, and there may be no file.
-        made.inspect_err(|_| drop(folder.remove_file(&partial)))
+        let made = make(&partial).and_then(|made| {
+            Ok(named(folder, folder.rename(&partial, folder, name))?.then_some(made))
+        });
+        if !matches!(made, Ok(Some(_))) {
+            // The first failure is the one to report, and there may be no file.
+            drop(folder.remove_file(&partial));
+        }
+        made
     })
 }
 

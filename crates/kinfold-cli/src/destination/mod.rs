@@ -5,15 +5,15 @@ mod file;
 
 use std::collections::HashSet;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt as _};
 use std::path::Path;
 
-use cap_std::fs::{Dir, DirBuilder, DirBuilderExt as _, MetadataExt};
-use kinfold::FactId;
+use cap_std::fs::{Dir, DirBuilder, DirBuilderExt as _, Metadata, MetadataExt};
+use kinfold::{FactId, Key};
 use serde::Serialize;
 
-use self::file::replace;
-use crate::failure::{About, Kind, Result};
+use self::file::{Inode, named, refuses_name, replace};
+use crate::failure::{About, Failure, Kind, Result};
 
 /// The folder for values that cannot go where their keys say.
 pub const ASIDE: &str = "kinfold-set-aside";
@@ -25,8 +25,9 @@ const FILE_NAME_BYTES_MAX: usize = 255;
 /// An open export folder.
 pub struct Destination {
     root: Dir,
-    /// Files that this export made. Two keys can name one file where letter case is ignored.
-    written_inodes: HashSet<u64>,
+    /// The phone's own folders, and the files that this export made. Two keys can name one file
+    /// where letter case is ignored.
+    taken: HashSet<Inode>,
     aside: Vec<SetAside>,
     unreadable: Vec<String>,
 }
@@ -35,6 +36,7 @@ pub struct Destination {
 #[derive(Debug, Serialize)]
 pub struct SetAside {
     pub key: String,
+    pub context: String,
     pub path: String,
     pub why: Why,
 }
@@ -45,7 +47,9 @@ pub struct SetAside {
 pub enum Why {
     /// Another value of the same key is preferred.
     ConcurrentValue,
-    /// The key is absolute, or has a part that is empty, too long, `.` or `..`.
+    /// It is further down in its key's history.
+    EarlierValue,
+    /// The key is absolute, or has a part that is empty, `.`, `..` or no name that the disk takes.
     NotAPlainPath,
     /// A file, folder or link is in the way.
     PathTaken,
@@ -59,50 +63,50 @@ pub fn write_file(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) 
         return Err(Kind::Invalid.because("this is not a file's name in UTF-8")).at(path);
     };
     let dir = Dir::open_ambient_dir(folder, cap_std::ambient_authority()).at(folder)?;
-    replace(&dir, name, |file| fill(file).and_then(|()| file.sync_all().at(path)))?;
-    std::fs::File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
+    replace(&dir, name, |file| fill(file))?.map(drop).ok_or_else(no_such_name).at(path)
 }
 
 impl Destination {
-    /// Opens `path`, making it if need be. It must be empty unless `overwrite`.
-    pub fn open(path: &Path, overwrite: bool) -> Result<Self> {
+    /// Opens `path`, making it if need be. It must be empty unless `overwrite`. No file of the
+    /// phone in `home` is ever replaced.
+    pub fn open(path: &Path, overwrite: bool, home: &Path) -> Result<Self> {
+        let whole = std::path::absolute(path).at(path)?;
+        let missing = whole.ancestors().take_while(|folder| !folder.exists()).count();
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)?;
-        let root = Dir::open_ambient_dir(path, cap_std::ambient_authority()).at(path)?;
-        if !overwrite && root.entries().at(path)?.next().is_some() {
-            let message = "the folder is not empty; name another, or pass --overwrite";
-            return Err(Kind::Invalid.because(message)).at(path);
+        for parent in whole.ancestors().skip(1).take(missing) {
+            std::fs::File::open(parent).and_then(|parent| parent.sync_all()).at(parent)?;
         }
-        Ok(Self { root, written_inodes: HashSet::new(), aside: Vec::new(), unreadable: Vec::new() })
+        let root = Dir::open_ambient_dir(path, cap_std::ambient_authority()).at(path)?;
+        // Its two folders may be links to other disks.
+        let own = [home, &home.join("data"), &home.join("vault")].map(Path::metadata);
+        let taken = HashSet::from_iter(own.iter().flatten().map(|it| (it.dev(), it.ino())));
+        let problem = match root.entries().at(path)?.next() {
+            Some(_) if !overwrite => "the folder is not empty; name another, or pass --overwrite",
+            Some(_) if taken.contains(&inode(&root.dir_metadata().at(path)?)) => {
+                "this is the phone's own folder"
+            }
+            _ => return Ok(Self { root, taken, aside: Vec::new(), unreadable: Vec::new() }),
+        };
+        Err(Kind::Invalid.because(problem)).at(path)
     }
 
-    /// Writes one value of `key` through `fill`, and says whether it did. Its file appears only when
-    /// whole. A value that the phone no longer holds is noted, so that the others still get out.
+    /// Writes one value of `key` through `fill`, at `path` unless that is a reason to set it aside,
+    /// and says whether it did. Its file appears only when whole. A value that the phone no longer
+    /// holds is noted, so that the others still get out.
     pub fn write(
         &mut self,
-        key: &str,
+        key: &Key,
+        path: Result<&str, Why>,
         fact: FactId,
-        preferred: bool,
-        fill: impl FnOnce(&mut dyn Write) -> Result<()>,
+        mut fill: impl FnMut(&mut dyn Write) -> Result<()>,
     ) -> Result<bool> {
-        let place = if preferred { self.place(key)? } else { Err(Why::ConcurrentValue) };
-        let (folder, name, why) = match place {
-            Ok((folder, name)) => (folder, name, None),
-            Err(why) => (self.aside_folder()?, aside_name(key, fact), Some(why)),
-        };
         let mut is_gone = false;
         let fill =
             |file: &mut dyn Write| fill(file).inspect_err(|it| is_gone = it.kind == Kind::NotFound);
-        match replace(&folder, &name, |file| fill(file)) {
-            Ok(inode) => drop(self.written_inodes.insert(inode)),
-            Err(_) if is_gone => self.unreadable.push(key.into()),
-            Err(failure) => return Err(failure),
+        match self.write_somewhere(key, path, fact, fill) {
+            Err(_) if is_gone => self.unreadable.push(key.name.clone()),
+            written => written?,
         }
-        let path = format!("{ASIDE}/{name}");
-        self.aside.extend(why.filter(|_| !is_gone).map(|why| SetAside {
-            key: key.into(),
-            path,
-            why,
-        }));
         Ok(!is_gone)
     }
 
@@ -111,17 +115,54 @@ impl Destination {
         self.unreadable.clone()
     }
 
-    /// Writes the index of what was set aside, and returns it.
+    /// Adds what was set aside to the index, and returns it.
     pub fn finish(self) -> Result<Vec<SetAside>> {
-        if !self.aside.is_empty() {
-            replace(&self.aside_folder()?, INDEX, |file| {
-                for entry in &self.aside {
-                    writeln!(file, "{}", serde_json::to_string(entry)?)?;
-                }
-                Ok(())
-            })?;
+        if self.aside.is_empty() {
+            return Ok(self.aside);
         }
+        let folder = self.aside_folder()?;
+        let earlier = match folder.read_to_string(INDEX) {
+            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+            read => read.about(INDEX)?,
+        };
+        let rewritten: HashSet<&str> = self.aside.iter().map(|entry| &*entry.path).collect();
+        let stays = |line: &&str| {
+            let entry = serde_json::from_str::<serde_json::Value>(line).unwrap_or_default();
+            entry["path"].as_str().is_some_and(|it| !rewritten.contains(it) && self.root.exists(it))
+        };
+        replace(&folder, INDEX, |file| {
+            earlier.lines().filter(stays).try_for_each(|line| writeln!(file, "{line}"))?;
+            for entry in &self.aside {
+                writeln!(file, "{}", serde_json::to_string(entry)?)?;
+            }
+            Ok(())
+        })?
+        .ok_or_else(no_such_name)?;
         Ok(self.aside)
+    }
+
+    fn write_somewhere(
+        &mut self,
+        key: &Key,
+        path: Result<&str, Why>,
+        fact: FactId,
+        mut fill: impl FnMut(&mut dyn Write) -> Result<()>,
+    ) -> Result<()> {
+        let why = match path.map_or_else(|why| Ok(Err(why)), |path| self.place(path))? {
+            Ok((folder, name)) => match replace(&folder, &name, |file| fill(file))? {
+                Some(inode) => {
+                    self.taken.insert(inode);
+                    return Ok(());
+                }
+                None => Why::NotAPlainPath,
+            },
+            Err(why) => why,
+        };
+        let name = aside_name(&key.name, fact);
+        replace(&self.aside_folder()?, &name, |file| fill(file))?.ok_or_else(no_such_name)?;
+        let (path, Key { context, name: key }) = (format!("{ASIDE}/{name}"), key.clone());
+        self.aside.push(SetAside { key, context, path, why });
+        Ok(())
     }
 
     /// The folder and file name for `key`, or why it has none.
@@ -141,42 +182,55 @@ impl Destination {
         let name = parts.next_back().unwrap_or(key);
         let mut folder = self.root.try_clone()?;
         for part in parts {
-            let Some(inner) = enter(&folder, part)? else { return Ok(Err(Why::PathTaken)) };
-            folder = inner;
+            folder = match self.enter(&folder, part)? {
+                Ok(inner) => inner,
+                Err(why) => return Ok(Err(why)),
+            };
         }
         let free = match folder.symlink_metadata(name) {
-            Ok(old) => old.is_file() && !self.written_inodes.contains(&old.ino()),
-            Err(error) if error.kind() == ErrorKind::NotFound => true,
+            Ok(old) => old.is_file() && !self.taken.contains(&inode(&old)),
+            Err(error) if error.kind() == ErrorKind::NotFound || refuses_name(&error) => true,
             Err(error) => return Err(error),
         };
         Ok(if free { Ok((folder, name.into())) } else { Err(Why::PathTaken) })
     }
 
     fn aside_folder(&self) -> Result<Dir> {
-        enter(&self.root, ASIDE)?.ok_or_else(|| {
+        self.enter(&self.root, ASIDE)?.map_err(|_| {
             Kind::Invalid.because(format!("{ASIDE} is not a folder; move it out of the way"))
         })
     }
+
+    /// Opens the folder `name`, making it if need be, or says why no value can go there.
+    fn enter(&self, parent: &Dir, name: &str) -> io::Result<Result<Dir, Why>> {
+        match parent.symlink_metadata(name) {
+            Ok(found) if found.is_dir() && !self.taken.contains(&inode(&found)) => {}
+            Ok(_) => return Ok(Err(Why::PathTaken)),
+            Err(error) if error.kind() == ErrorKind::NotFound || refuses_name(&error) => {
+                if !named(parent, parent.create_dir_with(name, DirBuilder::new().mode(0o700)))? {
+                    return Ok(Err(Why::NotAPlainPath));
+                }
+            }
+            Err(error) => return Err(error),
+        }
+        parent.open_dir(name).map(Ok)
+    }
 }
 
-/// Opens the folder `name`, making it if need be. `None` if a file or link has that name.
-fn enter(parent: &Dir, name: &str) -> io::Result<Option<Dir>> {
-    match parent.symlink_metadata(name) {
-        Ok(found) if found.is_dir() => {}
-        Ok(_) => return Ok(None),
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            parent.create_dir_with(name, DirBuilder::new().mode(0o700))?
-        }
-        Err(error) => return Err(error),
-    }
-    parent.open_dir(name).map(Some)
+fn inode(found: &Metadata) -> Inode {
+    (MetadataExt::dev(found), MetadataExt::ino(found))
+}
+
+fn no_such_name() -> Failure {
+    Kind::Failed.because("the disk takes no file of that name")
 }
 
 /// A name that is unique to the put, and ends as the key does so that it keeps its extension.
 fn aside_name(key: &str, fact: FactId) -> String {
     let tame = |c: char| if c.is_ascii_alphanumeric() || c == '.' { c } else { '_' };
     let tail: String = key.chars().skip(key.chars().count().saturating_sub(64)).map(tame).collect();
-    format!("{fact:.32}-{tail}")
+    // Windows takes no name that ends with a dot.
+    format!("{fact:.32}-{}", tail.trim_end_matches('.'))
 }
 
 #[cfg(test)]
@@ -187,11 +241,11 @@ mod tests {
 
     /// Exports each key with itself as its value, and checks that every value can be found.
     fn export(path: &Path, keys: &[&str]) -> Vec<(String, Why)> {
-        let mut destination = Destination::open(path, true).unwrap();
+        let mut destination = Destination::open(path, true, &path.join("home")).unwrap();
         for (index, key) in keys.iter().enumerate() {
-            let preferred = !keys[..index].contains(key);
+            let at = if keys[..index].contains(key) { Err(Why::ConcurrentValue) } else { Ok(*key) };
             let fill = |file: &mut dyn Write| Ok(file.write_all(key.as_bytes())?);
-            destination.write(key, FactId([index as u8; 32]), preferred, fill).unwrap();
+            destination.write(&(*key).into(), at, FactId([index as u8; 32]), fill).unwrap();
         }
         let aside = destination.finish().unwrap();
         for key in keys {
@@ -222,6 +276,35 @@ mod tests {
         let concurrent = ("e".to_owned(), Why::ConcurrentValue);
         assert_eq!(aside, [taken("a/b"), taken("c"), concurrent, taken(&index)]);
         assert_eq!(fs::read_to_string(out.path().join(index)).unwrap().lines().count(), 4);
+    }
+
+    #[test]
+    fn the_phones_own_files_are_never_replaced() {
+        let out = tempfile::tempdir().unwrap();
+        let home = out.path().join("home");
+        fs::create_dir(&home).unwrap();
+        fs::write(home.join("phone.toml"), "before").unwrap();
+        let aside = export(out.path(), &["home/phone.toml"]);
+        assert_eq!(aside, [("home/phone.toml".into(), Why::PathTaken)]);
+        assert_eq!(fs::read_to_string(home.join("phone.toml")).unwrap(), "before");
+        assert!(Destination::open(&home, true, &home).is_err());
+    }
+
+    #[test]
+    fn the_index_keeps_what_an_earlier_export_set_aside() {
+        let out = tempfile::tempdir().unwrap();
+        ["/a", "/b", "/b"].iter().for_each(|key| drop(export(out.path(), &[key])));
+        let index = fs::read_to_string(out.path().join(ASIDE).join(INDEX)).unwrap();
+        assert_eq!(index.lines().count(), 2);
+    }
+
+    #[test]
+    fn a_name_that_the_disk_refuses_is_no_failure_and_leaves_nothing() {
+        let out = tempfile::tempdir().unwrap();
+        let folder = Dir::open_ambient_dir(out.path(), cap_std::ambient_authority()).unwrap();
+        let name = "x".repeat(FILE_NAME_BYTES_MAX + 1);
+        assert_eq!(replace(&folder, &name, |_| Ok(())).unwrap(), None);
+        assert_eq!(fs::read_dir(out.path()).unwrap().count(), 0);
     }
 
     #[test]
@@ -263,20 +346,20 @@ mod tests {
             assert_eq!(fs::read_dir(out.path()).unwrap().count(), 0);
             Ok(())
         };
-        let mut destination = Destination::open(out.path(), false).unwrap();
-        destination.write("a", FactId::default(), true, fill).unwrap();
+        let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();
+        destination.write(&"a".into(), Ok("a"), FactId::default(), fill).unwrap();
     }
 
     #[test]
     fn a_value_that_is_gone_is_named_and_the_rest_is_written() {
         let out = tempfile::tempdir().unwrap();
-        let mut destination = Destination::open(out.path(), false).unwrap();
+        let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();
         let gone = |file: &mut dyn Write| {
             file.write_all(b"half")?;
             Err(Kind::NotFound.because("gone"))
         };
-        assert!(!destination.write("a", FactId::default(), true, gone).unwrap());
-        assert!(destination.write("b", FactId::default(), true, |_| Ok(())).unwrap());
+        assert!(!destination.write(&"a".into(), Ok("a"), FactId::default(), gone).unwrap());
+        assert!(destination.write(&"b".into(), Ok("b"), FactId::default(), |_| Ok(())).unwrap());
         assert_eq!(destination.unreadable(), ["a"]);
         assert!(!out.path().join("a").exists() && out.path().join("b").exists());
     }
@@ -284,9 +367,9 @@ mod tests {
     #[test]
     fn a_failed_read_leaves_no_file() {
         let out = tempfile::tempdir().unwrap();
-        let mut destination = Destination::open(out.path(), false).unwrap();
+        let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();
         let failing = |_: &mut dyn Write| Err(Kind::Failed.because("cut"));
-        assert!(destination.write("a", FactId::default(), true, failing).is_err());
+        assert!(destination.write(&"a".into(), Ok("a"), FactId::default(), failing).is_err());
         assert_eq!(fs::read_dir(out.path()).unwrap().count(), 0);
     }
 }

@@ -39,7 +39,7 @@ fn a_hundred_times_the_history_takes_a_guardian_no_more_memory() {
     world.kill_each(&GUARDIANS);
     let mut peaks_kib = Vec::new();
     for facts in [300, 30_000] {
-        save_many(&world, facts);
+        save_many(&world, facts, 100);
         world.ok(OWNER, &["sync"]);
         world.until("bob", &["sync"], |wake| wake["facts_stored"] == 0).unwrap();
 
@@ -55,6 +55,26 @@ fn a_hundred_times_the_history_takes_a_guardian_no_more_memory() {
     }
     // The longer history has 15 MB, and the store's cache 1 MiB.
     assert!(peaks_kib[1] < peaks_kib[0] + 3 * 1024, "{peaks_kib:?}");
+}
+
+#[test]
+fn ten_times_the_keys_take_a_listing_little_more_memory() {
+    let world = World::draft();
+    let peaks_kib = [6_000, 60_000].map(|keys| {
+        save_many(&world, keys, 1);
+        let mut list = world.command(OWNER);
+        list.args(["list", "--json", "--context", "context-0"]).stdout(Stdio::piped());
+        let mut list = list.spawn().unwrap();
+        // It has read every key by now, and waits for its pipe to be emptied.
+        list.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let peak_kib = peak_kib(list.id());
+        let rest = list.wait_with_output().unwrap().stdout;
+        let listed: serde_json::Value =
+            serde_json::from_slice(&[b"{", &rest[..]].concat()).unwrap();
+        assert_eq!(listed["keys"].as_array().unwrap().len(), keys);
+        peak_kib
+    });
+    assert!(peaks_kib[1] < peaks_kib[0] + 20 * 1024, "{peaks_kib:?}");
 }
 
 #[test]
@@ -152,11 +172,12 @@ fn await_state(process: u32, state: &str) {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn save_many(world: &World, count: usize) {
+async fn save_many(world: &World, count: usize, contexts: usize) {
     let options = PhoneOptions { online: false, ..PhoneOptions::new(world.home(OWNER)) };
     let phone = Phone::open(options).await.unwrap();
-    let item =
-        |index| (Key::new(format!("context-{}", index % 100), format!("{index}")), vec![7; 500]);
+    let item = |index| {
+        (Key::new(format!("context-{}", index % contexts), format!("{index}")), vec![7; 500])
+    };
     let saves = phone.put_many((0..count).map(item).collect()).await.unwrap();
     assert!(saves.iter().all(Result::is_ok));
     phone.close().await.unwrap();

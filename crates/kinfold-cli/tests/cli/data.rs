@@ -71,6 +71,7 @@ fn wait_fails_over_an_orphan_until_it_is_kept_or_discarded() {
     for key in ["mine", "theirs"] {
         world.ok("laptop", &["put", key, "offline"]);
     }
+    world.ok("laptop", &["put", "mine", "offline", "--context", "work"]);
     world.ok(OWNER, &["devices", "remove", "laptop", "--wait"]);
     let invitation = world.ok(OWNER, &["invite", "device"])["invitation"].take();
     let accepted = world.ok("laptop", &["accept", invitation.as_str().unwrap()]);
@@ -78,9 +79,13 @@ fn wait_fails_over_an_orphan_until_it_is_kept_or_discarded() {
     world.ok(OWNER, &["devices", "add", acceptance, "--code", code, "--wait"]);
 
     let why = world.fails(Kind::Failed, "laptop", &["wait"]);
-    assert!(why.contains("2 saves orphaned"), "{why}");
+    assert!(why.contains("3 saves orphaned"), "{why}");
     world.start("laptop").unwrap();
     assert_eq!(world.ok("laptop", &["orphans"])["orphans"][0]["key"], "mine");
+    assert!(
+        world.fails(Kind::Invalid, "laptop", &["orphans", "--keep", "mine"]).contains("--context")
+    );
+    world.ok("laptop", &["orphans", "--keep", "mine", "--context", "work"]);
     world.ok("laptop", &["orphans", "--keep", "mine"]);
     assert!(world.fails(Kind::Failed, "laptop", &["wait"]).contains("1 save orphaned"));
     world.ok("laptop", &["orphans", "--discard"]);

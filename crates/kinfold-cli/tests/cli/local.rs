@@ -167,6 +167,15 @@ fn hostile_keys_reach_neither_the_terminal_nor_other_folders() {
 }
 
 #[test]
+fn a_devices_name_reaches_no_terminal_through_get() {
+    let world = World::empty();
+    world.ok(OWNER, &["init", "Zoe\u{9b}\u{202e}"]);
+    world.ok(OWNER, &["create"]);
+    world.ok(OWNER, &["put", "note", "hello"]);
+    assert!(world.plain(OWNER, &["get", "note", "--json"], b"").stdout.is_ascii());
+}
+
+#[test]
 fn import_leaves_out_links_and_the_phones_own_keys() {
     let world = World::draft();
     fs::write(world.home("note"), "hello").unwrap();

@@ -159,3 +159,43 @@ fn a_metered_serve_says_that_a_large_value_waits() {
     assert_eq!(world.ok("tablet", &["get", "photo"])["version"]["may_be_outdated"], false);
     assert_eq!(world.value("tablet", "photo").len(), 500_000);
 }
+
+#[test]
+fn a_folder_that_two_devices_keep_in_step_settles() {
+    let mut world = World::empty();
+    world.found(1, &["laptop"]).unwrap();
+    world.ok("laptop", &["wait"]);
+    world.kill_each(&[OWNER, "laptop"]);
+    let folder = world.home("docs");
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join("report"), "the same on both").unwrap();
+    let import = |device| world.ok(device, &["import", str(&folder)]);
+    for device in [OWNER, "laptop"] {
+        import(device);
+    }
+    for device in [OWNER, "laptop", OWNER] {
+        world.ok(device, &["sync"]);
+    }
+    assert_eq!(world.ok(OWNER, &["export", str(&folder), "--overwrite"])["files"], 2);
+    let again = import(OWNER);
+    assert_eq!([&again["files"], &again["unchanged"]], [1, 1]);
+    assert_eq!(again["skipped"][0], "kinfold-set-aside");
+}
+
+#[test]
+fn a_delete_that_is_not_acknowledged_is_listed_as_pending() {
+    let mut world = World::founded(1);
+    for key in ["a", "b", "c", "d"] {
+        world.ok(OWNER, &["put", key, "value", "--wait"]);
+    }
+    world.kill(OWNER).unwrap();
+    for key in ["a", "d"] {
+        world.ok(OWNER, &["delete", key]);
+    }
+    world.ok(OWNER, &["put", "b", "again"]);
+    let pending = world.ok(OWNER, &["list", "--pending"]);
+    let keys = pending["keys"].as_array().unwrap().iter();
+    let keys =
+        keys.map(|it| (it["key"].as_str().unwrap(), it["versions"].as_array().unwrap().len()));
+    assert_eq!(Vec::from_iter(keys), [("a", 0), ("b", 1), ("d", 0)]);
+}
