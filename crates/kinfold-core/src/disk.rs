@@ -57,6 +57,12 @@ pub trait Store: Send {
     /// commit. Returns ranges that include all of those, or `None` if it knows of no damage.
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError>;
 
+    /// Has the next reads come from the disk and not from memory, and checks the bytes that no read
+    /// reaches. It mends those if it can, and commits nothing.
+    fn recheck(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     /// Commits, and does a short step of giving back the room of deleted and replaced values. Once
     /// it says that it is done, none of their bytes is left in its files.
     fn tidy(&mut self) -> Result<bool, DiskError> {

@@ -24,6 +24,17 @@ impl Folder {
         let path = std::path::absolute(path).at(path)?;
         create_folders(&path).at(&path)?;
         let lock = open_private(&path.join("lock")).at(&path)?;
+        Self::lock(path, lock)
+    }
+
+    /// The same with the lock on the folder itself, so that it gets no file.
+    pub(crate) fn open_bare(path: &Path) -> Result<Self, DiskError> {
+        let path = std::path::absolute(path).at(path)?;
+        let lock = create_folders(&path).and_then(|()| File::open(&path)).at(&path)?;
+        Self::lock(path, lock)
+    }
+
+    fn lock(path: PathBuf, lock: File) -> Result<Self, DiskError> {
         match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => Ok(Self { path, lock, handle: OnceLock::new() }),
             Err(rustix::io::Errno::WOULDBLOCK) => Err(DiskError::InUse(path.display().to_string())),
@@ -38,6 +49,11 @@ impl Folder {
     /// The file that carries the lock. It is never replaced.
     pub(crate) fn lock_file(&self) -> &File {
         &self.lock
+    }
+
+    /// Whether it has a file of this name.
+    pub(crate) fn has(&self, name: &str) -> Result<bool, DiskError> {
+        self.path.join(name).try_exists().at(&self.path)
     }
 
     /// Renames a file, replacing any of the new name, and makes that survive a power loss.

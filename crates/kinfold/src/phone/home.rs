@@ -9,6 +9,7 @@ use tokio::sync::broadcast;
 
 use super::Notice;
 use crate::driver::Start;
+use crate::folder::{Folder, check_name};
 use crate::net::Credentials;
 use crate::store::FileStore;
 use crate::vault::FileVault;
@@ -18,7 +19,10 @@ use crate::{Hook, RelayList, Result};
 pub const LIST_FILE: &str = "relays.toml";
 
 pub struct Home {
+    /// An absolute path, since the working directory may change.
     pub folder: PathBuf,
+    /// Held from the first opening on, also while the node is down.
+    pub lock: Option<Folder>,
     pub config: Config,
     pub cache_bytes: usize,
     pub vault: Option<AppVault>,
@@ -29,6 +33,11 @@ pub struct Home {
 impl Home {
     /// Opens the disks and the node on them.
     pub fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
+        match &self.lock {
+            // If the home has gone, a new phone must not take this one's place unasked.
+            Some(locked) => check_name(&self.folder, locked.lock_file())?,
+            None => self.lock = Some(Folder::open_bare(&self.folder)?),
+        }
         let store = FileStore::open(&self.folder.join("data"), self.cache_bytes)?;
         let vault: Box<dyn Vault> = match &self.vault {
             Some(vault) => Box::new(vault.clone()),

@@ -22,6 +22,7 @@ pub use self::options::PhoneOptions;
 pub use self::put::Put;
 use self::put::PutRoom;
 use crate::driver::Handle;
+use crate::folder::At;
 use crate::net::{Bounds, Directory, Meter, Settings};
 use crate::relay_list::check_relays;
 use crate::{Listener, RelayList, Result, SyncReport, Traffic};
@@ -43,6 +44,7 @@ impl Phone {
     /// Opens the phone in `options.home`, or makes a new one if its vault is empty.
     pub async fn open(options: PhoneOptions) -> Result<Self> {
         let PhoneOptions { home, mut config, listener, operator, .. } = options;
+        let home = std::path::absolute(&home).at(&home)?;
         check_relays(&config.relays)?;
         if operator.is_some() {
             config.spare_relays.clone_from(&config.relays);
@@ -63,6 +65,7 @@ impl Phone {
         };
         let home = Home {
             folder: home,
+            lock: None,
             config,
             cache_bytes: options.cache_bytes,
             vault: options.vault.map(AppVault::new),

@@ -1,16 +1,17 @@
 //! The tree's file: pages in whole blocks, each checked against the checksum in its address.
 
 use std::fs::File;
-use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use kinfold_core::DiskError;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::sectors::Sectors;
 use super::space::Extent;
-use crate::folder::{At, is_bad_sector, open_private};
+use crate::folder::{At, check_name, open_private};
 
 /// No write shares a block with anything else, so a torn one harms no neighbour.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -28,11 +29,16 @@ pub(super) struct Address {
 pub(super) struct Blocks {
     file: File,
     path: PathBuf,
+    sectors: Arc<Sectors>,
 }
 
 impl Address {
     pub fn first_block(&self) -> u32 {
         self.extents.first().map_or(0, |extent| extent.start)
+    }
+
+    pub fn has_block(&self, block: u32) -> bool {
+        self.extents.iter().any(|extent| extent.contains(&block))
     }
 
     /// The block after its highest.
@@ -42,9 +48,9 @@ impl Address {
 }
 
 impl Blocks {
-    pub fn open(path: PathBuf) -> Result<Self, DiskError> {
+    pub fn open(path: PathBuf, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
         let file = open_private(&path).at(&path)?;
-        Ok(Self { file, path })
+        Ok(Self { file, path, sectors })
     }
 
     /// The bytes at `address`.
@@ -64,7 +70,7 @@ impl Blocks {
 
     /// Fills `buffer` from the start of `block`, with no check.
     pub fn read_block(&self, block: u32, buffer: &mut [u8]) -> Result<(), DiskError> {
-        read_exactly(&self.file, &self.path, buffer, offset(block))
+        self.sectors.read(&self.file, &self.path, buffer, offset(block))
     }
 
     /// Writes `bytes` to `extents`, whose rest becomes zeros. It leaves those zeros in `bytes` too.
@@ -88,6 +94,11 @@ impl Blocks {
         self.file.sync_data().at(&self.path)
     }
 
+    /// Fails if the file has been deleted or replaced.
+    pub fn check_name(&self) -> Result<(), DiskError> {
+        check_name(&self.path, &self.file)
+    }
+
     /// How many whole blocks the file has.
     pub fn count(&self) -> Result<u64, DiskError> {
         Ok(self.file.metadata().at(&self.path)?.len() / BLOCK_BYTES as u64)
@@ -107,34 +118,12 @@ pub(super) fn blocks_for(bytes: usize) -> u32 {
     bytes.div_ceil(BLOCK_BYTES) as u32
 }
 
-/// Fills `buffer`. Bytes that are missing or unreadable are damage.
-pub(super) fn read_exactly(
-    file: &File,
-    path: &Path,
-    buffer: &mut [u8],
-    offset: u64,
-) -> Result<(), DiskError> {
-    match file.read_exact_at(buffer, offset) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-            Err(damaged(path, offset, "is cut off"))
-        }
-        Err(error) if is_bad_sector(&error) => Err(damaged(path, offset, "cannot be read")),
-        result => result.at(path),
-    }
-}
-
 /// `None` for damage. Any other error stays one, since the bytes may be fine.
 pub(super) fn readable<T>(result: Result<T, DiskError>) -> Result<Option<T>, DiskError> {
     match result {
         Err(DiskError::Damaged(_)) => Ok(None),
         result => result.map(Some),
     }
-}
-
-/// For bytes that are written again as they are. Some file systems need room even for that, and a
-/// full disk must not stop reads.
-pub(super) fn unless_full(result: Result<(), DiskError>) -> Result<(), DiskError> {
-    result.or_else(|error| if error == DiskError::Full { Ok(()) } else { Err(error) })
 }
 
 pub(super) fn damaged(path: &Path, offset: u64, fault: &str) -> DiskError {

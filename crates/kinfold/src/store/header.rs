@@ -38,19 +38,19 @@ pub(super) struct Header {
 }
 
 impl Header {
-    /// The newest sound copy, with its block.
-    pub fn read(blocks: &Blocks) -> Result<(Self, u32), DiskError> {
-        let mut newest: Option<(Self, u32)> = None;
-        for block in [0, 1] {
+    /// The newest sound copy with its block, and whether the other copy is the same.
+    pub fn read(blocks: &Blocks) -> Result<(Self, u32, bool), DiskError> {
+        let mut sound = Vec::new();
+        for block in [1, 0] {
             let mut bytes = [0; BLOCK_BYTES];
-            if readable(blocks.read_block(block, &mut bytes))?.is_some()
-                && let Some(header) = Self::decode(&bytes)?
-                && newest.as_ref().is_none_or(|(other, _)| other.serial < header.serial)
-            {
-                newest = Some((header, block));
+            if readable(blocks.read_block(block, &mut bytes))?.is_some() {
+                sound.extend(Self::decode(&bytes)?.map(|header| (header, block)));
             }
         }
-        newest.ok_or_else(|| blocks.damaged("has no sound header"))
+        let are_same = matches!(&sound[..], [(one, _), (other, _)] if one.edition == other.edition);
+        let newest = sound.into_iter().max_by_key(|(header, _)| header.serial);
+        let (header, block) = newest.ok_or_else(|| blocks.damaged("has no sound header"))?;
+        Ok((header, block, are_same))
     }
 
     /// Writes one copy.

@@ -2,124 +2,166 @@
 //!
 //! A record is its length (4 bytes) and an XXH3 (8), both little-endian, and then its changes. The
 //! first checksum is seeded with the checkpoint's edition, and each other with the one before. So
-//! records count only in order, and only on top of the very state that they were written for. Damage
-//! ends them early, which gives an older state.
+//! records count only in order, and only on top of the very state that they were written for.
+//!
+//! A lost record would thus take all later ones along. So each is also written to a second file, once
+//! it is on disk in the first, and is read from whichever has it. Damage to the same record in both
+//! ends the log early, which gives an older state.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::blocks::unless_full;
+use super::blocks::readable;
 use super::changes::Recent;
 use super::page::malformed;
-use super::tree::LOG_BYTES_MAX;
-use crate::folder::{At, Folder, is_bad_sector, lay_out, open_private, without_read_ahead};
+use super::sectors::Sectors;
+use crate::folder::{At, Folder, check_name, lay_out, open_private};
 
-pub(super) const FILE: &str = "store-log";
+/// Only the first is synced.
+pub(super) const FILES: [&str; 2] = ["store-log", "store-log-copy"];
 const PREFIX_BYTES: usize = 12;
-/// The file grows by this many zeros, and is then only overwritten, so that most of its syncs have
+/// A file grows by this many zeros, and is then only overwritten, so that most of its syncs have
 /// no metadata to write.
 const STEP_BYTES: u64 = 32 << 10;
 
 pub(super) struct Log {
-    path: PathBuf,
-    /// Where the records end.
-    end: u64,
-    /// The file and its length, once a write has needed them.
-    file: Option<(File, u64)>,
+    paths: [PathBuf; 2],
+    /// The files, once a write has needed them.
+    files: Option<[File; 2]>,
+    records: Vec<u8>,
     /// The last record's checksum, or the edition.
     seed: u64,
+    /// Whether both files are known to have the records, and the first to have them on disk.
+    pub is_settled: bool,
 }
 
 impl Log {
     /// Opens the log, and reads the records that follow `edition`.
-    pub fn open(folder: &Folder, edition: u64) -> Result<(Self, Recent), DiskError> {
-        let path = folder.path().join(FILE);
-        let (mut recent, mut record, mut end, mut seed) =
-            (Recent::default(), Vec::new(), 0, edition);
-        let mut reader = match File::open(&path).and_then(without_read_ahead) {
-            Err(why) if why.kind() == ErrorKind::NotFound => None,
-            opened => Some(BufReader::with_capacity(STEP_BYTES as usize, opened.at(&path)?)),
-        };
-        while let Some(reader) = &mut reader {
-            match read_record(reader, seed, &mut record) {
-                Ok(Some(checksum)) => seed = checksum,
-                Ok(None) => break,
-                Err(why) if why.kind() == ErrorKind::UnexpectedEof || is_bad_sector(&why) => break,
-                Err(why) => return Err(why).at(&path),
-            }
-            recent.replay(&record).ok_or_else(malformed)?;
-            end += (PREFIX_BYTES + record.len()) as u64;
+    pub fn open(
+        folder: &Folder,
+        sectors: &Sectors,
+        edition: u64,
+    ) -> Result<(Self, Recent), DiskError> {
+        let paths = FILES.map(|name| folder.path().join(name));
+        let found = [sectors.read_file(&paths[0])?, sectors.read_file(&paths[1])?];
+        let (mut recent, mut records, mut seed) = (Recent::default(), Vec::new(), edition);
+        while let Some((record, checksum)) =
+            found.iter().find_map(|bytes| sound_record(bytes.get(records.len()..)?, seed))
+        {
+            recent.replay(&record[PREFIX_BYTES..]).ok_or_else(malformed)?;
+            records.extend_from_slice(record);
+            seed = checksum;
         }
-        Ok((Self { path, end, file: None, seed }, recent))
+        let is_settled = found.iter().all(|bytes| bytes.starts_with(&records));
+        Ok((Self { paths, files: None, records, seed, is_settled }, recent))
     }
 
-    /// Writes afresh records that may be readable and yet not on disk.
-    pub fn rewrite(&self) -> Result<(), DiskError> {
-        let (file, mut records) =
-            (open_private(&self.path).at(&self.path)?, vec![0; self.end as usize]);
-        file.read_exact_at(&mut records, 0).at(&self.path)?;
-        unless_full(file.write_all_at(&records, 0).at(&self.path))?;
-        file.sync_data().at(&self.path)
+    /// Writes the records afresh, if a file may lack some or not have them on disk.
+    pub fn settle(&mut self, folder: &Folder) -> Result<(), DiskError> {
+        if !self.is_settled && !self.records.is_empty() {
+            self.files = None;
+            self.write(folder, 0)?;
+            folder.sync()?;
+        }
+        self.is_settled = true;
+        Ok(())
+    }
+
+    /// Reads the records again, and notes whether both files still have them.
+    pub fn check(&mut self, sectors: &Sectors) -> Result<(), DiskError> {
+        for path in &self.paths {
+            self.is_settled &= sectors.read_file(path)?.starts_with(&self.records);
+        }
+        Ok(())
     }
 
     /// Where the log would end with a further record.
     pub fn end_with(&self, record: &[u8]) -> u64 {
-        self.end + (PREFIX_BYTES + record.len()) as u64
+        (self.records.len() + PREFIX_BYTES + record.len()) as u64
     }
 
-    /// Adds a record, and syncs it.
-    pub fn append(&mut self, folder: &Folder, record: &[u8]) -> Result<(), DiskError> {
-        let (file, length) = match self.file.take() {
-            Some(opened) => opened,
-            None => {
-                let file = open_private(&self.path).at(&self.path)?;
-                let length = file.metadata().at(&self.path)?.len();
-                (file, length)
-            }
-        };
-        if length == 0 {
-            // A commit syncs only the file, so its name must be on disk before its first byte.
-            folder.sync()?;
+    /// Adds a record, and syncs it. After an error, only a [restart](Self::restart) may follow.
+    pub fn append(
+        &mut self,
+        folder: &Folder,
+        sectors: &Sectors,
+        record: &[u8],
+    ) -> Result<(), DiskError> {
+        self.is_settled &= self.ends_as_written(sectors)?;
+        self.settle(folder)?;
+        let start = self.records.len();
+        self.seed = xxh3_64_with_seed(record, self.seed);
+        for part in [&(record.len() as u32).to_le_bytes()[..], &self.seed.to_le_bytes(), record] {
+            self.records.extend_from_slice(part);
         }
-        let (end, checksum) = (self.end_with(record), xxh3_64_with_seed(record, self.seed));
-        let count = record.len() as u32;
-        let bytes = [&count.to_le_bytes()[..], &checksum.to_le_bytes(), record].concat();
-        let longer = if end > length { end.next_multiple_of(STEP_BYTES) } else { length };
-        lay_out(&file, length..longer).at(&self.path)?;
-        file.write_all_at(&bytes, self.end).and_then(|()| file.sync_data()).at(&self.path)?;
-        self.file = Some((file, longer));
-        (self.end, self.seed) = (end, checksum);
-        Ok(())
+        self.write(folder, start)
     }
 
     /// Starts again, on top of a new checkpoint.
     pub fn restart(&mut self, edition: u64) {
-        (self.end, self.seed) = (0, edition);
+        (self.records, self.seed, self.files, self.is_settled) = (Vec::new(), edition, None, true);
     }
 
     /// Removes the bytes of earlier records. It must just have [restarted](Self::restart).
-    pub fn erase(&mut self) -> Result<(), DiskError> {
-        self.file = None;
-        let file = open_private(&self.path).at(&self.path)?;
-        file.set_len(0).and_then(|()| file.sync_data()).at(&self.path)
+    pub fn erase(&self) -> Result<(), DiskError> {
+        self.paths.iter().try_for_each(|path| {
+            let file = open_private(path).at(path)?;
+            file.set_len(0).and_then(|()| file.sync_data()).at(path)
+        })
+    }
+
+    /// Whether the first file still has the last bytes that it was given. It has not if it was cut,
+    /// or an older copy was written over it.
+    fn ends_as_written(&mut self, sectors: &Sectors) -> Result<bool, DiskError> {
+        let start = self.records.len().saturating_sub(512);
+        let mut found = vec![0; self.records.len() - start];
+        let [file, _] = open_files(&mut self.files, &self.paths)?;
+        let read = readable(sectors.read(file, &self.paths[0], &mut found, start as u64))?;
+        Ok(read.is_some() && found == self.records[start..])
+    }
+
+    /// Writes the records from byte `start` on to both files.
+    fn write(&mut self, folder: &Folder, start: usize) -> Result<(), DiskError> {
+        let (files, end) = (open_files(&mut self.files, &self.paths)?, self.records.len() as u64);
+        for (file, path) in files.iter().zip(&self.paths) {
+            let length = file.metadata().at(path)?.len();
+            if length == 0 && *path == self.paths[0] {
+                // A commit syncs only the file, so its name must be on disk before its first byte.
+                folder.sync()?;
+            }
+            if length < end {
+                lay_out(file, length..end.next_multiple_of(STEP_BYTES)).at(path)?;
+            }
+        }
+        let write = |file: &File| file.write_all_at(&self.records[start..], start as u64);
+        write(&files[0]).and_then(|()| files[0].sync_data()).at(&self.paths[0])?;
+        write(&files[1]).at(&self.paths[1])?;
+        files.iter().zip(&self.paths).try_for_each(|(file, path)| check_name(path, file))
     }
 }
 
-/// Reads the next record, and returns its checksum if it is sound and follows `seed`.
-fn read_record(reader: &mut impl Read, seed: u64, record: &mut Vec<u8>) -> io::Result<Option<u64>> {
-    let (mut length, mut checksum) = ([0; 4], [0; 8]);
-    reader.read_exact(&mut length)?;
-    reader.read_exact(&mut checksum)?;
-    let (length, checksum) = (u32::from_le_bytes(length), u64::from_le_bytes(checksum));
-    if !(1..=LOG_BYTES_MAX).contains(&length) {
-        return Ok(None);
-    }
-    record.resize(length as usize, 0);
-    reader.read_exact(record)?;
-    Ok((xxh3_64_with_seed(record, seed) == checksum).then_some(checksum))
+fn open_files<'a>(
+    files: &'a mut Option<[File; 2]>,
+    paths: &[PathBuf; 2],
+) -> Result<&'a [File; 2], DiskError> {
+    let open = |path| open_private(path).at(path);
+    let opened = match files.take() {
+        Some(opened) => opened,
+        None => [open(&paths[0])?, open(&paths[1])?],
+    };
+    Ok(files.insert(opened))
+}
+
+/// The record at the start of `bytes` and its checksum, if it is sound and follows `seed`.
+fn sound_record(bytes: &[u8], seed: u64) -> Option<(&[u8], u64)> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (length, checksum) = (u32::from_le_bytes(*length) as usize, u64::from_le_bytes(*checksum));
+    let changes = rest.get(..length).filter(|changes| !changes.is_empty())?;
+    (xxh3_64_with_seed(changes, seed) == checksum)
+        .then(|| (&bytes[..PREFIX_BYTES + length], checksum))
 }

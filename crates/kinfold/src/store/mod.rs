@@ -3,13 +3,17 @@
 //! | File | Holds |
 //! | --- | --- |
 //! | `store-tree` | the rows as of the last checkpoint |
-//! | `store-log` | the commits since |
+//! | `store-log`, `store-log-copy` | the commits since, twice |
 //! | `store-damage` | where damage was met, until it is repaired |
+//! | `unreadable` | where a read failed, until it works or is taken for damage |
 //! | `lock` | the lock; it is one byte long while a commit may be unsynced |
 //!
 //! A small commit adds one record to the log. A large one, or one that finds the log full, is a
 //! checkpoint: it writes new pages into free blocks of the tree's file, and then a header that
 //! names them.
+//!
+//! An error from the system fails the call, and is never taken for damage at once. A commit counts
+//! only if every write worked, and its files still have their names.
 
 mod blocks;
 mod changes;
@@ -21,24 +25,27 @@ mod merge;
 mod page;
 mod patch;
 mod salvage;
+mod sectors;
 mod space;
 mod sqlite;
 mod tidy;
 mod tree;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor};
 
-use self::blocks::readable;
+use self::blocks::{BLOCK_BYTES, readable};
 use self::changes::Recent;
 pub use self::depot::{FileDepot, open_mailboxes};
 use self::import::Import;
 use self::log::Log;
 use self::merge::Edit;
+use self::sectors::Sectors;
 use self::tidy::Tidying;
 use self::tree::{LARGE_BYTES, Tree};
-use crate::folder::{At, Folder};
+use crate::folder::{At, Folder, unless_full};
 
 const TREE: &str = "store-tree";
 /// A new tree's file, until it is whole.
@@ -64,6 +71,7 @@ pub struct FileStore {
     is_marked: bool,
     tidying: Tidying,
     cache_bytes: usize,
+    sectors: Arc<Sectors>,
     folder: Folder,
 }
 
@@ -75,12 +83,13 @@ impl FileStore {
     /// store opens, and every call but [`Store::salvage`] then reports the damage.
     pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self, DiskError> {
         let folder = Folder::open(dir)?;
+        let sectors = Arc::new(Sectors::open(&folder)?);
         let is_marked = folder.lock_file().metadata().at(dir)?.len() > 0;
-        let is_new = !folder.path().join(TREE).try_exists().at(dir)?;
+        let is_new = !folder.has(TREE)?;
         if is_new {
-            create(&folder)?;
+            create(&folder, &sectors)?;
         }
-        let (tree, log, recent, state) = read(&folder, cache_bytes)?;
+        let (tree, log, recent, state) = read(&folder, &sectors, cache_bytes, is_marked)?;
         let mut store = Self {
             tree,
             log,
@@ -91,17 +100,45 @@ impl FileStore {
             is_marked: is_marked || is_new,
             tidying: Tidying::default(),
             cache_bytes,
+            sectors,
             folder,
         };
+        if store.must_import_afresh(state.is_err())? {
+            store.start_afresh()?;
+        } else if let Err(damage) = state {
+            return readable(store.run(|_| Err::<(), _>(damage))).map(|_| store);
+        }
         let opened = store.run(|store| {
-            state?;
             if is_marked {
-                store.settle()?;
+                // The tree's name may not be on disk either.
+                store.folder.sync()?;
+            }
+            store.settle()?;
+            if is_marked {
+                unless_full(store.tree.cut_uncommitted())?;
             }
             store.import()?;
             store.check()
         });
-        readable(opened).map(|_| store)
+        match opened {
+            // A salvage would pass half a copy off as the store. The next opening starts it again.
+            Err(DiskError::Damaged(why)) if store.must_import_afresh(true)? => {
+                Err(DiskError::Failed(why))
+            }
+            opened => readable(opened).map(|_| store),
+        }
+    }
+
+    /// Puts an empty tree in place of an unfinished copy.
+    fn start_afresh(&mut self) -> Result<(), DiskError> {
+        // The old tree goes first, since its room may be needed.
+        self.folder.remove(TREE).and_then(|()| salvage::forget(&self.folder))?;
+        create(&self.folder, &self.sectors)?;
+        let state;
+        (self.tree, self.log, self.recent, state) =
+            read(&self.folder, &self.sectors, self.cache_bytes, false)?;
+        self.is_marked = true;
+        state
     }
 
     /// Whether `dir` has a store, of today or of 0.5.0.
@@ -114,28 +151,47 @@ impl FileStore {
     fn remove(dir: &Path) -> Result<(), DiskError> {
         let folder = Folder::open(dir)?;
         folder.remove(TREE).and_then(|()| folder.sync())?;
-        folder.remove(log::FILE).and_then(|()| salvage::forget(&folder))
+        log::FILES.iter().try_for_each(|name| folder.remove(name))?;
+        salvage::forget(&folder)
     }
 
-    /// The last commit may have been cut before its sync, or its sync may have failed. It can then
-    /// be read and yet not be on disk, so it is written afresh before anyone relies on it.
+    /// Writes the header and the log afresh where they are in doubt. A disk that is too full for that
+    /// still serves reads, and the next write tries again.
     fn settle(&mut self) -> Result<(), DiskError> {
-        self.tree.rewrite_header()?;
-        self.log.rewrite()?;
-        self.folder.sync()
+        unless_full(self.tree.settle())?;
+        unless_full(self.log.settle(&self.folder))
     }
 
-    /// Fails if damage is known without reading a page. The scrub would take weeks to reach the end
-    /// of a file that was cut short, and a guardian would give receipts meanwhile.
-    fn check(&self) -> Result<(), DiskError> {
-        let Tree { blocks, header, .. } = &self.tree;
-        if blocks.count()? < header.blocks.into() {
-            return Err(blocks.damaged("is cut short"));
+    /// Fails if damage is known without reading a page.
+    fn check(&mut self) -> Result<(), DiskError> {
+        self.check_length()?;
+        let Tree { blocks, header, unreadable_block, .. } = &mut self.tree;
+        if let Some(bad) = self.sectors.bad() {
+            *unreadable_block =
+                (bad.name == TREE).then_some((bad.offset / BLOCK_BYTES as u64) as u32);
+            return Err(DiskError::Damaged(format!(
+                "{} has a bad sector",
+                self.folder.path().join(&bad.name).display()
+            )));
         }
         if header.is_suspect || salvage::noted(&self.folder)?.is_some() {
             return Err(blocks.damaged("awaits a repair"));
         }
         Ok(())
+    }
+
+    /// The scrub would take weeks to reach the end of a file that was cut short, and a guardian would
+    /// give receipts meanwhile.
+    fn check_length(&self) -> Result<(), DiskError> {
+        match self.is_salvaged || self.tree.blocks.count()? >= self.tree.header.blocks.into() {
+            true => Ok(()),
+            false => Err(self.tree.blocks.damaged("is cut short")),
+        }
+    }
+
+    /// Fails if the tree's file has been deleted, replaced or cut since it was opened.
+    fn check_file(&mut self) -> Result<(), DiskError> {
+        self.tree.check_file().and_then(|()| self.check_length())
     }
 
     fn run<T>(
@@ -164,30 +220,46 @@ impl FileStore {
     fn merge(&mut self, cut: Option<(&[u8], &[u8])>) -> Result<(), DiskError> {
         let mut changes = self.recent.take();
         changes.retain(|key, _| !cut.is_some_and(|(from, to)| (from..to).contains(&&key[..])));
+        self.begin_writing()?;
         self.is_merged = true;
         self.tree.merge(Edit { cut, changes, ..Edit::default() })
     }
 
     fn checkpoint(&mut self) -> Result<(), DiskError> {
-        self.mark()?;
+        self.check_file()?;
         self.merge(None)?;
         self.tree.checkpoint()?;
+        self.tree.blocks.check_name()?;
         self.log.restart(self.tree.header.edition);
         self.is_merged = false;
         if std::mem::take(&mut self.is_salvaged) {
+            if self.sectors.bad().is_some() {
+                self.log.erase()?;
+                self.sectors.forget(&self.folder)?;
+            }
             salvage::forget(&self.folder)?;
         }
         Ok(())
     }
 
+    fn append(&mut self, record: &[u8]) -> Result<(), DiskError> {
+        self.check_file()?;
+        self.begin_writing()?;
+        match self.log.append(&self.folder, &self.sectors, record) {
+            // The tree's file may have free blocks, and after a checkpoint the log starts again.
+            Err(DiskError::Full) => self.checkpoint(),
+            appended => appended.and_then(|()| self.tree.blocks.check_name()),
+        }
+    }
+
     /// Notes that a commit may be unsynced, until the store is closed. The mark needs no sync:
     /// after a power loss, whatever can be read is on disk.
-    fn mark(&mut self) -> Result<(), DiskError> {
+    fn begin_writing(&mut self) -> Result<(), DiskError> {
         if !self.is_marked {
             self.folder.lock_file().set_len(1).at(self.folder.path())?;
             self.is_marked = true;
         }
-        Ok(())
+        self.tree.settle()
     }
 }
 
@@ -261,8 +333,7 @@ impl Store for FileStore {
             if store.log.end_with(&record) > store.tree.header.log_bytes_max.into() {
                 return store.checkpoint();
             }
-            store.mark()?;
-            store.log.append(&store.folder, &record)
+            store.append(&record)
         })
     }
 
@@ -270,9 +341,11 @@ impl Store for FileStore {
         // A read that met damage has left a note, unless the disk is full.
         let (met, noted) = (self.state.is_err(), salvage::noted(&self.folder)?);
         let has_header;
-        (self.tree, self.log, self.recent, has_header) = read(&self.folder, self.cache_bytes)?;
+        (self.tree, self.log, self.recent, has_header) =
+            read(&self.folder, &self.sectors, self.cache_bytes, self.is_marked)?;
         (self.state, self.is_merged, self.is_salvaged) = (Ok(()), true, true);
         self.run(|store| {
+            store.begin_writing()?;
             let mut lost = store.tree.salvage(noted.as_deref().unwrap_or_default())?;
             if std::mem::take(&mut store.tree.header.is_suspect) || has_header.is_err() {
                 lost = vec![Vec::new()..=vec![u8::MAX; KEY_BYTES_MAX]];
@@ -281,8 +354,18 @@ impl Store for FileStore {
         })
     }
 
+    fn recheck(&mut self) -> Result<(), DiskError> {
+        self.run(|store| {
+            store.tree.forget_pages();
+            store.check_file()?;
+            store.log.check(&store.sectors)?;
+            store.settle()
+        })
+    }
+
     fn tidy(&mut self) -> Result<bool, DiskError> {
         self.run(|store| {
+            store.begin_writing()?;
             if !store.recent.is_empty() || store.is_merged {
                 store.checkpoint()?;
             }
@@ -303,7 +386,7 @@ impl Store for FileStore {
 
 impl Drop for FileStore {
     fn drop(&mut self) {
-        if self.is_marked && self.state.is_ok() {
+        if self.is_marked && self.state.is_ok() && self.tree.is_settled && self.log.is_settled {
             // On failure the mark stays, which costs the next opening three syncs.
             let _ = self.folder.lock_file().set_len(0);
         }
@@ -326,10 +409,10 @@ fn scan(
 }
 
 /// Puts an empty tree in place, whole or not at all.
-fn create(folder: &Folder) -> Result<(), DiskError> {
-    let import = Import::begin(folder)?;
+fn create(folder: &Folder, sectors: &Arc<Sectors>) -> Result<(), DiskError> {
+    let import = Import::begin(folder, sectors)?;
     folder.remove(UNFINISHED)?;
-    let mut tree = Tree::open(folder.path().join(UNFINISHED), 0)?;
+    let mut tree = Tree::open(folder.path().join(UNFINISHED), sectors.clone(), 0)?;
     tree.header.import = import;
     tree.checkpoint()?;
     // After a kill, the mark makes the next opening sync the name before it commits under it.
@@ -337,14 +420,21 @@ fn create(folder: &Folder) -> Result<(), DiskError> {
     folder.rename(UNFINISHED, TREE)
 }
 
-/// Reads the header and the log. If either is damaged, the store is empty and the last part says why.
+/// Reads the header and the log. If the header is damaged, the store is empty and the last part says so.
+///
+/// With `is_marked`, the last commit may have been cut before its sync, or its sync may have failed. It
+/// can then be read and yet not be on disk, so it must be written afresh before anyone relies on it.
 fn read(
     folder: &Folder,
+    sectors: &Arc<Sectors>,
     cache_bytes: usize,
+    is_marked: bool,
 ) -> Result<(Tree, Log, Recent, Result<(), DiskError>), DiskError> {
-    let mut tree = Tree::open(folder.path().join(TREE), cache_bytes)?;
+    let mut tree = Tree::open(folder.path().join(TREE), sectors.clone(), cache_bytes)?;
     let state = tree.read_header();
     readable(state.clone())?;
-    let (log, recent) = Log::open(folder, tree.header.edition)?;
+    let (mut log, recent) = Log::open(folder, sectors, tree.header.edition)?;
+    tree.is_settled &= !is_marked;
+    log.is_settled &= !is_marked;
     Ok((tree, log, recent, state))
 }

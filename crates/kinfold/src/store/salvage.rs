@@ -18,7 +18,7 @@ use super::tree::Tree;
 use crate::folder::{At, Folder, open_private};
 
 /// Exists from when damage is met until its repair is committed, so that a kill does not hide it.
-/// It lists the first blocks of the pages that could not be read, in 4 little-endian bytes each.
+/// It lists a block of each of the pages that could not be read, in 4 little-endian bytes each.
 const FILE: &str = "store-damage";
 /// A salvage reads this much of the leaves from the start, and from each damaged one.
 const NEARBY_BYTES: u32 = 64 << 20;
@@ -84,7 +84,7 @@ impl Tree {
 impl Survey<'_> {
     fn visit(&mut self, child: &Child<'_>) -> Result<(), DiskError> {
         let address = &child.address;
-        let is_suspect = self.suspects.contains(&address.first_block())
+        let is_suspect = self.suspects.iter().any(|block| address.has_block(*block))
             || u64::from(address.end()) > self.file_blocks;
         if child.height > 0 || is_suspect || self.nearby_bytes > 0 {
             let Some(page) = readable(self.tree.page(address))? else {

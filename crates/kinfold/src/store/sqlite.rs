@@ -1,4 +1,4 @@
-//! Reading the files of 0.5.0, which never change any more.
+//! Reading the files of 0.5.0.
 //!
 //! `store` is an [SQLite database](https://sqlite.org/fileformat2.html) whose table of keys and
 //! values starts at page 2, and `store-wal` is its log. The last 8 bytes of each page are an XXH3,
@@ -9,15 +9,18 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::blocks::{damaged, read_exactly, readable};
+use super::blocks::{damaged, readable};
 use super::changes::Changes;
 use super::page::malformed;
-use crate::folder::{At, Folder, is_bad_sector};
+use super::sectors::Sectors;
+use crate::folder::{At, Folder};
 
 pub(super) const FILES: [&str; 6] = [DATABASE, FINISHED, "store.unfinished", LOG, BULK, RECENT];
 pub(super) const DATABASE: &str = "store";
@@ -46,6 +49,7 @@ pub(super) struct OldStore {
     log: OldFile,
     bulk: OldFile,
     recent: PathBuf,
+    sectors: Arc<Sectors>,
     /// The pages that the log has replaced, each with its offset there.
     logged: HashMap<u32, u64>,
     /// What the recent commits must follow, or 0.
@@ -57,15 +61,15 @@ pub(super) struct OldStore {
 }
 
 /// A file that may be missing.
-struct OldFile(Option<File>, PathBuf);
+struct OldFile(Option<File>, PathBuf, Arc<Sectors>);
 
 impl OldStore {
     /// The store in `folder`, if it has one.
-    pub fn open(folder: &Folder) -> Result<Option<Self>, DiskError> {
-        let open = |name| OldFile::open(folder.path().join(name));
+    pub fn open(folder: &Folder, sectors: &Arc<Sectors>) -> Result<Option<Self>, DiskError> {
+        let open = |name| OldFile::open(folder.path().join(name), sectors.clone());
         let (database, log) = match open(FINISHED)? {
-            OldFile(None, _) => (open(DATABASE)?, open(LOG)?),
-            finished => (finished, OldFile(None, folder.path().join(LOG))),
+            OldFile(None, ..) => (open(DATABASE)?, open(LOG)?),
+            finished => (finished, OldFile(None, folder.path().join(LOG), sectors.clone())),
         };
         if database.0.is_none() {
             return Ok(None);
@@ -78,8 +82,17 @@ impl OldStore {
             length.is_some_and(|length| length % FRAME_BYTES as u64 == frame_offset(0) + 1);
         let is_trusted = !is_sealed || length == Some(frame_offset(frames) + 1);
         let (bulk, recent) = (open(BULK)?, folder.path().join(RECENT));
-        let mut store =
-            Self { database, log, bulk, recent, logged, edition: 0, is_trusted, is_whole: false };
+        let mut store = Self {
+            database,
+            log,
+            bulk,
+            recent,
+            sectors: sectors.clone(),
+            logged,
+            edition: 0,
+            is_trusted,
+            is_whole: false,
+        };
         let Some(first) = readable(store.page(1))?.filter(|_| is_trusted) else {
             return Ok(Some(store));
         };
@@ -91,6 +104,13 @@ impl OldStore {
         Ok(Some(store))
     }
 
+    /// Whether it has no row, as when 0.5.0 made it and then found that it cannot read the vault.
+    pub fn is_empty(&mut self) -> Result<bool, DiskError> {
+        let has_no_cell = |page: Vec<u8>| page[0] == LEAF_PAGE && page[3..5] == [0, 0];
+        let is_bare = self.is_whole && readable(self.page(2))?.is_some_and(has_no_cell);
+        Ok(is_bare && self.recent_changes()?.is_empty())
+    }
+
     /// Visits the readable rows after number `after`, in the order of their numbers.
     pub fn visit_rows(&mut self, after: u64, visit: &mut Visit<'_>) -> Result<(), DiskError> {
         if self.is_trusted { self.visit_page(2, 0, after, visit) } else { Ok(()) }
@@ -100,10 +120,7 @@ impl OldStore {
     /// its own length (4), its changes and an XXH3 (8) that is seeded with the one before. A change
     /// is the lengths of its key and value (4 each), and then both.
     pub fn recent_changes(&self) -> Result<Changes, DiskError> {
-        let bytes = match fs::read(&self.recent) {
-            Err(error) if error.kind() == ErrorKind::NotFound || is_bad_sector(&error) => vec![],
-            read => read.at(&self.recent)?,
-        };
+        let bytes = self.sectors.read_file(&self.recent)?;
         let (mut changes, mut rest, mut seed) = (Changes::new(), &bytes[..], 0);
         while let Some([edition, length]) = take_pair(&mut &rest[..])
             && edition == self.edition
@@ -195,17 +212,17 @@ impl OldStore {
 }
 
 impl OldFile {
-    fn open(path: PathBuf) -> Result<Self, DiskError> {
+    fn open(path: PathBuf, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
         match File::open(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self(None, path)),
-            opened => Ok(Self(Some(opened.at(&path)?), path)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self(None, path, sectors)),
+            opened => Ok(Self(Some(opened.at(&path)?), path, sectors)),
         }
     }
 
     fn read(&self, offset: u64, length: usize) -> Result<Vec<u8>, DiskError> {
         let (mut bytes, path): (_, &Path) = (vec![0; length], &self.1);
         let file = self.0.as_ref().ok_or_else(|| damaged(path, offset, "is missing"))?;
-        read_exactly(file, path, &mut bytes, offset).map(|()| bytes)
+        self.2.read(file, path, &mut bytes, offset).map(|()| bytes)
     }
 
     /// A page without its checksum.
@@ -215,6 +232,19 @@ impl OldFile {
         let is_sound = checksum == xxh3_64_with_seed(&page, offset).to_le_bytes();
         is_sound.then_some(page).ok_or_else(|| damaged(&self.1, offset, "fails its checksum"))
     }
+}
+
+/// A number that changes whenever one of the files does.
+pub(super) fn fingerprint(folder: &Folder) -> Result<u64, DiskError> {
+    FILES.iter().try_fold(0, |seed, name| {
+        let marks = match fs::metadata(folder.path().join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => [0; 3],
+            found => found
+                .map(|it| [it.len().cast_signed(), it.ctime(), it.ctime_nsec()])
+                .at(folder.path())?,
+        };
+        Ok(xxh3_64_with_seed(marks.map(i64::to_le_bytes).as_flattened(), seed))
+    })
 }
 
 /// The offset of each page's last committed frame, and how many frames are committed.

@@ -6,21 +6,26 @@ use std::sync::Arc;
 
 use kinfold_core::{DiskError, Visitor};
 
-use super::blocks::{Address, BLOCK_BYTES, Blocks, blocks_for, unless_full};
+use super::blocks::{Address, BLOCK_BYTES, Blocks, blocks_for, readable};
 use super::header::Header;
 use super::page::{Child, Page, encode, malformed};
+use super::sectors::Sectors;
 use super::space::{Extent, Space};
 
 /// A row of this size has a page to itself, which is not cached.
 pub(super) const LARGE_BYTES: usize = 32 << 10;
 /// Each opening reads the log, so it stays within these lengths.
 const LOG_BYTES_MIN: u32 = 64 << 10;
-pub(super) const LOG_BYTES_MAX: u32 = 1 << 20;
+const LOG_BYTES_MAX: u32 = 1 << 20;
 
 pub(super) struct Tree {
     pub blocks: Blocks,
     /// What the next checkpoint will say.
     pub header: Header,
+    /// What the last one said, unless no copy of that was sound.
+    saved: Option<Header>,
+    /// Whether both copies of that are known to have been written, and one to be on disk.
+    pub is_settled: bool,
     /// The block of a copy of the header that is known to be on disk.
     header_block: u32,
     /// Read when it is first needed, since most wakes make no checkpoint.
@@ -42,10 +47,16 @@ struct Cache {
 
 impl Tree {
     /// Opens the file. The tree is empty until [`Self::read_header`].
-    pub fn open(path: PathBuf, cache_bytes: usize) -> Result<Self, DiskError> {
+    pub fn open(
+        path: PathBuf,
+        sectors: Arc<Sectors>,
+        cache_bytes: usize,
+    ) -> Result<Self, DiskError> {
         Ok(Self {
-            blocks: Blocks::open(path)?,
+            blocks: Blocks::open(path, sectors)?,
             header: Header { log_bytes_max: LOG_BYTES_MIN, ..Header::default() },
+            saved: None,
+            is_settled: true,
             header_block: 0,
             space: None,
             unreadable_block: None,
@@ -54,14 +65,47 @@ impl Tree {
     }
 
     pub fn read_header(&mut self) -> Result<(), DiskError> {
-        (self.header, self.header_block) = Header::read(&self.blocks)?;
+        (self.header, self.header_block, self.is_settled) = Header::read(&self.blocks)?;
+        self.saved = Some(self.header.clone());
         Ok(())
     }
 
-    /// Writes afresh a header that may be readable and yet not on disk.
-    pub fn rewrite_header(&self) -> Result<(), DiskError> {
-        unless_full(self.header.write(&self.blocks, self.header_block))?;
-        self.blocks.sync()
+    /// Writes the last checkpoint's header afresh, if a copy may be damaged, old or not on disk.
+    /// Until then no page may be written, since a power loss could bring an earlier checkpoint back.
+    pub fn settle(&mut self) -> Result<(), DiskError> {
+        if let Some(saved) = self.saved.as_ref().filter(|_| !self.is_settled) {
+            saved.write(&self.blocks, self.header_block)?;
+            self.blocks.sync()?;
+            saved.write(&self.blocks, 1 - self.header_block)?;
+        }
+        self.is_settled = true;
+        Ok(())
+    }
+
+    /// Fails unless the file is still the one that was opened, and at the same checkpoint.
+    pub fn check_file(&mut self) -> Result<(), DiskError> {
+        self.blocks.check_name()?;
+        let Some(saved) = &self.saved else { return Ok(()) };
+        let found = readable(Header::read(&self.blocks))?;
+        if found.as_ref().is_some_and(|(header, ..)| header.edition != saved.edition) {
+            return Err(DiskError::Failed("the store was overwritten while in use".into()));
+        }
+        self.is_settled &= found.is_some_and(|(.., are_same)| are_same);
+        Ok(())
+    }
+
+    /// Gives back the room of pages that were written past the file's end and never committed.
+    pub fn cut_uncommitted(&self) -> Result<(), DiskError> {
+        // While the copies of the header differ, the earlier checkpoint may come back and need them.
+        match self.blocks.count()? > self.header.blocks.into() && Header::read(&self.blocks)?.2 {
+            true => self.blocks.truncate(self.header.blocks),
+            false => Ok(()),
+        }
+    }
+
+    /// Has the next reads go to the disk.
+    pub fn forget_pages(&mut self) {
+        self.cache = Cache { bytes_max: self.cache.bytes_max, ..Cache::default() };
     }
 
     /// Visits the rows with `from <= key < to`, in order, and says whether `visit` wanted them all.
@@ -143,7 +187,9 @@ impl Tree {
         self.header_block = 1 - self.header_block;
         self.header.write(&self.blocks, self.header_block)?;
         self.blocks.sync()?;
-        self.header.write(&self.blocks, 1 - self.header_block)
+        self.header.write(&self.blocks, 1 - self.header_block)?;
+        self.saved = Some(self.header.clone());
+        Ok(())
     }
 
     fn scan_below(

@@ -1,4 +1,4 @@
-//! Damaged files give an error or an older state. A salvage keeps what can be read, and names the rest.
+//! A damaged file gives an error, or costs nothing. A salvage keeps what can be read, and names the rest.
 
 use std::fs;
 use std::path::Path;
@@ -11,6 +11,7 @@ use crate::{END, Rows, flip_bit, length, open, pattern, read_all, truncate};
 
 const TREE: &str = "store-tree";
 const LOG: &str = "store-log";
+const LOG_COPY: &str = "store-log-copy";
 const BLOCK_BYTES: u64 = 4096;
 
 /// A store with three levels of pages, large rows, free blocks, and four commits in its log.
@@ -18,7 +19,7 @@ struct Sample {
     dir: TempDir,
     /// The rows after each commit, oldest first. The first is all in the tree.
     states: Vec<Rows>,
-    files: [(&'static str, Vec<u8>); 2],
+    files: [(&'static str, Vec<u8>); 3],
 }
 
 impl Sample {
@@ -43,7 +44,8 @@ impl Sample {
             states.push(rows.clone());
         }
         drop(store);
-        let files = [TREE, LOG].map(|name| (name, fs::read(dir.path().join(name)).unwrap()));
+        let files =
+            [TREE, LOG, LOG_COPY].map(|name| (name, fs::read(dir.path().join(name)).unwrap()));
         Self { dir, states, files }
     }
 
@@ -56,8 +58,7 @@ impl Sample {
         let found = read_all(&mut open(dir));
         match found {
             Ok(rows) => {
-                let allowed = if name == TREE { &self.states[4..] } else { &self.states[..] };
-                assert!(allowed.contains(&rows), "a state that was never committed");
+                assert!(rows == self.states[4], "not the last state that was committed");
                 None
             }
             Err(DiskError::Damaged(_)) => {
@@ -122,12 +123,26 @@ fn a_flip_in_one_copy_of_the_header_is_harmless() {
 }
 
 #[test]
-fn a_flip_in_the_log_gives_an_older_state() {
+fn a_flip_in_both_files_of_the_log_gives_an_older_state() {
+    let sample = Sample::new();
+    let dir = sample.dir.path();
+    for bit in (0..24 * 8).chain((0..6000 * 8).step_by(101)) {
+        sample.files.iter().for_each(|(name, bytes)| fs::write(dir.join(name), bytes).unwrap());
+        [LOG, LOG_COPY].iter().for_each(|name| flip_bit(&dir.join(name), bit));
+        assert!(sample.states.contains(&read_all(&mut open(dir)).unwrap()));
+    }
+}
+
+#[test]
+fn a_flip_in_one_file_of_the_log_is_harmless() {
     let sample = Sample::new();
     for bit in (0..24 * 8).chain((0..6000 * 8).step_by(101)) {
         assert_eq!(sample.check(LOG, |path| flip_bit(path, bit)), None);
     }
     assert_eq!(sample.check(LOG, |path| fs::remove_file(path).unwrap()), None);
+    // That opening has mended it.
+    fs::remove_file(sample.dir.path().join(LOG_COPY)).unwrap();
+    assert!(read_all(&mut open(sample.dir.path())).unwrap() == sample.states[4]);
 }
 
 #[test]
@@ -160,12 +175,12 @@ fn the_log_never_lands_on_another_state() {
         (rows, fs::read(dir.join(LOG)).unwrap())
     };
     let ((_, log), (rows, _)) = (part(2000), part(2001));
-    fs::write(dir.join(LOG), log).unwrap();
+    [LOG, LOG_COPY].iter().for_each(|name| fs::write(dir.join(name), &log).unwrap());
     assert!(read_all(&mut open(dir)).unwrap() == rows);
 }
 
 #[test]
-fn a_cut_file_is_reported_or_gives_an_older_state() {
+fn a_cut_file_is_reported_or_harmless() {
     let sample = Sample::new();
     for (name, bytes) in &sample.files {
         let whole = bytes.len() as u64;

@@ -12,17 +12,21 @@ use tempfile::{TempDir, tempdir};
 
 use crate::{Rows, flip_bit, length, open, pattern, read_all, truncate};
 
-fn fixture() -> TempDir {
+pub fn fixture() -> TempDir {
     let dir = tempdir().unwrap();
-    let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/disk/fixtures/store-2");
-    for file in fs::read_dir(files).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), dir.path().join(file.file_name())).unwrap();
-    }
+    unpack(dir.path());
     dir
 }
 
+fn unpack(dir: &Path) {
+    let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/disk/fixtures/store-2");
+    for file in fs::read_dir(files).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), dir.join(file.file_name())).unwrap();
+    }
+}
+
 /// The rows after each commit: one in the database, two in its log, and two recent ones.
-fn expected() -> Vec<Rows> {
+pub fn expected() -> Vec<Rows> {
     let row = |number: u64, seed, bytes| (number.to_be_bytes().to_vec(), pattern(seed, bytes));
     let sizes = [0, 4030, 4045, 4046, 8200, 20_000, 32_768, 40_000];
     let bytes = |number: u64| sizes.get(number as usize / 2).copied().unwrap_or(300);
@@ -106,4 +110,17 @@ fn a_store_from_before_0_2_0_is_refused_and_left_alone() {
     assert!(refusal.ends_with("open it once with 0.5.0"), "{refusal}");
     assert!(!dir.path().join("store-tree").exists());
     assert!(fs::read(dir.path().join("store")).unwrap() == bytes);
+}
+
+#[test]
+fn a_backup_that_is_unpacked_beside_todays_store_is_refused_until_one_of_them_goes() {
+    for (gone, rows) in [("store", Rows::new()), ("store-tree", expected().remove(4))] {
+        let dir = tempdir().unwrap();
+        drop(open(dir.path()));
+        unpack(dir.path());
+        let refusal = FileStore::open(dir.path(), 0).err().unwrap().to_string();
+        assert!(refusal.contains(&format!("move `{gone}` out")), "{refusal}");
+        fs::remove_file(dir.path().join(gone)).unwrap();
+        assert!(read_all(&mut open(dir.path())).unwrap() == rows);
+    }
 }

@@ -6,8 +6,13 @@ mod crash;
 mod damage;
 mod depot;
 mod depot_crash;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod faults;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod faulty;
 mod import;
 mod store;
+mod tampering;
 mod tidy;
 mod vault;
 
@@ -15,6 +20,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::process::Command;
 
 use kinfold::store::FileStore;
 use kinfold::{DiskError, Store};
@@ -53,4 +59,9 @@ fn length(path: &Path) -> u64 {
 
 fn truncate(path: &Path, length: u64) {
     File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+}
+
+fn shell(dir: &Path, script: &str) {
+    let status = Command::new("sh").args(["-ec", script]).current_dir(dir).status().unwrap();
+    assert!(status.success(), "{script}");
 }

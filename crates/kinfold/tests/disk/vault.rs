@@ -3,7 +3,6 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use kinfold::vault::{FileVault, SealedVault};
@@ -11,7 +10,7 @@ use kinfold::{DiskError, Vault, VaultContents};
 use kinfold_core::memory::MemoryDisk;
 use tempfile::tempdir;
 
-use crate::{flip_bit, length, pattern, truncate};
+use crate::{flip_bit, length, pattern, shell, truncate};
 
 #[derive(Debug, PartialEq)]
 enum Found {
@@ -39,11 +38,6 @@ fn store(dir: &Path, blob: &[u8]) {
     let mut vault = FileVault::open(dir).unwrap();
     vault.load().unwrap();
     vault.store(blob).unwrap();
-}
-
-fn shell(dir: &Path, script: &str) {
-    let status = Command::new("sh").args(["-ec", script]).current_dir(dir).status().unwrap();
-    assert!(status.success(), "{script}");
 }
 
 #[test]

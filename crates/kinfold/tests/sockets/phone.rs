@@ -127,6 +127,25 @@ async fn a_phone_reopens_itself_after_its_vault_failed() {
 }
 
 #[tokio::test]
+async fn a_phone_keeps_its_home_while_it_is_down_and_makes_no_new_one() {
+    let cluster = Cluster::start(0).await;
+    let (ann, locked) = lockable_phone(&cluster).await;
+    locked.store(true, SeqCst);
+    assert!(matches!(ann.create_identity().await, Err(Error::Disk(_))));
+    let second = Phone::open(cluster.phone_options("ann")).await;
+    assert!(matches!(second, Err(Error::Disk(DiskError::InUse(_)))));
+
+    let (home, moved) = (cluster.home("ann"), cluster.home("moved"));
+    std::fs::rename(&home, &moved).unwrap();
+    let misses_home = |error: &Error| error.to_string().contains("No such file");
+    eventually("the home to be missed", async || ann.card().await.err().filter(misses_home)).await;
+    assert!(!home.exists());
+    std::fs::rename(&moved, &home).unwrap();
+    locked.store(false, SeqCst);
+    eventually("the phone to reopen", async || ann.card().await.ok()).await;
+}
+
+#[tokio::test]
 async fn a_streamed_value_fails_with_the_cause_of_a_flush_that_failed() {
     let cluster = Cluster::start(0).await;
     let (ann, locked) = lockable_phone(&cluster).await;

@@ -8,7 +8,8 @@ use super::Shared;
 use super::index::{Action, Name, Piece};
 use super::segments::{SEGMENT_BYTES_MIN, Segment};
 use super::snapshot::{Saved, Snapshot};
-use crate::store::blocks::{readable, unless_full};
+use crate::folder::unless_full;
+use crate::store::blocks::readable;
 
 /// One sync moves about this much at most.
 const MOVED_BYTES_FULL: u64 = 32 << 20;

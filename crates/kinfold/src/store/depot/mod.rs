@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `log-POSITION` | a segment of the log |
 //! | `index` | the index as of some position in the log |
+//! | `unreadable` | where a read failed, until it works or its file has gone |
 //! | `lock` | the lock |
 
 mod bin;
@@ -31,7 +32,7 @@ use self::index::{Action, CHECKSUM_BYTES, Commit, Header, Name, Piece, SHARDS, S
 pub use self::migrate::open_mailboxes;
 use self::segments::{Segment, Segments};
 use self::snapshot::{Saved, Snapshot};
-use super::blocks::readable;
+use super::sectors::Sectors;
 use crate::folder::Folder;
 
 /// A [`Depot`] in one folder. The folder is free once this and all its open bins are dropped.
@@ -54,9 +55,10 @@ impl FileDepot {
     /// the log. Fails with [`DiskError::InUse`] if it is open already, here or in another process.
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
         let folder = Folder::open(dir)?;
-        let snapshot = Snapshot::read(&folder)?;
+        let sectors = Arc::new(Sectors::open(&folder)?);
+        let snapshot = Snapshot::read(&folder, &sectors)?;
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
-        let log = Segments::open(folder, ends.max().unwrap_or(0))?;
+        let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
         let (salt, shards, saved) = match snapshot {
             Some(Snapshot { salt, mut shards, saved }) => {
                 for segment in log.all().iter().filter(|segment| segment.end() > saved.start) {
@@ -213,7 +215,7 @@ fn replay(
 ) -> Result<(), DiskError> {
     segment.doubt();
     let from = from.max(segment.start);
-    let bytes = readable(segment.read(from, (segment.end() - from) as usize))?.unwrap_or_default();
+    let bytes = segment.read_to_end(from)?;
     let mut done = 0;
     while done < bytes.len() {
         let at = from + done as u64;

@@ -13,8 +13,8 @@ use kinfold_core::DiskError;
 use parking_lot::{Mutex, RwLock};
 
 use super::index::Piece;
-use crate::folder::{At, Folder, open_private, without_read_ahead};
-use crate::store::blocks::read_exactly;
+use crate::folder::{At, Folder, check_name, open_private, without_read_ahead};
+use crate::store::sectors::Sectors;
 
 /// About what a record takes besides its piece. Moving the piece would not free that.
 const HEADER_BYTES: i64 = 56;
@@ -26,6 +26,7 @@ const SEGMENT_BYTES_MAX: u64 = 128 << 20;
 
 pub(super) struct Segments {
     pub folder: Folder,
+    sectors: Arc<Sectors>,
     /// By first position.
     all: RwLock<BTreeMap<u64, Arc<Segment>>>,
     /// The position of the next record.
@@ -39,6 +40,7 @@ pub(super) struct Segment {
     pub start: u64,
     file: File,
     path: PathBuf,
+    sectors: Arc<Sectors>,
     bytes: AtomicU64,
     /// Its pieces that some bin names.
     live_bytes: AtomicU64,
@@ -47,19 +49,26 @@ pub(super) struct Segment {
 
 impl Segments {
     /// Opens the segments. New records come after all of them, and after `end_min`.
-    pub fn open(folder: Folder, end_min: u64) -> Result<Self, DiskError> {
+    pub fn open(folder: Folder, sectors: Arc<Sectors>, end_min: u64) -> Result<Self, DiskError> {
         let mut all = BTreeMap::new();
         for entry in fs::read_dir(folder.path()).at(folder.path())? {
             let name = entry.at(folder.path())?.file_name();
             let digits = name.to_str().and_then(|name| name.strip_prefix(PREFIX));
             if let Some(start) = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok()) {
-                all.insert(start, Arc::new(Segment::open(&folder, start)?));
+                all.insert(start, Arc::new(Segment::open(&folder, &sectors, start)?));
             }
         }
         let end = all.values().map(|segment| segment.end()).fold(end_min, u64::max);
         // A process that was killed may have left a name unsynced.
         let (live_bytes, has_new_name) = (AtomicU64::new(0), AtomicBool::new(true));
-        Ok(Self { folder, all: RwLock::new(all), end: Mutex::new(end), live_bytes, has_new_name })
+        Ok(Self {
+            folder,
+            sectors,
+            all: RwLock::new(all),
+            end: Mutex::new(end),
+            live_bytes,
+            has_new_name,
+        })
     }
 
     pub fn end(&self) -> u64 {
@@ -107,6 +116,7 @@ impl Segments {
     pub fn sync(&self) -> Result<(), DiskError> {
         for segment in self.all().iter().filter(|it| it.is_unsynced.swap(false, SeqCst)) {
             segment.file.sync_data().at(&segment.path)?;
+            check_name(&segment.path, &segment.file)?;
         }
         if self.has_new_name.swap(false, SeqCst) { self.folder.sync() } else { Ok(()) }
     }
@@ -129,7 +139,7 @@ impl Segments {
         let segment = match last.filter(|last| last.end() == *end && last.bytes() < full_bytes) {
             Some(last) => last,
             None => {
-                let segment = Arc::new(Segment::open(&self.folder, *end)?);
+                let segment = Arc::new(Segment::open(&self.folder, &self.sectors, *end)?);
                 self.has_new_name.store(true, SeqCst);
                 self.all.write().insert(*end, segment.clone());
                 segment
@@ -142,13 +152,13 @@ impl Segments {
 }
 
 impl Segment {
-    fn open(folder: &Folder, start: u64) -> Result<Self, DiskError> {
+    fn open(folder: &Folder, sectors: &Arc<Sectors>, start: u64) -> Result<Self, DiskError> {
         let path = folder.path().join(name_of(start));
         // What lies beside a piece belongs to other bins.
         let file = open_private(&path).and_then(without_read_ahead).at(&path)?;
         let bytes = AtomicU64::new(file.metadata().at(&path)?.len());
         let (live_bytes, is_unsynced) = Default::default();
-        Ok(Self { start, file, path, bytes, live_bytes, is_unsynced })
+        Ok(Self { start, file, path, sectors: sectors.clone(), bytes, live_bytes, is_unsynced })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -175,7 +185,13 @@ impl Segment {
     /// The `bytes` from position `at`, unchecked.
     pub fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
         let mut buffer = vec![0; bytes];
-        read_exactly(&self.file, &self.path, &mut buffer, at - self.start).map(|()| buffer)
+        self.sectors.read(&self.file, &self.path, &mut buffer, at - self.start).map(|()| buffer)
+    }
+
+    /// All bytes from position `at`, with zeros for those in bad sectors.
+    pub fn read_to_end(&self, at: u64) -> Result<Vec<u8>, DiskError> {
+        let bytes = (self.end() - at) as usize;
+        self.sectors.read_around_damage(&self.file, &self.path, bytes, at - self.start)
     }
 }
 

@@ -3,8 +3,6 @@
 //! The file is frames: [`MAGIC`], an XXH3 (8 bytes, little-endian), and a [`Frame`] after its length.
 //! Each frame says all that a start needs, so damage loses only the few bins in the frames that it hits.
 
-use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 
 use kinfold_core::DiskError;
@@ -14,8 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::index::{Entry, Name, SHARDS, Shard};
 use super::segments::Segments;
-use crate::folder::{At, Folder, is_bad_sector, open_private};
+use crate::folder::{At, Folder, open_private};
 use crate::store::page::{encode, put_bytes, take_bytes};
+use crate::store::sectors::Sectors;
 
 const FILE: &str = "index";
 const UNFINISHED: &str = "index.unfinished";
@@ -53,12 +52,8 @@ pub(super) struct Saved {
 
 impl Snapshot {
     /// `None` if there is no sound frame.
-    pub fn read(folder: &Folder) -> Result<Option<Self>, DiskError> {
-        let path = folder.path().join(FILE);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound || is_bad_sector(&error) => vec![],
-            read => read.at(&path)?,
-        };
+    pub fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<Self>, DiskError> {
+        let bytes = sectors.read_file(&folder.path().join(FILE))?;
         let (mut snapshot, mut rest) = (None, &bytes[..]);
         while !rest.is_empty() {
             let Some(frame) = take_frame(&mut rest)? else { continue };

@@ -1,0 +1,20 @@
+# An upgrade mixed two states, or ignored one
+
+**Cases:** upgrade-resumes-on-changed-store, old-backup-over-new-store-ignored. **Found by** the testers of upgrades and of rival commits (models).
+
+**How it showed.** An upgrade stopped, 0.5.0 saved more, and the next upgrade lost those saves. A backup of 0.5.0 that was unpacked
+into a data folder was ignored.
+
+**Cause.** The copy took the old files for frozen, and they were looked for only if there was no tree.
+
+**Fix.** The header notes a fingerprint of the old files' lengths and change times. The copy starts again if that differs, if 0.6.0 began
+it, or if the half-made tree is damaged. The old files stop counting in one rename, and until then a finished copy starts again too.
+An old store with rows that turns up later stops the opening, with a message that says how to choose. An empty one, which 0.5.0 leaves
+when it is run by mistake, is deleted.
+
+**Tests.** `faults::an_upgrade_that_was_stopped_keeps_what_the_old_program_did_meanwhile` and
+`import::a_backup_that_is_unpacked_beside_todays_store_is_refused_until_one_of_them_goes`.
+
+**Cost.** A folder with both stores does not open until a person has chosen. The header's `Import` has a new variant, which 0.6.0 cannot read.
+
+**Given up.** Choosing by the files' times. A backup may keep or lose them, and either store may have the only copy of a save.
