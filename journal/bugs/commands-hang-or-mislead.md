@@ -11,7 +11,7 @@ Found by the testers of the command line, of relays and of earlier leads (models
 | draft-wait-is-silent | `put --wait` on a draft said nothing. | A wait explained only the network's obstacles. | It also says what is missing, once that has stood for 2 s. |
 | json-wait-hides-code | `--wait --json` waited for yeses, and nothing could show their code. | The code was advice, which `--json` and `--quiet` drop. | A command that has the phone to itself prints it as output. Under `serve`, `requests` has it, so the output stays one line. |
 | killed-up-says-running | `up` said "Running" of half a cluster. | The mark of a cluster was made first. | A second mark stays until the cluster is whole. |
-| demo-ignores-ctrl-c | The demo went on for 120 s after Ctrl-C. | Its wait for a phone never looked for a signal. | It does. Only the case shows this, since it needs a signal within a window of time. |
+| demo-ignores-ctrl-c | The demo went on for 120 s after Ctrl-C. | It went on running commands whose relays the signal had ended. | It looks for a signal before each. Only the case shows this, since it needs a signal within a window of time. |
 | down-link-keeps-data | `down LINK --delete` deleted only the link. | `remove_dir_all` follows no link. | It is given the real path. |
 | token-with-spaces-taken-for-file | A message with a token was taken for a file, or for an option. | The test wanted 24 letters in a row, and a leading dash went to the parser of options. | Spacing no longer counts. A word with a token in it is no option, for the commands that take tokens. |
 

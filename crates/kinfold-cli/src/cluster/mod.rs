@@ -126,6 +126,8 @@ impl Cluster {
 
     /// Runs one command on the phone `name`, and returns the last object that it printed.
     pub fn run(&self, name: &str, arguments: &[&str]) -> Result<Value> {
+        // Ctrl-C has ended the relays and phones too, so a command might wait in vain.
+        crate::stop::check()?;
         let mut command = self.command(name);
         if !arguments.contains(&"--timeout") {
             command.arg(format!("--timeout={}", PATIENCE.as_secs()));
@@ -155,7 +157,6 @@ impl Cluster {
     ) -> Result<Value> {
         let start = Instant::now();
         loop {
-            crate::stop::check()?;
             let last = match self.run(name, arguments) {
                 Ok(value) if wanted(&value) => return Ok(value),
                 Ok(value) => value.to_string(),

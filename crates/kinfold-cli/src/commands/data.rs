@@ -207,8 +207,8 @@ impl Get {
             // Written by hand, so that the value never has to be in memory whole.
             let mut about = json!({ "values": count, "version": version_json(version) });
             if self.reading.scope() == Scope::Latest {
-                about["replaces"] =
-                    versions.iter().map(|version| json!(version.save.fact)).collect();
+                // Only what it prints, so that an edit of this replaces no value unread.
+                about["replaces"] = json!([version.save.fact]);
             }
             let about = json_line(&about);
             write!(out, "{},\"base64\":\"", &about[..about.len() - 1])?;

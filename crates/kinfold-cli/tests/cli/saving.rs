@@ -132,6 +132,11 @@ fn concurrent_values_are_all_exported() {
     let mut values = paths.map(|path| fs::read_to_string(out.join(path)).unwrap());
     values.sort();
     assert_eq!(values, [OWNER, "laptop"]);
+
+    let read = world.ok(OWNER, &["get", "note"]);
+    let named = read["replaces"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+    let named = Vec::from_iter(named).join(",");
+    world.fails(Kind::Conflict, OWNER, &["put", "note", "an edit of one", "--replaces", &named]);
 }
 
 #[test]

@@ -3,9 +3,11 @@
 //! The phone may be in a thief's hands, so this cannot wait for it. It has left each seat's
 //! revocation in its owner's journal, and the owner's other devices deliver those.
 
-use std::collections::BTreeMap;
+mod rationed;
 
+pub(super) use self::rationed::Rationed;
 use super::record::Revoking;
+use super::timers::Timer;
 use super::{DAY_S, Node};
 use crate::journal::Journal;
 use crate::limits::{REVOKING_DAYS, WARD_NOTES_MAX};
@@ -14,10 +16,13 @@ use crate::roster::Device;
 use crate::statement::{Body, Statement};
 use crate::{Result, Role};
 
+/// A device that stays online delivers the revocations again this often.
+const ROUND_S: u64 = 10 * 60;
+
 impl Node {
     /// On a device: delivers the revocations of removed phones, in each wake of its first days
-    /// online after a removal. Once is not enough, since nobody confirms them: a mailbox may be
-    /// wiped, or a ward may have yet to seat the phone.
+    /// online after a removal, and once a day from then on. Nobody confirms them: a mailbox may be
+    /// wiped, or a ward may seat the phone at any later time.
     pub(super) fn deliver_revocations(&mut self, journal: &Journal, device: &Device) -> Result<()> {
         let before = self.keeper.record(journal.id)?.device.revoking;
         let (mut revoking, day) = (before, self.steady_s() / DAY_S);
@@ -25,17 +30,21 @@ impl Node {
         if looked < journal.epoch.removal {
             revoking.epoch = Some(journal.epoch.removal);
             if self.has_removed_since(journal, looked)? {
-                (revoking.days_left, revoking.day) = (REVOKING_DAYS, 0);
+                // The day's count falls with its first wake, and the rest of that day counts too.
+                (revoking.days_left, revoking.day) = (REVOKING_DAYS + 1, 0);
             }
         }
-        let round = (journal.epoch.removal, day);
-        if (revoking.days_left > 0 || revoking.day == day && revoking.epoch.is_some())
+        let is_due = revoking.days_left > 0 || ![0, day].contains(&revoking.day);
+        let round = (journal.epoch.removal, self.steady_s() / ROUND_S);
+        if is_due
             && self.net.errands.round != Some(round)
             && self.net.has_drained(journal.id)
             && journal.root.local.indexed.covers(&journal.root.settled)
         {
-            self.send_revocations(journal, round)?;
-            let days_left = revoking.days_left - u8::from(revoking.day != day);
+            if self.send_revocations(journal, round)? {
+                self.arm(Timer::Due(journal.id), ROUND_S * 1000);
+            }
+            let days_left = revoking.days_left.saturating_sub((revoking.day != day).into());
             revoking = Revoking { days_left, day, ..revoking };
         }
         if revoking != before {
@@ -86,20 +95,24 @@ impl Node {
         Ok(false)
     }
 
-    fn send_revocations(&mut self, journal: &Journal, round: (u64, u64)) -> Result<()> {
-        // A later note of the same seat has newer addresses.
-        let mut revocations = BTreeMap::new();
-        self.visit_removed_notes(journal, |note| {
+    /// Returns whether there are any.
+    fn send_revocations(&mut self, journal: &Journal, round: (u64, u64)) -> Result<bool> {
+        let (mut revocations, mut count) = (Rationed::new(WARD_NOTES_MAX), 0u64);
+        self.visit_removed_notes(journal, |device, note| {
             for (seat, signature) in note.revocations {
-                let of = (note.invitation.journal, seat);
-                if revocations.len() < WARD_NOTES_MAX {
-                    let revocation =
-                        Statement { signature, ..Statement::new(seat, 0, 0, Body::Revoked) };
-                    revocations.insert(of, (revocation, note.invitation.clone()));
-                }
+                let revocation =
+                    Statement { signature, ..Statement::new(seat, 0, 0, Body::Revoked) };
+                // A later note of the same seat has newer addresses.
+                let earlier = revocations.find(device, |(known, _)| *known == revocation);
+                count += 1;
+                revocations.insert(
+                    device,
+                    earlier.unwrap_or(count),
+                    (revocation, note.invitation.clone()),
+                );
             }
         })?;
-        self.begin_errands(round, revocations.into_values());
-        Ok(())
+        self.begin_errands(round, revocations.into_values().map(|(_, errand)| errand));
+        Ok(count > 0)
     }
 }

@@ -146,7 +146,7 @@ fn the_ward_seats_the_new_phone_and_the_old_one_lets_go() {
 }
 
 #[test]
-fn it_is_delivered_again_after_the_mailboxes_were_wiped_but_not_for_ever() {
+fn it_is_delivered_again_after_the_mailboxes_were_wiped_and_in_the_end_once_a_day() {
     let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
     remove(&mut world);
     world.only(&[]);
@@ -160,14 +160,15 @@ fn it_is_delivered_again_after_the_mailboxes_were_wiped_but_not_for_ever() {
     assert!(is_revoked(&mut world, OWNER));
 
     let ward = world.journal;
-    let days = (0..40).filter(|_| {
+    let mut delivers = |after_s| {
         world.only(&[]);
-        world.pass(2 * 24 * 3600);
+        world.pass(after_s);
         world.frames.clear();
         world.wake(&[BOBS_OTHER]);
         world.frames.iter().any(|(_, _, frame)| frame.windows(32).any(|bytes| bytes == ward.0))
-    });
-    assert_eq!(days.count(), 29);
+    };
+    let days = Vec::from_iter((0..40).map(|_| [2 * 24 * 3600, 0].map(&mut delivers)));
+    assert_eq!(days, [vec![[true, true]; 29], vec![[true, false]; 11]].concat());
 }
 
 #[test]
@@ -248,4 +249,65 @@ fn a_revoked_seat_fails_no_wake_and_is_never_called_active() {
     assert_eq!(world.call(STOLEN, |node| Ok(node.outcome().shortfalls)).unwrap(), []);
     world.enlist(OWNER, Role::Guardian, &[STOLEN]);
     assert_eq!(world.status(STOLEN).phase, Phase::Invited);
+}
+
+/// A world in which Bob's phone has accepted a seat, and was removed before the ward used that.
+fn removed_before_the_founding() -> (World, Holders) {
+    let mut world = World::unfounded(2, |_| {});
+    world.found(STOLEN, &[BOBS_OTHER], &BOBS_GUARDIANS, 0);
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
+    world.only(&(0..PHONES).collect::<Vec<_>>());
+    remove(&mut world);
+    (world, Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 })
+}
+
+#[test]
+fn a_seat_that_is_given_long_after_the_removal_is_revoked_too() {
+    let (mut world, holders) = removed_before_the_founding();
+    let next_day = |world: &mut World| {
+        world.only(&[]);
+        world.pass(24 * 3600);
+        world.wake(&[BOBS_OTHER]);
+    };
+    (0..40).for_each(|_| next_day(&mut world));
+    world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+    world.wake(&[OWNER]);
+    next_day(&mut world);
+    world.wake(&[OWNER]);
+    assert!(is_revoked(&mut world, OWNER));
+}
+
+#[test]
+fn a_device_that_stays_online_delivers_again_in_each_wake_and_by_itself() {
+    for is_asked in [true, false] {
+        let (mut world, holders) = removed_before_the_founding();
+        world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+        world.only(&[OWNER, BOBS_OTHER]);
+        if is_asked {
+            let begin = |node: &mut Node| {
+                node.begin_wake();
+                Ok(())
+            };
+            world.call(BOBS_OTHER, begin).unwrap();
+        }
+        world.run_for(if is_asked { 4_000 } else { 11 * 60_000 });
+        assert!(is_revoked(&mut world, OWNER), "{is_asked}");
+    }
+}
+
+#[test]
+fn a_wiped_mailbox_that_the_stolen_phone_has_refilled_passes_it_no_save() {
+    let (mut world, _) = world_with_bob(1, &[BOBS_OTHER]);
+    remove(&mut world);
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.wake(&[STOLEN]);
+    let before = world.fact_ids(STOLEN).len();
+    world.put(OWNER, "note", b"hello");
+    world.weather.delay_ms = 200;
+    world.only(&[STOLEN, OWNER]);
+    assert_eq!(world.fact_ids(STOLEN).len(), before);
 }

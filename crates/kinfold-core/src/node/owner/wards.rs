@@ -4,8 +4,6 @@
 //! They also hold each seat's revocation, signed in advance, for the person's other devices to
 //! deliver once this phone has been removed.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 use super::body::Value;
@@ -16,6 +14,7 @@ use crate::journal::Journal;
 use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
 use crate::node::Node;
 use crate::node::record::Record;
+use crate::node::revocations::Rationed;
 use crate::statement::{Body, Statement};
 use crate::{
     Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, Scope, SeatKey, token,
@@ -94,14 +93,15 @@ impl Node {
         Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.keeper.secret(seat)?))
     }
 
-    /// Visits the notes that removed devices wrote, oldest first. A thief may have overwritten or
-    /// deleted them, or added many more, so replaced ones count and the oldest come first.
+    /// Visits the notes that removed devices wrote, each with its device's number. A thief may have
+    /// overwritten or deleted them, or added many more, so replaced ones count and each device's
+    /// oldest come first.
     pub(in crate::node) fn visit_removed_notes(
         &mut self,
         journal: &Journal,
-        mut visit: impl FnMut(Note),
+        mut visit: impl FnMut(u32, Note),
     ) -> Result<()> {
-        let (mut keys, mut saves) = (Keys::at(journal, CONTEXT, ""), BTreeMap::new());
+        let (mut keys, mut saves) = (Keys::at(journal, CONTEXT, ""), Rationed::new(WARD_NOTES_MAX));
         while let Some(key) = keys.key(&mut self.rows)?.filter(|key| key.context == CONTEXT) {
             for newest in keys.newest(&mut self.rows)? {
                 let (place, log) =
@@ -109,10 +109,7 @@ impl Node {
                 let mut keep = |write: Write| {
                     if write.bytes.is_some_and(|bytes| bytes <= WARD_NOTE_BYTES_MAX) {
                         let save = Head { log, seq: write.place.seq, fact: write.fact };
-                        saves.insert((log.seat, log.stream, save.seq, save.fact), save);
-                    }
-                    if saves.len() > WARD_NOTES_MAX {
-                        saves.pop_last();
+                        saves.insert(log.seat, (log.stream, save.seq, save.fact), save);
                     }
                     true
                 };
@@ -123,11 +120,12 @@ impl Node {
             }
             keys.skip();
         }
-        for save in saves.values() {
-            match self.chunk(journal, save, 0) {
-                Ok(bytes) => {
-                    bytes.and_then(|bytes| Note::read(&bytes)).into_iter().for_each(&mut visit)
-                }
+        for (device, save) in saves.into_values() {
+            match self.chunk(journal, &save, 0) {
+                Ok(bytes) => bytes
+                    .and_then(|bytes| Note::read(&bytes))
+                    .into_iter()
+                    .for_each(|note| visit(device, note)),
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(error),
             }

@@ -61,6 +61,9 @@ impl Node {
             asked.for_each(Channel::ask_afresh);
             self.net.stirred.insert(id);
         }
+        if self.net.errands.round.take().is_some() {
+            self.due.extend(self.own_journal());
+        }
         self.dial_afresh();
     }
 

@@ -20,7 +20,10 @@ impl Node {
             theirs.raise(if is_own { Place { seq, ..tip } } else { tip });
         }
         let pending = (!theirs.covers(&journal.whole_cut())).then(|| {
-            Transfer::new(journal.root.chain, Vec::new(), Some(theirs), Some(Cut::default()))
+            // A mailbox that has lost these would pass the saves on to a stolen phone.
+            let slots = journal.root.recent.iter().map(|item| item.slot);
+            let revocations = slots.filter(|slot| slot.kind == Kind::Revoked).collect();
+            Transfer::new(journal.root.chain, revocations, Some(theirs), Some(Cut::default()))
         });
         if let Some(mut pending) = pending.filter(|it| it.is_small(journal))
             && let Some(state) = self.net.links.get_mut(&link).filter(|it| !it.session.is_crowded())

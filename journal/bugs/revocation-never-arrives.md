@@ -1,0 +1,19 @@
+# A stolen phone's revocation never arrived, or came too late
+
+Found by the tester of the core (a model), on 6a26ea1. In the first three, a thief with the stolen phone and two fooled guardians recovered a ward.
+
+| Case | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| revocation-before-seat-is-dropped | The ward used the phone's acceptance 31 days after its removal, and the seat counted. | Delivery ended after 30 days online, and a replica keeps no revocation of a seat that it does not know. | After those days, it goes on once a day for good. |
+| online-device-revokes-once-a-day (L10) | Under `serve`, a wiped mailbox or a seat given later that day got none. | Only going offline began a new round. | So does each `sync`, and each 10 minutes. |
+| old-notes-crowd-out-revocations | One thief's 1,050 acceptances kept out the revocations of every later removal. | One bound, filled from the oldest device. | Past the bound, the device with the most loses its latest (`Rationed`). |
+| revoked-receipt-acknowledges | The stolen phone refilled a wiped mailbox, got a new save from it, and gave its receipt. | A device sent its pending saves a round trip before the revocation. | The journal's revocations go ahead of them. |
+
+**Tests.** The last three in `tests/node/revocations.rs`, and that of `Rationed`. The test that delivery ends after 30 days asked for the
+first of these bugs. It now requires a delivery in each wake of those days, and in exactly one wake of each later day.
+
+**Cost.** Once a day, a device sends about 150 bytes to each mailbox of each ward of a removed phone. While a guardian is revoked and not yet
+replaced, each upload carries 100 bytes more.
+
+**Left.** A seat that is given more than 30 days after the removal counts until the next daily delivery. A thief who has a thousand devices
+seated and removed, each with a note, can still crowd out all but the first note of an honest one.
