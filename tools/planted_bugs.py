@@ -58,9 +58,9 @@ BUGS: dict[str, list[Edit]] = {
     ],
     "skip-take-over": [
         Edit(
-            "node/holder/vote.rs",
-            "journal.take_over(&mut self.rows, epoch.number)?.is_none()",
-            "false",
+            "node/holder/closing.rs",
+            "journal.take_over(&mut self.rows, epoch.number)? else",
+            "journal.take_over(&mut self.rows, epoch.number)?.or(Some(Vec::new())) else",
         )
     ],
     # R3: a guardian's receipts of earlier epochs are not kept.

@@ -59,15 +59,15 @@ fn columns(figures: &Figures) -> Vec<(String, u64)> {
         ("disk_bytes", disk_bytes),
         ("recovery_bytes", recovery_bytes),
         ("recovery_ms", recovery_ms),
-        ("median_overwrite_us", figures.overwrite_us.median()),
+        ("median_overwrite_us", figures.overwrite_us.percentile(50)),
     ];
     let mut columns = Vec::from(whole.map(|(name, value)| (name.to_owned(), value)));
     for (role, costs) in [("guardian", &figures.guardian), ("device", &figures.device)] {
         let Costs { wake_bytes, wake_us, vault_bytes } = costs;
         let of_role = [
-            ("median_wake_bytes", wake_bytes.median()),
+            ("median_wake_bytes", wake_bytes.percentile(50)),
             ("mean_wake_bytes", wake_bytes.mean()),
-            ("median_wake_us", wake_us.median()),
+            ("median_wake_us", wake_us.percentile(50)),
             ("mean_wake_us", wake_us.mean()),
             ("vault_bytes", vault_bytes.max()),
         ];

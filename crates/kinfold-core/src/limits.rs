@@ -111,7 +111,9 @@ pub const APPROVALS_MAX: usize = 16;
 /// The most proposals in one epoch: those of each device, and those that each guardian approves.
 pub const EPOCH_PROPOSALS_MAX: usize =
     DEVICES_MAX * DEVICE_PROPOSALS_MAX + HOLDERS_MAX * APPROVALS_MAX;
-/// The most recovery requests that one guardian passes on in one generation.
+/// The most earlier closings that a guardian's vault keeps because a take-over may need them.
+pub const LATE_CLOSINGS_MAX: usize = 4;
+/// The most recovery requests that one guardian passes on, with the one that began the generation.
 pub const REQUESTS_MAX: usize = 16;
 /// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
 /// dropped, and their phones wake by themselves.

@@ -128,7 +128,7 @@ impl Resign {
         phone.resign(status.journal)?;
         let report = Report::new(json!({ "owner": status.owner, "journal": status.journal }))
             .line(format!("Resigned as {}'s {}.", status.owner, word(status.role)));
-        if status.role == Role::Friend {
+        if status.role == Role::Friend && phone.status(status.journal)?.phase == Phase::Removed {
             return Ok(report.hint("The data is dropped. Tell them yourself: this phone does not."));
         }
         Ok(report

@@ -75,6 +75,13 @@ impl Poll {
     }
 }
 
+impl Stance {
+    /// Whether it passes on a request that is not void in `generation`.
+    pub fn asks_since(&self, generation: u64) -> bool {
+        self.requests.iter().any(|(request, _)| request.generation >= generation)
+    }
+}
+
 impl Journal {
     pub fn poll(&self, rows: &mut Rows) -> Result<Poll> {
         let mut poll = Poll::default();

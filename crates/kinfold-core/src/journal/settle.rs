@@ -154,7 +154,8 @@ impl Journal {
         let mut whole: Vec<Statement> = Vec::new();
         // A liar can replace its closing with one that names facts that exist nowhere, but not the
         // copy in the commit. By then the leavers may be gone, so that no other closing can come.
-        for statement in newest.into_iter().chain(commit.closings) {
+        // Those come first, since a later closing may name what a removed device wrote afterwards.
+        for statement in commit.closings.into_iter().chain(newest) {
             if whole.len() < quorum
                 && whole.iter().all(|counted| counted.author != statement.author)
                 && let Some(closing) = statement.closing().filter(|c| c.proposal == won)
@@ -164,6 +165,13 @@ impl Journal {
             }
         }
         Ok((whole.len() == quorum).then_some(whole))
+    }
+
+    /// Whether all is held that the closings inside the commit that began epoch `number` name.
+    pub fn is_commit_whole(&self, rows: &mut Rows, number: u64) -> Result<bool> {
+        let Beginning::Commit(commit) = self.beginning(rows, number)? else { return Ok(true) };
+        let heads = commit.closings.iter().filter_map(Statement::closing).flat_map(|it| &it.heads);
+        Ok(self.find_all(rows, &Vec::from_iter(heads.copied()))?.is_some())
     }
 
     /// The last fact in each branch of `epoch`'s devices that a quorum of `covers` includes.

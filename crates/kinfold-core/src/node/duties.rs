@@ -38,7 +38,13 @@ impl Node {
         }
         self.catch_up(journal)?;
         self.heed_removal(journal)?;
-        self.start_notice(journal.id)?;
+        self.start_notice(journal)?;
+        if self.keeper.record(journal.id)?.behind {
+            self.guard_while_behind(journal)?;
+        }
+        if journal.epoch.has_ended() {
+            return self.keep_deleted(journal);
+        }
         if self.keeper.record(journal.id)?.behind {
             return self.act_while_behind(journal);
         }
@@ -181,20 +187,14 @@ impl Node {
         if seated || is_renewed || role != record.role || record.identity.is_none() {
             let record: &mut Record = self.keeper.record_mut(journal.id)?;
             (record.role, record.identity) = (role, Some(epoch.identity));
-            if let Some(fresh) = record.unseated.take_if(|_| seated)
-                && record.behind
-                && role != Role::Device
-            {
-                // Its earlier seats may still owe closings, which they can no longer give in full.
-                record.seats.retain(|seat| *seat == fresh);
-                record.guardian.held.clear();
-            }
+            let fresh = record.unseated.take_if(|_| seated);
             if seat.is_some() || is_renewed {
                 (record.chain, record.recall) = (journal.root.chain, Recall::Whole);
                 record.lost.clear();
             }
             if role != Role::Device {
                 self.due.extend(self.own_journal());
+                fresh.into_iter().try_for_each(|fresh| self.begin_seat(journal, fresh))?;
             }
         }
         Ok(())

@@ -69,9 +69,7 @@ impl Node {
                 (Answer::Approved | Answer::Waiting(_), true) => return Ok(()),
                 (_, false) => Answer::Declined,
                 // The waiting period is in the roster, so a guardian without it cannot say yes yet.
-                (_, true) if journal.root.chain < node.keeper.record(journal.id)?.chain.max(1) => {
-                    Answer::Waiting(UNTIMED)
-                }
+                (_, true) if !node.has_roster_of(journal, &asked)? => Answer::Waiting(UNTIMED),
                 (_, true) => node.timed_yes(journal),
             };
             if let Motion::Recover(request) = &asked.motion {
@@ -97,6 +95,14 @@ impl Node {
             }
             node.add_objection(journal, question)
         })
+    }
+
+    /// Whether this guardian holds the roster under which `asked` would be agreed on. All rosters
+    /// of one generation have the same waiting period.
+    fn has_roster_of(&self, journal: &Journal, asked: &Proposal) -> Result<bool> {
+        let is_later = |request: &Request| request.generation > journal.epoch.generation;
+        Ok(journal.root.chain >= self.keeper.record(journal.id)?.chain.max(1)
+            && !matches!(&asked.motion, Motion::Recover(request) if is_later(request)))
     }
 
     /// A yes to a recovery that is given now, with the steady time at which its wait is over.

@@ -79,7 +79,8 @@ pub(super) struct GuardianRecord {
     pub closing: Option<Statement>,
     /// It signs no closing for an epoch below this one.
     pub next_closing: u64,
-    /// The requests that it was handed or has answered, in this generation or a later one.
+    /// The requests that it was handed or has answered, in this generation or a later one, and
+    /// its yes to the one that began this generation.
     pub requests: Vec<(Request, Answer)>,
     /// Its latest answers about guardian changes and compactions.
     pub answers: Vec<(Hash, bool)>,
@@ -89,6 +90,17 @@ pub(super) struct GuardianRecord {
     pub resigned_until_s: Option<u64>,
     /// As a leaver: when it may drop the data even if some of the new set lack it.
     pub free_at_s: Option<u64>,
+    /// Its closings before `closing` that a take-over may need, oldest first (R10).
+    pub late_closings: Vec<Statement>,
+    pub earlier: EarlierSeats,
+}
+
+/// The seats that a guardian had when it got a fresh one while it was behind. They may still owe
+/// closings, but give none until it holds again what they vouched for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct EarlierSeats {
+    pub seats: Vec<SeatKey>,
+    pub held: Vec<Head>,
 }
 
 /// The proposals that a guardian's vote and closing in one epoch need, and the statements that

@@ -102,17 +102,19 @@ impl Node {
         Ok(self.keeper.record(id)?.keys().copied().any(opens))
     }
 
-    /// The current deal and that of the first closing that this guardian owes, with its index in each.
+    /// Each deal from that of the first closing that this guardian owes, with its index in each.
     fn deals_in_use(&mut self, journal: &Journal) -> Result<Vec<(Deal, usize)>> {
-        let owed = self.keeper.record(journal.id)?.guardian.next_closing.min(journal.epoch.number);
-        let mut deals = Vec::new();
-        for epoch in [&journal.epoch, &journal.epoch_at(&mut self.rows, owed)?] {
-            let me = self.keeper.record(journal.id)?.guardian_in(&epoch.circle);
-            if let Some((index, _)) = me {
+        let owed = self.keeper.record(journal.id)?.guardian.next_closing;
+        let (mut epoch, mut deals) = (journal.epoch.clone(), Vec::new());
+        loop {
+            if let Some((index, _)) = self.keeper.record(journal.id)?.guardian_in(&epoch.circle) {
                 deals.push((self.deal_at(journal, epoch.dealt)?, index));
             }
+            if epoch.dealt <= owed {
+                return Ok(deals);
+            }
+            epoch = journal.epoch_at(&mut self.rows, epoch.dealt - 1)?;
         }
-        Ok(deals)
     }
 }
 

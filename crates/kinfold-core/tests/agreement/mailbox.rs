@@ -10,8 +10,8 @@ use crate::{Proposal, Step, Vote};
 pub struct Mailbox {
     step: Step,
     threshold: usize,
-    votes: Vec<Vote>,
-    closings: BTreeMap<usize, Proposal>,
+    pub votes: Vec<Vote>,
+    pub closings: BTreeMap<usize, Proposal>,
     /// The guardians who approved each proposal.
     pub approvals: BTreeMap<Proposal, BTreeSet<usize>>,
 }

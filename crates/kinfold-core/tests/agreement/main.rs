@@ -1,5 +1,6 @@
 //! Checks of the production agreement step (R7, R8): a model check, its traps, and wake counts.
-//! Smaller models check what follows a vote: lying closings (R9), a chain of epochs, and moves (R19).
+//! Smaller models check what follows a vote: lying closings (R9), a commit that is lost (R12, R14),
+//! a chain of epochs, and moves (R19).
 //!
 //! The ignored tests are the same checks with wider bounds:
 //! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
@@ -10,6 +11,7 @@ mod mailbox;
 mod model;
 mod moves;
 mod revocations;
+mod stances;
 mod traps;
 mod wakes;
 

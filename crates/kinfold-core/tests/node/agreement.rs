@@ -1,5 +1,8 @@
 //! Rotations, device changes, guardian changes and recoveries.
 
+mod closings;
+mod leavers;
+
 use kinfold_core::*;
 
 use crate::world::*;

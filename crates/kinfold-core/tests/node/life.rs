@@ -353,8 +353,8 @@ impl Samples {
         self.0.iter().sum::<u64>() / self.0.len() as u64
     }
 
-    pub fn median(&self) -> u64 {
-        *self.0.clone().select_nth_unstable(self.0.len() / 2).1
+    pub fn percentile(&self, percent: usize) -> u64 {
+        *self.0.clone().select_nth_unstable(self.0.len() * percent / 100).1
     }
 
     pub fn max(&self) -> u64 {

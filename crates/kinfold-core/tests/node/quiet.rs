@@ -14,7 +14,7 @@ struct Storm {
     world: World,
     rng: Rng,
     other: JournalId,
-    /// The phones that get wiped. With a device and a guardian, a receipted fact could be lost.
+    /// The phones that get wiped.
     frail: &'static [usize],
     /// Those that were wiped since the last calm.
     wiped: Vec<usize>,
@@ -75,6 +75,15 @@ impl Storm {
         world.run_frames(rng.below(8).pow(3) as usize);
     }
 
+    /// If a device and a guardian are both wiped, a fact that only they held is gone. The guardian
+    /// cannot know that nobody counts on its receipt, so it needs a new seat (R14).
+    fn guardian_that_vouched_for_a_lost_fact(&mut self) -> Option<usize> {
+        let &[SECOND, guardian] = self.frail else { return None };
+        let (key, members) = (self.world.peers[guardian].key, self.world.status(OWNER).members);
+        let trouble = members.iter().find(|it| it.phone == key)?.trouble;
+        (trouble == Some(Trouble::DataLost)).then_some(guardian)
+    }
+
     /// Wakes all that sleep, waits, and asserts that each journal's phones hold the same.
     fn calm(&mut self, seed: u64) {
         let world = &mut self.world;
@@ -84,11 +93,14 @@ impl Storm {
         }
         world.cut_after = None;
         world.run_for(120_000);
+        let failed = self.guardian_that_vouched_for_a_lost_fact();
+        let world = &mut self.world;
         for (journal, owner) in [(world.journal, OWNER), (self.other, OTHER_OWNER)] {
             let holds = |node: &mut Node| Ok(node.view(journal)?.holds);
             let expected = Ok(world.call(owner, holds).unwrap());
             let devices = if owner == OWNER { &[OWNER, SECOND][..] } else { &[owner] };
-            for &phone in devices.iter().chain(&GUARDIANS) {
+            let is_sound = |phone: &&usize| owner != OWNER || Some(**phone) != failed;
+            for &phone in devices.iter().chain(&GUARDIANS).filter(is_sound) {
                 assert_eq!(world.call(phone, holds), expected, "seed {seed}, phone {phone}");
             }
         }
@@ -98,7 +110,7 @@ impl Storm {
             it.cause == Cause::Unreachable
                 && it.peer.as_ref().is_some_and(|it| wiped.contains(&it.key))
         };
-        for phone in ROSTER.into_iter().chain([OTHER_OWNER]) {
+        for phone in ROSTER.into_iter().chain([OTHER_OWNER]).filter(|it| Some(*it) != failed) {
             let Outcome { is_over, shortfalls } = world.call(phone, |it| Ok(it.outcome())).unwrap();
             assert!(is_over && shortfalls.iter().all(is_excused), "seed {seed}: {shortfalls:?}");
             if !shortfalls.is_empty() {
@@ -120,13 +132,19 @@ fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
 }
 
 fn search(seeds: Range<u64>) {
-    for seed in seeds {
-        let mut storm = Storm::new(seed);
-        for _ in 0..8 {
-            (0..storm.rng.below(12)).for_each(|_| storm.strike());
-            storm.calm(seed);
-        }
+    seeds.for_each(|seed| weather(Storm::new(seed), seed));
+}
+
+fn weather(mut storm: Storm, seed: u64) {
+    for _ in 0..8 {
+        (0..storm.rng.below(12)).for_each(|_| storm.strike());
+        storm.calm(seed);
     }
+}
+
+#[test]
+fn replicas_hold_the_same_after_storms_that_wipe_both_a_device_and_a_guardian() {
+    (0..8).for_each(|seed| weather(Storm { frail: &[SECOND, 6], ..Storm::new(seed) }, seed));
 }
 
 #[test]

@@ -22,7 +22,9 @@ fn later_months_cost_what_the_first_did_and_a_recovery_restores_it_all() {
         life.take_figures()
     });
     let bytes = |costs: &Costs| {
-        [costs.wake_bytes.median(), costs.wake_bytes.mean(), costs.vault_bytes.max()]
+        // Half of all wakes carry a large value, so the median may be of either kind.
+        let wakes = &costs.wake_bytes;
+        [wakes.percentile(25), wakes.percentile(75), wakes.mean(), costs.vault_bytes.max()]
     };
     let [young, old] = [&first, &second].map(|figures| {
         [&bytes(&figures.guardian)[..], &bytes(&figures.device), &[figures.epoch_bytes]].concat()

@@ -14,7 +14,7 @@ use crate::statement::{Body, Kind, Section, Statement};
 
 impl Node {
     /// Copies to the vault the proposals that this guardian's vote and closing need, with the
-    /// statements that make them eligible. It holds all that its vault remembers.
+    /// statements that make them eligible. It holds all that it has vouched for.
     pub(in crate::node) fn keep_grounds(&mut self, journal: &Journal) -> Result<()> {
         let (record, epoch) = (self.keeper.record(journal.id)?, journal.epoch.number);
         let mut proposals = BTreeSet::new();
@@ -58,11 +58,12 @@ impl Node {
         Ok(())
     }
 
-    /// Puts this guardian's vote and closing back in a store that lost them, with their grounds.
+    /// Puts this guardian's vote and closings back in a store that lost them, with their grounds.
     pub(in crate::node) fn restore_vote(&mut self, journal: &mut Journal) -> Result<()> {
         let guardian = &self.keeper.record(journal.id)?.guardian;
         let grounds = self.keeper.grounds(journal.id).into_iter().flat_map(|it| &it.statements);
-        for statement in grounds.chain(&guardian.vote).chain(&guardian.closing) {
+        let closings = guardian.late_closings.iter().chain(&guardian.closing);
+        for statement in grounds.chain(&guardian.vote).chain(closings) {
             journal.keep_statement(&mut self.rows, statement)?;
         }
         Ok(())

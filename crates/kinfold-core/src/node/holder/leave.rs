@@ -1,4 +1,7 @@
 //! Leaving a roster: when a phone may stop following a journal and drop its data (R10).
+//!
+//! What a phone owes follows from the chain and its own keys, and never from the role that it last
+//! noted: it may have slept through any number of guardian changes.
 
 use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
@@ -9,30 +12,31 @@ use crate::{Error, JournalId, Result, Role, SeatKey};
 
 impl Node {
     /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it is
-    /// replaced, or for 30 days from the wake that passes this on. A friend promises nothing, so it
-    /// leaves at once and tells nobody.
+    /// replaced, or for 30 days from the wake that passes this on. Once replaced, it keeps them
+    /// until the new guardians have taken over. A phone that is only a friend promises nothing, so
+    /// it leaves at once and tells nobody.
     pub fn resign(&mut self, journal: JournalId) -> Result<()> {
         let record = self.keeper.record(journal)?;
-        let until_s = match record.role {
-            Role::Device => {
-                let why = "a device cannot resign; another device can remove it";
-                return Err(Error::Refused(why.into()));
-            }
-            _ if record.retired => return self.keeper.record_mut(journal).map(Record::retire),
-            Role::Friend => 0,
-            // It has vouched for nothing, and there may be no journal to fetch.
-            Role::Guardian if record.chain == 0 => self.end_of_wait(GRACE_S),
-            Role::Guardian => UNTIMED,
-        };
-        self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(until_s);
+        if record.role == Role::Device {
+            let why = "a device cannot resign; another device can remove it";
+            return Err(Error::Refused(why.into()));
+        }
+        if record.retired {
+            return self.keeper.record_mut(journal).map(Record::retire);
+        }
+        self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(UNTIMED);
         self.due.insert(journal);
         Ok(())
     }
 
-    /// Starts a notice once a peer is there to hear of it, so that none runs out unheard.
-    pub(in crate::node) fn start_notice(&mut self, id: JournalId) -> Result<()> {
-        if self.keeper.record(id)?.guardian.resigned_until_s == Some(UNTIMED)
-            && self.net.is_in_touch(id)
+    /// Starts a notice once a peer is there to hear of it, so that none runs out unheard. A phone
+    /// without a seat has nobody to tell, and begins again if it gets one.
+    pub(in crate::node) fn start_notice(&mut self, journal: &Journal) -> Result<()> {
+        let (id, record) = (journal.id, self.keeper.record(journal.id)?);
+        let is_seatless =
+            journal.root.chain >= record.chain && record.seat_in(&journal.epoch).is_none();
+        if record.guardian.resigned_until_s == Some(UNTIMED)
+            && (is_seatless || self.net.is_in_touch(id))
         {
             self.keeper.record_mut(id)?.guardian.resigned_until_s = Some(self.end_of_wait(GRACE_S));
         }
@@ -57,25 +61,7 @@ impl Node {
     }
 
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
-        let notice = self.keeper.record(journal.id)?.guardian.resigned_until_s;
-        let resigned = notice.is_some_and(|until_s| self.has_waited(journal.id, until_s));
-        let record = self.keeper.record(journal.id)?;
-        let has_seat = record.unseated.is_some() || record.seat_in(&journal.epoch).is_some();
-        if has_seat && record.guardian.free_at_s.is_some() {
-            // It is back, so the days since it last left count for nothing when it leaves again.
-            self.keeper.record_mut(journal.id)?.guardian.free_at_s = None;
-        }
-        let record = self.keeper.record(journal.id)?;
-        let stays = journal.root.chain == 0
-            || has_seat
-            // The roster that a stale vault came with may be from before a later seat.
-            || record.is_stale() && !self.net.has_drained(journal.id)
-            || !record.lost.is_empty()
-                && journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key));
-        if record.retired || (stays && !resigned) {
-            return Ok(());
-        }
-        if record.role == Role::Guardian && !resigned && !self.is_relieved(journal)? {
+        if self.keeper.record(journal.id)?.retired || !self.is_free(journal)? {
             return Ok(());
         }
         let record = self.keeper.record_mut(journal.id)?;
@@ -105,18 +91,61 @@ impl Node {
         Ok(())
     }
 
+    /// Whether this phone has no seat or has given it up, and nobody counts on its keys or facts.
+    fn is_free(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.keeper.record(journal.id)?;
+        let notice = record.guardian.resigned_until_s;
+        let stays = journal.root.chain == 0
+            || record.unseated.is_some()
+            || record.seat_in(&journal.epoch).is_some()
+            // The roster that a stale vault came with may be from before a later seat.
+            || record.is_stale() && !self.net.has_drained(journal.id)
+            || journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key));
+        if stays && notice.is_none() {
+            return Ok(false);
+        }
+        let is_relieved = !self.has_been_replaced(journal)? || self.is_relieved(journal)?;
+        let Some(until_s) = notice.filter(|_| stays) else { return Ok(is_relieved) };
+        let is_over = self.has_waited(journal.id, until_s);
+
+        let record = self.keeper.record(journal.id)?;
+        // A guardian change may have given such a key a seat since this phone last heard. It has
+        // confirmed none if it has never said anything.
+        let (mut may_be_seated, has_spoken) = (false, record.version > 0);
+        for key in &record.seats {
+            may_be_seated |= has_spoken && !journal.was_seated(&mut self.rows, *key)?;
+        }
+        let is_only_friend = record.role == Role::Friend && !may_be_seated && !record.is_stale();
+        let has_asked = self.net.has_fetched(journal.id) || self.net.is_denied(journal.id);
+        Ok(is_relieved && (is_only_friend || (is_over && (has_asked || !may_be_seated))))
+    }
+
+    /// Whether a guardian change has ended a guardian's seat of this phone.
+    fn has_been_replaced(&mut self, journal: &Journal) -> Result<bool> {
+        let (role, phone) = (self.keeper.record(journal.id)?.role, self.keeper.phone().public());
+        let mut dealt = journal.epoch.dealt;
+        while dealt > 0 && role != Role::Device {
+            let leavers = journal.epoch_at(&mut self.rows, dealt)?.leavers;
+            if leavers.iter().any(|seat| seat.phone().0 == phone) {
+                return Ok(true);
+            }
+            dealt = journal.epoch_at(&mut self.rows, dealt - 1)?.dealt;
+        }
+        Ok(false)
+    }
+
     /// Whether all of the new guardians hold the data, or a quorum has for 30 days.
     fn is_relieved(&mut self, journal: &Journal) -> Result<bool> {
         if journal.root.leavers_free {
             return Ok(true);
         }
-        if self.keeper.record(journal.id)?.guardian.free_at_s.is_none()
-            && journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
-        {
-            self.keeper.record_mut(journal.id)?.guardian.free_at_s =
-                Some(self.end_of_wait(GRACE_S));
-        }
         let free_at_s = self.keeper.record(journal.id)?.guardian.free_at_s;
-        Ok(free_at_s.is_some_and(|at_s| self.has_waited(journal.id, at_s)))
+        // The days of an earlier guardian change count for nothing in a later one.
+        let due_s = (journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum())
+            .then(|| free_at_s.unwrap_or(self.end_of_wait(GRACE_S)));
+        if due_s != free_at_s {
+            self.keeper.record_mut(journal.id)?.guardian.free_at_s = due_s;
+        }
+        Ok(due_s.is_some_and(|at_s| self.has_waited(journal.id, at_s)))
     }
 }

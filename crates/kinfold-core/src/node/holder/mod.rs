@@ -1,5 +1,7 @@
 //! What a phone does for the journals of other people.
 
+mod behind;
+mod closing;
 mod grounds;
 mod key_shares;
 mod leave;
@@ -13,7 +15,7 @@ use crate::journal::Journal;
 use crate::{Result, Role};
 
 impl Node {
-    /// A guardian's duties. It has fetched, and holds all that its vault remembers.
+    /// A guardian's duties. It has fetched, and holds all that it has vouched for.
     pub(super) fn guard(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.keeper.record(journal.id)?;
         if journal.root.chain == 0 || record.retired || record.role == Role::Device {

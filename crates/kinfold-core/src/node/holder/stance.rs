@@ -3,6 +3,7 @@
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
+use crate::proposal::Motion;
 use crate::statement::{Body, Stance};
 use crate::{Answer, Hash, Result};
 
@@ -22,19 +23,14 @@ impl Node {
             journal.root.local.checked = Some((dealt, good));
             journal.dirty = true;
         }
-        if self.keeper.record(id)?.guardian.taken_over < dealt
-            && journal.take_over(&mut self.rows, journal.epoch.number)?.is_some()
-        {
-            // The leavers drop their copies on the strength of this, so it binds like a receipt.
-            let guardian = &mut self.keeper.record_mut(id)?.guardian;
-            guardian.taken_over = dealt;
-            guardian.held = journal.closing_heads();
+        if self.keeper.record(id)?.guardian.taken_over < dealt {
+            self.take_over_deal(journal)?;
         }
 
         let resigned_until_s = self.notice_to_publish(journal, me.1)?;
         let guardian = &self.keeper.record(id)?.guardian;
         let current =
-            guardian.requests.iter().filter(|(request, _)| request.generation == generation);
+            guardian.requests.iter().filter(|(request, _)| request.generation <= generation);
         let said = |answer: &Answer| match answer {
             Answer::Approved => Some(true),
             Answer::Declined => Some(false),
@@ -56,13 +52,47 @@ impl Node {
         Ok(())
     }
 
+    /// Takes over from the last guardian change's leavers, if it holds all that it needs to.
+    fn take_over_deal(&mut self, journal: &Journal) -> Result<()> {
+        let Some(closings) = journal.take_over(&mut self.rows, journal.epoch.number)? else {
+            let is_awaited = journal.taken_over_count(&mut self.rows)? < journal.epoch.quorum();
+            return if is_awaited { self.fetch_closed(journal) } else { Ok(()) };
+        };
+        // The leavers drop their copies on the strength of this, so it binds like a receipt. It
+        // may still owe a closing, for which its earlier receipts go on binding.
+        let guardian = &self.keeper.record(journal.id)?.guardian;
+        let owed = guardian.next_closing.min(journal.epoch.number);
+        let owed = journal.epoch_at(&mut self.rows, owed)?;
+        if let Some(held) =
+            journal.heads_to_close(&mut self.rows, &owed, &closings, &guardian.held)?
+        {
+            let guardian = &mut self.keeper.record_mut(journal.id)?.guardian;
+            (guardian.taken_over, guardian.held) = (journal.epoch.dealt, held);
+        }
+        Ok(())
+    }
+
     /// Forgets the requests of past generations, and releases each yes whose wait is over.
+    ///
+    /// It keeps its yes to the recovery that began this generation. Its stance may reach a replica
+    /// that never gets that commit, and whose guardians must then agree on it again (R12).
     fn age_requests(&mut self, journal: &Journal) -> Result<()> {
+        let (generation, mut won) = (journal.epoch.generation, None);
         let latest_s = self.end_of_wait(journal.epoch.circle.wait_s);
         let mut requests = self.keeper.record(journal.id)?.guardian.requests.clone();
-        requests.retain(|(request, _)| request.generation >= journal.epoch.generation);
+        if requests.iter().any(|(request, _)| request.generation < generation)
+            && generation != journal.epoch.dealt
+            && let Motion::Recover(request) = journal.winner(&mut self.rows, generation - 1)?.motion
+        {
+            won = Some((request, Answer::Approved));
+        }
+        requests.retain(|asked| asked.0.generation >= generation || Some(asked) == won.as_ref());
         for (request, answer) in &mut requests {
             match *answer {
+                // Nobody can see it yet, and the roster that sets its wait has yet to come.
+                Answer::Waiting(_) | Answer::Approved if request.generation > generation => {
+                    *answer = Answer::Waiting(UNTIMED);
+                }
                 Answer::Waiting(UNTIMED) => {
                     *answer = self.timed_yes(journal);
                     self.due.insert(journal.id);
@@ -71,9 +101,7 @@ impl Node {
                     *answer = Answer::Approved;
                 }
                 // 0.5.0 may have timed it by a wall clock that was far ahead.
-                Answer::Waiting(until_s) if request.generation == journal.epoch.generation => {
-                    *answer = Answer::Waiting(until_s.min(latest_s));
-                }
+                Answer::Waiting(until_s) => *answer = Answer::Waiting(until_s.min(latest_s)),
                 _ => {}
             }
         }

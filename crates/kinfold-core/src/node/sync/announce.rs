@@ -122,7 +122,7 @@ impl Node {
                 }
                 let asks = match &statement.body {
                     Body::Proposal(proposal) => proposal.question().is_some(),
-                    Body::Stance(stance) => !stance.requests.is_empty(),
+                    Body::Stance(stance) => stance.asks_since(journal.epoch.generation),
                     body => matches!(body, Body::Objections(_)),
                 };
                 if asks && foreign {

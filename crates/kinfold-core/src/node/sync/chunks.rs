@@ -3,8 +3,9 @@
 use crate::journal::Journal;
 use crate::limits::LACKING_HEADS_MAX;
 use crate::node::Node;
+use crate::statement::{Kind, Section};
 use crate::wire::Chunks;
-use crate::{Cause, Lane, Phase, Result, Role};
+use crate::{Cause, Head, Lane, Phase, Result, Role};
 
 impl Node {
     /// A first copy of a journal would need nearly all of them, so it gets none.
@@ -59,9 +60,29 @@ impl Node {
         Ok(())
     }
 
-    /// Whether this phone is a device or a guardian that has had its first copy of the journal.
+    /// Whether too few of the last epoch's closings name only what this phone or a peer holds, so
+    /// that nobody can take the current epoch over without another.
+    pub(in crate::node) fn lacks_closings(&mut self, journal: &Journal) -> Result<bool> {
+        let Some(closed) = journal.epoch.number.checked_sub(1) else { return Ok(false) };
+        let topic = self.net.topics.get(&journal.id);
+        let offered = topic.map_or(&[][..], |topic| &topic.evidence.lacking);
+        let is_offered = |head: &Head| {
+            offered.iter().any(|(tip, ..)| tip.log == head.log && tip.seq >= head.seq)
+        };
+        let mut whole = 0;
+        for said in journal.statements(&mut self.rows, Section::of(closed), Kind::Closing)? {
+            let heads = said.closing().map_or(&[][..], |closing| &closing.heads);
+            whole += usize::from(journal.not_held(&mut self.rows, heads)?.iter().all(is_offered));
+        }
+        Ok(whole < journal.epoch_at(&mut self.rows, closed)?.quorum())
+    }
+
+    /// Whether this phone is a device, a guardian or a leaver that has had its first copy of the
+    /// journal.
     fn is_counted_on(&self, journal: &Journal) -> Result<bool> {
         let Ok(record) = self.keeper.record(journal.id) else { return Ok(false) };
-        Ok(record.role != Role::Friend && self.phase(journal)? == Phase::Active)
+        let mut leavers = journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free);
+        Ok((record.role != Role::Friend && self.phase(journal)? == Phase::Active)
+            || (!record.behind && leavers.any(|seat| record.seats.contains(&seat.key))))
     }
 }

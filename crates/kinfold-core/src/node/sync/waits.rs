@@ -39,6 +39,11 @@ impl Net {
         self.has_fetched(id) && !self.channels_of(id).all(declines)
     }
 
+    /// Whether a mailbox has said that it knows of no seat of this phone's.
+    pub fn is_denied(&self, id: JournalId) -> bool {
+        self.channels_of(id).any(|it| it.is_mailbox && it.trouble == Some(Cause::Denied))
+    }
+
     /// Whether a peer has sent all that it has of this journal, and none is known to have more.
     pub fn has_drained(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_drained)

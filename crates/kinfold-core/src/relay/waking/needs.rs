@@ -105,7 +105,7 @@ fn agreement(journal: &Journal, news: &News, needs: &mut Vec<(PeerKey, Need)>) {
                 needs.extend(newcomers.map(|phone| (phone, Need::Agreement)));
                 (true, proposal.question().is_some())
             }
-            Body::Stance(stance) => (!stance.requests.is_empty(), true),
+            Body::Stance(stance) => (stance.asks_since(epoch.generation), true),
             Body::Revoked | Body::Unready(_) => (false, true),
             _ => {
                 let kind = statement.slot().kind;

@@ -53,7 +53,8 @@ impl Words {
     ) -> Result<()> {
         let is_held = |said: &Said| heads(said).iter().all(|head| held.facts.contains(&head.fact));
         ensure!(is_held(&said), "promise 1: it vouches for a fact that is not durable: {said:?}");
-        if let Word::Closing(proposal, _) = &said.word {
+        let seat_end = |log| truth::read(&held.disk, |node| tap::seat_end(node, journal, log))?;
+        if let Word::Closing(proposal, named) = &said.word {
             let differs =
                 |other: &Said| matches!(other.word, Word::Closing(won, _) if won != *proposal);
             let split = self.closings(said.epoch).any(differs);
@@ -64,19 +65,23 @@ impl Words {
                 let mut own = truth::closings(&held.disk, journal, before);
                 own.retain(|own| own.author == said.author && own.version < said.version);
                 let known = self.closings(before).chain(lies).chain(&own);
-                let whole: BTreeSet<_> =
-                    known.filter(|closing| is_held(closing)).map(|whole| whole.author).collect();
+                let is_named = |head: &Head| self.covers(named, head, || seat_end(head.log));
+                let whole = known.filter(|it| is_held(it) && heads(it).iter().all(is_named));
+                let whole: BTreeSet<_> = whole.map(|whole| whole.author).collect();
                 ensure!(
                     whole.len() >= threshold,
-                    "promise 1: it closes an epoch that it has not taken over"
+                    "promise 1: it closes an epoch that it has not taken over, or names less"
                 );
             }
         }
         for other in self.honest.get(&said.author).into_iter().flat_map(BTreeMap::values) {
             let (earlier, later) =
                 if other.version < said.version { (other, &said) } else { (&said, other) };
-            let seat_end = |log| truth::read(&held.disk, |node| tap::seat_end(node, journal, log));
-            let covers = |head: &Head| self.covers(heads(later), head, || seat_end(head.log)?);
+            // For a seat that ended before its epoch, a closing answers by naming its take-over.
+            let covers = |head: &Head| {
+                self.covers(heads(later), head, || seat_end(head.log))
+                    || seat_end(head.log).is_some_and(|end| end <= later.epoch)
+            };
             follows(earlier, later, covers)
                 .map_err(|why| anyhow::anyhow!("{why}: {earlier:?}, then {later:?}"))?;
         }

@@ -19,7 +19,7 @@ pub(super) struct History {
     pub bases: [Option<Facts>; 2],
 }
 
-/// A receipt or closing, by what its guardian held.
+/// A receipt or closing, by the facts that it binds its guardian to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Word {
     pub epoch: u8,
@@ -161,8 +161,19 @@ impl Guardians {
             self.story.trap == Some(Trap::SkipTakeOver)
                 || self.replicas.take_over(history, *epoch, held).is_some()
         });
-        let epochs = epochs.take(if self.story.skips { usize::MAX } else { 1 });
-        epochs.map(|epoch| Word { epoch: epoch as u8, kind: Said::Closing, held }).collect()
+        let epochs = Vec::from_iter(epochs.take(if self.story.skips { usize::MAX } else { 1 }));
+        let forgets = self.story.trap == Some(Trap::LateClosingWithoutReceipts);
+        let vouched = if forgets { 0 } else { history.held(guardian) };
+        let mut words = Vec::new();
+        for epoch in epochs {
+            // It names less of a device once it has heard that the device has left.
+            for heard in (epoch..=current).rev() {
+                let named = self.replicas.named(history, (epoch, heard), held, vouched);
+                let word = |held| Word { epoch: epoch as u8, kind: Said::Closing, held };
+                words.extend(named.map(word).filter(|word| !words.contains(word)));
+            }
+        }
+        words
     }
 
     fn with_a_base(&mut self, history: &History) -> Vec<History> {

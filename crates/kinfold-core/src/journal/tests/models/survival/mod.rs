@@ -53,6 +53,7 @@ enum Trap {
     LockLeaversOut,
     BaseWithoutReceipts,
     RetireWithoutABase,
+    LateClosingWithoutReceipts,
 }
 
 fn story(script: &'static [Operation], writes: &'static [Write]) -> Story {
@@ -127,6 +128,11 @@ fn a_base_that_settles_without_receipts_is_lost_to_a_second_recovery() {
 #[test]
 fn retiring_a_removed_devices_log_before_a_base_is_above_it_loses_a_fact() {
     assert_eq!(with(Trap::RetireWithoutABase, story(&[Remove, Recover], &[FIRST])), Err(SURVIVES));
+}
+
+#[test]
+fn a_late_closing_that_leaves_out_a_removed_devices_receipted_fact_unsettles_it() {
+    assert_eq!(with(Trap::LateClosingWithoutReceipts, story(&[Recover], &[FIRST])), Err(FORWARD));
 }
 
 mod wide {

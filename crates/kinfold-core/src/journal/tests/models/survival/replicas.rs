@@ -17,6 +17,8 @@ pub(super) type Facts = u8;
 type Bases = [Option<Facts>; 2];
 /// An epoch, what each guardian held as it closed the one before, and what a replica holds.
 type TakeOver = (Bases, usize, Vec<Facts>, Facts);
+/// The epochs that a guardian closes and is in, what it holds and has vouched for, and its take-over.
+type Closer = (Bases, [usize; 2], [Facts; 2], Vec<Head>);
 
 pub(super) struct Replicas {
     pub stage: Stage,
@@ -27,6 +29,7 @@ pub(super) struct Replicas {
     take_overs: BTreeMap<TakeOver, Option<Vec<Head>>>,
     restored: BTreeMap<(Bases, Vec<Head>), Result<Facts, Broken>>,
     closing_heads: BTreeMap<(Bases, Facts), Vec<Head>>,
+    named: BTreeMap<Closer, Facts>,
 }
 
 #[derive(Default)]
@@ -44,9 +47,9 @@ impl Replicas {
     pub fn new(story: Story) -> Self {
         let stage = Stage::new(story.script);
         let removals = (1..stage.last()).filter(|at| stage.epochs[*at].removal == *at as u64);
-        let (written, take_overs, restored, closing_heads) = Default::default();
+        let (written, take_overs, restored, closing_heads, named) = Default::default();
         let removals = removals.collect();
-        Self { removals, stage, story, written, take_overs, restored, closing_heads }
+        Self { removals, stage, story, written, take_overs, restored, closing_heads, named }
     }
 
     /// Each set of facts that a replica can hold.
@@ -88,6 +91,31 @@ impl Replicas {
         self.take_overs.entry(key).or_insert(named).clone()
     }
 
+    /// The facts below the closing of `epoch` by a guardian that is in epoch `heard`, holds `held`
+    /// and has vouched for `vouched`. `None` if no guardian in that epoch can hold those.
+    pub fn named(
+        &mut self,
+        history: &History,
+        (epoch, heard): (usize, usize),
+        held: Facts,
+        vouched: Facts,
+    ) -> Option<Facts> {
+        if !has(self.writable(heard), held) {
+            return None;
+        }
+        let taken_over = self.take_over(history, epoch, held).unwrap_or_default();
+        let (written, stage) = (self.written(history.bases), &self.stage);
+        let key = (history.bases, [epoch, heard], [held, vouched], taken_over);
+        Some(*self.named.entry(key).or_insert_with_key(|(.., taken_over)| {
+            let mut replica = stage.replica(heard);
+            written.give(&mut replica, held);
+            let closings = [stage.closing(0, 0, taken_over.clone())];
+            let (Replica { rows, journal, .. }, vouched) = (&mut replica, written.tips(vouched));
+            let heads = journal.heads_to_close(rows, &stage.epochs[epoch], &closings, &vouched);
+            written.below(&mut replica, &heads.unwrap().unwrap())
+        }))
+    }
+
     /// The ancestors of the last recovery's base, if its closings name `named`.
     pub fn restored(&mut self, history: &History, named: Vec<Head>) -> Result<Facts, Broken> {
         let (written, stage) = (self.written(history.bases), &self.stage);
@@ -101,7 +129,7 @@ impl Replicas {
         })
     }
 
-    /// What a guardian that holds `held` names in its closing of `epoch`.
+    /// The heads of a closing of `epoch` that has `held` below it.
     fn closing_heads(&mut self, bases: Bases, epoch: usize, held: Facts) -> Vec<Head> {
         if !self.closing_heads.contains_key(&(bases, held)) {
             let heads = self.holder(bases, held).journal.closing_heads();

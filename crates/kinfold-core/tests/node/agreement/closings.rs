@@ -1,0 +1,189 @@
+//! Three live guardians finish a recovery whatever became of earlier commits and closings, and a
+//! closing names nothing that a device wrote after its removal (R9, R13, R14).
+
+use kinfold_core::*;
+
+use super::leavers::{agree, propose_holders};
+use crate::world::*;
+
+pub const NEW: usize = SPARE[0];
+const FIRST: usize = SPARE[6];
+const DAY_S: u64 = 86_400;
+
+/// An identity on two relays with one acknowledged save, and everyone offline.
+pub fn with_a_note() -> World {
+    let mut world = World::new(2);
+    world.put(OWNER, "note", b"precious");
+    world.run();
+    world.only(&[]);
+    world
+}
+
+pub fn lose(world: &mut World, phones: &[usize]) {
+    world.only(&[]);
+    phones.iter().for_each(|phone| world.lose(*phone));
+}
+
+/// Empties a phone's data folder, or a relay.
+pub fn wipe(world: &mut World, node: usize) {
+    world.peers[node].disk.wipe();
+    world.restart(node);
+}
+
+pub fn wipe_relays(world: &mut World) {
+    world.only(&[]);
+    (PHONES..world.peers.len()).for_each(|relay| wipe(world, relay));
+}
+
+pub fn set_metered(world: &mut World, phone: usize) {
+    world.peers[phone].metered = true;
+    world.restart(phone);
+}
+
+#[track_caller]
+pub fn assert_recovers(world: &mut World, guardians: &[usize]) {
+    world.wake(&guardians.repeat(3));
+    let recovery = world.recover(NEW, guardians);
+    world.wake(&[guardians, &[NEW]].concat().repeat(8));
+    assert!(world.done(NEW, recovery), "{:?}", world.call(NEW, Node::recovery_progress));
+    assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+}
+
+/// Wakes these guardians in turn until one has made the commit, and returns that one.
+fn until_committed(world: &mut World, guardians: &[usize]) -> usize {
+    let mut turns = guardians.repeat(4).into_iter();
+    let last = turns.find(|guardian| {
+        world.wake(&[*guardian]);
+        world.status(*guardian).epoch == Some(1)
+    });
+    last.unwrap()
+}
+
+/// The story of hostile seed 70058798.
+#[test]
+fn a_stance_that_overtakes_a_lost_commit_still_says_yes_to_the_recovery_that_won() {
+    let mut world = with_a_note();
+    lose(&mut world, &[OWNER, SECOND]);
+    world.recover(FIRST, &[2, 5, 6]);
+    world.wake(&[6, 5, 2, 6, 5, 2, 5]);
+    // Guardian 6 reaches only one relay. Guardian 5 hears of the commit there, and sends its
+    // stance to the other relay before the commit.
+    world.peers[6].config.relays.truncate(1);
+    world.restart(6);
+    world.set_online(6, true);
+    while world.status(5).epoch == Some(0) {
+        world.run_frames(1);
+    }
+    world.run_for(100);
+    [5, 6, FIRST].into_iter().for_each(|phone| world.lose(phone));
+    wipe(&mut world, PHONES);
+    world.wake(&[2]);
+    assert_eq!(world.status(2).epoch, Some(0));
+    assert_recovers(&mut world, &[2, 3, 4]);
+}
+
+#[test]
+fn a_commit_that_is_lost_with_its_makers_data_folder_is_made_again() {
+    let mut world = with_a_note();
+    world.recover(FIRST, &[2, 3, 4]);
+    let maker = until_committed(&mut world, &[2, 3, 4]);
+    lose(&mut world, &[OWNER, SECOND, FIRST, 5, 6]);
+    wipe_relays(&mut world);
+    wipe(&mut world, maker);
+    assert_recovers(&mut world, &[2, 3, 4]);
+}
+
+#[test]
+fn a_guardian_whose_view_rests_on_its_own_lost_receipt_gives_it_again() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.put(OWNER, "note", b"precious");
+    world.wake(&[OWNER, 5, 6, 4]);
+    let shown = world.view(4).unwrap();
+    assert!(!shown.settled.is_empty());
+    lose(&mut world, &[OWNER, SECOND, 2, 3]);
+    wipe_relays(&mut world);
+    wipe(&mut world, 4);
+    assert!(matches!(world.view(4), Err(Error::Busy(_))));
+    assert_recovers(&mut world, &[5, 6, 4]);
+    assert!(world.view(4).is_ok());
+}
+
+/// Recovers on `phone` through guardians 2, 3 and 4 while the second relay is down. The stolen
+/// phone then writes through that relay.
+fn write_after_a_recovery(world: &mut World, phone: usize, guardians: &[usize]) -> OperationId {
+    let recovery = world.recover(phone, guardians);
+    world.set_online(PHONES + 1, false);
+    world.only(guardians);
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    world.set_online(PHONES + 1, true);
+    world.put(OWNER, "note", b"the thief's");
+    world.wake(&[OWNER]);
+    lose(world, &[OWNER]);
+    world.set_online(PHONES, true);
+    recovery
+}
+
+#[test]
+fn a_late_closing_settles_nothing_that_a_removed_device_wrote_afterwards() {
+    for late in GUARDIANS {
+        let mut world = with_a_note();
+        let closers = Vec::from_iter(GUARDIANS.into_iter().filter(|it| *it != late).take(3));
+        let recovery = write_after_a_recovery(&mut world, NEW, &closers);
+        world.wake(&[late]);
+        assert_eq!(world.status(late).facts, 2);
+        world.only(&[&GUARDIANS[..], &[NEW]].concat());
+        assert!(world.done(NEW, recovery));
+        assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+    }
+}
+
+#[test]
+fn a_second_recovery_settles_nothing_that_a_device_wrote_after_the_first() {
+    for guardians in [&GUARDIANS[..], &[2, 3, 4]] {
+        let mut world = with_a_note();
+        write_after_a_recovery(&mut world, FIRST, guardians);
+        // A guardian that has not heard of the commit gives a receipt for it.
+        world.set_online(PHONES, false);
+        world.wake(&[6]);
+        world.set_online(PHONES, true);
+        world.wake(&GUARDIANS);
+        assert_eq!(world.status(2).facts, 2);
+        assert_recovers(&mut world, &[2, 3, 6]);
+    }
+}
+
+#[test]
+fn a_guardian_that_has_not_heard_of_a_waiting_period_keeps_to_it() {
+    let mut world = with_a_note();
+    propose_holders(&mut world, &GUARDIANS, &[], &[], 2 * DAY_S);
+    agree(&mut world, &[2, 3, 4]);
+    world.only(&[]);
+    let recovery = world.recover(NEW, &[2, 5, 6]);
+    world.wake(&[2, 5, 6, NEW]);
+    assert_eq!(world.call(NEW, Node::recovery_progress).unwrap().approvals, 0);
+    world.pass(2 * DAY_S + 1);
+    world.only(&[2, 5, 6, NEW]);
+    assert!(world.done(NEW, recovery));
+}
+
+#[test]
+fn the_wait_of_a_request_for_a_later_generation_begins_when_the_owner_can_see_it() {
+    let mut world = with_a_note();
+    propose_holders(&mut world, &GUARDIANS, &[], &[], 2 * DAY_S);
+    agree(&mut world, &GUARDIANS);
+    let journal = world.journal;
+    let mut link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+    link.generation += 1;
+    let (_, request) = world.call(NEW, |node| node.recover(&link)).unwrap();
+    [2, 3, 4].into_iter().for_each(|guardian| world.approve(guardian, &request));
+    world.pass(3 * DAY_S);
+    world.wake(&GUARDIANS);
+
+    propose_holders(&mut world, &GUARDIANS, &[], &[], 2 * DAY_S);
+    agree(&mut world, &GUARDIANS);
+    assert_eq!(world.status(OWNER).epoch, Some(2));
+    let asked = world.call(OWNER, Node::questions).unwrap();
+    assert_eq!(Vec::from_iter(asked.iter().map(|it| (it.id, it.approvals))), [(request.id(), 0)]);
+}

@@ -1,0 +1,25 @@
+# A closing named what a removed device wrote after its removal
+
+Cases: write-after-removal-settles and second-recovery-settles-thief. Found by the testers of agreement and recovery and of earlier leads (models).
+
+**How it showed.** A stolen phone wrote through a relay that had not heard of its removal. Its value became the acknowledged one on the new phone.
+
+**Cause.** A closing named all that its guardian held, and a base has what its closings name as ancestors. A take-over also preferred late closings to the commit's own.
+
+**Fix.** A take-over tries the commit's own closings first. Of a device that it knows to have left, a guardian names only the heads of its take-over, and what it has vouched for if the device was there in the
+epoch that it closes (`Journal::heads_to_close`). Its take-over of a guardian change binds the same heads. This changes R9.
+
+**Argument.** R10 needs any t closings of an epoch to name every fact that is acknowledged in it or before. A fact that is acknowledged in that epoch has t guardians that vouched for it, and an author that is a device in it.
+One of those guardians is among the t, and names it. A fact that was acknowledged earlier is below the take-over, by the same argument for the epoch before.
+
+**Model.** The guardians of `journal/tests/models/survival` now name what `heads_to_close` gives, for each epoch that they may have heard of. It fails if a late closing leaves out what its guardian has receipted.
+
+**Tests.** `a_late_closing_settles_nothing_that_a_removed_device_wrote_afterwards` and `a_second_recovery_settles_nothing_that_a_device_wrote_after_the_first`.
+
+**Cost.** An honest device's save that only a late guardian had, without a receipt, stays an orphan. No format changes.
+
+**What remains.** A guardian that has not heard of the commit may receipt such a write. Its closing must then name it, since it cannot tell that write from an acknowledged one. A base uses that closing only if
+the guardian makes the commit itself, or a closing inside the commit names a fact that is lost.
+
+**A checker changed.** `hostile/check/words.rs` required a closing to name all that its guardian had ever vouched for. For a seat that ended before the closing's epoch it no longer does. In its place, each closing
+must now name all that a quorum of the last epoch's closings name, where it had only to hold that.
