@@ -14,6 +14,7 @@ use super::values::{self, Saves};
 use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::Client;
+use crate::destination::write_file;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, Terminal, counted, json_line, when, word};
 use crate::source::{Steady, spool};
@@ -240,7 +241,6 @@ pub fn contexts(globals: &Globals) -> Result<Report> {
 
 pub fn wait(globals: &Globals) -> Result<Report> {
     let mut phone = globals.phone()?;
-    let lost_before = journal_of(&mut phone, None)?.lost_facts;
     let (mut lost, mut orphans) = (0, 0);
     values::wait_for(&mut phone, globals.output, |_, status| {
         (lost, orphans) = (status.lost_facts, status.orphaned_saves);
@@ -263,11 +263,24 @@ pub fn wait(globals: &Globals) -> Result<Report> {
     }
     let report = Report::new(json!({ "state": SaveState::Acknowledged, "lost_facts": lost }));
     let loss = format!("{} went with a lost data folder", counted(lost, "pending fact"));
+    let journal = journal_of(&mut phone, None)?.journal;
+    let is_news = note_loss(&globals.home()?, (lost > 0).then(|| format!("{journal} {lost}\n")))?;
     match lost {
         0 => Ok(report.line("Everything is acknowledged.")),
-        _ if lost > lost_before => Err(Kind::Failed.because(loss)),
+        _ if is_news => Err(Kind::Failed.because(loss)),
         _ => Ok(report.line(format!("Everything is acknowledged, except that {loss}."))),
     }
+}
+
+/// Remembers the loss that `wait` reports, and says whether it differs from the last. A phone counts
+/// a loss for good, so `wait` fails for each only once.
+fn note_loss(home: &Path, loss: Option<String>) -> Result<bool> {
+    let (path, loss) = (home.join("reported-loss"), loss.unwrap_or_default());
+    let is_news = std::fs::read(&path).unwrap_or_default() != loss.as_bytes();
+    if is_news {
+        write_file(&path, |file| file.write_all(loss.as_bytes()).at(&path))?;
+    }
+    Ok(is_news)
 }
 
 fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {

@@ -60,12 +60,25 @@ impl Orphans {
             return Err(Kind::Invalid.because(why));
         }
         let (keys, mut saves) = (last.len(), Saves::default());
+        let mut left = Vec::new();
         for (key, orphan) in last {
             let save =
                 if self.keep { phone.keep_orphan(orphan) } else { phone.discard_orphan(orphan) };
-            saves.add(save.about(&key.name)?);
+            match save {
+                Err(failure) if failure.kind == Kind::Conflict => {
+                    left.push(format!("\"{}\"", key.name))
+                }
+                save => saves.add(save.about(&key.name)?),
+            }
         }
         let state = saves.state(&mut phone, self.wait, globals.output)?;
+        if !left.is_empty() {
+            return Err(Kind::Conflict.because(format!(
+                "all is done but for {}: a key that has several values or has just changed needs a \
+                 `put` or a `delete`",
+                left.join(", ")
+            )));
+        }
         let done = if self.keep { "Kept" } else { "Discarded" };
         Ok(Report::new(json!({ "keys": keys, "state": state }))
             .line(format!("{done} the orphans of {}: {}.", counted(keys, "key"), word(state)))

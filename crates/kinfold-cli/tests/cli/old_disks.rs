@@ -147,6 +147,13 @@ fn a_device_that_was_put_back_does_not_say_that_all_is_well() {
     assert!(why.contains("1 pending fact went with a lost data folder"), "{why}");
     assert_eq!(world.ok(OWNER, &["wait"])["lost_facts"], 1);
 
+    // Nor this one, and `sync` is the first to find that out.
+    world.ok(OWNER, &["put", "unsent", "3"]);
+    put_back();
+    world.ok(OWNER, &["sync"]);
+    world.fails(Kind::Failed, OWNER, &["wait"]);
+    assert_eq!(world.ok(OWNER, &["wait"])["lost_facts"], 2);
+
     copy(&world.home(OWNER), &world.home("clone"));
     world.fails(Kind::Refused, "clone", &["wait"]);
     world.fails(Kind::Busy, "clone", &["guardians"]);

@@ -1,5 +1,7 @@
 //! Reads and writes agree on which writes are live, when seats end (R5).
 
+mod model;
+
 use kinfold_core::*;
 
 use crate::world::*;

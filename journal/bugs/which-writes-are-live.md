@@ -1,0 +1,36 @@
+# Reads and writes disagreed on which writes are live
+
+Cases: replace-key-reads-old-value, replace-key-conditional-put-loses-edit, deleted-value-returns-after-new-key, discarded-orphan-comes-back,
+put-if-replaces-hidden-write, wait-ok-over-hidden-orphan, orphans-keep-picks-replaced, discard-drops-concurrent-value, watch-misses-orphaning.
+Found by the testers of the command line, the library, the core under load and the review's suspicions (models), on 6a26ea1.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After `replace-key` a device read the value from before its own save, and `put_if` replaced an edit unseen. | Reads took every unsettled write of a departed seat for an orphan, while writes built on some of them. | One set, `live`: what is settled or below a current device's tip. Reads, states and counts all use it. |
+| An orphan that the owner had deleted or edited settled later, and won. | The write only hid it, by key number and only while it was unsettled. | A write **dismisses** the orphans that its author held (R5). |
+| An orphan that nobody had seen was hidden, and `wait` said that all was well. | The same hiding. | Only a write that dismisses it ends it. |
+| Of two orphans in two lanes, the replaced one was shown and kept. | Orphans were not ranked. | They are. |
+| `--discard` dropped a concurrent value. | Any save replaces all of a key's values. | It is a `conflict` for such a key. The program does the other keys and names those. |
+| `watch` missed a value that a removal took back. | Only indexing reported changes. | `note_orphaned` names the keys whose writes became orphans, or stopped being so. |
+
+## The change to R5
+
+A write's plaintext lists logs, each with a position. It replaces the writes of its key there, as if they were its ancestors, but settles
+nothing. It repeats the lists of the writes that it replaces, so a compaction of those changes nothing.
+
+- **Replicas agree.** The list is in the fact. It counts only against a seat that had left before the epoch of the write's key, or against a log
+  of which the write descends from a successor. The chain and the write's own ancestors fix both.
+- **No view goes back.** The rule only lets a later write replace an earlier one, whichever settles first.
+- **A thief gains nothing.** A list cannot reach a log that is still being written. All that it can replace, a delete could too.
+- **Old facts mean the same.** A write with no list replaces no settled write that it did not, and still hides all earlier seats' orphans.
+
+`tests/node/live/model.rs` checks it on real nodes, in all 120 orders of two writes, two wakes and the end of the seat, for a put, a delete and a
+removal: a settled put is a value unless a settled write's author was shown it. The other tests are in `tests/node/live.rs`.
+
+**Cost.** One byte a save, and about four for each log listed. The wire is at version 4, since 0.6.0 would pass over such a fact. Once a seat or a
+log has ended, each save reads its key from the index. An orphan that arrives after its key was written is shown, last, until the key is
+written again. A write that would list over 64 logs lists none.
+
+**Given up.** Naming the orphan as a parent: that settles the log below it, a thief's writes too. Letting every write under a later key replace a
+departed seat's settled writes: that drops an edit which nobody saw, and changes what old journals show. Answering `busy` until the other device's
+base arrives: that device may sleep for good.
