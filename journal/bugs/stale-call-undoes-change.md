@@ -14,6 +14,9 @@ committed since, and an addition if another phone has removed that one since. A 
 generation after the call. The removal of a phone that the device has not heard of now waits for a fetch, where it was refused at once.
 An operation that an earlier release queued and never proposed is checked against the whole chain.
 
+**R9** says this now. It only keeps a device from making some proposals. The agreement model (`tests/agreement/model.rs`) checks one epoch with any
+set of proposals, so its runs cover it, and the caller is told of the refusal.
+
 **Tests.** `tests/node/phases/overtaken.rs`.
 
 **Cost.** Vault contents 4, with a number for each open operation. A device that adds a phone again without having heard of its removal
