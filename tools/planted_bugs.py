@@ -110,7 +110,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R13: a copy from between the store's sync and the vault's releases what the vault never held.
     "release-unremembered-words": [
-        Edit("node/open.rs", "self.unsay(journal)?;", ""),
+        Edit("node/open.rs", "self.unsay(journal, doubt)?;", "let _ = doubt;"),
         Edit("node/open.rs", "record.skip_versions();", ""),
     ],
     # R15: a phone that was put back does not look for the seats that it took after the copy.

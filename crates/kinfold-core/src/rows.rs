@@ -81,11 +81,11 @@ pub(crate) enum Table {
     /// Number 0, in a mailbox that has started again: the heads of what was acknowledged by then.
     Forgotten = 31,
     /// Number 0, by journal id and local number: rows that a repair could not place yet.
-    #[expect(dead_code)]
     Parked = 40,
     /// Number 0: a move has left rows out of the store.
-    #[expect(dead_code)]
     Incomplete = 41,
+    /// Number 0: what the runtime of a phone that has moved kept outside its store.
+    Luggage = 42,
     /// On a guardian: until when its yeses to recoveries hold releases back.
     Yeses = 60,
 }

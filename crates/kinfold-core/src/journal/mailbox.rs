@@ -161,10 +161,10 @@ impl Journal {
         let (Some(tail), before) = (self.root.mailbox.tail, self.digest()) else {
             return Ok(false);
         };
-        self.replay_runs(rows, tail, &mut { u64::MAX })?;
+        self.replay_runs(rows, tail)?;
         let segments = RowKey::new(tail, Table::Segment);
         if rows.first_bytes(&segments, &segments.clone().end())?.is_none() {
-            self.replay(rows, tail, || tail + 1, Kept::ALL, &mut { u64::MAX })?;
+            self.replay(rows, tail, || tail + 1, Kept::ALL)?;
             self.root.mailbox.tail = None;
         }
         Ok(self.digest() != before)

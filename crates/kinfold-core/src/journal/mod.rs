@@ -31,7 +31,7 @@ pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
-pub(crate) use self::rebuild::Kept;
+pub(crate) use self::rebuild::{Kept, Work};
 pub(crate) use self::room::{Admission, Room, Starter};
 pub(crate) use self::tips::Holding;
 use crate::fact::Run;

@@ -3,46 +3,58 @@
 use super::{Admission, Journal, Segment, Verdict};
 use crate::chain::Beginning;
 use crate::rows::{RowKey, Rows, Table};
-use crate::statement::Statement;
+use crate::statement::{Body, Statement};
 use crate::{JournalId, Result};
 
-/// What it costs to check and store a commit, in units of about 50 µs.
-const COMMIT_WORK: u64 = 100;
-const STATEMENT_WORK: u64 = 10;
-/// A run costs this, and a unit for each [`WORK_BYTES`].
-const RUN_WORK: u64 = 2;
-const WORK_BYTES: u64 = 16 << 10;
+/// What it costs to check and store a row, in units of about 50 µs.
+const COMMIT_UNITS: u64 = 100;
+const STATEMENT_UNITS: u64 = 10;
+/// A run costs this, and a unit for each [`UNIT_BYTES`].
+const RUN_UNITS: u64 = 2;
+const UNIT_BYTES: u64 = 16 << 10;
 
 /// What a rebuild keeps, of all that still checks.
-#[derive(Clone, Copy)]
-pub(crate) struct Kept<'a> {
-    /// How many of the genesis and commits.
-    pub chain: u64,
-    /// If set, the facts, and the statements for which it holds.
-    pub rest: Option<&'a dyn Fn(&Statement) -> bool>,
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Kept {
+    /// The facts and statements, besides the commits.
+    rest: bool,
 }
 
-impl Kept<'_> {
-    pub const ALL: Self = Self { chain: u64::MAX, rest: Some(&|_| true) };
-    pub const COMMITS: Self = Self { chain: u64::MAX, rest: None };
+/// What is left of one step.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Work {
+    /// Time, in units of about 50 µs.
+    pub units: u64,
+    /// Facts, which take room twice until the next commit.
+    pub bytes: u64,
+}
 
-    /// A commit carries its closings, so one that must not be kept takes the commit with it.
-    fn has_all_closings(&self, beginning: &Beginning) -> bool {
-        match (beginning, self.rest) {
-            (Beginning::Commit(commit), Some(keeps)) => commit.closings.iter().all(keeps),
-            _ => true,
-        }
+impl Kept {
+    pub const ALL: Self = Self { rest: true };
+    pub const COMMITS: Self = Self { rest: false };
+}
+
+impl Work {
+    pub const UNLIMITED: Self = Self { units: u64::MAX, bytes: u64::MAX };
+
+    pub fn is_left(self) -> bool {
+        self.units > 0 && self.bytes > 0
+    }
+
+    fn spend(&mut self, units: u64, bytes: u64) {
+        self.units = self.units.saturating_sub(units + bytes / UNIT_BYTES);
+        self.bytes = self.bytes.saturating_sub(bytes);
     }
 }
 
 impl Journal {
-    /// Rebuilds under prefix `new` the journal under prefix `old`, whose rows go.
-    pub fn rebuild(rows: &mut Rows, old: u64, new: u64, kept: Kept<'_>) -> Result<Option<Self>> {
+    /// Rebuilds under prefix `new` the journal under prefix `old`, whose rows all go.
+    pub fn rebuild(rows: &mut Rows, old: u64, new: u64, kept: Kept) -> Result<Option<Self>> {
         let Some(id) = Self::id_under(rows, old)? else {
             return rows.drop_journal(old).map(|()| None);
         };
         let mut journal = Self::empty(id);
-        journal.replay(rows, old, || new, kept, &mut { u64::MAX })?;
+        journal.replay(rows, old, || new, kept)?;
         journal.tally(rows);
         journal.save(rows)?;
         Ok(Some(journal))
@@ -56,48 +68,69 @@ impl Journal {
         })
     }
 
-    /// Takes in the rows under prefix `old` until `work` runs out, and says whether all are gone.
-    /// Each run and statement goes as it is taken, so a later call goes on where this one stopped.
-    pub fn replay(
+    /// Forgets the summary, and leaves all other rows where they are.
+    pub fn set_aside(&mut self, rows: &mut Rows) -> Result<()> {
+        *self = Self::empty(self.id);
+        let summary = Self::root_key(self.id);
+        rows.delete_range(&summary, &summary.clone().end())
+    }
+
+    /// Takes in what it can of the rows under prefix `old`, and drops the rest.
+    pub(super) fn replay(
+        &mut self,
+        rows: &mut Rows,
+        old: u64,
+        allocate: impl FnMut() -> u64,
+        kept: Kept,
+    ) -> Result<()> {
+        self.take_commits(rows, old, allocate, &mut { Work::UNLIMITED })?;
+        if kept == Kept::ALL {
+            self.replay_runs(rows, old)?;
+            self.take_statements(rows, old, false, &mut { Work::UNLIMITED })?;
+        }
+        self.news.clear();
+        rows.drop_journal(old)
+    }
+
+    /// Takes in the runs under prefix `old` that follow from what is held. They are no news.
+    pub(super) fn replay_runs(&mut self, rows: &mut Rows, old: u64) -> Result<()> {
+        loop {
+            let mut work = Work { bytes: 1 << 20, ..Work::UNLIMITED };
+            self.take_runs(rows, old, &mut work)?;
+            self.news.clear();
+            if work.is_left() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Moves here the genesis and commits under prefix `old` that come next. Like the two below, it
+    /// deletes only what the journal then holds, and stops when `work` runs out.
+    pub fn take_commits(
         &mut self,
         rows: &mut Rows,
         old: u64,
         mut allocate: impl FnMut() -> u64,
-        kept: Kept<'_>,
-        work: &mut u64,
-    ) -> Result<bool> {
+        work: &mut Work,
+    ) -> Result<()> {
+        let table = RowKey::new(old, Table::Beginning);
         while let number = self.root.chain
-            && number < kept.chain
-            && *work > 0
-            && let Some(next) = rows.get(&RowKey::new(old, Table::Beginning).number(number))?
-            && kept.has_all_closings(&next)
+            && work.is_left()
+            && let Some(next) = rows.get(&table.clone().number(number))?
             && self.offer_beginning(rows, number, &next, &mut allocate)? == Verdict::Stored
         {
-            self.spend(work, COMMIT_WORK);
+            work.spend(COMMIT_UNITS, 0);
         }
-        if let Some(keeps) = kept.rest {
-            self.replay_runs(rows, old, work)?;
-            self.replay_statements(rows, old, keeps, work)?;
-        }
-        self.news.clear();
-        if *work > 0 {
-            rows.drop_journal(old)?;
-        }
-        Ok(*work > 0)
+        rows.delete_range(&table, &table.clone().number(self.root.chain))
     }
 
-    pub(super) fn replay_runs(&mut self, rows: &mut Rows, old: u64, work: &mut u64) -> Result<()> {
-        let table = RowKey::new(old, Table::Segment);
-        let (mut cursors, mut from) = (Vec::new(), table.clone());
-        while let Some((key, ())) = rows.scan(&from, &table.clone().end(), 1)?.pop() {
-            from = table.clone().bytes(key.after(&table).get(..4).unwrap_or(&[u8::MAX])).end();
-            cursors.push((key, from.clone()));
-        }
+    pub fn take_runs(&mut self, rows: &mut Rows, old: u64, work: &mut Work) -> Result<()> {
+        let mut cursors = Self::branches_under(rows, old)?;
         // A branch waits at a run whose parents are in another, until no branch moves.
         let (mut moved, terms) = (true, Admission { owed: true, ..Admission::UNLIMITED });
         while std::mem::take(&mut moved) {
             for (from, to) in &mut cursors {
-                while *work > 0
+                while work.is_left()
                     && let Some((key, Segment { run, .. })) = rows.scan(from, to, 1)?.pop()
                     && run.is_well_formed()
                     && let (ids, bytes) = (run.ids(self.id), run.weight_bytes())
@@ -106,38 +139,53 @@ impl Journal {
                 {
                     (*from, moved) = (key.clone().next(), true);
                     rows.delete_range(&key, from)?;
-                    self.spend(work, RUN_WORK + bytes / WORK_BYTES);
+                    work.spend(RUN_UNITS, bytes);
                 }
             }
         }
         Ok(())
     }
 
-    fn replay_statements(
+    /// One that is refused may rest on something that is still to come, unless the journal `is_whole`.
+    pub fn take_statements(
         &mut self,
         rows: &mut Rows,
         old: u64,
-        keeps: &dyn Fn(&Statement) -> bool,
-        work: &mut u64,
+        is_whole: bool,
+        work: &mut Work,
     ) -> Result<()> {
         let mut from = RowKey::new(old, Table::Statement);
         let to = from.clone().end();
-        while *work > 0
+        while work.is_left()
             && let Some((key, statement)) = rows.scan::<Statement>(&from, &to, 1)?.pop()
         {
-            if keeps(&statement) {
-                self.offer_statement(rows, &statement)?;
-            }
             from = key.clone().next();
-            rows.delete_range(&key, &from)?;
-            self.spend(work, STATEMENT_WORK);
+            // This spares the check of its signature, each time that it is tried in vain.
+            if let Body::Receipt { heads, .. } = &statement.body
+                && !self.not_held(rows, heads)?.is_empty()
+            {
+                continue;
+            }
+            let verdict = self.offer_statement(rows, &statement)?;
+            if matches!(verdict, Verdict::Stored | Verdict::Known)
+                || (is_whole && verdict == Verdict::Refused)
+            {
+                rows.delete_range(&key, &from)?;
+                work.spend(STATEMENT_UNITS, 0);
+            }
         }
         Ok(())
     }
 
-    /// Counts a row that was taken in. It is no news to anyone.
-    fn spend(&mut self, work: &mut u64, cost: u64) {
-        *work = work.saturating_sub(cost);
-        self.news.clear();
+    /// The range of keys of each branch that has runs under prefix `number`.
+    pub fn branches_under(rows: &mut Rows, number: u64) -> Result<Vec<(RowKey, RowKey)>> {
+        let table = RowKey::new(number, Table::Segment);
+        let (mut ranges, mut from) = (Vec::new(), table.clone());
+        while let Some((key, ())) = rows.scan(&from, &table.clone().end(), 1)?.pop() {
+            let branch = table.join(key.after(&table).get(..4).unwrap_or(&[u8::MAX]));
+            from = branch.clone().end();
+            ranges.push((branch, from.clone()));
+        }
+        Ok(ranges)
     }
 }

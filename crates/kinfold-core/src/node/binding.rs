@@ -10,14 +10,14 @@ mod contents_2;
 mod contents_3;
 pub(super) mod moving;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use postcard::take_from_bytes;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, Zeroizing};
 
-pub(super) use self::moving::{Moving, Opened};
+pub(super) use self::moving::{Asking, Moving, Opened};
 use super::DAY_S;
 use super::clock::Clock;
 use super::record::{Grounds, Own, Record};
@@ -31,6 +31,8 @@ use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Time, Vault,
 const VAULT_VERSION: u32 = 4;
 /// On how many days a phone with a stale vault asks for the seats that it has forgotten.
 const SEARCH_DAYS: u8 = 30;
+/// Earlier releases did not note what a change signed. It is taken to be this many statements.
+const OLD_CHANGE_STATEMENTS: u64 = 8;
 
 /// The vault in memory.
 pub(super) struct Keeper {
@@ -41,8 +43,13 @@ pub(super) struct Keeper {
     stored: Vec<u8>,
     /// Each record that has not changed since it was last encoded, with its id. Most writes change one.
     encoded: BTreeMap<JournalId, Vec<u8>>,
-    changed: BTreeSet<JournalId>,
+    /// The records that wait for a commit, each with its version before the change.
+    changed: BTreeMap<JournalId, u64>,
+    /// The stamp that the vault had when it was read.
+    stamp_loaded: Stamp,
     own_changed: bool,
+    /// The phone's own journal as of the last commit.
+    own_named: Option<JournalId>,
     /// The store's copy of the last change is still that of an earlier release.
     has_old_binding: bool,
     unbound_changed: bool,
@@ -67,6 +74,11 @@ pub(super) enum Standing {
     VaultStale,
 }
 
+/// What a store's last change signed in one journal: the seats, and their last version before it.
+/// If the store is behind, nothing shows whether that change ever reached the vault.
+pub(super) type Doubt = (Vec<SeatKey>, u64);
+type Doubts = BTreeMap<JournalId, Doubt>;
+
 /// What the store has no copy of: the secrets, and what is true of the phone whatever its store.
 #[derive(Serialize, Deserialize)]
 struct Unbound {
@@ -81,6 +93,8 @@ struct Unbound {
     /// `None` until it is first set.
     clock: Option<Clock>,
     moving: Moving,
+    /// The move requests that it has given up. A parcel may have been sealed to any of them.
+    withdrawn: Vec<Asking>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -103,6 +117,8 @@ struct Stamp {
 struct Parts {
     records: Vec<(JournalId, Record)>,
     own: Own,
+    /// For each of those records, its version before the change.
+    versions: Vec<u64>,
 }
 
 /// One change to [`Bound`], as the store has it.
@@ -126,8 +142,11 @@ impl Parts {
         records: Vec<(JournalId, impl Into<Record>)>,
         own: impl Into<Own>,
     ) -> Self {
-        let records = records.into_iter().map(|(id, record)| (id, record.into())).collect();
-        Self { records, own: own.into() }
+        let records: Vec<(_, Record)> =
+            records.into_iter().map(|(id, record)| (id, record.into())).collect();
+        let versions =
+            records.iter().map(|(_, it)| it.version.saturating_sub(OLD_CHANGE_STATEMENTS));
+        Self { versions: versions.collect(), records, own: own.into() }
     }
 }
 
@@ -146,6 +165,7 @@ impl Unbound {
             search: Search::default(),
             clock: None,
             moving: Moving::No,
+            withdrawn: Vec::new(),
         }
     }
 }
@@ -193,24 +213,28 @@ impl Keeper {
     }
 
     /// Compares the store with the vault, and completes a change that a crash cut in two.
-    pub fn compare(&mut self, rows: &mut Rows) -> Result<Standing> {
-        let Some(Binding { before, after, parts }) = self.read_binding(rows)? else {
-            return Ok(Standing::StoreBehind);
+    pub fn compare(&mut self, rows: &mut Rows) -> Result<(Standing, Doubts)> {
+        // Another vault's store says nothing about this vault, however many changes it has seen.
+        let Some(Binding { before, after, parts: Some(parts) }) = self.read_binding(rows)? else {
+            return Ok((Standing::StoreBehind, Doubts::new()));
         };
+        let Parts { records, own, versions } = parts;
         if before == self.bound.stamp && before.count > 0 {
-            let Parts { records, own } = parts.ok_or_else(crate::rows::unreadable)?;
             self.bound.records.extend(records);
             self.encoded.clear();
+            self.own_named = own.journal;
             (self.bound.own, self.bound.stamp) = (own, after);
             // The commit that a killed process left in the page cache may not be on disk yet.
             rows.put(&RowKey::new(0, Table::Version), &crate::rows::STORE_VERSION)?;
             rows.commit()?;
-            self.store_bound()?;
+            return self.store_bound().map(|()| (Standing::InStep, Doubts::new()));
         }
+        let doubts = records.into_iter().zip(versions).map(|((id, it), was)| (id, (it.seats, was)));
         Ok(match after == self.bound.stamp {
-            true => Standing::InStep,
-            false if after.count > self.bound.stamp.count => Standing::VaultStale,
-            false => Standing::StoreBehind,
+            true => (Standing::InStep, Doubts::new()),
+            false if after.count > self.bound.stamp.count => (Standing::VaultStale, Doubts::new()),
+            false if after == self.stamp_loaded => (Standing::StoreBehind, Doubts::new()),
+            false => (Standing::StoreBehind, doubts.collect()),
         })
     }
 
@@ -252,12 +276,18 @@ impl Keeper {
             let before = self.bound.stamp;
             self.bound.stamp = Stamp { count: before.count.saturating_add(1), nonce: rng.u64() };
             let changed = std::mem::take(&mut self.changed).into_iter();
-            let records: Vec<_> =
-                changed.filter_map(|id| Some((id, self.bound.records.get(&id)?))).collect();
-            let parts = Erased(encode(&(records, &self.bound.own)));
+            let (records, versions): (Vec<_>, Vec<_>) = changed
+                .filter_map(|(id, version)| Some(((id, self.bound.records.get(&id)?), version)))
+                .unzip();
+            let parts = Erased(encode(&(records, &self.bound.own, versions)));
             let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
             if std::mem::take(&mut self.has_old_binding) {
                 unbind(rows)?;
+            }
+            // A new vault leaves the row of a restored store as it is.
+            if self.own_named != self.bound.own.journal {
+                self.own_named = self.bound.own.journal;
+                rows.put(&own_key(), &self.own_named)?;
             }
             let row = (before, self.bound.stamp, ByteBuf::from(cipher));
             rows.put(&binding_key(VAULT_VERSION), &row)?;
@@ -304,6 +334,11 @@ impl Keeper {
         self.clock_changed |= self.clock().is_well_past(self.clock_stored);
     }
 
+    /// Whether the store's last change is an earlier release's, which may not show whose it is.
+    pub fn has_old_binding(&self) -> bool {
+        self.has_old_binding
+    }
+
     pub fn old_repair(&self) -> OldRepair {
         self.unbound.repair
     }
@@ -319,7 +354,7 @@ impl Keeper {
     }
 
     pub fn begin_search(&mut self) {
-        self.unbound.moving.note_stale();
+        self.note_requests_copied();
         self.unbound.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
         self.unbound_changed = true;
     }
@@ -376,15 +411,16 @@ impl Keeper {
 
     pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
         let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
-        self.changed.insert(id);
+        self.changed.entry(id).or_insert(record.version);
         self.encoded.remove(&id);
         Ok(record)
     }
 
     pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
-        self.changed.insert(id);
+        let record = self.bound.records.entry(id).or_insert(new);
+        self.changed.entry(id).or_insert(record.version);
         self.encoded.remove(&id);
-        self.bound.records.entry(id).or_insert(new)
+        record
     }
 
     pub fn grounds(&self, id: JournalId) -> Option<&Grounds> {
@@ -392,12 +428,18 @@ impl Keeper {
     }
 
     pub fn set_grounds(&mut self, id: JournalId, grounds: Grounds) {
-        self.changed.insert(id);
+        let version = self.bound.records.get(&id).map_or(0, |record| record.version);
+        self.changed.entry(id).or_insert(version);
         self.bound.grounds.insert(id, grounds);
     }
 
     pub fn own(&self) -> &Own {
         &self.bound.own
+    }
+
+    /// Has the next commit bind a store that is not in step, and name the phone's own journal in it.
+    pub fn bind_afresh(&mut self) {
+        (self.own_changed, self.own_named) = (true, None);
     }
 
     pub fn own_mut(&mut self) -> &mut Own {
@@ -408,12 +450,14 @@ impl Keeper {
     fn with(vault: Box<dyn Vault>, unbound: Unbound, bound: Bound, stored: Vec<u8>) -> Self {
         Self {
             clock_stored: unbound.clock.unwrap_or_default(),
+            own_named: bound.own.journal,
+            stamp_loaded: bound.stamp,
             vault,
             unbound,
             bound,
             stored,
             encoded: BTreeMap::new(),
-            changed: BTreeSet::new(),
+            changed: BTreeMap::new(),
             own_changed: false,
             has_old_binding: false,
             unbound_changed: false,
@@ -462,8 +506,13 @@ impl Keeper {
     }
 }
 
+/// The row that names the journal of the phone's own identity, for a restore without the vault.
+pub(super) fn own_key() -> RowKey {
+    RowKey::new(0, Table::Totals).next()
+}
+
 /// Makes the store count as behind any vault.
-pub(super) fn unbind(rows: &mut Rows) -> Result<()> {
+fn unbind(rows: &mut Rows) -> Result<()> {
     rows.delete_range(&binding_key_2(), &binding_key_2().end())
 }
 

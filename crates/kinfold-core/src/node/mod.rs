@@ -16,6 +16,7 @@ mod migrate;
 mod moving;
 mod open;
 mod owner;
+mod parked;
 mod questions;
 mod record;
 mod repair;
@@ -28,6 +29,7 @@ mod status;
 mod sync;
 mod timers;
 mod trouble;
+mod unsaid;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,7 +127,7 @@ impl Node {
         let mut commit = false;
         loop {
             if let Some(id) = self.due.pop_first() {
-                self.with(id, Self::do_duties)?;
+                self.tend(id)?;
             } else if let Some(timer) = self.timers.pop(self.now.monotonic_ms) {
                 commit |= timer == Timer::Commit;
                 self.fire(timer)?;

@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::Node;
-use super::binding::{Moving, Opened};
+use super::binding::{Asking, Moving, Opened};
+use super::record::Record;
 use crate::crypto::{DataKey, Sealed};
 use crate::ids::{decode, encode};
 use crate::limits::PARCEL_PAGE_BYTES_FULL;
-use crate::rows::RowKey;
-use crate::{DiskError, Error, MoveRequest, Result};
+use crate::rows::{RowKey, Table};
+use crate::{DiskError, Error, KeyRange, MoveRequest, Result};
 
 /// Each page starts with this. Its last byte is the version.
 const MAGIC: &[u8] = b"KFMOVE\n\x01";
@@ -35,8 +36,8 @@ type Batch = (Vec<(ByteBuf, ByteBuf)>, bool);
 pub(super) struct Parcel {
     /// On the old phone: the next page, and its first row unless all have been read.
     reading: Option<(Place, Option<RowKey>)>,
-    /// On the new phone: the next page, and the first.
-    taking: Option<(Place, Opened)>,
+    /// On the new phone: the next page, the request that it answers, and the first page.
+    taking: Option<(Place, Asking, Opened)>,
 }
 
 /// What a page of a parcel came to.
@@ -60,16 +61,21 @@ impl Node {
     /// On the old phone: gives all its keys to the phone that made `request`, for good. Open the
     /// node again afterwards. From then on it can only give out [the parcel](Self::parcel_page).
     pub fn move_out(&mut self, request: &MoveRequest) -> Result<()> {
-        if matches!(self.keeper.moving(), Moving::Left { to, .. } if to == request) {
-            return Ok(());
+        if let Moving::Left { to, .. } = self.keeper.moving() {
+            let why = format!("this phone has moved to another, whose request was {to}");
+            return if to == request { Ok(()) } else { Err(Error::Refused(why)) };
         }
         self.check_not_moving()?;
-        if self.keeper.moving().request() == Some(*request) {
+        if self.keeper.has_asked(*request) {
             let why = "this phone made that request itself: it is for the old phone";
             return Err(Error::Refused(why.into()));
         }
         if self.keeper.records().is_empty() {
             return Err(Error::Refused("this phone holds nothing to move".into()));
+        }
+        // The new phone's app may list other relays.
+        for id in self.journals() {
+            self.keeper.record_mut(id)?.mailboxes = self.mailboxes_to_name(id);
         }
         self.seal_own()?;
         self.commit()?;
@@ -110,24 +116,21 @@ impl Node {
     pub fn move_in(&mut self, page: &[u8]) -> Result<Taken> {
         self.check_not_spent()?;
         let (place, body) = Place::of(page)?;
-        let asking = self.keeper.moving().asking().cloned().ok_or_else(|| {
-            Error::Refused(match self.keeper.moving() {
-                Moving::Arrived { .. } => "this phone has moved in already".into(),
-                _ => "this phone has not asked for a move".into(),
-            })
-        })?;
         if place.index == 0 {
-            let opened = asking.open(&decode::<Sealed>(body).ok_or_else(damaged)?)?;
+            let vault = decode::<Sealed>(body).ok_or_else(damaged)?;
+            let (asking, opened) = self.keeper.open_parcel(&vault)?;
             if !self.keeper.moving().is_frozen() {
                 self.check_vacant()?;
                 return self.keeper.begin_arrival(asking, &mut self.rng).map(|()| Taken::Again);
             }
             self.rows.delete_range(&RowKey::journal(0), &RowKey::journal(u64::MAX))?;
-            self.parcel.taking = Some((place.next(), opened));
+            // Each page is committed, so a backup may hold only some of them.
+            self.rows.put(&arriving_key(), &())?;
+            self.parcel.taking = Some((place.next(), asking, opened));
             return Ok(Taken::More);
         }
-        let taking = self.parcel.taking.as_mut().filter(|(next, _)| *next == place);
-        let (next, opened) = taking.ok_or_else(out_of_turn)?;
+        let taking = self.parcel.taking.as_mut().filter(|(next, ..)| *next == place);
+        let (next, asking, opened) = taking.ok_or_else(out_of_turn)?;
         let batch = opened.key.decrypt(&encode(&place), body).and_then(|plain| decode(&plain));
         let (rows, is_last): Batch = batch.ok_or_else(damaged)?;
         if rows.iter().any(|(key, _)| key.len() < KEY_BYTES_MIN) {
@@ -140,8 +143,25 @@ impl Node {
         if !is_last {
             return Ok(Taken::More);
         }
+        self.rows.delete(&arriving_key())?;
         self.rows.commit()?;
-        self.keeper.arrive(&asking, opened, self.now).map(|()| Taken::Done)
+        self.keeper.arrive(asking, opened, self.now).map(|()| Taken::Done)
+    }
+
+    /// On the old phone, before it moves out: adds to the parcel what the runtime keeps outside the
+    /// store, such as its list of relays.
+    pub fn pack(&mut self, luggage: &[u8]) -> Result<()> {
+        self.check_not_spent()?;
+        if self.keeper.moving().is_frozen() {
+            return Ok(());
+        }
+        self.rows.put_bytes(&luggage_key(), luggage)
+    }
+
+    /// What the old phone [packed](Self::pack), if this phone has moved in.
+    pub fn unpack(&mut self) -> Result<Option<Vec<u8>>> {
+        let Moving::Arrived { .. } = self.keeper.moving() else { return Ok(None) };
+        Ok(self.rows.first_bytes(&luggage_key(), &luggage_key().next())?.map(|(_, bytes)| bytes))
     }
 
     /// Whether a step of a move has replaced the vault, so that the node must be opened again.
@@ -164,14 +184,48 @@ impl Node {
         }))
     }
 
-    /// A store amid a move has no keys to mend it with, so it only notes that all is to be mended.
+    /// A store amid a move has no keys to mend it with, so it only notes what is to be mended.
     pub(super) fn open_frozen(&mut self, repair: bool) -> Result<()> {
         if repair {
-            self.open_store(true)?;
-            self.begin_repairs(None)?;
-            super::binding::unbind(&mut self.rows)?;
+            let lost = self.rows.salvage()?;
+            let lost = self.with_lost_in_move(lost)?;
+            self.rows.put(&cut_key(), &lost)?;
             self.rows.commit()?;
-            self.totals.repairs.clear();
+        }
+        Ok(())
+    }
+
+    /// Whether a move has left rows out of the store.
+    pub(super) fn is_incomplete(&mut self) -> Result<bool> {
+        Ok(self.rows.first_bytes(&arriving_key(), &arriving_key().end())?.is_some())
+    }
+
+    /// Adds to `lost` what a move has left out, and forgets that. `None` stands for any row.
+    pub(super) fn with_lost_in_move(
+        &mut self,
+        lost: Option<Vec<KeyRange>>,
+    ) -> Result<Option<Vec<KeyRange>>> {
+        let is_partial = self.rows.get::<()>(&arriving_key())?.is_some()
+            || lost.iter().flatten().any(|range| cut_key().starts_any_of(range));
+        let cut = self.rows.get::<Option<Vec<KeyRange>>>(&cut_key())?.unwrap_or(Some(Vec::new()));
+        self.rows.delete_range(&arriving_key(), &arriving_key().end())?;
+        Ok(lost.zip(cut).filter(|_| !is_partial).map(|(lost, cut)| [lost, cut].concat()))
+    }
+
+    /// Forgets the mailboxes that came with a move, where this phone's own list has them anyway.
+    pub(super) fn settle_in(&mut self) -> Result<()> {
+        if let Moving::Arrived { .. } = self.keeper.moving() {
+            self.journals().into_iter().try_for_each(|id| self.learn_mailboxes(id, &[]))?;
+        }
+        Ok(())
+    }
+
+    /// A holder's seat cannot be given up at once, so it would block a move that has begun.
+    pub(super) fn check_not_asking(&self) -> Result<()> {
+        if self.keeper.moving().asking().is_some() && self.own_journal().is_none() {
+            let why = "this phone has asked for a move, which a seat would block: finish the move \
+                       first, or abandon it";
+            return Err(Error::Refused(why.into()));
         }
         Ok(())
     }
@@ -181,7 +235,10 @@ impl Node {
         if let Moving::Left { .. } = self.keeper.moving() {
             return self.check_not_moving();
         }
-        let has_seats = self.keeper.records().values().any(|record| !record.seats.is_empty());
+        // A seat that was resigned before this phone fetched anything has vouched for nothing.
+        let is_void = |it: &Record| it.chain == 0 && it.guardian.resigned_until_s.is_some();
+        let has_seats =
+            self.keeper.records().values().any(|it| !it.seats.is_empty() && !is_void(it));
         if has_seats || self.own_journal().is_some() {
             let why = "a move would replace this phone's own identity or seats: abandon the \
                        identity and resign the seats first, or move to a new home";
@@ -209,6 +266,20 @@ impl Place {
     pub fn encrypted_page(self, key: &DataKey, batch: &[u8]) -> Vec<u8> {
         self.page(&key.encrypt(&encode(&self), batch))
     }
+}
+
+/// This row is there while the store has only a part of a parcel.
+fn arriving_key() -> RowKey {
+    RowKey::new(0, Table::Incomplete)
+}
+
+/// This row lists what damage has cut out of a store that had moved out.
+fn cut_key() -> RowKey {
+    arriving_key().next()
+}
+
+fn luggage_key() -> RowKey {
+    RowKey::new(0, Table::Luggage)
 }
 
 fn damaged() -> Error {

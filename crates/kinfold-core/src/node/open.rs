@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::binding::{Keeper, OldRepair, Standing};
+use super::binding::{Doubt, Keeper, OldRepair, Standing};
 use super::timers::Timers;
 use super::{Node, Totals};
 use crate::crypto::Rng;
-use crate::journal::{Journal, Kept};
-use crate::rows::{RowKey, Rows, STORE_VERSION, Table, missing};
-use crate::statement::Section;
+use crate::journal::Journal;
+use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
 use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
 
 impl Node {
@@ -34,7 +33,10 @@ impl Node {
             return node.open_frozen(repair).map(|()| node);
         }
         let is_migrated = node.open_store(repair)?;
-        let standing = node.keeper.compare(&mut node.rows)?;
+        let (mut standing, doubts) = node.keeper.compare(&mut node.rows)?;
+        if standing == Standing::VaultStale && node.is_another_phones_store()? {
+            standing = Standing::StoreBehind;
+        }
         if is_migrated
             && standing != Standing::InStep
             && node.keeper.old_repair() == OldRepair::Ended
@@ -46,18 +48,24 @@ impl Node {
             node.keeper.begin_search();
             node.lose_all_seats()?;
         }
-        if standing != Standing::InStep {
-            for id in node.journals() {
-                if !node.is_repairing(id) {
-                    node.with(id, Self::fall_behind)?;
-                }
+        for id in node.journals() {
+            // 0.6.0 looked at an old folder only once it had repaired it.
+            if standing != Standing::InStep
+                || (node.keeper.has_old_binding() && node.is_repairing(id))
+            {
+                node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
             }
         }
         if repair || standing != Standing::InStep || !node.totals.repairs.is_empty() {
+            node.keeper.bind_afresh();
             node.resume_repairs()?;
-            node.keeper.own_mut();
             node.commit()?;
         }
+        // Before its user saves anything, if a kill has interrupted that.
+        if let Some(own) = node.own_journal().filter(|own| !node.is_repairing(*own)) {
+            node.mend(own)?;
+        }
+        node.settle_in()?;
         // The index of 0.5.0 showed the names of keys, so its bytes do not wait for a wake.
         while is_migrated && node.totals.is_untidy {
             node.tidy()?;
@@ -99,7 +107,9 @@ impl Node {
 
     /// Says whether the store was 0.5.0's.
     pub(super) fn open_store(&mut self, repair: bool) -> Result<bool> {
-        let lost = if repair { self.rows.salvage()? } else { None };
+        let lost = if repair { self.rows.salvage()? } else { Some(Vec::new()) };
+        let repair = repair || self.is_incomplete()?;
+        let lost = if repair { self.with_lost_in_move(lost)? } else { None };
         let key = RowKey::new(0, Table::Version);
         let version = self.rows.get::<u32>(&key)?;
         match version {
@@ -122,6 +132,7 @@ impl Node {
             self.migrate_from_2()?;
         } else if let Some(totals) = self.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
             (self.totals, self.totals_stored) = (totals.clone(), totals);
+            self.park_old_repairs()?;
         }
         Ok(is_old)
     }
@@ -131,37 +142,40 @@ impl Node {
         ids.into_iter().try_for_each(|id| self.lose_seats(id))
     }
 
-    /// A data folder from the instant between its own sync and the vault's holds statements that
-    /// never left. The phone has since said other things, so they must never leave.
-    fn unsay(&mut self, journal: &mut Journal) -> Result<()> {
-        let (record, mut forgot) = (self.keeper.record(journal.id)?, false);
-        // A late closing may be of any epoch.
-        for section in (0..=Section::of(journal.root.chain).0).map(Section) {
-            for item in journal.items(&mut self.rows, section)? {
-                forgot |= record.may_be_unsaid(&self.rows.need(&journal.slot_key(item.slot))?);
+    /// Whether a store that 0.5.0 wrote has no roster with this phone. Only later releases
+    /// encrypt their last change, which shows whose it is.
+    fn is_another_phones_store(&mut self) -> Result<bool> {
+        let mut is_foreign = self.keeper.has_old_binding() && self.totals.repairs.is_empty();
+        let phone = self.keeper.phone().public();
+        self.for_each_root(|node, _, id| {
+            let epoch = Journal::load(&mut node.rows, id)?.epoch;
+            is_foreign &= epoch.seats().all(|(_, seat)| seat.phone().0 != phone);
+            Ok(())
+        })?;
+        Ok(is_foreign)
+    }
+
+    /// Rids a data folder that is not the vault's latest of all that may no longer hold.
+    fn distrust(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
+        let is_draft = self.keeper.record(journal.id)?.founding.is_some();
+        for number in self.prefixes(journal)? {
+            // A later acceptance or request may have replaced the first. The others may be from a
+            // seat that has since been removed.
+            for table in [Table::Awaited].into_iter().chain((!is_draft).then_some(Table::Admitted))
+            {
+                let table = RowKey::new(number, table);
+                self.rows.delete_range(&table, &table.clone().end())?;
             }
         }
-        if forgot {
-            // A later commit may rest on one of them. Peers supply it again if it does not.
-            let (chain, statement) = (record.chain.max(1), |said: &_| !record.may_be_unsaid(said));
-            let (old, new) = (journal.root.number, self.totals.allocate());
-            let kept = Kept { chain, rest: Some(&statement) };
-            *journal = Journal::rebuild(&mut self.rows, old, new, kept)?.ok_or_else(missing)?;
-        }
-        Ok(())
+        self.unsay(journal, doubt)?;
+        self.shed_foreign_keys(journal)?;
+        if self.is_repairing(journal.id) { Ok(()) } else { self.fall_behind(journal) }
     }
 
     /// The data folder may hold less than the vault remembers of this journal.
     pub(super) fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        self.unsay(journal)?;
         if self.own_journal() == Some(journal.id) {
             self.renew_notes()?;
-        }
-        // A later acceptance or request may have replaced this note.
-        self.forget_awaited(journal)?;
-        if journal.root.chain > 0 {
-            // They may be from a seat that has since been removed.
-            self.forget_admitted(journal)?;
         }
         let record = self.keeper.record_mut(journal.id)?;
         record.behind = true;

@@ -1,7 +1,8 @@
 //! Mending a damaged store (R14).
 //!
 //! The store cuts out what it cannot read. Each journal that lost a row is then made again from the
-//! rows that it has left, in short steps, and takes part in no sync meanwhile. Peers supply the rest.
+//! rows that it has left, in short steps, and takes part in no sync meanwhile. Peers supply the rest,
+//! and [what cannot be placed](super::parked) until then is kept.
 //! The list of those journals is committed with the cut, so a kill costs one step.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,20 +10,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use crate::journal::{Journal, Kept};
+use super::parked::STEP;
+use crate::ids::decode;
+use crate::journal::{Journal, Segment, Work};
 use crate::rows::{RowKey, Table};
+use crate::statement::Statement;
 use crate::{DiskError, Error, JournalId, KeyRange, Result};
 
-/// The [work](Journal::replay) of one step, between which a phone answers calls and frames.
-pub(super) const STEP_WORK: u64 = 2_000;
+/// The time of one step, between which a phone answers calls and frames.
+pub(super) const STEP_WORK: u64 = STEP.units;
 /// A phone does this much as it opens, which mends most journals before anyone asks for them.
-const OPENING_WORK: u64 = 5 * STEP_WORK;
+const OPENING_UNITS: u64 = 5 * STEP_WORK;
 
 /// A journal that is being made again.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Repair {
     journal: JournalId,
-    /// The prefix of the rows that it had, if any are left. It takes the last of its entries first.
+    /// The prefix of the rows that it had, if 0.6.0 began the repair. They are parked first.
     old: Option<u64>,
 }
 
@@ -41,29 +45,56 @@ impl Node {
         {
             self.totals = totals;
         }
+        let parked = BTreeMap::from_iter(self.all_parked()?);
+        let named = self.named_prefixes()?;
         let sound = self.keep_sound_summaries(lost)?;
-        let mut repairs = Vec::new();
+        let (mut hit, mut unnamed) = (BTreeSet::new(), Vec::new());
         while let from = RowKey::journal(self.totals.numbers + 1)
             && let Some((key, ())) = self.rows.scan(&from, &RowKey::journal(u64::MAX), 1)?.pop()
         {
             let number = key.journal_number();
             self.totals.numbers = number;
-            if !sound.contains_key(&number) {
-                match Journal::id_under(&mut self.rows, number)? {
-                    Some(journal) => repairs.push(Repair { journal, old: Some(number) }),
-                    None => self.rows.drop_journal(number)?,
+            if !sound.contains_key(&number) && !parked.contains_key(&number) {
+                match self.owner_of(number)?.or(named.get(&number).copied()) {
+                    Some(id) => self.park(id, number).map(|()| _ = hit.insert(id))?,
+                    None => unnamed.push(number),
                 }
             }
         }
-        self.totals.numbers = sound.keys().copied().fold(self.totals.numbers, u64::max);
+        let numbers = sound.keys().chain(parked.keys());
+        self.totals.numbers = numbers.copied().fold(self.totals.numbers, u64::max);
         let mut known: BTreeSet<_> = sound.into_values().collect();
         // One that was being mended has a sound summary, and may have no other rows left.
         known.retain(|id| !self.keeper.record(*id).is_ok_and(|record| record.behind));
-        known.extend(repairs.iter().map(|repair| repair.journal));
         let emptied = self.journals().into_iter().filter(|id| !known.contains(id));
-        repairs.extend(emptied.map(|journal| Repair { journal, old: None }));
-        self.totals.repairs = repairs;
+        let emptied = Vec::from_iter(emptied.filter(|id| !hit.contains(id)));
+        for number in unnamed {
+            match emptied[..] {
+                [only] => self.park(only, number)?,
+                _ => self.rows.drop_journal(number)?,
+            }
+        }
+        for (number, id) in parked {
+            // What it was offered to may be gone.
+            self.park(id, number)?;
+            hit.extend((!known.contains(&id)).then_some(id));
+        }
+        self.totals.repairs.clear();
+        hit.into_iter().chain(emptied).for_each(|id| self.list_repair(id));
         self.rows.put(&key, &self.totals)
+    }
+
+    /// Has a journal made again though none of its rows was damaged.
+    pub(super) fn make_again(&mut self, journal: &mut Journal) -> Result<()> {
+        if journal.root.number != 0 {
+            self.park(journal.id, journal.root.number)?;
+            journal.set_aside(&mut self.rows)?;
+        }
+        for number in self.parked(journal.id)? {
+            self.park(journal.id, number)?;
+        }
+        self.list_repair(journal.id);
+        Ok(())
     }
 
     /// Keeps a phone from acting on the journals that are being mended, and mends what it quickly can.
@@ -73,30 +104,98 @@ impl Node {
                 self.keeper.record_mut(journal)?.behind = true;
             }
         }
-        self.repair(OPENING_WORK)
+        let mut units = OPENING_UNITS;
+        while units > 0 && !self.totals.repairs.is_empty() {
+            units = self.repair_step(units)?;
+            self.commit()?;
+        }
+        Ok(())
     }
 
-    /// Mends journals until `work` runs out.
-    pub(super) fn repair(&mut self, mut work: u64) -> Result<()> {
-        while let Some(&Repair { journal: id, old }) =
-            self.totals.repairs.last().filter(|_| work > 0)
+    /// Parks the rows that a repair of 0.6.0 had yet to take in.
+    pub(super) fn park_old_repairs(&mut self) -> Result<()> {
+        for Repair { journal, old } in std::mem::take(&mut self.totals.repairs) {
+            old.map(|old| self.park(journal, old)).transpose()?;
+            self.list_repair(journal);
+        }
+        Ok(())
+    }
+
+    /// Mends journals for one step, of at most `units` of [work](Work).
+    pub(super) fn repair(&mut self, units: u64) -> Result<()> {
+        self.repair_step(units).map(drop)
+    }
+
+    /// Returns the units that are left.
+    fn repair_step(&mut self, units: u64) -> Result<u64> {
+        let work = &mut Work { units, ..STEP };
+        while let Some(&Repair { journal: id, .. }) =
+            self.totals.repairs.last().filter(|_| work.is_left())
         {
             self.with(id, |node, journal| {
-                let allocate = || node.totals.allocate();
-                if let Some(old) = old
-                    && !journal.replay(&mut node.rows, old, allocate, Kept::ALL, &mut work)?
-                {
-                    return Ok(());
+                let is_held = node.keeper.record(id).is_ok();
+                if is_held {
+                    node.redraft(journal)?;
                 }
-                node.totals.repairs.pop();
-                if node.keeper.record(id).is_ok() && !node.is_repairing(id) {
+                let is_done = node.offer_parked(journal, work)?;
+                // What it held before is no news to anyone.
+                journal.news.clear();
+                if is_done {
+                    node.totals.repairs.pop();
+                }
+                if is_done && is_held {
                     node.fall_behind(journal)?;
                     node.due.insert(id);
                 }
                 Ok(())
             })?;
+            if !self.is_repairing(id) && self.keeper.record(id).is_ok() {
+                self.mend(id)?;
+            }
         }
-        Ok(())
+        Ok(work.units)
+    }
+
+    fn list_repair(&mut self, journal: JournalId) {
+        if !self.is_repairing(journal) {
+            self.totals.repairs.push(Repair { journal, old: None });
+        }
+    }
+
+    /// The journals that summaries name, by their prefixes.
+    fn named_prefixes(&mut self) -> Result<BTreeMap<u64, JournalId>> {
+        let (mut named, roots) = (BTreeMap::new(), RowKey::new(0, Table::Root));
+        let mut from = roots.clone();
+        while let Some((key, value)) = self.rows.first_bytes(&from, &roots.clone().end())? {
+            // The prefix is a summary's first field, in every layout.
+            let number = postcard::take_from_bytes::<u64>(&value).ok().map(|(it, _)| it);
+            named.extend(number.zip(key.after(&roots).try_into().map(JournalId).ok()));
+            from = key.end();
+        }
+        Ok(named)
+    }
+
+    /// The journal that the rows under a prefix show themselves to be of: by its genesis, or else
+    /// by a key, a statement or a log's first fact, each of which fits only one.
+    fn owner_of(&mut self, number: u64) -> Result<Option<JournalId>> {
+        if let Some(id) = unless_damaged(Journal::id_under(&mut self.rows, number))?.flatten() {
+            return Ok(Some(id));
+        }
+        let mut first = |table| {
+            let table = RowKey::new(number, table);
+            let row = self.rows.first_bytes(&table, &table.clone().end());
+            row.map(|row| row.map(|(_, value)| value).unwrap_or_default())
+        };
+        let (key, statement, segment) =
+            (first(Table::DataKey)?, first(Table::Statement)?, first(Table::Segment)?);
+        let statement = decode::<Statement>(&statement);
+        let segment = decode::<Segment>(&segment).filter(|it| it.run.first == 1);
+        Ok(self.journals().into_iter().find(|id| {
+            let is_signed = |it: &Statement| it.signature.verify(&it.author.0, &it.digest(*id));
+            self.opens_key(*id, &key)
+                || statement.as_ref().is_some_and(is_signed)
+                || segment.as_ref().is_some_and(|it| it.run.ids(*id) == it.index.ids)
+        }))
     }
 
     /// Deletes the summaries of the journals that were hit. Counts the others' bytes, and returns

@@ -72,7 +72,12 @@ impl Node {
         if self.own_journal().is_some() {
             return Ok(None);
         }
+        // A phone keeps the keys of an identity that it has abandoned. Earlier releases have no such row.
+        let own = self.rows.get::<Option<JournalId>>(&super::binding::own_key())?;
         for id in self.keyless_journals()? {
+            if own.is_some_and(|own| own != Some(id)) {
+                continue;
+            }
             let identity = self.with(id, |_, journal| {
                 let is_own = journal.root.local.newest_key.is_some() && journal.root.chain > 0;
                 Ok((is_own && !journal.epoch.has_ended()).then_some(journal.epoch.identity))

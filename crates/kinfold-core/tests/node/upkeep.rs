@@ -84,7 +84,8 @@ fn a_repair_touches_only_the_journal_that_was_hit() {
     rot_a_run(&world, GUARDIAN, 0);
     assert!(world.call(GUARDIAN, |node| node.scrub(u64::MAX)).is_err());
 
-    assert_eq!(prefixes(&world.peers[GUARDIAN].disk.snapshot()), [2, 3].into());
+    // The receipts for the fact that was hit wait under the old prefix.
+    assert_eq!(prefixes(&world.peers[GUARDIAN].disk.snapshot()), [1, 2, 3].into());
     assert_eq!(world.status(GUARDIAN).phase, Phase::CatchingUp);
     assert_eq!(world.call(GUARDIAN, |node| node.status(own)).unwrap().facts, 1);
     assert_eq!(
@@ -92,6 +93,7 @@ fn a_repair_touches_only_the_journal_that_was_hit() {
         Ok(vec![b"nobody else has this".into()])
     );
     world.only(&ROSTER);
+    assert_eq!(prefixes(&world.peers[GUARDIAN].disk.snapshot()), [2, 3].into());
     world.assert_equal(&ROSTER);
 }
 

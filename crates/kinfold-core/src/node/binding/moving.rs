@@ -9,6 +9,7 @@ use crate::ids::encode;
 use crate::{Error, MoveRequest, Result, Time};
 
 const CONTEXT: &[u8] = b"kinfold 1 move";
+const WITHDRAWN_MAX: usize = 8;
 
 /// How far this vault has come in a move.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -54,16 +55,10 @@ impl Moving {
     }
 
     /// The last request that this vault has made.
-    pub fn request(&self) -> Option<MoveRequest> {
+    fn request(&self) -> Option<MoveRequest> {
         match self {
             Self::Arrived { request, .. } => Some(*request),
             _ => self.asking().map(Asking::request),
-        }
-    }
-
-    pub(super) fn note_stale(&mut self) {
-        if let Self::Asked(asking) | Self::Arriving(asking) = self {
-            asking.is_copy = true;
         }
     }
 
@@ -79,7 +74,7 @@ impl Asking {
         MoveRequest(self.secret.seal_key())
     }
 
-    pub fn open(&self, vault: &Sealed) -> Result<Opened> {
+    fn open(&self, vault: &Sealed) -> Result<Opened> {
         let other = || Error::Invalid("this parcel is for another phone, or is damaged".into());
         let plain = self.secret.open(CONTEXT, vault).ok_or_else(other)?;
         match postcard::take_from_bytes::<(DataKey, u32)>(&plain) {
@@ -118,6 +113,40 @@ impl Keeper {
         request
     }
 
+    /// Gives up the open request, and says whether there was one. Its parcel still opens.
+    pub fn withdraw_request(&mut self) -> bool {
+        let Moving::Asked(asking) = &self.unbound.moving else { return false };
+        self.unbound.withdrawn.truncate(WITHDRAWN_MAX - 1);
+        self.unbound.withdrawn.insert(0, asking.clone());
+        (self.unbound.moving, self.unbound_changed) = (Moving::No, true);
+        true
+    }
+
+    /// Opens the first page of a parcel, and returns the request that it answers too.
+    pub fn open_parcel(&self, vault: &Sealed) -> Result<(Asking, Opened)> {
+        let mut result = Err(Error::Refused(match self.moving() {
+            Moving::Arrived { .. } => "this phone has moved in already".into(),
+            _ => "this phone has not asked for a move".into(),
+        }));
+        for asking in self.unbound.withdrawn.iter().chain(self.moving().asking()) {
+            result = result.or_else(|_| Ok((asking.clone(), asking.open(vault)?)));
+        }
+        result
+    }
+
+    /// Whether this vault has made `request`.
+    pub fn has_asked(&self, request: MoveRequest) -> bool {
+        self.moving().request() == Some(request)
+            || self.unbound.withdrawn.iter().any(|asking| asking.request() == request)
+    }
+
+    pub(super) fn note_requests_copied(&mut self) {
+        if let Moving::Asked(asking) | Moving::Arriving(asking) = &mut self.unbound.moving {
+            asking.is_copy = true;
+        }
+        self.unbound.withdrawn.iter_mut().for_each(|asking| asking.is_copy = true);
+    }
+
     /// Seals all that the vault holds to the other phone, and keeps nothing else. Commit first.
     pub fn leave(&mut self, to: MoveRequest, rng: &mut Rng) -> Result<()> {
         let key = DataKey::generate(rng);
@@ -136,6 +165,7 @@ impl Keeper {
         let (mut unbound, bound) =
             super::read_contents(opened.version, &opened.blob.0).ok_or_else(malformed)?;
         unbound.moving = Moving::Arrived { request: asking.request(), is_copy: asking.is_copy };
+        unbound.withdrawn.clear();
         unbound.clock = unbound.clock.map(|clock| clock.carried_to(now));
         self.replace(unbound, encode(&bound))
     }

@@ -13,6 +13,7 @@ mod orphans;
 mod read;
 mod reader;
 mod removal;
+mod rescue;
 mod stale;
 mod survey;
 mod unsettled;
@@ -23,6 +24,7 @@ mod writes;
 
 pub(super) use self::indexing::Indexing;
 pub(super) use self::reader::Reader;
+pub(super) use self::rescue::is_drafted;
 pub(super) use self::upload::Spools;
 pub use self::upload::Upload;
 pub(super) use self::write::Unsigned;

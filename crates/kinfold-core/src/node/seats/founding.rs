@@ -10,6 +10,7 @@ use crate::node::Node;
 use crate::node::record::Record;
 use crate::node::shares::{Label, derive_key};
 use crate::roster::Genesis;
+use crate::statement::{Kind, Section};
 use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, Role, SeatKey};
 
 impl Node {
@@ -51,9 +52,8 @@ impl Node {
                 Genesis { founding_key, devices: seats, circle, deal, signature: Signature::NONE };
             let identity = genesis.identity();
             genesis.signature = node.keeper.secret(founding_key)?.sign(&Hash(identity.0));
-            if journal.offer_beginning(&mut node.rows, 0, &Beginning::Genesis(genesis), || 0)?
-                != Verdict::Stored
-            {
+            let beginning = Beginning::Genesis(genesis);
+            if journal.offer_beginning(&mut node.rows, 0, &beginning, || 0)? != Verdict::Stored {
                 return Err(Error::Invalid("the genesis does not check".into()));
             }
             for label in [Label::Wrap(0), Label::Data(0)] {
@@ -63,19 +63,36 @@ impl Node {
             }
             let record = node.keeper.record_mut(journal.id)?;
             (record.founding, record.device.wants_challenge) = (None, true);
+            (record.identity, record.genesis) = (Some(identity), Some(Box::new(beginning)));
             Ok(identity)
         })
     }
 
-    /// Gives a draft its rows and its first key, when it is new or its data folder was lost.
+    /// Gives a draft its rows and its first key, when it is new or its data folder was lost. Also
+    /// puts back a genesis that no other phone may have yet.
     pub(in crate::node) fn redraft(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.keeper.record(journal.id)?;
+        if let Some(genesis) = record.genesis.as_ref().filter(|_| journal.root.chain == 0) {
+            journal.offer_beginning(&mut self.rows, 0, genesis, || self.totals.allocate())?;
+        }
         let founders = record.seats.first().copied().zip(record.founding);
         if let Some((founder, founding)) = founders.filter(|_| journal.root.number == 0) {
             let founder = self.seat(journal.id, founder)?;
             journal.draft(&mut self.rows, self.totals.allocate(), &founder)?;
             let key = self.first_data_key(founding)?;
             self.keep_data_key(journal, 0, &key)?;
+        }
+        Ok(())
+    }
+
+    /// Lets the vault forget the genesis once a quorum of guardians has answered it.
+    pub(in crate::node) fn forget_spread_genesis(&mut self, journal: &Journal) -> Result<()> {
+        if self.keeper.record(journal.id).is_ok_and(|record| record.genesis.is_some()) {
+            let items = journal.items(&mut self.rows, Section::of(0))?;
+            let shares = items.iter().filter(|item| item.slot.kind == Kind::KeyShares).count();
+            if journal.root.chain > 1 || shares >= journal.epoch.quorum().max(1) {
+                self.keeper.record_mut(journal.id)?.genesis = None;
+            }
         }
         Ok(())
     }

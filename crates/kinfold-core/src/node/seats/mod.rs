@@ -35,7 +35,8 @@ impl Node {
     /// Gives up an identity of which this phone is not a working device, so that it can take up
     /// another. It shows that identity's data no more, and saves that only it holds are lost.
     pub fn abandon_identity(&mut self) -> Result<()> {
-        if self.abandon_restored()? {
+        let has_asked = self.own_journal().is_none() && self.keeper.withdraw_request();
+        if self.abandon_restored()? || has_asked {
             return Ok(());
         }
         match self.with(self.own()?, |node, journal| node.phase(journal))? {
@@ -95,6 +96,9 @@ impl Node {
                     "a phone cannot be both a device and a holder of one identity".into(),
                 ));
             }
+        }
+        if role != Role::Device {
+            self.check_not_asking()?;
         }
         if role == Role::Device {
             self.check_free(Some(id))?;

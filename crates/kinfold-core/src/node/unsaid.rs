@@ -1,0 +1,115 @@
+//! Keeping in whatever the vault never recorded (R13).
+//!
+//! A phone syncs its store and then its vault. A data folder from between the two holds a change
+//! that never left. If that folder is set aside, the phone goes on to say other things, and the
+//! folder may come back at any time. Its change must never leave then.
+//!
+//! The vault cannot list all changes that it has had. But only a folder's last change can have
+//! missed it, so a folder that is behind gives up all that its last change signed. That costs no
+//! more than a lost folder does: what did leave comes back from the vault or from a peer.
+
+use super::Node;
+use super::binding::Doubt;
+use super::record::Record;
+use crate::Result;
+use crate::chain::Beginning;
+use crate::journal::{Journal, Segment};
+use crate::rows::{RowKey, Rows, Table};
+use crate::statement::{Kind, Statement};
+
+/// What tells the statements that have surely reached the vault from the others.
+struct Sieve<'a> {
+    record: &'a Record,
+    /// The seats of the folder's last change, and their last version before it.
+    doubt: Option<&'a Doubt>,
+    /// How many of the genesis and commits the folder keeps.
+    chain: u64,
+}
+
+impl Sieve<'_> {
+    /// Whether a statement, or the commit that holds it, must go.
+    fn is_unsaid(&self, statement: &Statement) -> bool {
+        let guardian = &self.record.guardian;
+        let is_last = |(seats, before): &Doubt| {
+            seats.contains(&statement.author) && statement.version > *before
+        };
+        // These could help a proposal that no commit here has decided, whatever their versions.
+        let is_open = match statement.slot().kind {
+            Kind::Vote | Kind::Closing => statement.epoch + 1 >= self.chain,
+            Kind::KeyShares => statement.epoch >= self.chain,
+            _ => false,
+        };
+        let is_own = self.record.seats.contains(&statement.author);
+        let is_in_vault = guardian.vote.iter().chain(&guardian.closing).any(|it| it == statement);
+        !is_in_vault
+            && (self.record.may_be_unsaid(statement)
+                || self.doubt.is_some_and(is_last)
+                || (is_own && is_open))
+    }
+}
+
+impl Node {
+    /// Deletes what may be unsaid from a data folder that is not the vault's latest. The journal is
+    /// then made again from the rest, as if damage had hit those rows.
+    pub(super) fn unsay(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
+        let prefixes = self.prefixes(journal)?;
+        let (record, rows) = (self.keeper.record(journal.id)?, &mut self.rows);
+        let (mut sieve, mut has_cut) = (Sieve { record, doubt, chain: u64::MAX }, false);
+        let mut chain = 0;
+        for &number in &prefixes {
+            has_cut |= drop_other_genesis(rows, record, number)?;
+            has_cut |= retain(rows, number, Table::Beginning, |beginning| {
+                let closings = match &beginning {
+                    Beginning::Commit(commit) => &commit.closings[..],
+                    Beginning::Genesis(_) => &[],
+                };
+                let is_kept = !closings.iter().any(|closing| sieve.is_unsaid(closing));
+                if is_kept {
+                    chain = chain.max(closings.first().map_or(1, |closing| closing.epoch + 2));
+                }
+                is_kept
+            })?;
+        }
+        sieve.chain = chain;
+        for &number in &prefixes {
+            has_cut |= retain(rows, number, Table::Statement, |it| !sieve.is_unsaid(&it))?;
+        }
+        if has_cut { self.make_again(journal) } else { Ok(()) }
+    }
+}
+
+/// Deletes a genesis that the vault never knew, with its keys and the saves under them, none of
+/// which has returned. The draft's own saves are under key 0, and stay.
+fn drop_other_genesis(rows: &mut Rows, record: &Record, number: u64) -> Result<bool> {
+    let row = RowKey::new(number, Table::Beginning).number(0);
+    let Some(Beginning::Genesis(genesis)) = rows.get(&row)? else { return Ok(false) };
+    // A vault that was put back may be from before the genesis.
+    if record.identity.map_or(record.is_stale(), |identity| identity == genesis.identity()) {
+        return Ok(false);
+    }
+    let later_keys = RowKey::new(number, Table::DataKey).number(1);
+    rows.delete_range(&later_keys, &RowKey::new(number, Table::WrapKey).end())?;
+    rows.delete_range(&row, &row.clone().next())?;
+    retain(rows, number, Table::Statement, |_: Statement| false)?;
+    retain(rows, number, Table::Segment, |it: Segment| super::owner::is_drafted(&it.run))?;
+    Ok(true)
+}
+
+/// Deletes the rows of a table for which `keeps` fails, and says whether there were any.
+fn retain<T: serde::de::DeserializeOwned>(
+    rows: &mut Rows,
+    number: u64,
+    table: Table,
+    mut keeps: impl FnMut(T) -> bool,
+) -> Result<bool> {
+    let (mut from, mut has_cut) = (RowKey::new(number, table), false);
+    let to = from.clone().end();
+    while let Some((key, value)) = rows.scan(&from, &to, 1)?.pop() {
+        from = key.clone().next();
+        if !keeps(value) {
+            rows.delete_range(&key, &from)?;
+            has_cut = true;
+        }
+    }
+    Ok(has_cut)
+}

@@ -1,0 +1,241 @@
+//! A repair deletes no sound row, and works in small steps (R14).
+
+use std::collections::BTreeSet;
+
+use kinfold_core::memory::Snapshot;
+use kinfold_core::*;
+
+use crate::world::*;
+
+/// Tables, as the sixth byte of a row's key.
+const BEGINNINGS: u8 = 5;
+const RUNS: u8 = 12;
+
+/// Damages the `nth` row of `table`, and has the phone find that.
+fn hit(world: &mut World, phone: usize, table: u8, nth: usize) {
+    let rows = world.peers[phone].disk.snapshot();
+    let found = rows.rows().enumerate().filter(|(_, (key, _))| key[5] == table).nth(nth);
+    world.peers[phone].disk.rot(found.unwrap().0 as u64).unwrap();
+    world.scrub(phone);
+}
+
+fn prefixes(rows: &Snapshot) -> usize {
+    rows.rows().map(|(key, _)| key[4]).filter(|it| *it > 0).collect::<BTreeSet<_>>().len()
+}
+
+fn wipe_relay(world: &mut World) {
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+}
+
+fn latest(world: &mut World, phone: usize, key: &str) -> Vec<Vec<u8>> {
+    world.get(phone, key, Scope::Latest).unwrap()
+}
+
+/// An identity in its second epoch, with some acknowledged values.
+fn with_history() -> World {
+    let mut world = World::new(1);
+    for old in 0..3 {
+        world.put(OWNER, &format!("old {old}"), &bytes(old, 1_000));
+    }
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.run();
+    world.only(&[]);
+    world
+}
+
+#[test]
+fn damage_to_what_peers_hold_costs_no_pending_save() {
+    for (table, nth) in [(RUNS, 0), (BEGINNINGS, 0), (BEGINNINGS, 1)] {
+        let mut world = with_history();
+        let save = world.put(OWNER, "note", b"pending");
+        hit(&mut world, OWNER, table, nth);
+        world.restart(OWNER);
+        world.only(&ROSTER);
+        assert!(world.acked(OWNER, save), "row {nth} of table {table}");
+        assert_eq!(prefixes(&world.peers[OWNER].disk.snapshot()), 1, "rows stay parked");
+    }
+}
+
+#[test]
+fn damage_to_what_peers_hold_does_not_cost_a_guardian_the_last_copy_of_a_save() {
+    for (table, nth) in [(RUNS, 0), (BEGINNINGS, 0), (BEGINNINGS, 1)] {
+        let mut world = with_history();
+        let save = world.put(OWNER, "note", b"precious");
+        world.only(&[OWNER, 2, 3, 4]);
+        assert!(world.acked(OWNER, save));
+        world.only(&[]);
+        wipe_relay(&mut world);
+        hit(&mut world, 2, table, nth);
+        let recovery = world.recover(SPARE[0], &[5, 6]);
+        world.only(&[2, 5, 6]);
+        assert_eq!(world.recover(SPARE[0], &[2]), recovery);
+        world.only(&[2, 5, 6, SPARE[0]]);
+        world.run_for(60_000);
+        assert_eq!(world.settled(SPARE[0], "note"), [b"precious"], "row {nth} of table {table}");
+    }
+}
+
+#[test]
+fn damage_to_a_draft_costs_only_the_save_that_it_hit() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
+    world.put(OWNER, "deleted", b"early");
+    world.put(OWNER, "hit", b"lost");
+    world.put(OWNER, "photo", &bytes(1, 1_500_000));
+    world.put(OWNER, "shrunk", &bytes(2, 200_000));
+    world.put(OWNER, "shrunk", b"small");
+    world.put(OWNER, "grown", b"small");
+    world.put(OWNER, "grown", &bytes(3, 200_000));
+    world.call(OWNER, |node| node.delete(&"deleted".into())).unwrap();
+    hit(&mut world, OWNER, RUNS, 1);
+    assert_eq!(world.status(OWNER).lost_facts, 1);
+
+    let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+    world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+    world.only(&ROSTER);
+    let shown = ["deleted", "hit", "photo", "shrunk", "grown"].map(|it| world.settled(OWNER, it));
+    let (photo, grown) = (bytes(1, 1_500_000), bytes(3, 200_000));
+    assert!(shown == [vec![], vec![], vec![photo], vec![b"small".into()], vec![grown]]);
+    assert_eq!(prefixes(&world.peers[OWNER].disk.snapshot()), 1);
+}
+
+#[test]
+fn a_save_behind_a_lost_one_is_made_again_and_replaces_nothing_that_it_never_saw() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "hit", b"lost");
+    world.put(OWNER, "note", b"mine");
+    world.put(SECOND, "note", b"concurrent");
+    world.only(&ROSTER[1..]);
+    hit(&mut world, OWNER, RUNS, 0);
+    world.only(&ROSTER);
+    let both = BTreeSet::from_iter(world.settled(SECOND, "note"));
+    assert_eq!(both, [b"mine".to_vec(), b"concurrent".to_vec()].into());
+    assert_eq!(world.status(OWNER).lost_facts, 1);
+}
+
+#[test]
+fn a_removed_phone_still_reads_out_all_that_the_damage_did_not_hit() {
+    for (table, nth, keys) in [(RUNS, 0, 2), (BEGINNINGS, 1, 3)] {
+        let mut world = World::new(1);
+        world.put(SECOND, "hit", b"old");
+        world.put(SECOND, "photo", &bytes(1, 200_000));
+        world.run();
+        world.set_online(SECOND, false);
+        world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+        world.run();
+        world.put(SECOND, "diary", b"precious");
+        world.wake(&[SECOND]);
+        hit(&mut world, SECOND, table, nth);
+        let (mut after, mut read) = (None, Vec::new());
+        while let Some(entry) =
+            world.call(SECOND, |node| node.list_stale(after.as_ref(), 1)).unwrap().pop()
+        {
+            let piece = |index| world.call(SECOND, |it| it.read_stale(&entry.versions[0], index));
+            read.push((0..).map(piece).map_while(Result::unwrap).flatten().collect::<Vec<_>>());
+            after = Some(entry.key);
+        }
+        assert_eq!(read.len(), keys);
+        assert!(read[0] == b"precious" && read[keys - 1] == bytes(1, 200_000));
+    }
+}
+
+#[test]
+fn parked_rows_go_with_a_deleted_identity() {
+    let mut world = with_history();
+    let deletion = world.propose(OWNER, Operation::Delete);
+    world.only(&ROSTER);
+    world.approve_all(&GUARDIANS);
+    world.run();
+    assert!(!matches!(world.operation(OWNER, deletion), OperationState::Refused(_)));
+    world.only(&[]);
+    hit(&mut world, SECOND, RUNS, 0);
+    assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 2);
+    world.pass(31 * 24 * 3600);
+    world.only(&GUARDIANS);
+    world.only(&ROSTER);
+    assert_eq!(world.status(SECOND).phase, Phase::Deleted);
+    assert!(world.peers[SECOND].disk.snapshot().rows().all(|(key, _)| key[5] != RUNS));
+}
+
+#[test]
+fn a_repair_commits_each_megabyte() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 12 << 20));
+    world.run();
+    world.put(OWNER, "photo", &bytes(2, 100_000));
+    world.run();
+    world.only(&[]);
+    hit(&mut world, 2, 3, 0);
+    assert_eq!(world.status(2).facts, world.status(3).facts);
+    assert!(world.counters(2).store_commits >= 10);
+}
+
+#[test]
+fn a_repair_keeps_the_acceptances_that_wait_for_a_seat() {
+    let mut world = with_history();
+    world.enlist(OWNER, Role::Device, &[SPARE[0]]);
+    hit(&mut world, OWNER, RUNS, 0);
+    world.only(&ROSTER);
+    assert_eq!(world.call(OWNER, Node::admitted).unwrap().len(), 1);
+}
+
+/// Each row in turn, and then seeded pairs of them, on a device and on a guardian that hold the only
+/// copies of some facts.
+#[test]
+fn whichever_rows_are_hit_no_sound_one_vanishes() {
+    let mut world = with_history();
+    world.put(SECOND, "theirs", &bytes(7, 100_000));
+    world.only(&ROSTER);
+    world.only(&[]);
+    let spread = world.peers.iter().map(|peer| peer.disk.snapshot()).collect::<Vec<_>>();
+    world.put(OWNER, "first", b"1");
+    world.put(OWNER, "large", &bytes(8, 100_000));
+    world.put(OWNER, "last", b"2");
+    world.wake(&[OWNER, 2]);
+    world.only(&[]);
+    let (mut rng, mut tables) = (crypto::Rng::new([1; 32]), BTreeSet::new());
+    for (victim, other) in [(OWNER, 3), (2, 3)] {
+        let (sound, facts) = (world.peers[victim].disk.snapshot(), world.fact_ids(victim));
+        let rows = sound.rows().count() as u64;
+        let pairs = Vec::from_iter((0..20).map(|_| vec![rng.below(rows), rng.below(rows)]));
+        for picks in (0..rows).map(|row| vec![row]).chain(pairs) {
+            for phone in [victim, other, PHONES] {
+                let before = if phone == victim { &sound } else { &spread[phone] };
+                world.peers[phone].disk.restore_blocks(before);
+                world.restart(phone);
+            }
+            let hit = picks.iter().map(|pick| world.peers[victim].disk.rot(*pick).unwrap());
+            let hit = Vec::from_iter(hit);
+            tables.extend(hit.iter().map(|key| key[5]));
+            world.scrub(victim);
+            // Each of these rows ends in a signature, and is stored anew as it was.
+            let is_signed = |key: &[u8]| [BEGINNINGS, RUNS].contains(&key[5]);
+            let end = |value: &[u8]| value[value.len() - 32..].to_vec();
+            let now = world.peers[victim].disk.snapshot();
+            let kept = now.rows().filter(|row| is_signed(row.0)).map(|row| end(row.1));
+            let kept = BTreeSet::from_iter(kept);
+            for (key, value) in sound.rows().filter(|row| is_signed(row.0)) {
+                assert!(hit.iter().any(|it| it == key) || kept.contains(&end(value)), "{hit:?}");
+            }
+
+            world.only(&[victim, other]);
+            let runs_hit = hit.iter().filter(|key| key[5] == RUNS).count();
+            if runs_hit == 0 {
+                let held = BTreeSet::from_iter(world.fact_ids(victim));
+                assert!(facts.iter().all(|fact| held.contains(fact)), "{hit:?}");
+                assert_eq!(world.status(victim).phase, Phase::Active, "{hit:?}");
+            }
+            if victim == OWNER {
+                let keys = ["first", "large", "last"].into_iter();
+                let lost = keys.filter(|key| latest(&mut world, OWNER, key).is_empty()).count();
+                assert!(lost <= runs_hit, "{hit:?}");
+                assert_eq!(latest(&mut world, OWNER, "theirs").len(), 1, "{hit:?}");
+            }
+            world.only(&[]);
+        }
+    }
+    assert!(tables.len() >= 12, "{tables:?}");
+}

@@ -1,0 +1,37 @@
+# What a crash kept from the vault came back with its data folder
+
+Cases: unsaid-closing-makes-second-commit, unsaid-key-shares-replace-real-ones, unsaid-genesis-loses-later-saves, found by the tester of
+rival commits (a model). lost-genesis-traps-phone, found by the tester of upgrades, restores and moves (a model). The suspicions L4 and L6.
+
+**How it showed.** A phone was killed between its store's sync and its vault's. It went on from another folder, and later the crashed one
+was put back. Its closing then made a second commit, its key shares displaced the real ones, or its genesis made every later save unrecoverable.
+And a folder that was lost just after `found` took the only genesis with it.
+
+**Cause.** The phone judged by version numbers. A backup that matches the vault shows no sign of the crash, so the phone used the same numbers
+again. Key shares have no version, and a genesis was always kept.
+
+**Fix (R13).** A folder that is behind the vault gives up, before anything leaves:
+
+- every statement that its last change signed, and each commit that holds one. The store's copy of that change now notes the versions before it;
+- its own votes, closings and key shares beyond its last commit, whatever their versions;
+- a genesis other than the vault's, with the keys and the saves under it. The draft's saves stay.
+
+The vote and the closing that the vault holds are exempt. The journal is then made again as after damage, in steps and with its keys (L6).
+The vault keeps the genesis until a quorum has answered it.
+
+**Argument.** The store commits a change only after the one before it has reached the vault, or after an opening that applied this rule. So
+all but a folder's last change were recorded. L4 needs no restore, but gives the same folders in the same order. A commit always holds other
+guardians' closings, so its proposal has truly won, and only this phone's closing in it can be wrong. The model `tests/agreement/folders.rs`
+lets any folder that ever existed come back at any opening, with a crash in any change or opening. Only recorded words leave, and none of an
+earlier change is given up. With the old rule it finds the bug. The agreement's model assumes just that of a guardian, so the two compose.
+
+**Tests.** `tests/node/unsaid.rs`.
+
+**Cost.** A restore makes again the journals in which the backup's last change signed something, and fetches those statements again. A folder
+from 0.6.0 or 0.5.0 does not say what its last change signed, so its last 8 statements go. The vault is about 2 KB larger from `found` until
+three guardians have woken.
+
+**Given up.** Telling exactly whether a change reached the vault: that takes a list of all openings, or a third sync for each change.
+
+**Left.** If damage also destroys the store's copy of the last change, only the other two rules and the versions apply: an unsaid receipt can
+then leave, but no rival vote or closing. A phone that 0.6.0 has already run on a second genesis is not mended while its folder stays in step.
