@@ -1,15 +1,15 @@
 # A pipeline on one home emptied the value that it edited
 
-**Case:** pipeline-empties-value. **Found by** the tester of the command line (a model).
+**Cases:** pipeline-empties-value, token-pipeline-deadlocks. **Found by** the testers of the command line and of the clients (models).
 
 **How it showed.** `kinfold get note | sed ... | kinfold put note` hung for 30 s, saved an empty value and exited with 0.
 
 **Cause.** `put` held the phone while it waited for input, so `get` gave up. `put` cannot tell that end of a pipe from any other.
 
 **Fix.** Without `serve`, `put` reads a pipe to its end before it takes the phone. And an empty pipe never replaces a value, since `get`
-can fail for other reasons.
+can fail for other reasons. `admit`, `devices add`, `requests` and `recover` had the same order, and now read their token first.
 
-**Test.** `local::a_pipeline_on_one_home_saves_its_edit_or_nothing`. It also took over the check that a command which holds the phone
+**Tests.** `local::a_command_that_waits_for_its_token_keeps_no_other_out` and `local::a_pipeline_on_one_home_saves_its_edit_or_nothing`. It also took over the check that a command which holds the phone
 keeps others out with a clear message, from the test of a `put` that is cut off, which now holds nothing.
 
 **Cost.** Past 1 MiB the input waits in a file with no name in the home, which needs that room. To empty a value, give `''` as the value.

@@ -50,6 +50,12 @@ pub fn token<T: FromStr<Err: Display>>(words: &[String]) -> Result<T> {
     }
 }
 
+/// The same for a token that may be left out. Read it before the phone is opened, since the command
+/// that feeds it may need the phone first.
+pub fn token_if_given<T: FromStr<Err: Display>>(words: &[String]) -> Result<Option<T>> {
+    (!words.is_empty()).then(|| token(words)).transpose()
+}
+
 /// Whether `word` names a file, even one that is missing, and is not a pasted message.
 fn names_file(word: &str) -> bool {
     word == "-" || Path::new(word).exists() || (word.contains(['/', '.']) && !holds_token(word))

@@ -79,14 +79,14 @@ enum DeviceChange {
 
 impl Devices {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let phone = &mut globals.phone()?;
         match self.change {
-            None => list(phone, |role| role == Role::Device),
+            None => list(&mut globals.phone()?, |role| role == Role::Device),
             Some(DeviceChange::Add { admit, waiting }) => {
-                let device = admit.admit(phone, Some(Role::Device))?.phone();
-                waiting.propose(phone, globals, Operation::AddDevice(device))
+                let (mut phone, acceptance) = admit.admit(globals, Some(Role::Device))?;
+                waiting.propose(&mut phone, globals, Operation::AddDevice(acceptance.phone()))
             }
             Some(DeviceChange::Remove { device, waiting }) => {
+                let phone = &mut globals.phone()?;
                 let device = choose_member(phone, "device", &device, |r| r == Role::Device)?;
                 waiting.propose(phone, globals, Operation::RemoveDevice(device.phone))
             }

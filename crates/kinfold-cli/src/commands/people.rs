@@ -135,8 +135,7 @@ pub struct Admit {
 
 impl Admit {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let mut phone = globals.phone()?;
-        let acceptance = self.admit(&mut phone, None)?;
+        let (mut phone, acceptance) = self.admit(globals, None)?;
         let (name, role) = (acceptance.name(), word(acceptance.role()));
         let next = match (super::journal_of(&mut phone, None)?.identity, acceptance.role()) {
             (None, _) => "When everyone is in, run `kinfold found`.",
@@ -148,8 +147,9 @@ impl Admit {
             .hint(next))
     }
 
-    /// Checks and admits the acceptance, which must be for `role` if one is given.
-    pub fn admit(self, phone: &mut Client, role: Option<Role>) -> Result<Acceptance> {
+    /// Checks and admits the acceptance, which must be for `role` if one is given. It opens the
+    /// phone only then, since the command that feeds it may need the phone first.
+    pub fn admit(self, globals: &Globals, role: Option<Role>) -> Result<(Client, Acceptance)> {
         let acceptance: Acceptance = input::token(&self.acceptance)?;
         let card: Option<Card> = self.card.map(|card| input::token(&[card])).transpose()?;
         if role.is_some_and(|role| role != acceptance.role()) {
@@ -167,9 +167,11 @@ impl Admit {
                 let message = "a device can read everything, so pass --code with the code it shows";
                 return Err(Kind::Invalid.because(message));
             }
-            _ => phone.admit(acceptance.clone())?,
+            _ => {}
         }
-        Ok(acceptance)
+        let mut phone = globals.phone()?;
+        phone.admit(acceptance.clone())?;
+        Ok((phone, acceptance))
     }
 }
 

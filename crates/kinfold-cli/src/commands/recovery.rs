@@ -45,15 +45,13 @@ pub struct Recover {
 
 impl Recover {
     pub fn run(self, globals: &Globals) -> Result<Report> {
+        let link = input::token_if_given(&self.link)?;
         let mut phone = globals.phone()?;
         if self.disown_pending {
             phone.disown_pending()?;
         }
-        let id = if self.link.is_empty() {
-            let none = Kind::NotFound.because("no recovery has begun; pass a guardian's link");
-            phone.recovery()?.ok_or(none)?
-        } else {
-            let (id, request) = phone.recover(input::token(&self.link)?)?;
+        let id = if let Some(link) = link {
+            let (id, request) = phone.recover(link)?;
             operations::state(&mut phone, id)?;
             let (text, code) = (request.to_string(), request.code());
             let json =
@@ -66,6 +64,9 @@ impl Recover {
             }
             globals.output.show(report)?;
             id
+        } else {
+            let none = Kind::NotFound.because("no recovery has begun; pass a guardian's link");
+            phone.recovery()?.ok_or(none)?
         };
         if self.wait {
             wait(&mut phone, globals.output, id)?;

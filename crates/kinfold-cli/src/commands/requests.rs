@@ -18,11 +18,9 @@ pub struct Requests {
 
 impl Requests {
     pub fn run(self, globals: &Globals) -> Result<Report> {
+        let request = input::token_if_given(&self.request)?;
         let mut phone = globals.phone()?;
-        let mut handed = None;
-        if !self.request.is_empty() {
-            handed = Some(phone.hand_request(input::token(&self.request)?)?);
-        }
+        let handed = request.map(|request| phone.hand_request(request)).transpose()?;
         let (all, own) = (phone.questions()?, phone.own_journal()?);
         let shown: Vec<_> = all.iter().filter(|q| handed.is_none_or(|id| id == q.id)).collect();
         let about_me = |question: &Question| Some(question.journal) == own;

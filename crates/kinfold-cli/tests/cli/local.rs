@@ -55,6 +55,20 @@ fn a_put_that_is_cut_off_saves_nothing_and_blocks_no_other() {
 }
 
 #[test]
+fn a_command_that_waits_for_its_token_keeps_no_other_out() {
+    let world = World::draft();
+    for words in [&["admit"][..], &["devices", "add"], &["requests"], &["recover"]] {
+        let mut command = world.command(OWNER);
+        command.args(words).arg("-").stdin(Stdio::piped()).stderr(Stdio::null());
+        let mut reader = command.spawn().unwrap();
+        // This is more than a pipe holds, so the command is reading once it is written.
+        reader.stdin.as_mut().unwrap().write_all(&vec![b' '; 2 << 20]).unwrap();
+        world.ok(OWNER, &["list", "--timeout", "100ms"]);
+        assert_eq!(reader.wait().unwrap().code(), Some(2));
+    }
+}
+
+#[test]
 fn a_pipeline_on_one_home_saves_its_edit_or_nothing() {
     let world = World::draft();
     let note = vec![b'a'; 3 << 20];
