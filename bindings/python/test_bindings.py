@@ -1,6 +1,8 @@
 """What the story does not reach: errors, the app's vault, metered links and operations."""
 
 import asyncio
+import itertools
+import multiprocessing
 import os
 import shutil
 import subprocess
@@ -132,6 +134,44 @@ class Data(OnePhone):
         self.assertEqual((await self.owner.get(PHOTO, Scope.LATEST))[0].bytes, 100_000)
         with self.assertRaises(KinfoldError.Invalid):
             await upload.write(b"more")
+
+    async def test_a_cancelled_write_ends_its_upload_whenever_it_is_cancelled(self) -> None:
+        # The first is more than a phone gathers, so the second has to wait for it.
+        for steps, before in itertools.product(range(1, 4), (b"", bytes(9 << 20))):
+            upload = await self.owner.begin_put(PHOTO)
+            first, second = (asyncio.create_task(upload.write(it)) for it in (before, b"piece"))
+            for _ in range(steps):
+                await asyncio.sleep(0)
+            second.cancel()
+            await asyncio.gather(first, second, return_exceptions=True)
+            if second.cancelled():
+                with self.assertRaises(KinfoldError.Invalid):
+                    await upload.finish()
+
+    async def test_a_cancelled_wait_for_an_event_loses_none(self) -> None:
+        for steps in range(1, 4):
+            watcher = self.owner.watch()
+            await self.owner.put(NOTE, b"news")
+            waiting = asyncio.create_task(watcher.next())
+            for _ in range(steps):
+                await asyncio.sleep(0)
+            event = await asyncio.wait_for(watcher.next() if waiting.cancel() else waiting, 60)
+            self.assertIsInstance(event, kinfold.Event.CHANGED)
+
+    async def test_a_watcher_keeps_its_phone_open(self) -> None:
+        watcher = (await open_phone(self.folder, "Bob")).watch()
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(watcher.next(), 0.5)
+
+    async def test_a_forked_child_finds_the_phone_closed(self) -> None:
+        def call() -> None:
+            with self.assertRaises(KinfoldError.Closed):
+                asyncio.run(asyncio.wait_for(self.owner.own_journal(), 60))
+
+        child = multiprocessing.get_context("fork").Process(target=call)
+        child.start()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
 
     async def test_bad_input_is_a_typed_error(self) -> None:
         calls: list[Callable[[], Awaitable[object]]] = [

@@ -1,4 +1,4 @@
-//! Keeps the phone's thread attached to the JVM.
+//! Keeps the phone's thread attached to the JVM, and makes cancelled calls safe.
 
 const CALLBACK: &str =
     "object uniffiRustFutureContinuationCallbackImpl: UniffiRustFutureContinuationCallback {";
@@ -12,7 +12,62 @@ const STAY_ATTACHED: &str = r#"
     }
 "#;
 
+const POLL: &str = r#"        do {
+            val pollResult = suspendCancellableCoroutine<Byte> { continuation ->
+                pollFunc(
+                    rustFuture,
+                    uniffiRustFutureContinuationCallbackImpl,
+                    uniffiContinuationHandleMap.insert(continuation)
+                )
+            }
+        } while (pollResult != UNIFFI_RUST_FUTURE_POLL_READY);
+"#;
+
+/// A call that is done returns its result even if the coroutine has been cancelled meanwhile. Or else
+/// an event would be lost, or an open phone that nothing can ever close.
+const POLL_TO_THE_END: &str = r#"        val isReady = AtomicBoolean(false)
+        while (!isReady.get()) {
+            try {
+                suspendCancellableCoroutine<Unit> { continuation ->
+                    val handle = uniffiContinuationHandleMap.insert { pollResult ->
+                        isReady.set(pollResult == UNIFFI_RUST_FUTURE_POLL_READY)
+                        continuation.resume(Unit)
+                    }
+                    pollFunc(rustFuture, uniffiRustFutureContinuationCallbackImpl, handle)
+                }
+            } catch (cancelled: kotlinx.coroutines.CancellationException) {
+                if (!isReady.get()) throw cancelled
+            }
+        }
+"#;
+
+const WRITE: &str = "override suspend fun `write`(`bytes`: kotlin.ByteArray) {";
+
+/// A `write` that is done, in a coroutine that is cancelled, ends its upload too: the app may never
+/// learn that the bytes were taken.
+const WRITE_OR_CANCEL: &str = r#"
+        try {
+            uniffiWrite(`bytes`)
+            kotlin.coroutines.coroutineContext.ensureActive()
+        } catch (error: Throwable) {
+            `cancel`()
+            throw error
+        }
+    }
+
+    private suspend fun uniffiWrite(`bytes`: kotlin.ByteArray) {"#;
+
 pub fn amend(code: &str) -> String {
-    assert!(code.contains(CALLBACK), "UniFFI's Kotlin has changed");
-    code.replace(CALLBACK, &[CALLBACK, STAY_ATTACHED].concat())
+    let changes = [
+        (CALLBACK, &*[CALLBACK, STAY_ATTACHED].concat()),
+        (POLL, POLL_TO_THE_END),
+        ("UniffiHandleMap<CancellableContinuation<Byte>>", "UniffiHandleMap<(Byte) -> Unit>"),
+        (".remove(data).resume(pollResult)", ".remove(data)(pollResult)"),
+        ("kotlinx.coroutines.CancellableContinuation\n", "kotlinx.coroutines.ensureActive\n"),
+        (WRITE, &[WRITE, WRITE_OR_CANCEL].concat()),
+    ];
+    changes.into_iter().fold(code.to_owned(), |code, (old, new)| {
+        assert!(code.matches(old).count() == 1, "UniFFI's Kotlin has changed at: {old}");
+        code.replace(old, new)
+    })
 }

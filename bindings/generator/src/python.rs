@@ -1,11 +1,23 @@
-//! Makes the variants of enums and errors visible to type checkers, and small calls quicker.
+//! Makes the variants of enums and errors visible to type checkers, small calls quicker, and
+//! cancelled ones safe.
 
 use regex_lite::{Captures, Regex};
 
 const INTERFACE: &str = "# Public interface members begin here.";
 
 pub fn amend(code: &str) -> String {
-    quicken(&type_errors(&type_enums(code)))
+    quicken(&type_errors(&type_enums(&end_cancelled_uploads(code))))
+}
+
+/// Rust never hears of a `write` that is cancelled before its first poll.
+fn end_cancelled_uploads(code: &str) -> String {
+    let call = r"(?ms)^        return await _uniffi_rust_call_async\(\n[^\n]*_upload_write\(.*?^        \)$";
+    let call = pattern(call).find(code).expect("UniFFI's Python has changed").as_str();
+    let guarded = format!(
+        "        try:\n    {}\n        except BaseException:\n            self.cancel()\n            raise",
+        call.replace('\n', "\n    ")
+    );
+    code.replace(call, &guarded)
 }
 
 /// Puts quicker helpers after UniFFI's own, and before the first code that uses them.

@@ -1,6 +1,7 @@
 //! Saving and reading the owner's data.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use kinfold::{Entry, Key, Node, Orphan, SaveState, Scope, Version};
@@ -13,7 +14,13 @@ use crate::phone::Phone;
 
 /// A value being saved piece by piece. Nobody sees it before `finish`.
 #[derive(uniffi::Object)]
-pub struct Upload(Mutex<Option<kinfold::Put>>);
+pub struct Upload {
+    put: Mutex<Option<kinfold::Put>>,
+    is_cancelled: AtomicBool,
+}
+
+/// Cancels its upload when it is dropped.
+struct Cancelling<'a>(&'a Upload);
 
 /// One put of a batch.
 #[derive(uniffi::Record)]
@@ -45,12 +52,12 @@ impl Phone {
 
     /// Starts to save a value that is too large to hold in memory.
     pub async fn begin_put(&self, key: Key) -> Result<Arc<Upload>> {
-        Ok(Arc::new(Upload(Mutex::new(Some(self.0.begin_put(&key).await?)))))
+        Ok(Upload::new(self.0.begin_put(&key).await?))
     }
 
     /// The same for a value that throws `Conflict`, now or at `finish`, where `put_if` would.
     pub async fn begin_put_if(&self, key: Key, replaces: Vec<SaveId>) -> Result<Arc<Upload>> {
-        Ok(Arc::new(Upload(Mutex::new(Some(self.0.begin_put_if(&key, &replaces).await?)))))
+        Ok(Upload::new(self.0.begin_put_if(&key, &replaces).await?))
     }
 
     /// Deletes a key, or throws `Conflict` as `put_if` does.
@@ -167,8 +174,12 @@ impl Phone {
 impl Upload {
     /// Appends bytes. If it fails or is cancelled the upload is over, so no value has a gap.
     pub async fn write(&self, bytes: Bytes) -> Result<()> {
-        let mut slot = self.0.lock().await;
-        let mut put = slot.take().ok_or_else(over)?;
+        let mut locking = std::pin::pin!(self.put.lock());
+        // It is dropped first, so that no later call gets the lock before the upload is over.
+        let waiting = Cancelling(self);
+        let mut slot = locking.as_mut().await;
+        std::mem::forget(waiting);
+        let mut put = self.take(&mut slot)?;
         put.write(&bytes.0).await?;
         *slot = Some(put);
         Ok(())
@@ -176,11 +187,32 @@ impl Upload {
 
     /// Saves what was written as one value.
     pub async fn finish(&self) -> Result<SaveId> {
-        let put = self.0.lock().await.take().ok_or_else(over)?;
+        let put = self.take(&mut *self.put.lock().await)?;
         Ok(put.finish().await?)
+    }
+
+    /// Ends the upload, and saves nothing. A `write` that is cancelled calls this.
+    pub fn cancel(&self) {
+        self.is_cancelled.store(true, SeqCst);
+        if let Ok(mut slot) = self.put.try_lock() {
+            *slot = None;
+        }
     }
 }
 
-fn over() -> KinfoldError {
-    KinfoldError::invalid("this upload has finished or failed: begin another")
+impl Upload {
+    fn new(put: kinfold::Put) -> Arc<Self> {
+        Arc::new(Self { put: Mutex::new(Some(put)), is_cancelled: AtomicBool::new(false) })
+    }
+
+    fn take(&self, slot: &mut Option<kinfold::Put>) -> Result<kinfold::Put> {
+        let over = || KinfoldError::invalid("this upload has finished or failed: begin another");
+        slot.take().filter(|_| !self.is_cancelled.load(SeqCst)).ok_or_else(over)
+    }
+}
+
+impl Drop for Cancelling<'_> {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
 }

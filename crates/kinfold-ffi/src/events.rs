@@ -8,9 +8,14 @@ use tokio::sync::Mutex;
 use crate::operations::OperationState;
 use crate::phone::Phone;
 
-/// The events of one phone, from the moment of `watch`.
+/// The events of one phone, from the moment of `watch`. The phone stays open for as long as the app
+/// keeps this, unless it is shut down.
 #[derive(uniffi::Object)]
-pub struct Watcher(Mutex<kinfold::Events>);
+pub struct Watcher {
+    events: Mutex<kinfold::Events>,
+    /// A garbage collector may free the app's `Phone` while the app only watches.
+    _phone: kinfold::Phone,
+}
 
 /// Something that an app may want to show or act on.
 #[derive(uniffi::Enum)]
@@ -47,7 +52,7 @@ pub enum Event {
 impl Phone {
     /// Starts watching. A slow watcher never holds up the phone: it gets `Missed`.
     pub fn watch(&self) -> Arc<Watcher> {
-        Arc::new(Watcher(Mutex::new(self.0.events())))
+        Arc::new(Watcher { events: Mutex::new(self.0.events()), _phone: self.0.clone() })
     }
 }
 
@@ -55,7 +60,7 @@ impl Phone {
 impl Watcher {
     /// Waits for the next event. There is none once the phone is shut down.
     pub async fn next(&self) -> Option<Event> {
-        let mut events = self.0.lock().await;
+        let mut events = self.events.lock().await;
         loop {
             if let Some(event) = for_app(events.next().await?) {
                 return Some(event);

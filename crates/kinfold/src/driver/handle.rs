@@ -28,6 +28,8 @@ pub struct Handle {
     pub directory: Arc<Directory>,
     pub meter: Arc<Meter>,
     inbox: Inbox,
+    /// The process that has the thread. A child that was forked from it has not.
+    process: u32,
     room: Arc<Semaphore>,
     killed: CancellationToken,
     switch: Mutex<CancellationToken>,
@@ -85,6 +87,7 @@ impl Handle {
             directory,
             meter,
             inbox: Inbox { sender, thread: running.thread().clone() },
+            process: std::process::id(),
             room: Arc::new(Semaphore::new(CALLS_BYTES_MAX)),
             killed,
             switch: Mutex::new(switch),
@@ -120,6 +123,7 @@ impl Handle {
         place: Option<Place>,
         call: impl FnOnce(&mut Driver) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.check_process()?;
         let (reply, result) = oneshot::channel();
         self.inbox.send(Input::Call(Box::new(move |driver| {
             let result = call(driver).inspect_err(|error| driver.check(error));
@@ -182,9 +186,14 @@ impl Handle {
     }
 
     pub async fn ended(&self) -> Result<()> {
+        self.check_process()?;
         let mut ended = self.ended.clone();
         let result = ended.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
         result.unwrap_or_else(|| Err(Error::Io("the node's thread panicked".into())))
+    }
+
+    fn check_process(&self) -> Result<()> {
+        if self.process == std::process::id() { Ok(()) } else { Err(Error::Closed) }
     }
 }
 

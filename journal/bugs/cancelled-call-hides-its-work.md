@@ -1,0 +1,19 @@
+# A cancelled call hid what it had done
+
+**Cases:** cancelled-write-is-kept, watcher-timeout-loses-event, kotlin-cancelled-open-keeps-home, kotlin-collector-closes-phone,
+forked-child-ignores-time-limit. **Found by** the testers of the bindings, of the clients and of the operator's tools (models).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A timeout lost an event, or a retried `write` doubled a piece. In Kotlin, a cancelled `openPhone` kept the home for good. | The call was done in Rust, and the cancellation was noticed before its result was taken. | A call that is done returns its result. Python lets other tasks run before the first poll and not after the last. Kotlin ignores a cancellation once a poll has said "ready". |
+| A `write` that was cancelled before it began, or while it waited for another, left a gap. | Only a `write` that had the upload's lock ended it. | Any cancelled `write` calls the new `Upload.cancel`. |
+| Kotlin's collector closed a phone that the app still watched. | A `Watcher` did not keep its phone. | It does. |
+| In a forked child, a call hung. | The phone's thread does not exist there. | The call answers `Closed`. |
+
+**Tests.** In `test_bindings.py`: `test_a_cancelled_write_ends_its_upload_whenever_it_is_cancelled`,
+`test_a_cancelled_wait_for_an_event_loses_none`, `test_a_watcher_keeps_its_phone_open` and `test_a_forked_child_finds_the_phone_closed`.
+For Kotlin, `bindings/run kotlin cancelling`, which CI does not run. Swift's calls cannot be cancelled.
+
+**Cost.** `Upload` has one more method. An app that drops its phone and keeps a watcher must call `shutdown` to close it.
+
+**Left.** Kotlin's own `withTimeout` can throw after its block has returned. Keep an event inside the block, and not as its result.
