@@ -308,6 +308,9 @@ impl Rows {
         if bytes_max == 0 {
             return Ok(Some(from));
         }
+        if from.is_empty() {
+            self.store.recheck()?;
+        }
         let (mut bytes, mut rest) = (0, None);
         self.store.visit(&from, &[u8::MAX], &mut |key, value| {
             bytes += (key.len() + value.len()) as u64;

@@ -146,6 +146,21 @@ async fn a_phone_keeps_its_home_while_it_is_down_and_makes_no_new_one() {
 }
 
 #[tokio::test]
+async fn a_scrub_mends_the_log_of_an_open_phone() {
+    let cluster = Cluster::start(0).await;
+    let ann = cluster.phone("ann").await;
+    ann.create_identity().await.unwrap();
+    ann.put(&"note".into(), &[1; 2000]).await.unwrap();
+    for name in ["data/store-log", "data/store-log-copy"] {
+        let log = std::fs::File::options().write(true).open(cluster.home("ann").join(name));
+        std::io::Write::write_all(&mut log.unwrap(), b"rot").unwrap();
+    }
+    while !ann.scrub(1 << 20).await.unwrap() {}
+    ann.close().await.unwrap();
+    assert_eq!(value(&cluster.phone("ann").await, "note").await, [1; 2000]);
+}
+
+#[tokio::test]
 async fn a_streamed_value_fails_with_the_cause_of_a_flush_that_failed() {
     let cluster = Cluster::start(0).await;
     let (ann, locked) = lockable_phone(&cluster).await;
