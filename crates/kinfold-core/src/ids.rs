@@ -127,6 +127,25 @@ pub struct LogId {
     pub lane: Lane,
 }
 
+impl LogId {
+    /// Marks the stream of a spare log.
+    const SPARE: u32 = 1 << 31;
+
+    /// The log beside this one in which a device deletes while its journal is full (R16).
+    pub(crate) fn spare(self) -> Self {
+        Self { stream: self.stream | Self::SPARE, lane: Lane::Main, ..self }
+    }
+
+    pub(crate) fn is_spare(self) -> bool {
+        self == self.spare()
+    }
+
+    /// The stream that its device was at when it wrote here.
+    pub(crate) fn device_stream(self) -> u32 {
+        self.stream & !Self::SPARE
+    }
+}
+
 /// A fact and its place. As a head, it also stands for all the fact's ancestors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Head {

@@ -4,23 +4,26 @@
 //! takes on a device's word alone is bounded such that it can hold what all the others took too.
 //! Each generation has logs of its own, and each recovery bytes of its own, that no earlier seat
 //! can use. The logs of a generation stop counting against later ones once a base is above them.
+//! Deletes have room beyond the quota too, since only they make space come back.
 
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::commits::Tenure;
-use crate::Result;
 use crate::fact::Run;
 use crate::limits::{
     BRANCHES_MAX, JOURNAL_BRANCHES_MAX, SEAT_BRANCHES_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX,
 };
 use crate::roster::Epoch;
 use crate::rows::Rows;
+use crate::{Lane, Result};
 
 /// The reserve leaves this many branches for the generations to come.
 const BRANCHES_KEPT: usize = 16;
 /// The logs that a device needs: a main one and a bulk one.
 const LANES: usize = 2;
+/// More than the body of a delete takes, with the longest key.
+const DELETE_BYTES_MAX: usize = 2 << 10;
 
 /// The terms on which a replica takes facts.
 #[derive(Clone, Copy)]
@@ -31,6 +34,8 @@ pub(crate) struct Admission {
     pub reserve_bytes: u64,
     /// The size of a recovery's own room for saves.
     pub recovery_bytes: u64,
+    /// The size of the room beyond that for deletes.
+    pub spare_bytes: u64,
     /// The size of its room for bases. The seats before the first recovery have one too.
     pub base_bytes: u64,
     /// What the node has left for bases, over all journals.
@@ -84,6 +89,7 @@ impl Admission {
         room_bytes: u64::MAX,
         reserve_bytes: u64::MAX,
         recovery_bytes: u64::MAX,
+        spare_bytes: 0,
         base_bytes: STATEMENT_BYTES_MAX as u64,
         disk_bytes: u64::MAX,
         from_source: true,
@@ -132,14 +138,30 @@ impl Journal {
         if offer.is_new_base && base_bytes <= terms.base_bytes {
             return Ok(Some(Room { base_bytes, ..room }));
         }
-        Ok(self.room_after_save(weight_bytes, terms.recovery_bytes))
+        // A delete in the main log is one whose device did not know that the journal was full. It looks
+        // like a small put, so those get only a part of the room.
+        let is_small = run.bodies.iter().all(|body| body.bytes().len() <= DELETE_BYTES_MAX);
+        let spare_bytes = match run.log.lane {
+            _ if run.log.is_spare() => terms.spare_bytes,
+            Lane::Main if is_small => terms.spare_bytes / 4,
+            _ => 0,
+        };
+        Ok(self.room_after_save(weight_bytes, terms.recovery_bytes, spare_bytes))
     }
 
-    /// The journal's room with a save taken from its recovery's `recovery_bytes`, if that fits.
-    pub fn room_after_save(&self, weight_bytes: u64, recovery_bytes: u64) -> Option<Room> {
+    /// The journal's room with a save that is past the quota, if that fits in `spare_bytes` and, after
+    /// a recovery, in `recovery_bytes` more.
+    pub fn room_after_save(
+        &self,
+        weight_bytes: u64,
+        recovery_bytes: u64,
+        spare_bytes: u64,
+    ) -> Option<Room> {
         let room = self.root.room;
         let save_bytes = room.save_bytes.saturating_add(self.cost_bytes(weight_bytes));
-        (room.recoveries > 0 && save_bytes <= recovery_bytes).then_some(Room { save_bytes, ..room })
+        let recovery_bytes = if room.recoveries > 0 { recovery_bytes } else { 0 };
+        (save_bytes <= recovery_bytes.saturating_add(spare_bytes))
+            .then_some(Room { save_bytes, ..room })
     }
 
     /// Whether `seat` may start a branch. One that is still to come counts as a current one.

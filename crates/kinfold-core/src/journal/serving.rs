@@ -56,13 +56,14 @@ impl Journal {
                 let is_orphan = !self.epoch.has_device(seat) && !self.root.settled.has(next);
                 let is_wanted = lane == Lane::Main || chunks.is_none_or(|cut| cut.has(next));
                 if is_wanted && !self.root.mailbox.pruned.has(next) {
-                    lacking.push((is_orphan, lane, next));
+                    lacking.push((is_orphan, !branch.tip.log.is_spare(), lane, next));
                 }
             }
             if !lacking.is_empty() && out.len() >= end {
                 return Ok(false);
             }
-            lacking.sort_by_key(|(is_orphan, lane, _)| (*is_orphan, *lane));
+            // A spare log goes first, since it fits where the rest does not.
+            lacking.sort_by_key(|(is_orphan, is_plain, lane, _)| (*is_orphan, *is_plain, *lane));
             for (.., next) in &lacking {
                 if let Some(last) = self.write_run(rows, theirs, *next, out)? {
                     theirs.raise(last);

@@ -7,12 +7,12 @@
 //! | Up to | Facts of a journal | Its chain | All journals |
 //! | --- | --- | --- | --- |
 //! | First step | New facts | Approvals that need no yes | New facts and new journals |
-//! | Second step | Bases, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
+//! | Second step | Bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
 //! | The bound | Facts that closings name | The rest. Each recovery adds a quarter. | Commits and statements |
 
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
-use crate::journal::{Admission, Journal};
+use crate::journal::{Admission, Journal, Room};
 use crate::limits::{
     GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
 };
@@ -52,7 +52,7 @@ impl<'a> Quota<'a> {
             let rows_left = row_bytes.saturating_sub(journal.size(rows).fact_bytes);
             weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
         };
-        // Holders allow a little more than devices write, so that deletes always fit.
+        // Holders allow a little more than devices write, so that saves made at the same time fit.
         let [weight_bytes, recovery_bytes] = [quota_bytes, limits.recovery_bytes_max()]
             .map(|bytes| bytes.saturating_add(quota_bytes / 8));
         // However small the quota, a base names each branch once, and again in each closing.
@@ -60,9 +60,11 @@ impl<'a> Quota<'a> {
         let base_bytes = quota_bytes.max(heads as u64 * FACT_OVERHEAD_BYTES);
         let base_bytes = base_bytes.min(STATEMENT_BYTES_MAX as u64);
         // The reserve holds all that each source may have taken on a device's word.
-        let beyond_bytes = (recovery_bytes.saturating_add(base_bytes))
+        let spare_bytes = quota_bytes / 4;
+        let own_bytes = base_bytes + spare_bytes;
+        let beyond_bytes = (recovery_bytes.saturating_add(own_bytes))
             .saturating_mul(journal.root.room.recoveries)
-            .saturating_add(base_bytes);
+            .saturating_add(own_bytes);
         let all =
             |bytes: u64| bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64);
         let disk_bytes = self
@@ -74,11 +76,23 @@ impl<'a> Quota<'a> {
             reserve_bytes: left(all(weight_bytes), all(quota_bytes).saturating_mul(ROW_QUOTAS))
                 .min(disk_bytes),
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
+            spare_bytes: if total_room_bytes > 0 { spare_bytes } else { 0 },
             base_bytes,
             disk_bytes,
             from_source: false,
             owed: false,
         }
+    }
+
+    /// The journal's room once this device has deleted beyond the quota. It stops before holders do,
+    /// so that they take what several devices delete at once.
+    pub fn room_after_delete(&self, journal: &Journal, weight_bytes: u64) -> Option<Room> {
+        let recovery_bytes = self.limits.recovery_bytes_max() + self.limits.journal_bytes_max / 8;
+        journal.room_after_save(
+            weight_bytes,
+            recovery_bytes,
+            self.limits.journal_bytes_max / 16 * 3,
+        )
     }
 
     pub fn total_room_bytes(&self, rows: &Rows) -> u64 {

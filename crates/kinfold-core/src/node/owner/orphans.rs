@@ -163,7 +163,7 @@ impl Node {
         let Value::Chunks { bytes, .. } = value else {
             return self.write_mutation(journal, key, Lane::Main, value);
         };
-        self.check_room(journal, bytes, 0)?;
+        self.check_value_fits(journal, bytes)?;
         let (save, mut spans) = (journal.head_at(&mut self.rows, place)?, Vec::new());
         for index in 0.. {
             let Some(chunk) = self.chunk(journal, &save, index)? else { break };

@@ -1,5 +1,7 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
+mod spare;
+
 use std::collections::BTreeMap;
 
 use super::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation, Value};
@@ -44,12 +46,17 @@ impl Node {
     /// Refuses a length that is past the limit or the quota, as saving such a value would.
     pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
         check_length(bytes)?;
+        self.with_unsealed(self.own()?, |node, journal| node.check_value_fits(journal, bytes))
+    }
+
+    /// Fails unless a value of `bytes` fits whole, so that no chunk is written in vain.
+    pub(super) fn check_value_fits(&self, journal: &Journal, bytes: u64) -> Result<()> {
         let chunks =
             if bytes > CHUNK_BYTES as u64 { bytes.div_ceil(CHUNK_BYTES as u64) } else { 0 };
-        let beside_bytes = chunks * CHUNK_OVERHEAD_BYTES + chunks.min(1) * LAST_FACT_BYTES_MAX;
-        self.with_unsealed(self.own()?, |node, journal| {
-            node.check_room(journal, bytes + beside_bytes, 0).map(drop)
-        })
+        // Past the quota, each chunk also pays for its row's position in each branch.
+        let chunk_bytes = CHUNK_OVERHEAD_BYTES + journal.root.branches.len() as u64;
+        let beside_bytes = chunks * chunk_bytes + chunks.min(1) * LAST_FACT_BYTES_MAX;
+        self.check_room(journal, bytes + beside_bytes, 0).map(drop)
     }
 
     /// Deletes the values of `key` that this device holds. A concurrent put survives.
@@ -74,7 +81,8 @@ impl Node {
         mut parents: Vec<Head>,
     ) -> Result<()> {
         parents.extend(self.seen(journal)?);
-        self.append(journal, device, Lane::Main, parents, Some(base), |_, _| Vec::new())?;
+        let log = self.own_log(journal, device, Lane::Main)?;
+        self.append(journal, device, log, parents, Some(base), |_, _| Vec::new())?;
         self.seal(journal)
     }
 
@@ -89,9 +97,8 @@ impl Node {
             self.seal(journal)?;
         }
         self.index_waiting(journal)?;
-        // Deletes may go a little over the quota, or a full journal could never be compacted.
-        let slack_bytes =
-            if let Value::Deleted = value { self.config.limits.journal_bytes_max / 16 } else { 0 };
+        // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
+        let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let mut parents = self.seen(journal)?;
         // If those heads are all the tips, they are above every write.
         let is_above_all =
@@ -100,7 +107,13 @@ impl Node {
         let dismissed = dismissed(journal, &writes);
         parents.extend(self.replaced(journal, key, writes, &parents)?);
         let plain = Mutation::encode(key, value, self.now.wall_s, dismissed.as_ref());
-        self.write_fact(journal, lane, false, &plain, parents, slack_bytes)
+        if must_fit
+            && self.used_bytes(journal) + weight_bytes(&plain)
+                > self.config.limits.journal_bytes_max
+        {
+            return self.write_beyond_quota(journal, key, &plain, parents);
+        }
+        self.write_fact(journal, lane, false, &plain, parents, 0)
     }
 
     pub(super) fn seal(&mut self, journal: &mut Journal) -> Result<()> {
@@ -138,14 +151,30 @@ impl Node {
         slack_bytes: u64,
     ) -> Result<Head> {
         let device = self.writer(journal)?;
+        let room = self.check_room(journal, plain.len() as u64, slack_bytes)?;
+        let log = self.own_log(journal, &device, lane)?;
+        self.write_in(journal, log, room, chunk, plain, parents)
+    }
+
+    /// Writes a fact in one of this device's logs, which leaves the journal with `room`.
+    fn write_in(
+        &mut self,
+        journal: &mut Journal,
+        log: LogId,
+        room: Room,
+        chunk: bool,
+        plain: &[u8],
+        parents: Vec<Head>,
+    ) -> Result<Head> {
+        let device = self.writer(journal)?;
         // Key `e + 1` is that of epoch `e`, so a seat that has left has none above `removal`.
         let is_secret = |number: &u64| journal.root.chain == 0 || *number > journal.epoch.removal;
         let key_number =
             journal.root.local.newest_key.filter(is_secret).ok_or(Error::Busy(Busy::Keys))?;
         let key = self.data_key(journal, key_number)?.ok_or_else(missing)?;
-        journal.root.room = self.check_room(journal, plain.len() as u64, slack_bytes)?;
+        journal.root.room = room;
         let (id, envelope) = (journal.id, Envelope { key_number, chunk });
-        self.append(journal, &device, lane, parents, None, |log, seq| {
+        self.append(journal, &device, log, parents, None, |log, seq| {
             envelope.close(&key, id, log, seq, plain)
         })
     }
@@ -160,6 +189,18 @@ impl Node {
         }
     }
 
+    fn own_log(&self, journal: &Journal, device: &Device, lane: Lane) -> Result<LogId> {
+        Ok(LogId {
+            seat: device.number,
+            stream: self.keeper.record(journal.id)?.device.stream,
+            lane,
+        })
+    }
+
+    fn used_bytes(&self, journal: &Journal) -> u64 {
+        journal.root.bytes + self.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
+    }
+
     /// The journal's room after a save of `bytes`.
     pub(super) fn check_room(
         &self,
@@ -167,13 +208,14 @@ impl Node {
         bytes: u64,
         slack_bytes: u64,
     ) -> Result<Room> {
-        let used_bytes = journal.root.bytes + self.unsigned.as_ref().map_or(0, |u| u.weight_bytes);
+        let used_bytes = self.used_bytes(journal);
         let (limits, weight_bytes) = (&self.config.limits, bytes + FACT_OVERHEAD_BYTES);
         let quota_bytes = limits.journal_bytes_max;
         if used_bytes + weight_bytes <= quota_bytes.saturating_add(slack_bytes) {
             return Ok(journal.root.room);
         }
-        let room = journal.room_after_save(weight_bytes, limits.recovery_bytes_max() + slack_bytes);
+        let room =
+            journal.room_after_save(weight_bytes, limits.recovery_bytes_max() + slack_bytes, 0);
         room.ok_or(Error::Full { used_bytes, quota_bytes })
     }
 
@@ -232,16 +274,11 @@ impl Node {
         &mut self,
         journal: &mut Journal,
         device: &Device,
-        lane: Lane,
+        log: LogId,
         heads: Vec<Head>,
         base: Option<Base>,
         body: impl FnOnce(LogId, u64) -> Vec<u8>,
     ) -> Result<Head> {
-        let log = LogId {
-            seat: device.number,
-            stream: self.keeper.record(journal.id)?.device.stream,
-            lane,
-        };
         let known = match self.unsigned.as_ref().filter(|unsigned| unsigned.run.log == log) {
             Some(unsigned) => Some(&unsigned.lineage),
             None => journal
@@ -332,6 +369,10 @@ fn dismissed(journal: &Journal, writes: &[Write]) -> Option<Dismissed> {
         }
     }
     (logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect())
+}
+
+fn weight_bytes(plain: &[u8]) -> u64 {
+    plain.len() as u64 + FACT_OVERHEAD_BYTES
 }
 
 pub(super) fn check_own_key(key: &Key) -> Result<()> {

@@ -134,7 +134,7 @@ impl Node {
                 let mut devices = journal.epoch.devices.iter();
                 let own =
                     devices.any(|d| d.number == run.log.seat && record.seats.contains(&d.seat.key));
-                if foreign && own && run.log.stream >= record.device.stream {
+                if foreign && own && run.log.device_stream() >= record.device.stream {
                     self.lose_seats(id)?;
                 } else if self.config.report_held && record.role != Role::Device {
                     self.held.push(Event::Held(id, ids.clone()));

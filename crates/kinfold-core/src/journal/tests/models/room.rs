@@ -208,7 +208,8 @@ impl Sources {
         let mut replica = self.stage.replica(epoch);
         let lost = |log| Head { log, seq: u32::MAX.into(), fact: FactId([9; 32]) };
         let streams = self.logs(self.stage.last()).into_iter().cartesian_product(0..4);
-        let heads = streams.map(|(log, stream)| lost(LogId { stream, ..log })).collect();
+        let logs = streams.map(|(log, stream)| LogId { stream, ..log });
+        let heads = logs.flat_map(|log| [log, log.spare()]).map(lost).collect();
         assert_eq!(replica.hear(&self.stage.closing(4, 0, heads)), Verdict::Stored);
         replica
     }
@@ -237,7 +238,10 @@ impl Sources {
         let pieces = match junk {
             Junk::Logs => logs.into_iter().map(|log| (log, 4)).collect(),
             Junk::Bases if based == 0 => Vec::new(),
-            _ => [2, 8].map(|part| (logs[0], QUOTA_BYTES / part - 256)).to_vec(),
+            Junk::Bases => [2, 8].map(|part| (logs[0], QUOTA_BYTES / part - 256)).to_vec(),
+            Junk::Saves => [(logs[0], 2), (logs[0], 8), (logs[0].spare(), 4)]
+                .map(|(log, part)| (log, QUOTA_BYTES / part - 256))
+                .to_vec(),
         };
         for (log, bytes) in pieces {
             loop {

@@ -1,0 +1,77 @@
+//! Deleting in a full journal (R16).
+//!
+//! Devices that save at the same time can together pass the quota by any amount, and what does not
+//! fit then blocks its log. So these writes go in a spare log, for which holders keep room, and descend
+//! only from what is settled.
+
+use super::weight_bytes;
+use crate::journal::{Journal, Place, Room, Starter};
+use crate::node::Node;
+use crate::{Error, Head, Key, Lane, LogId, Result};
+
+impl Node {
+    /// Saves the write `plain` of `key`, which would otherwise name `parents`.
+    pub(super) fn write_beyond_quota(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        plain: &[u8],
+        mut parents: Vec<Head>,
+    ) -> Result<Head> {
+        let device = self.writer(journal)?;
+        let main = self.own_log(journal, &device, Lane::Main)?;
+        if self.unsigned.as_ref().is_none_or(|unsigned| unsigned.run.log != main.spare()) {
+            self.seal(journal)?;
+        }
+        if self.may_write_in(journal, main.spare())? {
+            let (settled, has_pending) = self.settled_parents(journal, key, main.spare())?;
+            self.spare_room(journal, (1 + u64::from(has_pending)) * 2 * weight_bytes(plain))?;
+            let room = self.spare_room(journal, weight_bytes(plain))?;
+            let head = self.write_in(journal, main.spare(), room, false, plain, settled)?;
+            if !has_pending {
+                return Ok(head);
+            }
+            // The key's pending writes are replaced by a second write, which waits behind them.
+            self.seal(journal)?;
+            parents.push(head);
+        }
+        let room = self.spare_room(journal, weight_bytes(plain))?;
+        self.write_in(journal, main, room, false, plain, parents)
+    }
+
+    fn spare_room(&self, journal: &Journal, weight_bytes: u64) -> Result<Room> {
+        let (used_bytes, quota_bytes) =
+            (self.used_bytes(journal), self.config.limits.journal_bytes_max);
+        let room = self.quota().room_after_delete(journal, weight_bytes);
+        room.ok_or(Error::Full { used_bytes, quota_bytes })
+    }
+
+    /// A seat's first fact must name what the phone wrote from the seat before, and a spare log cannot.
+    fn may_write_in(&mut self, journal: &Journal, spare: LogId) -> Result<bool> {
+        let is_first = journal.branches().all(|(_, branch)| branch.tip.log.seat != spare.seat);
+        Ok(journal.highest(spare) > 0
+            || (journal.has_room_for_branch(&mut self.rows, spare.seat, Starter::Here)?
+                && (!is_first || self.adopted(journal)?.is_empty())))
+    }
+
+    /// Settled heads that are above all settled writes of `key`, and whether it has others outside `spare`.
+    fn settled_parents(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        spare: LogId,
+    ) -> Result<(Vec<Head>, bool)> {
+        let (mut heads, mut has_pending) = (Vec::new(), false);
+        for newest in self.newest(journal, key)? {
+            has_pending |=
+                !journal.root.settled.has(newest.place) && newest.head(journal).log != spare;
+            let Some(write) = self.settled_write(journal, key, &newest)? else { continue };
+            // With the whole of a main lane named, the next deletes can share this one's run.
+            let Place { branch, seq } = write.place;
+            let is_main = write.head(journal).log.lane == Lane::Main;
+            let seq = if is_main { journal.root.settled.get(branch) } else { seq };
+            heads.push(journal.head_at(&mut self.rows, Place { branch, seq })?);
+        }
+        Ok((heads, has_pending))
+    }
+}

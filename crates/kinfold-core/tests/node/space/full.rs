@@ -1,0 +1,121 @@
+//! A full journal always has a way out (R16).
+
+use kinfold_core::*;
+
+use super::{QUOTA_BYTES, space};
+use crate::deletion::pass_days;
+use crate::world::*;
+
+/// Each device has saved three quarters of the quota before it heard of the other's saves.
+fn overfilled(relays: usize, value_bytes: usize) -> (World, usize) {
+    let mut world = World::with_limits(relays, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    world.only(&[]);
+    let count = QUOTA_BYTES as usize * 3 / 4 / (value_bytes + 100);
+    for device in [OWNER, SECOND] {
+        let put =
+            |node: &mut Node, n| node.put(&key(device, n), &bytes(n as u8, value_bytes)).map(drop);
+        world.call(device, |node| (0..count).try_for_each(|n| put(node, n))).unwrap();
+    }
+    (0..3).for_each(|_| world.wake(&ROSTER));
+    pass_days(&mut world, 0, &ROSTER);
+    (world, count)
+}
+
+fn key(device: usize, n: usize) -> Key {
+    format!("{device}-{n}").as_str().into()
+}
+
+#[test]
+fn either_device_can_delete_its_way_out_of_a_journal_that_two_have_overfilled() {
+    for (relays, value_bytes) in [(1, 1_500), (2, 1_500), (2, 20_000), (2, 150_000), (0, 150_000)] {
+        for device in [OWNER, SECOND] {
+            let (mut world, count) = overfilled(relays, value_bytes);
+            let put = world.call(device, |node| node.put(&"note".into(), &bytes(0, 100_000)));
+            assert!(matches!(put, Err(Error::Full { .. })));
+            let delete =
+                |node: &mut Node| (0..count).map(|n| node.delete(&key(OWNER, n))).collect();
+            let deletes: Vec<Head> = world.call(device, delete).unwrap();
+            pass_days(&mut world, 0, &ROSTER);
+            let case = (relays, value_bytes, device);
+            assert!(relays == 0 || deletes.iter().all(|it| world.acked(device, *it)), "{case:?}");
+            [8, 91, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+            if relays > 0 {
+                assert!(space(&mut world, device).used_bytes < QUOTA_BYTES, "{case:?}");
+                world.assert_equal(&ROSTER);
+                assert_eq!(world.settled(OWNER, &key(SECOND, count - 1).name).len(), 1);
+            }
+            assert!(world.settled(OWNER, &key(OWNER, 0).name).is_empty(), "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn a_delete_in_a_full_journal_replaces_the_pending_value_of_its_key_too() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    world.put(SECOND, "note", b"settled");
+    world.run();
+    world.only(&[]);
+    world.put(OWNER, "film", &bytes(1, 1_000_000));
+    world.put(SECOND, "note", &bytes(2, 500_000));
+    pass_days(&mut world, 0, &[OWNER, 2, 3, 4]);
+    pass_days(&mut world, 0, &ROSTER);
+    world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
+    assert!(world.get(SECOND, "note", Scope::Latest).unwrap().is_empty());
+    world.call(SECOND, |node| node.delete(&"film".into())).unwrap();
+    for days in [0, 8, 91, 1] {
+        pass_days(&mut world, days, &ROSTER);
+        assert!(world.get(OWNER, "note", Scope::Latest).unwrap().is_empty());
+    }
+    assert_eq!(world.status(SECOND).pending_facts, 0);
+}
+
+#[test]
+fn a_device_that_loses_its_data_folder_takes_its_spare_log_back_and_keeps_its_seat() {
+    let (mut world, _) = overfilled(1, 20_000);
+    for n in 0..2 {
+        let delete = world.call(OWNER, |node| node.delete(&key(OWNER, n))).unwrap();
+        world.run();
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        pass_days(&mut world, 0, &ROSTER);
+        assert!(world.status(OWNER).phase == Phase::Active && world.acked(OWNER, delete));
+    }
+}
+
+#[test]
+fn a_phone_with_a_full_journal_still_saves_the_revocation_of_a_new_seat() {
+    let (mut world, _) = overfilled(1, 20_000);
+    world.found(SPARE[0], &[], &[SECOND, 3, 4, 5, 6], 0);
+    pass_days(&mut world, 0, &Vec::from_iter(0..PHONES));
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    pass_days(&mut world, 0, &[OWNER, SPARE[0], 2, 3, 4]);
+    let health = world.call(SPARE[0], Node::health).unwrap();
+    assert_eq!(health.guardians[0].trouble, Some(Trouble::Revoked));
+}
+
+/// The second device was removed with a film that it had not sent, and is back.
+fn with_orphan(film_bytes: usize, other_bytes: usize) -> World {
+    let mut world = World::with_limits(2, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    world.only(&[OWNER, 2, 3, 4, 5, 6]);
+    world.put(SECOND, "film", &bytes(1, film_bytes));
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    world.put(OWNER, "other", &bytes(2, other_bytes));
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.run();
+    pass_days(&mut world, 0, &ROSTER);
+    world
+}
+
+#[test]
+fn an_orphan_that_does_not_fit_again_leaves_no_chunk() {
+    let mut world = with_orphan(500_000, 10);
+    let used_bytes = space(&mut world, SECOND).used_bytes;
+    world.peers[SECOND].config.limits.journal_bytes_max = used_bytes + 500_100;
+    world.restart(SECOND);
+    let orphan = world.call(SECOND, |node| node.orphans(None, 1)).unwrap().remove(0);
+    let kept = world.call(SECOND, |node| node.keep_orphan(&orphan));
+    assert!(matches!(kept, Err(Error::Full { .. })));
+    assert_eq!(space(&mut world, SECOND).used_bytes, used_bytes);
+}

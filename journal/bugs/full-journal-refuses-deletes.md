@@ -1,0 +1,31 @@
+# A journal that two devices overfilled refused every delete
+
+Cases: full-journal-refuses-deletes, full-journal-saves-no-revocation and failed-keep-leaves-chunks. Found by the testers of months and years, of the review's
+suspicions and of the command line (models).
+
+**How it showed.** Two devices each saved before they heard of the other, and together passed 17/16 of the quota. No delete worked again, so no space ever came back.
+A phone with a full journal also saved no revocation for a new seat as a guardian.
+
+**Cause.** The room for deletes was measured against all that the journal held, which puts could fill. A delete also queued behind, or descended from, saves that did not fit.
+
+**Fix.** Past the quota, a device writes deletes and its notes of wards in a *spare log*, which is marked in its stream number. Such a write descends only from settled facts.
+If its key also has pending writes, a second write in the main log replaces those. This changes R1 and R16.
+
+| Who | Takes beyond the quota |
+| --- | --- |
+| A holder, in spare logs | A quarter of a quota |
+| A holder, of small facts in main logs, since a device may not know that the journal is full | The first quarter of that |
+| The device itself | Three quarters of that, so that holders take what several devices delete at once |
+
+That room is counted apart from the journal's size, so it is there in a journal that 0.6.0 left stuck. Compactions and recoveries give it back. Spare logs are sent first.
+`orphans --keep` now makes the same test for room as a put, before its first chunk.
+
+**Argument and model check.** Nothing is discarded, so R2, R9 and R10 are unchanged. A thief can fill the new room, so the reserve grows by as much for each source and recovery.
+In `journal/tests/models/room.rs` the thief now fills spare logs too. Every take-over and base still fits, and a reserve that is two quotas short still fails.
+
+**Tests.** `tests/node/space/full.rs`, and `an_orphan_that_does_not_fit_again_leaves_no_chunk`.
+
+**Cost.** One more log for a device that deletes in a full journal. A thief can make a guardian hold 2.75 GiB more, and as much again for each recovery. A delete
+in a spare log can be acknowledged before the device's earlier saves. The delete of a value that itself never fitted stays pending until other space has come back.
+
+**Given up.** Only an allowance for small facts: two imports of small files fill it, and a delete still queues behind them.
