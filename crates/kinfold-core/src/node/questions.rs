@@ -1,13 +1,12 @@
 //! The questions that people answer: recoveries, guardian changes and compactions (R6, R12).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
 use crate::journal::Journal;
 use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Seat};
-use crate::statement::{Body, Kind, Section};
 use crate::{
     Answer, Error, Event, Hash, Holder, JournalId, Question, Request, Result, Role, SeatKey,
     Subject, same_name, text,
@@ -148,7 +147,7 @@ impl Node {
             .filter(|(p, _)| p.change().is_none())
             .filter_map(|(p, _)| p.question())
             .collect();
-        let objections = journal.statements(&mut self.rows, Section::STANDING, Kind::Objections)?;
+        let objections = self.objectors(journal)?;
         let mut names = BTreeMap::new();
         for device in &journal.epoch.devices {
             names.insert(device.seat.key, self.card_of(journal, &device.seat)?.name);
@@ -181,9 +180,8 @@ impl Node {
                 }
                 Motion::Change { .. } => continue,
             };
-            let objecting = objections
-                .iter()
-                .filter(|s| matches!(&s.body, Body::Objections(to) if to.contains(&id)));
+            let objecting = objections.iter().filter(|(_, to)| to.contains(&id));
+            let objecting = BTreeSet::from_iter(objecting.map(|(name, _)| name.clone()));
             questions.push(Question {
                 id,
                 journal: journal.id,
@@ -197,7 +195,7 @@ impl Node {
                 approvals,
                 threshold: journal.epoch.quorum(),
                 rivals: requests.iter().copied().filter(|request| *request != id).collect(),
-                objections: objecting.filter_map(|statement| name(statement.author)).collect(),
+                objections: objecting.into_iter().collect(),
                 owner_active_s: journal.root.owner_active_s,
             });
         }

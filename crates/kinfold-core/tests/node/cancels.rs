@@ -211,3 +211,18 @@ fn guardians_that_all_leave_at_once_hand_their_wait_on() {
     }
     assert!(world.done(OWNER, change));
 }
+
+#[test]
+fn an_objection_to_a_recovery_outlasts_the_removal_of_its_device() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, SECOND, 2, 3, 4]);
+    world.recover(SPARE[0], &[2]);
+    world.run();
+    let question = world.call(OWNER, Node::questions).unwrap()[0].id;
+    world.call(OWNER, |node| node.object(question)).unwrap();
+    world.run();
+    world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+    world.run();
+    world.wake(&[5]);
+    assert_eq!(world.call(5, Node::questions).unwrap()[0].objections, ["phone-0 (removed since)"]);
+}

@@ -8,7 +8,7 @@ use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Proposal};
-use crate::statement::{Body, Kind, Slot};
+use crate::statement::{Body, Kind, Section, Slot};
 use crate::{Hash, OperationId, OperationState, Result};
 
 /// A device's statement also has a doubt, and three names for a cancel.
@@ -78,6 +78,32 @@ impl Node {
         record.device.objections = objections;
         self.due.insert(journal.id);
         Ok(())
+    }
+
+    /// The name of each device that has objections, with those. One that has been removed is marked,
+    /// since guardians cannot tell whether a thief had it or removed it.
+    pub(in crate::node) fn objectors(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Vec<(String, Vec<Hash>)>> {
+        let mut objectors = Vec::new();
+        for said in journal.statements(&mut self.rows, Section::STANDING, Kind::Objections)? {
+            let Body::Objections(to) = said.body else { continue };
+            if let Some(device) = journal.epoch.device(said.author) {
+                objectors.push((self.card_of(journal, &device.seat)?.name, to));
+            } else if let Some(former) = journal.former_device(&mut self.rows, said.author)? {
+                let mut phones = journal.epoch.devices.iter().map(|device| device.seat.phone());
+                let is_seated = phones.any(|phone| phone == former.seat.phone());
+                let name = self.first_card(journal.id, &former.seat).name;
+                // A phone that was removed and added again is back in its owner's hands.
+                match (is_seated, journal.removal_of(&mut self.rows, former.number)?) {
+                    (true, Some(_)) => {}
+                    (true, None) => objectors.push((name, to)),
+                    (false, _) => objectors.push((format!("{name} (removed since)"), to)),
+                }
+            }
+        }
+        Ok(objectors)
     }
 
     /// Whether this device objects to anything that waits.
