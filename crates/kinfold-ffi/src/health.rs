@@ -26,6 +26,8 @@ pub struct GuardianHealth {
     pub name: String,
     /// When it last met a challenge, on random stored bytes and on its share.
     pub proved_s: Option<u64>,
+    /// Whether it has met this device's last challenge, and no other is about to be made.
+    pub has_met_last: bool,
     /// Whether its trouble is one that a new seat mends.
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.

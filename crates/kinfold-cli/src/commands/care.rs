@@ -25,7 +25,6 @@ pub struct ShowHealth {
 impl ShowHealth {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
-        let asked_s = wall_s();
         if self.check {
             phone.check_health()?;
         }
@@ -33,7 +32,7 @@ impl ShowHealth {
             let bar = globals.output.count_bar("Guardians who have proved it", 0);
             phone.wait_until(globals.output, |phone| {
                 let Health { guardians, threshold, .. } = phone.health()?;
-                let met = guardians.iter().filter(|one| one.proved_s >= Some(asked_s)).count();
+                let met = guardians.iter().filter(|one| one.has_met_last).count();
                 bar.set_length(threshold as u64);
                 bar.set_position(met as u64);
                 let missing = format!("{met} of {threshold} guardians have met the challenge");

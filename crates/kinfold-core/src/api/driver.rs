@@ -99,6 +99,13 @@ pub struct Boot {
     pub up_ms: u64,
 }
 
+impl Boot {
+    /// Whether this is a later reading in the same run as `earlier`.
+    pub(crate) fn continues(self, earlier: Self) -> bool {
+        self.id == earlier.id && self.up_ms >= earlier.up_ms
+    }
+}
+
 /// An authenticated, ordered stream of frames to one peer. A runtime never reuses an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u64);

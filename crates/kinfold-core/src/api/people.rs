@@ -304,8 +304,9 @@ pub enum Trouble {
 /// Whether the owner could recover today.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
-    /// True if a quorum of guardians has met a challenge of the last 3 days. False if fewer than a
-    /// quorum are left that are not known to have failed. Otherwise it is unknown, and has no value.
+    /// True if a quorum of guardians has met a challenge of the last 3 days, made since the machine
+    /// started. False if fewer than a quorum are left that are not known to have failed. Otherwise
+    /// it is unknown, and has no value.
     pub recoverable: Option<bool>,
     /// How long ago a quorum was last shown to hold the data, if one that is still sound ever was.
     pub evidence_age_s: Option<u64>,
@@ -324,6 +325,8 @@ pub struct GuardianHealth {
     pub name: String,
     /// The wall time of the last challenge that it met, on random stored bytes and on its share.
     pub proved_s: Option<u64>,
+    /// Whether it has met this device's last challenge, and no other is about to be made.
+    pub has_met_last: bool,
     /// Whether its trouble is one that a new seat mends.
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.

@@ -48,7 +48,7 @@ impl Clock {
 
     /// Whether `boot` continues the one that this clock was read in.
     pub fn is_same_boot(self, boot: Boot) -> bool {
-        boot.id == self.boot.id && boot.up_ms >= self.boot.up_ms
+        boot.continues(self.boot)
     }
 
     /// Whether a reboot would lose so much since `stored` that this is worth a write.

@@ -1,7 +1,7 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
 use super::Node;
-use super::record::Moment;
+use super::record::{DeviceRecord, Moment};
 use super::timers::Timer;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
@@ -42,11 +42,14 @@ impl Node {
             let members =
                 node.members(journal)?.into_iter().filter(|member| member.role == Role::Guardian);
             let stances = journal.stances(&mut node.rows)?;
+            let DeviceRecord { challenged, wants_challenge, ref proved, .. } =
+                node.keeper.record(journal.id)?.device;
             let guardians =
                 members.zip(&journal.epoch.circle.guardians).map(|(member, seat)| GuardianHealth {
                     phone: member.phone,
                     name: member.name,
                     proved_s: member.proved_s,
+                    has_met_last: !wants_challenge && proved.contains(&(seat.key, challenged)),
                     needs_seat: member.needs_seat,
                     trouble: member.trouble,
                     resigned_until_s: stances
@@ -58,10 +61,14 @@ impl Node {
             let threshold = journal.epoch.quorum();
             let seats = journal.epoch.circle.guardians.iter().zip(&guardians);
             let left = seats.filter(|(_, guardian)| !has_failed(guardian, wall_s));
-            let mut ages_s = Vec::new();
+            let (mut ages_s, mut fresh) = (Vec::new(), 0);
             for (seat, _) in left.clone().filter(|(_, it)| it.trouble != Some(Trouble::CatchingUp))
             {
-                ages_s.extend(node.proved(journal, seat.key)?.map(|at| node.age_s(at)));
+                if let Some(at) = node.proved(journal, seat.key)? {
+                    let age = node.age_s(at);
+                    fresh += usize::from(age <= PROOF_AGE_S_MAX && node.knows_age_of(journal, at)?);
+                    ages_s.push(age);
+                }
             }
             ages_s.sort_unstable();
             let evidence_age_s =
@@ -69,9 +76,7 @@ impl Node {
             let recoverable = match node.phase(journal)? {
                 Phase::Draft | Phase::Halted | Phase::Deleted => Some(false),
                 Phase::Active if left.count() < threshold => Some(false),
-                Phase::Active if evidence_age_s.is_some_and(|age| age <= PROOF_AGE_S_MAX) => {
-                    Some(true)
-                }
+                Phase::Active if fresh >= threshold => Some(true),
                 _ => None,
             };
             Ok(Health { recoverable, evidence_age_s, threshold, guardians })
@@ -79,16 +84,20 @@ impl Node {
     }
 
     pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = &self.keeper.record(journal.id)?.device;
-        let left_s = CHALLENGE_EVERY_S.saturating_sub(self.age_s(record.challenged));
-        if left_s > 0 && !record.wants_challenge {
+        let DeviceRecord { challenged, wants_challenge, .. } =
+            self.keeper.record(journal.id)?.device;
+        let left_s = CHALLENGE_EVERY_S.saturating_sub(self.age_s(challenged));
+        if left_s > 0 && !wants_challenge && !self.needs_challenge(journal)? {
             // A device that stays online may have no other reason to look again.
             self.arm(Timer::Due(journal.id), left_s * 1000);
             return Ok(());
         }
         let Some(device) = self.device(journal) else { return Ok(()) };
         self.note_proofs(journal)?;
-        self.expect_answers(journal)?;
+        // Two challenges in one second must differ, or the answers to one would pass for the other's.
+        let steady_s = self.steady_s().max(challenged.steady_s.saturating_add(1));
+        let now = Moment { wall_s: self.now.wall_s, steady_s };
+        self.expect_answers(journal, now)?;
         let settled: Vec<Place> = journal.root.settled.places().collect();
         // Chance would seldom pick the newest, which a guardian is the likeliest to lack.
         // This device's own come first.
@@ -109,7 +118,6 @@ impl Node {
         // A release between a proof and its check would spoil the proof.
         let named = self.named_by_waiting(journal, false)?;
         facts.retain(|head| named.get(&head.log).is_none_or(|spans| !spans.has(head.seq)));
-        let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
         let nonce = self.nonce(journal, now);
         self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
         self.expect_seal_keys(journal, nonce)?;

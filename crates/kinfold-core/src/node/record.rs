@@ -11,8 +11,8 @@ use crate::proposal::ProposalId;
 use crate::roster::{Circle, Epoch, Seat};
 use crate::statement::Statement;
 use crate::{
-    Answer, Contact, Hash, Head, IdentityId, Invitation, JournalId, OperationId, OperationState,
-    PeerKey, Request, Role, SeatKey,
+    Answer, Boot, Contact, Hash, Head, IdentityId, Invitation, JournalId, OperationId,
+    OperationState, PeerKey, Request, Role, SeatKey,
 };
 
 /// More statements than one flush signs.
@@ -136,6 +136,7 @@ pub(super) struct DeviceRecord {
     pub objections: Vec<Hash>,
     /// When it last challenged its guardians.
     pub challenged: Moment,
+    pub setting: Option<Setting>,
     pub wants_challenge: bool,
     /// The start of the nonce of each of its last challenges, newest first.
     pub challenges: Vec<u32>,
@@ -144,6 +145,18 @@ pub(super) struct DeviceRecord {
     pub revoking: Revoking,
     /// Whether it has made an invitation to be a device.
     pub has_invited_device: bool,
+}
+
+/// How things stood at a device's last challenge.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Setting {
+    /// The deal whose shares it asked for.
+    pub dealt: u64,
+    pub boot: Boot,
+    /// The steady time of the first challenge in that run of the machine.
+    pub first_s: u64,
+    /// Each seat that was reported lost, with the steady time of the first challenge after that.
+    pub reported: Vec<(SeatKey, u64)>,
 }
 
 /// A time by both clocks.

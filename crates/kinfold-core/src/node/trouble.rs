@@ -1,17 +1,11 @@
 //! Why an owner should not count on a seat: what its phone reports, and what it leaves unanswered.
 
-use super::{DAY_S, Node};
+mod challenges;
+
+use super::Node;
 use crate::journal::Journal;
-use crate::limits::GRACE_S;
-use crate::rows::{RowKey, Table};
 use crate::statement::{Body, Kind, Slot, Stance};
 use crate::{Member, Result, Role, SeatKey, Trouble};
-
-/// A guardian that leaves challenges unanswered for longer than this counts as silent.
-const ANSWER_WITHIN_S: u64 = 7 * DAY_S;
-
-/// For each guardian, when this device made the oldest challenge that it may not have met.
-type Unanswered = Vec<(SeatKey, u64)>;
 
 impl Node {
     /// The roster, with what is wrong with each seat as far as this phone knows.
@@ -60,21 +54,6 @@ impl Node {
         Ok(())
     }
 
-    /// Starts the clock of each guardian that has met all earlier challenges.
-    pub(super) fn expect_answers(&mut self, journal: &Journal) -> Result<()> {
-        let mut unanswered = Unanswered::new();
-        for seat in &journal.epoch.circle.guardians {
-            let since_s = self.unanswered_s(journal, seat.key)?;
-            unanswered.push((seat.key, since_s.unwrap_or(self.now.wall_s)));
-        }
-        self.rows.put(&unanswered_key(), &unanswered)
-    }
-
-    /// Forgets the challenges that this phone made in an earlier seat.
-    pub(super) fn expect_no_answers(&mut self) -> Result<()> {
-        self.rows.delete(&unanswered_key())
-    }
-
     fn trouble(
         &mut self,
         journal: &Journal,
@@ -88,8 +67,12 @@ impl Node {
         if journal.is_revoked(seat) {
             return Ok(Some(Trouble::Revoked));
         }
-        if journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat, 0))?.is_some() {
+        if self.is_lost(journal, seat)? {
             return Ok(Some(Trouble::SeatLost));
+        }
+        // A phone that has left gets only some statements, and each alone can mislead.
+        if self.keeper.record(journal.id)?.retired {
+            return Ok(None);
         }
         if stance.is_some_and(|stance| stance.bad_share) {
             return Ok(Some(Trouble::BadShare));
@@ -106,31 +89,8 @@ impl Node {
         let silent = role == Role::Guardian && !left && self.is_silent(journal, seat)?;
         Ok(silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned)))
     }
-
-    /// Only a device challenges, so only a device can tell.
-    fn is_silent(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        let wall_s = self.now.wall_s;
-        let is_overdue = |since_s: u64| wall_s.abs_diff(since_s) > ANSWER_WITHIN_S;
-        Ok(self.device(journal).is_some()
-            && (self.proved(journal, seat)?.is_some_and(|at| self.age_s(at) > GRACE_S)
-                || self.unanswered_s(journal, seat)?.is_some_and(is_overdue)))
-    }
-
-    /// The time of the oldest challenge since the last one that a guardian met.
-    fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<u64>> {
-        let challenged = self.keeper.record(journal.id)?.device.challenged;
-        let proved = self.proved(journal, seat)?;
-        let unanswered = self.rows.get::<Unanswered>(&unanswered_key())?.unwrap_or_default();
-        let since_s = unanswered.iter().find(|(of, _)| *of == seat).map(|(_, since_s)| *since_s);
-        Ok(since_s.filter(|_| proved != Some(challenged)))
-    }
 }
 
 fn behind_slot(seat: SeatKey) -> Slot {
     Slot::new(0, Kind::Behind, seat, 0)
-}
-
-/// Under no journal's number, so that it outlasts a repair.
-fn unanswered_key() -> RowKey {
-    RowKey::new(0, Table::Unanswered)
 }

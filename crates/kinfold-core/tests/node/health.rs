@@ -130,3 +130,79 @@ fn old_proofs_in_a_data_folder_that_was_put_back_do_not_pass_for_new_ones() {
     let health = health(&mut world);
     assert_eq!((health.recoverable, health.evidence_age_s.unwrap() / DAY_S), (None, 10));
 }
+
+fn troubles(world: &mut World) -> Vec<Trouble> {
+    health(world).guardians.iter().filter_map(|guardian| guardian.trouble).collect()
+}
+
+#[test]
+fn setting_the_clock_makes_no_guardian_silent() {
+    for days in [-40, -8, 8, 40] {
+        let mut world = World::new(1);
+        world.only(&[OWNER]);
+        world.call(OWNER, Node::check_health).unwrap();
+        world.only(&[]);
+        world.peers[OWNER].clock_s = days * DAY_S as i64;
+        assert_eq!(troubles(&mut world), [], "{days}");
+    }
+}
+
+#[test]
+fn a_new_key_makes_no_guardian_silent_and_is_followed_by_a_challenge() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.call(OWNER, Node::check_health).unwrap();
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.run();
+    world.only(&GUARDIANS);
+    sleep(&mut world, 8 * DAY_S);
+    world.wake(&[OWNER]);
+    assert_eq!(troubles(&mut world), []);
+    world.wake(&[2, 3, 4, OWNER]);
+    assert_eq!(health(&mut world).recoverable, Some(true));
+}
+
+#[test]
+fn a_proof_from_after_a_copy_reported_the_seat_lost_outweighs_that() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let (original, copy) = (world.peers[2].disk.clone(), world.peers[2].disk.snapshot());
+    world.peers[2].disk = copy.to_disk();
+    world.peers[2].disk.restore_everything(&copy);
+    world.restart(2);
+    world.wake(&[2, OWNER]);
+    assert_eq!(troubles(&mut world), [Trouble::SeatLost]);
+    world.only(&[]);
+    world.peers[2].disk = original;
+    world.restart(2);
+    world.call(OWNER, Node::check_health).unwrap();
+    world.wake(&[OWNER, 2, OWNER]);
+    assert_eq!(troubles(&mut world), []);
+}
+
+#[test]
+fn no_proof_from_before_a_reboot_makes_it_recoverable() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.peers[OWNER].node = None;
+    world.pass(10 * DAY_S);
+    world.peers[OWNER].clock_s = -10 * DAY_S as i64;
+    world.reboot(&[OWNER], 0);
+    assert_eq!(health(&mut world).recoverable, None);
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    assert_eq!(health(&mut world).recoverable, Some(true));
+}
+
+#[test]
+fn no_earlier_proof_passes_for_an_answer_to_a_check() {
+    let mut world = World::new(1);
+    let met =
+        |world: &mut World| health(world).guardians.iter().filter(|it| it.has_met_last).count();
+    assert_eq!(met(&mut world), 5);
+    world.only(&[]);
+    world.peers[OWNER].clock_s = -3600;
+    world.call(OWNER, Node::check_health).unwrap();
+    assert_eq!(met(&mut world), 0);
+    world.wake(&[OWNER, 2, 3, OWNER]);
+    assert_eq!(met(&mut world), 2);
+}

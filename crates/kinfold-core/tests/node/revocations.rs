@@ -311,3 +311,33 @@ fn a_wiped_mailbox_that_the_stolen_phone_has_refilled_passes_it_no_save() {
     world.only(&[STOLEN, OWNER]);
     assert_eq!(world.fact_ids(STOLEN).len(), before);
 }
+
+#[test]
+fn a_phone_that_has_left_reads_no_trouble_from_stances() {
+    let (mut world, friend) = (world_with_bob(1, &[BOBS_OTHER]).0, SPARE[1]);
+    let set_friends = |world: &mut World, friends| {
+        let guardians = GUARDIANS.map(|guardian| world.peers[guardian].key).into();
+        let holders = Holders { guardians, friends, threshold: 3, wait_s: 0 };
+        let change = world.propose(OWNER, Operation::SetHolders(holders));
+        world.run();
+        world.approve_all(&OTHERS);
+        world.run();
+        assert!(world.done(OWNER, change));
+    };
+    let friends = world.enlist(OWNER, Role::Friend, &[friend]);
+    set_friends(&mut world, friends);
+    remove(&mut world);
+    world.wake(&[friend]);
+    assert!(is_revoked(&mut world, friend));
+    world.only(&ROSTER);
+    set_friends(&mut world, Vec::new());
+    // More commits than fit a frame.
+    for _ in 0..150 {
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+    }
+    world.wake(&[friend]);
+    let Status { phase, members, .. } = world.status(friend);
+    assert_eq!(phase, Phase::Removed);
+    assert!(members.iter().all(|member| member.trouble != Some(Trouble::BadShare)));
+}

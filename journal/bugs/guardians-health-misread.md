@@ -1,0 +1,19 @@
+# Sound guardians looked silent or lost, and old proofs looked new
+
+Cases: clock-makes-guardians-silent, new-key-makes-guardians-silent, copy-unseats-living-phone, left-friend-shows-bad-share,
+health-wait-takes-old-proofs, and the known stale proof after a reboot. Found by the testers of earlier leads, of the cluster under load and of the
+clients (models), on 6a26ea1.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| Setting the clock made all five silent. | Silence was timed by the wall clock. | By steady time. |
+| So did a new key or a deal. | Answers to the last challenge could no longer be checked, and its clock ran on. | Such a challenge is void. Its time does not count, and the device challenges again at once. |
+| A backup that was tried on a spare phone left the real one `seat_lost`. | The copy's report stood for good. | A proof outweighs it if the challenge came after the device saw the report, and until the guardian falls silent. |
+| A friend that had left showed `bad_share`. | It gets stances without the revocations that explain them. | A phone that has left reads no trouble from stances. |
+| `health --check --wait` took old proofs. | It compared two readings of the wall clock. | It waits for `has_met_last`. Two challenges in one second now differ. |
+| "Recoverable" after a reboot with the clock set back. | Nothing bounds how long a machine was off. | Only challenges since the machine started count, and the first wake makes one. |
+
+**Tests.** The last five of `tests/node/health.rs`, and `a_phone_that_has_left_reads_no_trouble_from_stances`.
+
+**Cost.** After a reboot, a move or the upgrade, `health` is unknown until a quorum has answered again. Time that a device is switched off does not
+count toward a guardian's silence. The vault grows by about 20 bytes.
