@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 
 use indicatif::HumanBytes;
 use kinfold::limits::PARCEL_PAGE_BYTES_MAX;
-use kinfold::{MoveRequest, Situation};
+use kinfold::{MoveRequest, Phase, Role, Situation};
 use serde_json::json;
 
 use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::input;
-use crate::output::Report;
+use crate::output::{Report, counted};
 
 #[derive(clap::Subcommand)]
 pub enum Move {
@@ -79,7 +79,18 @@ fn move_out(globals: &Globals, request: MoveRequest, code: &str, path: &Path) ->
         return Err(Kind::Invalid.because("it exists; name a new file for the parcel")).at(path);
     }
     let mut phone = globals.phone()?;
-    let mut bytes = 0;
+    let (mut bytes, mut unsafe_saves) = (0, 0);
+    for journal in phone.journals()? {
+        let status = phone.status(journal)?;
+        if status.role == Role::Device {
+            unsafe_saves += status.pending_facts + status.orphaned_saves;
+        }
+    }
+    if unsafe_saves > 0 {
+        globals.output.hint(
+            "Some saves are not acknowledged. If the new phone is lost before `move in`, they are lost.",
+        );
+    }
     crate::destination::write_file(path, |file| {
         phone.move_out(request)?;
         for index in 0.. {
@@ -89,7 +100,7 @@ fn move_out(globals: &Globals, request: MoveRequest, code: &str, path: &Path) ->
         }
         Ok(())
     })?;
-    Ok(Report::new(json!({ "parcel": path, "bytes": bytes }))
+    Ok(Report::new(json!({ "parcel": path, "bytes": bytes, "has_unsafe_saves": unsafe_saves > 0 }))
         .line(format!("This phone has moved out. Its parcel has {}.", HumanBytes(bytes)))
         .hint("Run `kinfold move in` on the new phone. Keep this home until that has worked."))
 }
@@ -103,9 +114,21 @@ fn move_in(globals: &Globals, path: &Path) -> Result<Report> {
     let (mut file, mut phone) = (input::open(path)?, globals.phone()?);
     while !phone.move_in(read_page(&mut file).at(path)?.into())? {}
     let journals = phone.journals()?;
-    Ok(Report::new(json!({ "phone": phone.card()?.contact.key, "journals": journals }))
-        .line("Moved in. This phone carries on in all of the old one's seats.")
-        .hint("You can now delete the parcel and the old phone's home."))
+    let mut lost = Vec::new();
+    for &journal in &journals {
+        lost.extend((phone.status(journal)?.phase == Phase::SeatLost).then_some(journal));
+    }
+    let key = phone.card()?.contact.key;
+    let report = Report::new(json!({ "phone": key, "journals": journals, "seats_lost": lost }));
+    Ok(if lost.is_empty() {
+        report
+            .line("Moved in. This phone carries on in all of the old one's seats.")
+            .hint("You can now delete the parcel and the old phone's home.")
+    } else {
+        report
+            .line(format!("The data has moved in, but {} cannot sign here.", counted(lost.len(), "seat")))
+            .hint("A vault was put back from a copy. `kinfold status` shows whom to ask for new seats.")
+    })
 }
 
 fn read_page(file: &mut dyn Read) -> Result<Vec<u8>> {

@@ -78,3 +78,20 @@ fn a_home_without_its_vault_says_that_it_is_restored() {
     world.ok("restored", &["abandon"]);
     world.ok("restored", &["create"]);
 }
+
+#[test]
+fn a_move_warns_of_unsafe_saves_and_says_when_the_seats_are_lost() {
+    let world = World::draft();
+    world.ok(OWNER, &["put", "note", "pending"]);
+    world.add_phone("new").unwrap();
+    let (asked, parcel) = (world.ok("new", &["move", "request"]), world.home("parcel"));
+    let (request, code) = (text(&asked["request"]), text(&asked["code"]));
+    let left =
+        world.ok(OWNER, &["move", "out", &request, "--code", &code, "--parcel", str(&parcel)]);
+    assert_eq!(left["has_unsafe_saves"], true);
+    copy(&world.home("new"), &world.home("twin"));
+    for (phone, lost) in [("new", 0), ("twin", 1)] {
+        let arrived = world.ok(phone, &["move", "in", str(&parcel)]);
+        assert_eq!(arrived["seats_lost"].as_array().unwrap().len(), lost);
+    }
+}

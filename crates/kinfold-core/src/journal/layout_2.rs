@@ -162,8 +162,8 @@ impl From<Vec<Due2>> for Compactions {
             let fresh = Waiting::new(epoch, false);
             match at_s {
                 Some(0) => new.released.push(epoch),
-                Some(until_s) => new.waiting.push(Waiting { until_s, owed_s: 0, ..fresh }),
-                None => new.waiting.push(fresh),
+                // Its end is a wall time, and the clock may be wrong just now.
+                _ => new.waiting.push(fresh),
             }
         }
         new

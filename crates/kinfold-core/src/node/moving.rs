@@ -11,6 +11,7 @@ use super::binding::{Asking, Moving, Opened};
 use super::record::Record;
 use crate::crypto::{DataKey, Sealed};
 use crate::ids::{decode, encode};
+use crate::journal::Journal;
 use crate::limits::PARCEL_PAGE_BYTES_FULL;
 use crate::rows::{RowKey, Table};
 use crate::{DiskError, Error, KeyRange, MoveRequest, Result};
@@ -52,7 +53,8 @@ pub enum Taken {
 }
 
 impl Node {
-    /// On the new phone: the request to hand to the old one. It stays the same until it is used.
+    /// On the new phone: the request to hand to the old one. It stays the same until it is used,
+    /// unless the vault is put back from a copy. A parcel for an earlier request is still taken.
     pub fn request_move(&mut self) -> Result<MoveRequest> {
         self.check_vacant()?;
         Ok(self.keeper.ask(&mut self.rng))
@@ -198,6 +200,30 @@ impl Node {
     /// Whether a move has left rows out of the store.
     pub(super) fn is_incomplete(&mut self) -> Result<bool> {
         Ok(self.rows.first_bytes(&arriving_key(), &arriving_key().end())?.is_some())
+    }
+
+    /// 0.6.0 did not mark a store that had only the first pages of a parcel. Rows come in order,
+    /// so such a store lacks the last of a journal's rows.
+    pub(super) fn mend_if_cut_short(&mut self, journal: &mut Journal) -> Result<()> {
+        let root = &journal.root;
+        let needed = [
+            (Table::Beginning, root.chain > 0),
+            (Table::DataKey, root.local.newest_key.is_some()),
+            (Table::Newest, root.local.indexed.places().next().is_some()),
+        ];
+        let needed = needed.into_iter().filter(|(_, is_needed)| *is_needed);
+        let mut needed = Vec::from_iter(needed.map(|(table, _)| journal.key(table)));
+        let runs = |tip: crate::journal::Place| {
+            journal.key(Table::Segment).index(tip.branch).number(tip.seq)
+        };
+        needed.extend(journal.branches().last().map(|(tip, _)| runs(tip)));
+        needed.extend(root.recent.last().map(|item| journal.slot_key(item.slot)));
+        for start in needed {
+            if self.rows.first_bytes(&start, &start.clone().end())?.is_none() {
+                return self.make_again(journal);
+            }
+        }
+        Ok(())
     }
 
     /// Adds to `lost` what a move has left out, and forgets that. `None` stands for any row.

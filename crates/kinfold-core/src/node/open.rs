@@ -49,6 +49,9 @@ impl Node {
             node.lose_all_seats()?;
         }
         for id in node.journals() {
+            if node.keeper.has_old_binding() && !node.is_repairing(id) {
+                node.with(id, Self::mend_if_cut_short)?;
+            }
             // 0.6.0 looked at an old folder only once it had repaired it.
             if standing != Standing::InStep
                 || (node.keeper.has_old_binding() && node.is_repairing(id))

@@ -145,7 +145,8 @@ impl Model for Rule {
                             folder.words.remove(&word);
                         }
                     }
-                    folder.skipped = skipped.into_iter().chain(version + 1..=version + SKIP).collect();
+                    folder.skipped =
+                        skipped.into_iter().chain(version + 1..=version + SKIP).collect();
                     next.commit(folder, version + SKIP, crashes);
                 }
             }

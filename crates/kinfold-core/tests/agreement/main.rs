@@ -7,6 +7,7 @@
 
 mod closings;
 mod epochs;
+mod folders;
 mod mailbox;
 mod model;
 mod moves;

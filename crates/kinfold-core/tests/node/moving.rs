@@ -259,3 +259,120 @@ fn a_restored_phone_says_so_and_creates_no_second_identity_unasked() {
     assert!(world.done(recovers, recovery));
     assert_eq!(world.settled(recovers, "note"), [b"safe"]);
 }
+
+#[test]
+fn a_backup_from_amid_a_move_is_made_whole_before_anything_rests_on_it() {
+    for old in [OWNER, GUARDIANS[0]] {
+        let (mut world, new) = (World::new(1), SPARE[0]);
+        world.put(OWNER, "photo", &bytes(4, 2_500_000));
+        world.run();
+        world.only(&[]);
+        let pages = leave(&mut world, old, new).unwrap();
+        assert!(!take(&mut world, new, &pages[..2]).unwrap());
+        let backup = world.peers[new].disk.snapshot();
+        assert!(take(&mut world, new, &pages).unwrap());
+        world.peers[new].disk.restore_data(&backup);
+        world.restart(new);
+        assert_eq!(world.status(new).phase, Phase::CatchingUp);
+        world.only(&[new, SECOND]);
+        assert_eq!(world.fact_ids(new).len(), world.fact_ids(SECOND).len());
+        assert!(old != OWNER || world.settled(new, "photo") == [bytes(4, 2_500_000)]);
+    }
+}
+
+#[test]
+fn rot_in_a_wards_journal_amid_a_move_costs_the_own_draft_nothing() {
+    let (mut world, old, new) = (World::new(1), GUARDIANS[0], SPARE[0]);
+    world.only(&[]);
+    world.call(old, Node::create_identity).unwrap();
+    world.put(old, "diary", b"alone");
+    leave(&mut world, old, new).unwrap();
+    let of_ward = world.peers[old].disk.snapshot().rows().position(|(key, _)| key[4] == 1);
+    world.peers[old].disk.rot(of_ward.unwrap() as u64);
+    assert!(parcel(&mut world, old).is_err());
+    finish(&mut world, old, new).unwrap();
+    assert_eq!(world.get(new, "diary", Scope::Latest).unwrap(), [b"alone"]);
+}
+
+#[test]
+fn a_move_to_a_phone_with_other_relays_carries_the_mailboxes() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    world.only(&[]);
+    world.peers[new].config.relays.clear();
+    world.restart(new);
+    finish(&mut world, OWNER, new).unwrap();
+    let save = world.put(new, "note", b"moved");
+    world.wake(&[new, 2, 3, 4, new]);
+    assert!(world.acked(new, save));
+}
+
+#[test]
+fn another_vaults_data_folder_costs_no_seat() {
+    let mut world = World::new(1);
+    for note in 0..40 {
+        world.put(OWNER, "note", &[note]);
+    }
+    world.only(&ROSTER);
+    world.only(&[]);
+    let (backup, moved, recovered) = (world.peers[OWNER].disk.snapshot(), SPARE[0], SPARE[1]);
+    world.call(moved, Node::request_move).unwrap();
+    world.peers[moved].disk.restore_data(&backup);
+    world.restart(moved);
+    finish(&mut world, OWNER, moved).unwrap();
+    assert_eq!(world.status(moved).phase, Phase::Active);
+
+    world.recover(recovered, &GUARDIANS);
+    world.only(&[2, 3, 4, recovered]);
+    world.peers[recovered].disk.restore_data(&backup);
+    world.restart(recovered);
+    world.only(&[2, 3, 4, recovered]);
+    assert_eq!(world.settled(recovered, "note"), [[39]]);
+    assert_eq!(world.peers[recovered].failures, []);
+}
+
+#[test]
+fn a_phone_that_was_put_back_asks_afresh_and_keeps_the_seats() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    world.call(new, Node::request_move).unwrap();
+    world.peers[new].disk.restore_everything(&world.peers[new].disk.snapshot());
+    world.restart(new);
+    finish(&mut world, OWNER, new).unwrap();
+    assert_eq!(world.status(new).phase, Phase::Active);
+}
+
+#[test]
+fn no_seat_that_is_accepted_after_the_request_blocks_the_move() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    world.only(&[]);
+    let pages = leave(&mut world, GUARDIANS[0], new).unwrap();
+    let invitation = world.call(OWNER, |node| node.invite(Role::Guardian)).unwrap();
+    assert!(matches!(world.call(new, |node| node.accept(&invitation)), Err(Error::Refused(_))));
+    world.call(new, Node::abandon_identity).unwrap();
+    world.call(new, |node| node.accept(&invitation)).unwrap();
+    assert!(matches!(take(&mut world, new, &pages), Err(Error::Refused(_))));
+    world.call(new, |node| node.resign(invitation.journal)).unwrap();
+    assert!(take(&mut world, new, &pages).unwrap());
+    assert_eq!(world.status(new).phase, Phase::Active);
+}
+
+#[test]
+fn a_restored_phone_names_its_last_identity_even_after_a_repair() {
+    for new in SPARE {
+        let mut world = World::new(1);
+        world.put(OWNER, "note", b"theirs");
+        world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+        world.run();
+        world.call(SECOND, Node::abandon_identity).unwrap();
+        (0..new).for_each(|_| world.restart(SECOND));
+        world.journal = world.found(SECOND, &[], &GUARDIANS, 0);
+        world.put(SECOND, "note", b"mine");
+        let (identity, backup) =
+            (world.status(SECOND).identity, world.peers[SECOND].disk.snapshot());
+        world.peers[new].disk = MemoryDisk::default();
+        world.peers[new].disk.restore_data(&backup);
+        world.peers[new].disk.rot(backup.rows().count() as u64 - 1);
+        world.restart(new);
+        world.scrub(new);
+        assert_eq!(situation(&mut world, new), Situation::Restored { identity });
+    }
+}

@@ -31,6 +31,8 @@ pub(super) struct Change {
     parcel: Parcel,
     /// The chance of a fault after each call.
     fault_percent: u64,
+    /// Whether the new phone's vault has been put back from a copy.
+    is_put_back: bool,
     is_over: bool,
 }
 
@@ -67,6 +69,7 @@ pub(super) fn run(trial: &mut Trial<'_>, person: HostId) -> Result<()> {
         request: None,
         parcel: Vec::new(),
         fault_percent: trial.dice.pick(&[0, 10, 30]),
+        is_put_back: false,
         is_over: false,
     };
     change.finish(trial)?;
@@ -129,7 +132,9 @@ impl Change {
             // An earlier copy has no secret. To put that back is to lose the phone, a fault of its own.
             self.new.copies.drain(..self.new.copies.len() - 1);
         }
-        if *self.request.get_or_insert(request) != request {
+        // A phone that was put back asks afresh, and must still take the parcel for its first request.
+        let (asked, request) = (request, *self.request.get_or_insert(request));
+        if asked != request && !self.is_put_back {
             return Err(Stop::Violation(anyhow::anyhow!("the new phone forgot its request")));
         }
         self.call(trial, self.old.host, |node| node.move_out(&request))?;
@@ -222,6 +227,7 @@ impl Change {
             }
             15..=17 if self.request.is_some() && permit(trial, person, Harm::Unseated) => {
                 disk.restore_everything(&copy);
+                self.is_put_back |= is_new;
                 "move_put_back"
             }
             // The keys go with the only phone that can open them.

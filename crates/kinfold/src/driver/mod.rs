@@ -115,6 +115,14 @@ impl Driver {
         }
     }
 
+    /// Puts the signed list of relays among what a move carries.
+    pub fn pack_list(&mut self) -> Result<()> {
+        match self.settings.directory.newer_than(0) {
+            Some((_, list)) => self.node()?.pack(&list),
+            None => Ok(()),
+        }
+    }
+
     /// Takes `list` if it is newer and the operator signed it.
     fn adopt(&mut self, list: &RelayList) {
         if self.settings.directory.adopt(list) {
@@ -283,7 +291,17 @@ impl Driver {
 fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Result<Live> {
     let relays = settings.directory.relays().to_vec();
     match home.open(Start { relays, seed: files::entropy()?, now: clock.now(), repair }) {
-        Ok((node, credentials)) => Ok(Live::new(node, credentials)),
+        Ok((mut node, credentials)) => {
+            // A list that cannot be read is no error: relays hand it over again.
+            if let Ok(Some(Ok(list))) =
+                node.unpack().map(|it| it.map(|it| postcard::from_bytes(&it)))
+                && settings.directory.adopt(&list)
+            {
+                home.keep_list(&list);
+                node.set_relays(settings.directory.relays().to_vec());
+            }
+            Ok(Live::new(node, credentials))
+        }
         Err(Error::Disk(DiskError::Damaged(why))) if !repair => {
             tracing::warn!(why, "repairing the store");
             open(home, settings, clock, true)

@@ -40,6 +40,10 @@ impl Vault for NotCopied {
 }
 
 pub fn open(home: &Path, opening: Opening) -> Node {
+    open_at(home, opening, NOW)
+}
+
+pub fn open_at(home: &Path, opening: Opening, now: Time) -> Node {
     let store = Box::new(FileStore::open(&home.join("data"), 1 << 20).unwrap());
     let vault = || FileVault::open(&home.join("vault")).unwrap();
     let name = home.file_name().unwrap().to_string_lossy().into();
@@ -47,9 +51,9 @@ pub fn open(home: &Path, opening: Opening) -> Node {
     let config = Config { name, relays, ..Config::default() };
     let seed = Hash::of("seed", &(home, SERIAL.fetch_add(1, Ordering::Relaxed))).0;
     match opening {
-        Opening::AsItIs => Node::open_phone(store, Box::new(vault()), config, seed, NOW, false),
+        Opening::AsItIs => Node::open_phone(store, Box::new(vault()), config, seed, now, false),
         Opening::InPlace => {
-            Node::open_phone(store, Box::new(NotCopied(vault())), config, seed, NOW, false)
+            Node::open_phone(store, Box::new(NotCopied(vault())), config, seed, now, false)
         }
     }
     .unwrap()

@@ -102,6 +102,16 @@ async fn all_relays_are_replaced_under_load_by_signed_lists() {
     assert_eq!(ann.relays().await.unwrap(), all[2..]);
     ann.connect().await.unwrap();
     save(&ann, "last", b"three").await;
+
+    // The list goes with a move.
+    let new = open("ann-2").await;
+    ann.move_out(&new.request_move().await.unwrap()).await.unwrap();
+    for index in 0.. {
+        if new.move_in(&ann.parcel_page(index).await.unwrap().unwrap()).await.unwrap() {
+            break;
+        }
+    }
+    assert_eq!(new.relays().await.unwrap(), all[2..]);
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use crate::Role;
 use crate::crypto::{DataKey, Signature, SigningSecret};
+use crate::node::questions::UNTIMED;
 use crate::node::record;
 use crate::roster::{Circle, Seat};
 use crate::statement::Statement;
@@ -171,11 +172,24 @@ impl From<Record> for record::Record {
             chain: old.chain,
             shown: old.shown,
             behind: old.behind,
-            guardian: old.guardian.into(),
+            guardian: with_waits_restarted(old.guardian.into()),
             device: old.device.into(),
             ..Self::new(old.role)
         }
     }
+}
+
+/// 0.5.0 stored the ends of waits as wall times, and the clock may be wrong at the upgrade. A wait
+/// may grow, and must never shrink.
+fn with_waits_restarted(mut guardian: record::GuardianRecord) -> record::GuardianRecord {
+    for (_, answer) in &mut guardian.requests {
+        if let crate::Answer::Waiting(until_s) = answer {
+            *until_s = UNTIMED;
+        }
+    }
+    guardian.resigned_until_s = guardian.resigned_until_s.map(|_| UNTIMED);
+    guardian.free_at_s = None;
+    guardian
 }
 
 impl From<GuardianRecord> for record::GuardianRecord {

@@ -102,8 +102,12 @@ impl Keeper {
         self.is_spent
     }
 
-    /// The open request, or else a new one.
+    /// The open request, or else a new one. A request from before the vault was put back would cost
+    /// every seat, so it is not handed out again.
     pub fn ask(&mut self, rng: &mut Rng) -> MoveRequest {
+        if matches!(self.moving(), Moving::Asked(asking) if asking.is_copy) {
+            self.withdraw_request();
+        }
         if let Some(asking) = self.moving().asking() {
             return asking.request();
         }

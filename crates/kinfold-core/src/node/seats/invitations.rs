@@ -68,6 +68,8 @@ impl Node {
         if accepted.journal != self.own()? {
             return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
         }
+        // A device that 0.5.0 seated has no key to the cards before this.
+        self.with(accepted.journal, |node, journal| node.keep_cards(journal, false))?;
         if !accepted.is_genuine() || *name != self.first_card(accepted.journal, &accepted.seat).name
         {
             return Err(Error::Invalid("this acceptance has a bad signature".into()));

@@ -1,0 +1,84 @@
+//! What earlier releases left half done.
+
+use std::path::Path;
+
+use kinfold::store::FileStore;
+use kinfold_core::{Answer, Phase, Role, Scope, Situation, Store, Taken, Time};
+
+use crate::nodes::{NOW, Opening, exchange, open, open_at, open_relay};
+use crate::write::WAIT_S;
+use crate::{copy_folder, fixtures};
+
+fn copy_of(fixture: &Path) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(fixture, folder.path());
+    folder
+}
+
+/// `moving-0.6.0` has a draft that has moved out, and the phone that asked for it.
+#[test]
+fn a_move_that_began_before_the_update_is_finished() {
+    let folder = copy_of(&fixtures().with_file_name("moving-0.6.0"));
+    let open = |name| open(&folder.path().join(name), Opening::InPlace);
+    let mut left = open("left");
+    let pages = Vec::from_iter((0..).map_while(|index| left.parcel_page(index).unwrap()));
+    assert_eq!(open("asking").move_in(&pages[0]), Ok(Taken::Again));
+    let mut asking = open("asking");
+    assert_eq!(pages.iter().map(|page| asking.move_in(page).unwrap()).last(), Some(Taken::Done));
+    drop(asking);
+    let mut arrived = open("asking");
+    let versions = arrived.get(&"note".into(), Scope::Latest).unwrap();
+    assert_eq!(arrived.read(&versions[0]).unwrap(), b"precious");
+}
+
+#[test]
+fn a_data_folder_with_only_the_first_pages_of_a_parcel_is_made_again() {
+    // Its runs, keys or index are the first to be missing. Without table 26 it would not load.
+    for (name, table) in [("guardian", 12), ("owner", 13), ("owner", 15)] {
+        let home = copy_of(&fixtures().join("0.6.0").join(name));
+        let mut store = FileStore::open(&home.path().join("data"), 1 << 20).unwrap();
+        store
+            .delete(&[0, 0, 0, 0, 1, table], &[0, 0, 0, 0, 1, 26])
+            .and_then(|()| store.commit())
+            .unwrap();
+        drop(store);
+        let mut phone = open(home.path(), Opening::InPlace);
+        if name == "guardian" {
+            assert_eq!(phone.status(phone.journals()[0]).unwrap().phase, Phase::CatchingUp);
+        } else {
+            assert_ne!(phone.get(&"chunked".into(), Scope::Latest), Ok(Vec::new()));
+        }
+    }
+}
+
+#[test]
+fn a_restored_home_of_0_5_0_can_ask_to_recover_at_once() {
+    let folder = copy_of(&fixtures().join("0.5.0"));
+    std::fs::remove_dir_all(folder.path().join("owner/vault")).unwrap();
+    let mut guardian = open(&folder.path().join("guardian"), Opening::InPlace);
+    let link = guardian.recovery_link(guardian.journals()[0]).unwrap();
+    let mut restored = open(&folder.path().join("owner"), Opening::AsItIs);
+    assert!(matches!(restored.situation(), Ok(Situation::Restored { identity: Some(_) })));
+    restored.recover(&link).unwrap();
+    restored.flush().unwrap();
+}
+
+#[test]
+fn a_device_admits_an_acceptance_before_its_first_wake() {
+    let folder = copy_of(&fixtures().join("0.5.0"));
+    let open = |name| open(&folder.path().join(name), Opening::InPlace);
+    let acceptance = open("fresh").accept(&open("owner").invite(Role::Guardian).unwrap()).unwrap();
+    assert_eq!(open("tablet").admit(&acceptance), Ok(()));
+}
+
+#[test]
+fn a_wrong_clock_at_the_update_ends_no_wait() {
+    let folder = copy_of(&fixtures().join("0.5.0"));
+    let home = folder.path().join("guardian");
+    let ahead = Time { wall_s: NOW.wall_s + 10 * WAIT_S, ..NOW };
+    open_at(&home, Opening::InPlace, ahead).close().unwrap();
+    let mut guardian = open(&home, Opening::InPlace);
+    exchange(&mut guardian, &mut open_relay(&folder.path().join("relay")), &mut { NOW });
+    let answers = Vec::from_iter(guardian.questions().unwrap().into_iter().map(|it| it.answer));
+    assert!(matches!(answers[..], [Answer::Waiting(_)]), "{answers:?}");
+}
