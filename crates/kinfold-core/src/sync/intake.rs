@@ -176,8 +176,14 @@ impl Intake<'_> {
     /// Keeps a genuine receipt until its facts arrive, if there is room.
     fn park(&mut self, receipt: Statement) -> bool {
         let (id, slot) = (self.journal.id, receipt.slot());
-        self.parked
-            .retain(|(of, old)| (*of, old.author) != (id, receipt.author) || old.slot() != slot);
+        let is_rival = |(of, old): &(JournalId, Statement)| {
+            (*of, old.author) == (id, receipt.author) && old.slot() == slot
+        };
+        // News that was held back may come after an answer with a later receipt.
+        if self.parked.iter().any(|parked| is_rival(parked) && parked.1.version > receipt.version) {
+            return true;
+        }
+        self.parked.retain(|parked| !is_rival(parked));
         let fits = slot.kind == Kind::Receipt
             && receipt_heads(&receipt).len() <= PARKED_HEADS_MAX
             && self.parked.len() < PARKED_RECEIPTS_MAX;
