@@ -427,10 +427,11 @@ impl Keeper {
         self.bound.grounds.get(&id)
     }
 
-    pub fn set_grounds(&mut self, id: JournalId, grounds: Grounds) {
+    pub fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
         let version = self.bound.records.get(&id).map_or(0, |record| record.version);
         self.changed.entry(id).or_insert(version);
-        self.bound.grounds.insert(id, grounds);
+        self.bound.grounds.remove(&id);
+        self.bound.grounds.extend(grounds.map(|grounds| (id, grounds)));
     }
 
     pub fn own(&self) -> &Own {
@@ -468,12 +469,7 @@ impl Keeper {
 
     fn store_bound(&mut self) -> Result<()> {
         let Bound { stamp, records, own, grounds } = &mut self.bound;
-        // A vote binds until the vault counts on the commit that ended its epoch.
-        grounds.retain(|id, grounds| {
-            records
-                .get(id)
-                .is_some_and(|it| !it.retired && it.chain.saturating_sub(1) <= grounds.epoch)
-        });
+        grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         let mut named: Vec<_> = records.values().flat_map(Record::keys).collect();
         named.sort_unstable();

@@ -184,8 +184,12 @@ fn a_guardian_put_back_from_a_copy_never_helps_a_rival() {
             node.hand_request(&request).and_then(|id| node.answer(journal, id, true))
         });
         world.only(&[4, 5, 6, RIVAL]);
-        assert!(matches!(world.operation(RIVAL, second), OperationState::Proposed(_)));
-        assert_eq!(world.status(5).epoch, Some(0));
+        // With its own vault, it leads the others to the commit that it had helped to make.
+        match world.operation(RIVAL, second) {
+            OperationState::Proposed(_) => assert!(everything),
+            state => assert!(!everything && matches!(state, OperationState::Refused(_))),
+        }
+        assert_eq!(world.status(5).epoch, Some(u64::from(!everything)));
 
         world.only(&[2, 3, 4, 5, 6, NEW, RIVAL]);
         assert!(matches!(world.operation(RIVAL, second), OperationState::Refused(_)));

@@ -16,6 +16,7 @@ impl Node {
     /// Copies to the vault the proposals that this guardian's vote and closing need, with the
     /// statements that make them eligible. It holds all that it has vouched for.
     pub(in crate::node) fn keep_grounds(&mut self, journal: &Journal) -> Result<()> {
+        self.drop_spent_grounds(journal)?;
         let (record, epoch) = (self.keeper.record(journal.id)?, journal.epoch.number);
         let mut proposals = BTreeSet::new();
         let said = record.guardian.vote.iter().chain(&record.guardian.closing);
@@ -54,7 +55,25 @@ impl Node {
             statements.extend(journal.statements(&mut self.rows, Section::of(epoch), kind)?);
         }
         statements.retain(is_ground);
-        self.keeper.set_grounds(journal.id, Grounds { epoch, proposals, statements });
+        self.keeper.set_grounds(journal.id, Some(Grounds { epoch, proposals, statements }));
+        Ok(())
+    }
+
+    /// Drops the grounds of a past epoch once so many others have closed it that any quorum has one
+    /// of them. Until then the commit may be lost with this data folder, and have to be made again.
+    fn drop_spent_grounds(&mut self, journal: &Journal) -> Result<()> {
+        let epoch = self.keeper.grounds(journal.id).map(|grounds| grounds.epoch);
+        let Some(epoch) = epoch.filter(|epoch| *epoch < journal.epoch.number) else {
+            return Ok(());
+        };
+        let circle = journal.epoch_at(&mut self.rows, epoch)?.circle;
+        let closings = journal.statements(&mut self.rows, Section::of(epoch), Kind::Closing)?;
+        let seats = &self.keeper.record(journal.id)?.seats;
+        let others = closings.iter().filter(|closing| !seats.contains(&closing.author)).count();
+        if epoch + 1 < journal.epoch.number || others + circle.quorum() > circle.guardians.len() {
+            self.keeper.record_mut(journal.id)?.chain = journal.root.chain;
+            self.keeper.set_grounds(journal.id, None);
+        }
         Ok(())
     }
 

@@ -84,13 +84,18 @@ fn a_stance_that_overtakes_a_lost_commit_still_says_yes_to_the_recovery_that_won
 
 #[test]
 fn a_commit_that_is_lost_with_its_makers_data_folder_is_made_again() {
-    let mut world = with_a_note();
-    world.recover(FIRST, &[2, 3, 4]);
-    let maker = until_committed(&mut world, &[2, 3, 4]);
-    lose(&mut world, &[OWNER, SECOND, FIRST, 5, 6]);
-    wipe_relays(&mut world);
-    wipe(&mut world, maker);
-    assert_recovers(&mut world, &[2, 3, 4]);
+    for others_closed in [true, false] {
+        let mut world = with_a_note();
+        world.recover(FIRST, &[2, 3, 4]);
+        let maker = until_committed(&mut world, &[2, 3, 4]);
+        let closers = Vec::from_iter([2, 3, 4].into_iter().filter(|it| *it != maker));
+        let (live, lost) =
+            if others_closed { (&closers[..], &[5, 6][..]) } else { (&[5, 6][..], &closers[..]) };
+        lose(&mut world, &[&[OWNER, SECOND, FIRST], lost].concat());
+        wipe_relays(&mut world);
+        wipe(&mut world, maker);
+        assert_recovers(&mut world, &[live, &[maker]].concat());
+    }
 }
 
 #[test]
