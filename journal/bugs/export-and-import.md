@@ -8,6 +8,7 @@ Found by the testers of the command line, of earlier leads, and of the clients (
 | export-never-syncs | Files replaced old ones before their bytes were on the disk. | No sync. | Each file is synced before it is named, and its folder after. | Only the case, which needs `strace`. |
 | export-across-mounts-keeps-old-files | Old files on a second mount were taken for this export's own. | An inode without its device. | Both. | Only the case, which needs two mounts. |
 | export-stops-at-name-the-disk-refuses | One colon ended an export to NTFS. | Every error ended it. | A refused name is set aside. | `a_name_that_the_disk_refuses_is_no_failure_and_leaves_nothing` |
+| export-history-hides-context | `export --history` named no context whose keys were all deleted. | It asked for those with a present value. | It asks with its own scope. | `values_round_trip_in_their_contexts` |
 | export-index-misnames-values | A second export erased the index of the first, and keys and reasons were wrong. | It held this run's paths. | It keeps earlier entries, and gives the whole key, its context, and `earlier_value` for history. | `the_index_keeps_what_an_earlier_export_set_aside` |
 | twin-imports-fill-quota | Two devices saved one unchanged folder again every day. | A file was compared only with a lone value. | Any value that is no orphan will do. | `a_folder_that_two_devices_keep_in_step_settles` |
 | set-aside-loop-fills-quota | The set-aside folder was copied into itself. | `import` took it for the user's. | It skips and names it. | The same. |

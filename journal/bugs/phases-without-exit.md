@@ -16,3 +16,5 @@ testers of agreement and recovery, and of earlier leads (models), on 6a26ea1.
 No acknowledged data is lost.
 
 **Given up.** Ending a request by itself after too many declines, since a guardian can still change a decline to a yes.
+
+**Also** abandon-leaves-waiter: giving up an identity emitted no event, so a wait for one of its saves went on. It now emits `Changed`.

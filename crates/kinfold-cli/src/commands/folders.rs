@@ -146,7 +146,7 @@ impl Export {
         let prefix = self.reading.context.key(&self.prefix);
         let may_be_outdated = journal_of(&mut phone, None)?.large_values_wait;
         let entries = values::entries(&mut phone, &prefix, self.reading.scope())?;
-        let mut other_contexts = phone.contexts()?;
+        let mut other_contexts = phone.contexts_within(self.reading.scope())?;
         other_contexts.retain(|context| *context != prefix.context);
 
         let versions = entries.iter().flat_map(|entry| &entry.versions);
@@ -186,7 +186,7 @@ impl Export {
             .line(format!("Exported {} ({}).", counted(files, "file"), HumanBytes(bytes)))
             .hint_if(
                 !other_contexts.is_empty(),
-                "Other contexts have keys too: see `kinfold contexts`, and pass --context.",
+                format!("Other contexts have keys too, so pass --context: {other_contexts:?}."),
             );
         let report = fail_if_unreadable(globals, report, &unreadable)?;
         if !may_be_outdated {

@@ -137,6 +137,7 @@ calls! { session, phone;
         phone.call(move |node| Ok(node.read_stale(&version, index)?.map(ByteBuf::from)));
     space() -> Space = phone.space();
     contexts() -> Vec<String> = phone.contexts();
+    contexts_within(scope: Scope) -> Vec<String> = phone.call(move |node| node.contexts_within(scope));
     save_state(save: Head) -> SaveState = phone.save_state(&save);
 }
 

@@ -113,6 +113,9 @@ fn values_round_trip_in_their_contexts() {
     assert_eq!(world.ok(OWNER, &["get", "value", "--context", "work"])["base64"], "aGVsbG8=");
     let exported = world.ok(OWNER, &["export", str(&world.home("out"))]);
     assert_eq!(exported["other_contexts"], json!(["work"]));
+    world.ok(OWNER, &["delete", "value", "--context", "work"]);
+    let exported = world.ok(OWNER, &["export", str(&world.home("old")), "--history"]);
+    assert_eq!(exported["other_contexts"], json!(["work"]));
 }
 
 #[test]

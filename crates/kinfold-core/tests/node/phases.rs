@@ -142,3 +142,13 @@ fn a_removed_phone_that_waits_for_a_new_seat_still_gives_its_data_as_stale() {
     let value = world.call(SECOND, |node| node.read_stale(&entries[0].versions[0], 0));
     assert_eq!(value.unwrap().unwrap(), b"only here");
 }
+
+#[test]
+fn whoever_waits_on_an_identity_is_told_that_it_was_abandoned() {
+    let mut world = World::unfounded(2, |_| {});
+    world.call(OWNER, Node::create_identity).unwrap();
+    world.put(OWNER, "note", b"hello");
+    world.peers[OWNER].events.clear();
+    world.call(OWNER, Node::abandon_identity).unwrap();
+    assert!(world.peers[OWNER].events.contains(&Event::Changed(None)));
+}

@@ -31,6 +31,27 @@ fn a_thief_who_gives_each_replica_other_logs_from_seat_after_seat_cannot_block_a
     }
 }
 
+/// While honest closings wait for facts, a replica must take from a relay whatever may lead to them.
+#[test]
+#[should_panic(expected = "cannot close epoch")]
+fn known_issue_a_thief_and_a_bad_relay_cannot_block_a_recovery() {
+    let mut holders = Holders::new(3);
+    let epoch = holders.epoch();
+    let (proposal, proposed) = holders.people.propose(&epoch, Change::Rotate);
+    holders.tell(&proposed);
+    for index in 0..3 {
+        holders.start_log(index, FROM_DEVICE);
+        let tips = holders.replicas[index].journal.tips();
+        holders.tell(&holders.people.closing(index, &epoch, &proposal, &tips));
+    }
+    assert_eq!(holders.epoch().number, 1);
+    for index in 0..3 {
+        while holders.start_log(index, Admission::UNLIMITED) == Verdict::Stored {}
+    }
+    holders.spread();
+    holders.recover(Admission::UNLIMITED);
+}
+
 #[test]
 fn a_lying_guardian_that_fills_every_replica_alike_leaves_a_recovery_its_logs() {
     let mut holders = Holders::new(3);
@@ -120,6 +141,10 @@ impl Holders {
         });
         Vec::from_iter(closings).iter().for_each(|closing| self.tell(closing));
         assert_eq!(self.epoch().number, epoch.number + 1);
+        self.spread();
+    }
+
+    fn spread(&mut self) {
         // The relays go first, while the closings still wait and would let their forks in.
         for from in (0..self.replicas.len()).rev() {
             let mut sender = self.replicas.remove(from);

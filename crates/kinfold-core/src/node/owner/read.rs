@@ -33,7 +33,12 @@ impl Node {
 
     /// The contexts that have a key with a value, in order.
     pub fn contexts(&mut self) -> Result<Vec<String>> {
-        self.reading(Self::contexts_in)
+        self.contexts_within(Scope::Latest)
+    }
+
+    /// The contexts in which [`Self::list`] finds a key with `scope`, in order.
+    pub fn contexts_within(&mut self, scope: Scope) -> Result<Vec<String>> {
+        self.reading(|node, journal| node.contexts_in(journal, scope))
     }
 
     /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
@@ -113,12 +118,16 @@ impl Node {
         })
     }
 
-    pub(super) fn contexts_in(&mut self, journal: &mut Journal) -> Result<Vec<String>> {
+    pub(super) fn contexts_in(
+        &mut self,
+        journal: &mut Journal,
+        scope: Scope,
+    ) -> Result<Vec<String>> {
         let (mut from, mut contexts) = (String::new(), Vec::new());
         while let Some(Key { context, .. }) = Keys::at(journal, &from, "").key(&mut self.rows)? {
             from = format!("{context}\0");
             if !context.starts_with(RESERVED)
-                && !self.entries(journal, &context, "", None, 1, Scope::Latest)?.is_empty()
+                && !self.entries(journal, &context, "", None, 1, scope)?.is_empty()
             {
                 contexts.push(context);
             }

@@ -16,7 +16,7 @@ impl Node {
     pub fn list_stale(&mut self, after: Option<&Key>, count: usize) -> Result<Vec<Entry>> {
         self.reading_stale(|node, journal| {
             let mut entries = Vec::new();
-            for context in node.contexts_in(journal)? {
+            for context in node.contexts_in(journal, Scope::Latest)? {
                 if after.is_none_or(|after| after.context <= context) {
                     let name = after.filter(|it| it.context == context).map(|it| it.name.as_str());
                     let left = count - entries.len();

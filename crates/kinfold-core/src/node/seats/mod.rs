@@ -233,6 +233,7 @@ impl Node {
         record.retire();
         (self.reader, self.indexing) = Default::default();
         self.keeper.own_mut().journal = None;
+        self.emit(crate::Event::Changed(None));
         self.forget_invitations()
     }
 }

@@ -22,6 +22,8 @@ const REDIAL_PHONE_MS_MAX: u64 = 60_000;
 #[derive(Default)]
 pub(super) struct Peer {
     address: Option<String>,
+    /// Which of its addresses is dialled.
+    turn: usize,
     links: Vec<LinkId>,
     dialling: bool,
     /// Dials that failed since a link last worked.
@@ -73,6 +75,17 @@ impl Node {
 
     /// Reports that a dial did not give a link.
     pub fn dial_failed(&mut self, peer: PeerKey) {
+        let count = self.addresses_of(peer).len();
+        let Some(state) = self.net.peers.get_mut(&peer) else { return };
+        state.turn = if state.turn + 1 < count { state.turn + 1 } else { 0 };
+        if state.turn == 0 {
+            return self.count_failure(peer);
+        }
+        (state.dialling, state.evidence.fault) = (false, None);
+        self.dial(peer);
+    }
+
+    fn count_failure(&mut self, peer: PeerKey) {
         let Some(state) = self.net.peers.get_mut(&peer) else { return };
         state.dialling = false;
         state.failures += 1;
@@ -91,7 +104,7 @@ impl Node {
 
     /// Reports that a relay answered a dial with `busy`.
     pub fn dial_refused(&mut self, relay: PeerKey) {
-        self.dial_failed(relay);
+        self.count_failure(relay);
         self.leave_alone(relay, CROWD_MS.into());
     }
 
@@ -233,7 +246,7 @@ impl Node {
         if state.links.is_empty() && wanting.is_empty() {
             self.net.peers.remove(&peer);
         } else if state.links.is_empty() {
-            self.dial_failed(peer);
+            self.count_failure(peer);
         }
         self.net.stirred.extend(wanting);
     }
@@ -270,7 +283,22 @@ impl Node {
     }
 
     pub(super) fn address_of(&self, peer: PeerKey) -> Option<String> {
-        self.net.peers.get(&peer)?.address.clone()
+        let (state, all) = (self.net.peers.get(&peer)?, self.addresses_of(peer));
+        all.get(state.turn).or(all.first()).map(|address| address.to_string())
+    }
+
+    /// A relay keeps its key when it moves, and any of the signed list, the app and a token may be
+    /// the one that knows where it is. The handshake proves the key, so a wrong address does no harm.
+    fn addresses_of(&self, peer: PeerKey) -> Vec<&str> {
+        let named = self.keeper.records().values().flat_map(|record| &record.mailboxes);
+        let known = self.config.relays.iter().chain(&self.config.spare_relays).chain(named);
+        let others = known.filter(|relay| relay.key == peer).map(|relay| &relay.address);
+        let first = self.net.peers.get(&peer).map(|state| &state.address);
+        let mut all = Vec::new();
+        for address in first.into_iter().chain(others).flatten() {
+            all.extend((!all.contains(&&**address)).then_some(&**address));
+        }
+        all
     }
 
     /// Dials a relay that no journal may want, unless it must be left alone for now.
@@ -296,7 +324,7 @@ impl Node {
             && peer.links.is_empty()
             && !std::mem::replace(&mut peer.dialling, true)
         {
-            self.outputs.push(Output::Dial(Contact { key, address: peer.address.clone() }));
+            self.outputs.push(Output::Dial(Contact { key, address: self.address_of(key) }));
         }
     }
 

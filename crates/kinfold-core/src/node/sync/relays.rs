@@ -6,7 +6,7 @@
 
 use crate::limits::NAME_BYTES_MAX;
 use crate::node::Node;
-use crate::{Contact, Error, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
+use crate::{Contact, Error, JournalId, LinkId, PeerKey, Result, Role, Turns, mailboxes};
 
 /// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
 const MAILBOXES_MAX: usize = 4;
@@ -16,14 +16,23 @@ impl Node {
     pub(in crate::node) fn mailboxes_of(&self, id: JournalId) -> Vec<Contact> {
         let mut all = self.listed_mailboxes(id);
         let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
-        let others = Vec::from_iter(named.filter(|it| all.iter().all(|own| own.key != it.key)));
-        all.splice(..0, others.into_iter().cloned());
+        let mut others: Vec<Contact> = Vec::new();
+        for relay in named {
+            let is_new = all.iter().chain(&others).all(|it| it.key != relay.key);
+            others.extend(is_new.then(|| relay.clone()));
+        }
+        all.splice(..0, others);
         all
     }
 
     /// The mailboxes for a token to name.
     pub(in crate::node) fn mailboxes_to_name(&self, id: JournalId) -> Vec<Contact> {
-        let dialable = self.mailboxes_of(id).into_iter().filter(Contact::is_dialable);
+        let mut all = self.mailboxes_of(id);
+        // Then the other addresses of the same relays.
+        for relay in self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes) {
+            all.extend((!all.contains(relay)).then(|| relay.clone()));
+        }
+        let dialable = all.into_iter().filter(Contact::is_dialable);
         dialable.take(MAILBOXES_MAX).collect()
     }
 
@@ -45,10 +54,12 @@ impl Node {
     ) -> Result<()> {
         let (listed, record) = (self.listed_mailboxes(id), self.keeper.record(id)?);
         let mut kept: Vec<Contact> = Vec::new();
-        for relay in named.iter().chain(&record.mailboxes) {
-            if kept.len() < MAILBOXES_MAX
-                && listed.iter().chain(&kept).all(|it| it.key != relay.key)
-            {
+        // Anyone who has seen a token can write another, which must not cut a member off.
+        let is_member = record.role != Role::Device
+            && record.seats.iter().any(|seat| Some(*seat) != record.unseated);
+        let known = &record.mailboxes[..];
+        for relay in if is_member { [known, named] } else { [named, known] }.into_iter().flatten() {
+            if kept.len() < MAILBOXES_MAX && !listed.contains(relay) && !kept.contains(relay) {
                 kept.push(relay.clone());
             }
         }

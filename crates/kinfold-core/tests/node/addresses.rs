@@ -1,0 +1,56 @@
+//! A relay keeps its key when it moves, so a phone tries every address that it has for the key.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+const NEW: usize = SPARE[0];
+
+/// Gives `phone` a list with the right keys at wrong addresses, and returns the right one.
+fn mislead(world: &mut World, phone: usize) -> Vec<Contact> {
+    let config = &mut world.peers[phone].config;
+    let right = config.relays.clone();
+    config.relays.iter_mut().for_each(|relay| relay.address = Some(cluster::address(SPARE[6])));
+    config.direct = Direct::Never;
+    right
+}
+
+#[test]
+fn a_phone_whose_list_has_wrong_addresses_turns_to_those_of_its_app() {
+    let mut world = World::new(2);
+    world.peers[OWNER].config.spare_relays = mislead(&mut world, OWNER);
+    world.restart(OWNER);
+    let save = world.put(OWNER, "note", b"hello");
+    world.run_for(30_000);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_recovery_finds_relays_that_have_moved_since_its_app_was_made() {
+    let mut world = World::new(2);
+    mislead(&mut world, NEW);
+    world.restart(NEW);
+    let recovery = world.recover(NEW, &GUARDIANS[..3]);
+    world.run_for(30_000);
+    assert!(world.done(NEW, recovery));
+}
+
+#[test]
+fn an_invitation_does_not_cut_a_guardian_off_from_the_mailboxes_that_it_has() {
+    let mut world = World::unfounded(2, |_| {});
+    world.peers[2].config.relays.clear();
+    world.peers[2].config.direct = Direct::Never;
+    world.restart(2);
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&ROSTER);
+    world.only(&[]);
+    for first in [100, 102] {
+        let junk = |key| Contact { key: PeerKey([key; 32]), address: Some("junk:1".into()) };
+        world.peers[SECOND].config.relays = vec![junk(first), junk(first + 1)];
+        world.restart(SECOND);
+        world.enlist(SECOND, Role::Guardian, &[2]);
+    }
+    let save = world.put(OWNER, "note", b"hello");
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    assert!(world.acked(OWNER, save));
+}

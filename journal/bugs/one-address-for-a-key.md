@@ -1,0 +1,20 @@
+# A phone knew one address for each relay's key
+
+Cases: moved-relays-strand-recovery, moved-relay-new-app-ignored, wrong-address-in-list-strands-phones. Found by the tester of relays (a model),
+on 6a26ea1.
+
+**How it showed.** After relays had moved as the manual says, a recovery with a fresh link never reached them, and a phone that had slept did not
+find them though its app had the new addresses. One signed list with wrong addresses stranded every phone that woke.
+
+**Cause.** A spare, or a mailbox in a token, was dropped if its key was in the phone's list, whatever its address.
+
+**Fix.** A dial tries each address that the list, the app and the tokens give for the key, and fails only when all have. A token's mailbox is kept
+if its address is new.
+
+The same lines had a part of L7: two edited invitations pushed out the mailboxes that a seated guardian had from its first. A member now keeps
+those that it has, and a token fills only the places that are left. A token's relay may still be given the journal's ciphertext, as a bad
+relay is, which the promises allow for.
+
+**Tests.** `tests/node/addresses.rs`.
+
+**Cost.** Each dead address ahead of the right one costs a wake one failed dial, until the phone has a newer signed list.
