@@ -88,6 +88,8 @@ pub(crate) enum Table {
     Luggage = 42,
     /// On a guardian: until when its yeses to recoveries hold releases back.
     Yeses = 60,
+    /// On a device: how far its survey of the index has come, and then what each step found.
+    Survey = 61,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -28,6 +28,10 @@ pub(crate) struct Compactions {
     /// The phone whose steady time this counts in. A data folder can outlive its vault.
     pub timed_by: Option<u64>,
     pub plan: Plan,
+    /// The epoch, head and position at which the last step stopped dropping bodies. Without it, the
+    /// next step reads from the start, and writes no run twice.
+    #[serde(skip)]
+    stopped_at: Option<(u64, Head, u64)>,
 }
 
 /// A compaction that waits for its release, or a deletion for its end. All but the first four fields are this phone's own.
@@ -149,15 +153,25 @@ impl Compaction {
 
 impl Journal {
     /// Drops the bodies of each compaction that has been released, and whose heads are settled here.
-    /// Returns whether there was any.
-    pub fn compact(&mut self, rows: &mut Rows) -> Result<bool> {
-        let before = self.root.compactions.released.len();
+    pub fn compact(&mut self, rows: &mut Rows) -> Result<()> {
+        self.compact_some(rows, &mut { u64::MAX })
+    }
+
+    /// The same until it has rewritten runs of about `bytes`, which it counts down.
+    pub fn compact_some(&mut self, rows: &mut Rows, bytes: &mut u64) -> Result<()> {
         for epoch in self.root.compactions.released.clone() {
             let compaction = self.compaction(rows, epoch)?;
             if self.has_settled_heads_of(rows, &compaction)? {
+                let mut stopped_at = self.root.compactions.stopped_at.filter(|it| it.0 == epoch);
                 for (head, spans) in compaction.named() {
+                    let from = stopped_at.take_if(|it| it.1 == head).map_or(1, |it| it.2);
                     let top = self.find(rows, &head)?.ok_or_else(missing)?;
-                    self.drop_bodies(rows, top, &spans)?;
+                    if stopped_at.is_none()
+                        && let Some(seq) = self.drop_bodies(rows, top, &spans, from, bytes)?
+                    {
+                        self.root.compactions.stopped_at = Some((epoch, head, seq));
+                        return Ok(());
+                    }
                 }
                 self.root.compactions.released.retain(|other| *other != epoch);
                 self.dirty = true;
@@ -166,7 +180,7 @@ impl Journal {
                 break;
             }
         }
-        Ok(self.root.compactions.released.len() < before)
+        Ok(())
     }
 
     pub fn has_settled_heads_of(&self, rows: &mut Rows, compaction: &Compaction) -> Result<bool> {
@@ -262,13 +276,24 @@ impl Journal {
         self.note_released(rows, &compaction)
     }
 
-    fn drop_bodies(&mut self, rows: &mut Rows, top: Place, spans: &Spans) -> Result<()> {
-        let mut seq = 1;
+    /// Drops the bodies from `seq` on. Returns where to go on, if `bytes` ran out before the end.
+    fn drop_bodies(
+        &mut self,
+        rows: &mut Rows,
+        top: Place,
+        spans: &Spans,
+        mut seq: u64,
+        bytes: &mut u64,
+    ) -> Result<Option<u64>> {
         for span in spans.iter() {
             seq = seq.max(span.first);
             while let Some(place) = self.below(top, seq).filter(|_| seq < span.end()) {
+                if *bytes == 0 {
+                    return Ok(Some(seq));
+                }
                 let mut segment = self.segment(rows, place)?;
                 let key = self.segment_key(Place { seq: segment.run.last(), ..place });
+                let (weight_bytes, mut has_dropped) = (segment.run.weight_bytes(), false);
                 for (at, body) in (segment.run.first..).zip(&mut segment.run.bodies) {
                     // Past a fork, the rest of this segment is not below `top`.
                     if self.below(top, at) == Some(Place { seq: at, ..place }) {
@@ -276,13 +301,17 @@ impl Journal {
                         if spans.has(at) && !self.root.mailbox.pruned.has(place) {
                             self.root.bytes -= body.bytes().len() as u64;
                             self.root.room.refund(body.bytes().len() as u64);
+                            has_dropped |= matches!(body, FactBody::Held(_));
                             *body = FactBody::Dropped(body.hash());
                         }
                     }
                 }
-                rows.put(&key, &segment)?;
+                if has_dropped {
+                    rows.put(&key, &segment)?;
+                    (*bytes, self.dirty) = (bytes.saturating_sub(weight_bytes), true);
+                }
             }
         }
-        Ok(())
+        Ok(None)
     }
 }

@@ -14,9 +14,7 @@ impl Node {
         if self.is_repairing(journal.id) {
             return Ok(());
         }
-        if journal.compact(&mut self.rows)? {
-            self.reader = Default::default();
-        }
+        self.drop_released(journal)?;
         if self.keeper.record(journal.id).is_err() {
             return Ok(());
         }

@@ -1,14 +1,19 @@
-//! Looking after the store, one short step in each flush: repairing, tidying and scrubbing.
+//! Looking after the store, one short step in each flush: repairing, compacting, tidying and scrubbing.
+
+use std::collections::BTreeSet;
 
 use super::repair::STEP_WORK;
 use super::timers::Timer;
 use super::{DAY_S, HEARSAY_COMMIT_MS, Node};
-use crate::Result;
+use crate::journal::Journal;
+use crate::{JournalId, Result};
 
 /// A phone reads all of its store in this long. That leaves days to spare, of the 30 that it promises.
 const SCRUB_PASS_S: u64 = 25 * DAY_S;
 /// A phone's step takes about a millisecond, or some tens on slow flash.
 const SCRUB_STEP_BYTES: u64 = 1 << 20;
+/// A run's old pages are free only after a commit, so a compaction needs this much room and no more.
+const COMPACT_STEP_BYTES: u64 = 1 << 20;
 /// The totals leave out a device's index, which is smaller than its journal and than this.
 const INDEX_BYTES_MAX: u64 = 64 << 20;
 /// A wake waits this long at most for its scrub and tidying. The next goes on with what is left.
@@ -21,6 +26,8 @@ pub(super) struct Upkeep {
     until_ms: Option<u64>,
     /// A day's scrub has begun, and is not complete.
     is_scrubbing: bool,
+    /// The journals whose duties have left a step for the next flush.
+    pub unfinished: BTreeSet<JournalId>,
 }
 
 impl Node {
@@ -38,14 +45,15 @@ impl Node {
 
     pub(super) fn set_upkeep(&mut self, online: bool) {
         let until_ms = online.then(|| self.now.monotonic_ms.saturating_add(WAKE_UPKEEP_MS));
-        self.upkeep = Upkeep { until_ms, is_scrubbing: false };
+        (self.upkeep.until_ms, self.upkeep.is_scrubbing) = (until_ms, false);
     }
 
     /// Whether the next flush has a step to do. Only a repair goes on while the phone is offline.
     pub(super) fn has_upkeep(&self) -> bool {
         let scrubs = self.upkeep.is_scrubbing || self.unscrubbed_s() >= DAY_S;
         let is_kept = self.upkeep.until_ms.is_some() && !self.keeper.moving().is_frozen();
-        !self.totals.repairs.is_empty() || (is_kept && (self.totals.is_untidy || scrubs))
+        let goes_on = self.totals.is_untidy || !self.upkeep.unfinished.is_empty();
+        !self.totals.repairs.is_empty() || (is_kept && (goes_on || scrubs))
     }
 
     /// Whether the wake must not end yet.
@@ -61,12 +69,27 @@ impl Node {
         if !self.has_upkeep() {
             return Ok(());
         }
-        if self.totals.is_untidy {
+        if !self.upkeep.unfinished.is_empty() {
+            self.due.append(&mut self.upkeep.unfinished);
+        } else if self.totals.is_untidy {
             self.tidy()?;
         } else {
             self.upkeep.is_scrubbing = self.scrub_owed(SCRUB_STEP_BYTES)?;
         }
         self.arm(Timer::Commit, HEARSAY_COMMIT_MS);
+        Ok(())
+    }
+
+    /// Drops some of the bodies that have been released, unless this flush has had its step.
+    pub(super) fn drop_released(&mut self, journal: &mut Journal) -> Result<()> {
+        let mut bytes = COMPACT_STEP_BYTES;
+        if !self.upkeep.unfinished.contains(&journal.id) {
+            journal.compact_some(&mut self.rows, &mut bytes)?;
+        }
+        if bytes < COMPACT_STEP_BYTES {
+            self.reader = Default::default();
+        }
+        self.upkeep.unfinished.extend((bytes == 0).then_some(journal.id));
         Ok(())
     }
 

@@ -266,3 +266,44 @@ fn a_release_spoils_no_proof_whether_the_device_proposed_it_or_slept_through_it(
         assert!(guardians.iter().all(|it| it.proved_s >= Some(1_800_000_000 + day * DAY_S)));
     }
 }
+
+#[test]
+fn a_long_survey_and_a_large_release_go_on_in_steps_through_restarts() {
+    let (mut world, phones) = (World::new(1), [OWNER, 2, 3, 4]);
+    for device in [OWNER, SECOND] {
+        let put = |node: &mut Node, n: u32| node.put(&n.to_string().as_str().into(), &[1; 600]);
+        world.call(device, |node| (0..8_000).try_for_each(|n| put(node, n).map(drop))).unwrap();
+        world.run_for(60_000);
+    }
+    world.only(&[]);
+    world.pass(8 * DAY_S);
+    let survey_rows = |world: &World| {
+        let snapshot = world.peers[OWNER].disk.snapshot();
+        snapshot.rows().filter(|(key, _)| key.get(5) == Some(&61)).count()
+    };
+    // Each wake is killed as soon as it has saved one more step.
+    let steps = (0..10).position(|_| {
+        let before = survey_rows(&world);
+        world.restart(OWNER);
+        world.set_online(OWNER, true);
+        assert!((0..100).any(|_| {
+            world.run_frames(1);
+            survey_rows(&world) != before
+        }));
+        world.set_online(OWNER, false);
+        survey_rows(&world) == 0
+    });
+    assert!(steps.is_some_and(|steps| steps > 1), "{steps:?}");
+    pass_days(&mut world, 1, &phones);
+    assert_eq!(space(&mut world, OWNER).waiting_bytes, 4_800_000);
+
+    world.pass(UNASKED_WAIT_S);
+    pass_days(&mut world, 1, &phones);
+    let mut sizes = vec![world.status(5).bytes];
+    world.set_online(5, true);
+    while sizes[sizes.len() - 1] > sizes[0] - 4_000_000 {
+        world.run_frames(1);
+        sizes.push(world.status(5).bytes);
+    }
+    assert!(sizes.windows(2).all(|pair| pair[0] < pair[1] + 2_500_000), "{sizes:?}");
+}

@@ -144,7 +144,7 @@ impl Node {
         journal: &mut Journal,
         survey: &mut Option<Survey>,
     ) -> Result<()> {
-        let mut is_blind = false;
+        let (mut is_blind, mut is_surveying) = (false, false);
         for index in 0..journal.root.compactions.waiting.len() {
             let waiting = journal.root.compactions.waiting[index];
             if waiting.check == Check::Unseen {
@@ -155,15 +155,19 @@ impl Node {
                 });
             }
             let check = match waiting.check {
-                Check::Passed => Check::Passed,
-                Check::Failed | Check::Old(false) => Check::Failed,
+                Check::Passed => Some(Check::Passed),
+                Check::Failed | Check::Old(false) => Some(Check::Failed),
                 // A later one has more heads, so it would be read in vain.
-                _ if waiting.deletes || is_blind => Check::Pending,
-                _ => self.check(journal, survey, waiting.epoch)?,
+                _ if waiting.deletes || is_blind || is_surveying => None,
+                _ => {
+                    let check = self.check(journal, survey, waiting.epoch)?;
+                    (is_blind, is_surveying) = (check == Some(Check::Pending), check.is_none());
+                    check
+                }
             };
+            let check = check.unwrap_or(Check::Pending);
             journal.dirty |= check != waiting.check;
             journal.root.compactions.waiting[index].check = check;
-            is_blind |= check == Check::Pending && !waiting.deletes;
             if is_blind && waiting.left_s(self.steady_s()) <= GRACE_S {
                 // Or a device that only ever has a metered link would keep all space from coming back.
                 self.fetch_closed(journal)?;
@@ -172,16 +176,26 @@ impl Node {
         Ok(())
     }
 
-    /// Checks the compaction that began `epoch`.
-    fn check(&mut self, journal: &Journal, made: &mut Option<Survey>, epoch: u64) -> Result<Check> {
+    /// Checks the compaction that began `epoch`, or returns `None` while the survey is under way.
+    fn check(
+        &mut self,
+        journal: &Journal,
+        made: &mut Option<Survey>,
+        epoch: u64,
+    ) -> Result<Option<Check>> {
         let compaction = journal.compaction(&mut self.rows, epoch)?;
         let below = journal.settled_below(&mut self.rows, &compaction)?;
-        if below.is_none_or(|below| !journal.root.local.indexed.covers(&below)) {
-            return Ok(Check::Pending);
+        let Some(below) = below.filter(|below| journal.root.local.indexed.covers(below)) else {
+            return Ok(Some(Check::Pending));
+        };
+        let Some(survey) = self.survey_once(journal, made)? else { return Ok(None) };
+        if !survey.covered.covers(&below) {
+            // It began too early, so it takes another.
+            self.upkeep.unfinished.insert(journal.id);
+            return Ok(None);
         }
-        let survey = self.survey_once(journal, made)?;
         let is_sound = survey.allows(journal, &mut self.rows, &compaction)?;
-        Ok(if is_sound { Check::Passed } else { Check::Failed })
+        Ok(Some(if is_sound { Check::Passed } else { Check::Failed }))
     }
 
     /// The release of the compactions that began `epochs`, if each passes its check once more.
@@ -193,10 +207,11 @@ impl Node {
     ) -> Result<Option<Change>> {
         for index in 0..journal.root.compactions.waiting.len() {
             let epoch = journal.root.compactions.waiting[index].epoch;
-            if epochs.contains(&epoch)
-                && let check = self.check(journal, survey, epoch)?
-                && check != Check::Passed
-            {
+            if !epochs.contains(&epoch) {
+                continue;
+            }
+            let Some(check) = self.check(journal, survey, epoch)? else { return Ok(None) };
+            if check != Check::Passed {
                 (journal.root.compactions.waiting[index].check, journal.dirty) = (check, true);
                 self.due.insert(journal.id);
                 return Ok(None);
@@ -216,7 +231,7 @@ impl Node {
             {
                 return Ok(());
             }
-            let survey = self.survey_once(journal, survey)?;
+            let Some(survey) = self.survey_once(journal, survey)? else { return Ok(()) };
             let named = self.named_by_waiting(journal, false)?;
             if let Some(bytes) = survey.pieces_bytes(journal, &named).reduce(u64::saturating_add)
                 && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
@@ -235,7 +250,7 @@ impl Node {
         journal: &mut Journal,
         survey: &mut Option<Survey>,
     ) -> Result<Option<Compaction>> {
-        let survey = self.survey_once(journal, survey)?;
+        let Some(survey) = self.survey_once(journal, survey)? else { return Ok(None) };
         let named = self.named_by_waiting(journal, false)?;
         let logs = self.plan_compaction(journal, survey, &named)?;
         if logs.iter().all(|(_, spans)| spans.is_empty()) {
@@ -251,11 +266,11 @@ impl Node {
         &mut self,
         journal: &Journal,
         made: &'a mut Option<Survey>,
-    ) -> Result<&'a Survey> {
-        Ok(match made {
-            Some(survey) => survey,
-            None => made.insert(self.survey(journal)?),
-        })
+    ) -> Result<Option<&'a Survey>> {
+        if made.is_none() {
+            *made = self.step_survey(journal)?;
+        }
+        Ok(made.as_ref())
     }
 
     /// Whether a proposal that has been due since `due_s` should wait: for a removal, and for a

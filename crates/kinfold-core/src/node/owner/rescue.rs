@@ -221,7 +221,8 @@ impl Node {
         let stream = self.keeper.record(journal.id)?.device.stream;
         let is_earlier = |it: &Head| {
             it.log.seat == run.log.seat
-                && (it.log.stream <= run.log.stream || it.log.stream == stream)
+                && (it.log.device_stream() <= run.log.device_stream()
+                    || it.log.device_stream() == stream)
         };
         let writes = self.newest(journal, key)?;
         heads.extend(writes.iter().map(|write| write.head(journal)).filter(is_earlier));

@@ -4,11 +4,12 @@
 //! show as replaced stays: chunks may get their value years later, and a fact that this device cannot
 //! open may be one that another device can.
 
+mod steps;
+
 use std::collections::BTreeMap;
 
-use super::writes::{AllWrites, Write};
-use crate::journal::{Journal, Place, Spans};
-use crate::limits::{CHUNK_BYTES, COMPACTION_SPANS_MAX};
+use crate::journal::{Cut, Journal, Place, Spans};
+use crate::limits::COMPACTION_SPANS_MAX;
 use crate::node::Node;
 use crate::proposal::{Compaction, Span};
 use crate::rows::Rows;
@@ -21,6 +22,8 @@ pub(super) struct Survey {
     /// The writes that have not, with their chunks, where a replaced one may have the same position.
     needed: Named,
     released: Named,
+    /// What was settled and in the index when it began. It may know of later facts too.
+    pub covered: Cut,
 }
 
 /// Positions that compactions name.
@@ -80,63 +83,6 @@ impl Survey {
 }
 
 impl Node {
-    /// Reads the whole index.
-    pub(super) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
-        let branches = &journal.root.branches;
-        let (mut released, mut forked) = (Named::new(), Vec::new());
-        for log in branches.iter().map(|branch| branch.tip.log) {
-            released.insert(log, journal.released(&mut self.rows, log)?);
-            forked.push(journal.is_forked(log));
-        }
-        let mut dead = vec![Vec::new(); branches.len()];
-        let mut bury = |Write { place, chunks, bytes, .. }| {
-            let (start, log) = (branches[place.branch].start, branches[place.branch].tip.log);
-            // A release names positions, so in a forked log it may have been another branch's.
-            let mut add = |span: Span, bytes| {
-                if forked[place.branch] || !released[&log].covers(span) {
-                    dead[place.branch].push((span, bytes));
-                }
-            };
-            let mut left_bytes = bytes.unwrap_or(0);
-            for span in chunks {
-                let bytes = left_bytes.min(span.count.saturating_mul(CHUNK_BYTES as u64));
-                left_bytes -= bytes;
-                if log.lane == Lane::Bulk && span.first > start && span.end() <= place.seq {
-                    add(span, bytes);
-                }
-            }
-            add(Span { first: place.seq, count: 1 }, left_bytes);
-        };
-        let mut needed: BTreeMap<LogId, Vec<Span>> = BTreeMap::new();
-        let mut keep = |Write { place, chunks, .. }| {
-            let (log, own) = (branches[place.branch].tip.log, Span { first: place.seq, count: 1 });
-            if log.lane == Lane::Bulk || forked[place.branch] {
-                needed.entry(log).or_default().extend(chunks.into_iter().chain([own]));
-            }
-        };
-        let mut writes = AllWrites::new(journal, &mut self.rows)?;
-        // One key's last settled write in each branch.
-        let mut settled = Vec::<Write>::new();
-        while writes.visit_key(&mut self.rows, |write| {
-            if !journal.root.settled.has(write.place) {
-                keep(write);
-            } else if settled.last().is_some_and(|it| it.place.branch == write.place.branch) {
-                bury(write);
-            } else {
-                settled.push(write);
-            }
-        })? {
-            if settled.len() > 1 {
-                let (current, replaced) = self.rank(journal, std::mem::take(&mut settled))?;
-                replaced.into_iter().for_each(&mut bury);
-                settled = current;
-            }
-            settled.drain(..).for_each(&mut keep);
-        }
-        let needed = needed.into_iter().map(|(log, spans)| (log, spans.into_iter().collect()));
-        Ok(Survey { dead, needed: needed.collect(), released })
-    }
-
     /// What the waiting compactions name. With `asked`, only those that have yeses.
     pub(in crate::node) fn named_by_waiting(
         &mut self,

@@ -115,11 +115,18 @@ impl<'a> Keys<'a> {
 }
 
 impl<'a> AllWrites<'a> {
-    pub fn new(journal: &'a Journal, rows: &mut Rows) -> Result<Self> {
+    /// Starts at what [`Self::rest`] returned, or with nothing at the first key.
+    pub fn at(journal: &'a Journal, rows: &mut Rows, from: &[u8]) -> Result<Self> {
         let [mut newest, older] =
             [Table::Newest, Table::Older].map(|it| Cursor::new(journal.key(it)));
-        newest.seek(rows, &[])?;
+        newest.seek(rows, from)?;
         Ok(Self { journal, newest, older, text: Vec::new() })
+    }
+
+    /// Where the keys begin that are still to visit, if there are any.
+    pub fn rest(&self) -> Option<Vec<u8>> {
+        let (entry, _) = self.newest.entry()?;
+        Some(entry[..entry.len().saturating_sub(BRANCH_BYTES)].to_vec())
     }
 
     /// Visits the writes of the next key, branch by branch and the latest first. Returns false

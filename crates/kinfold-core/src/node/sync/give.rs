@@ -71,7 +71,8 @@ impl Node {
         let (mut theirs, mut chunks, mut lacking, mut is_withheld) =
             (None, None, Vec::new(), false);
         if let Some(has) = &asked.has {
-            let held = journal.held_by(&mut self.rows, has, suspects_fork)?;
+            let mut held = journal.held_by(&mut self.rows, has, suspects_fork)?;
+            held.join(&self.unshared_orphans(journal, &held)?);
             chunks = chunks_to_send(journal, &mut self.rows, &held, done.chunks, self.net.metered)?;
             for last in asked.facts.places().filter(|last| !held.has(*last)) {
                 let Some(log) = journal.root.branches.get(last.branch).map(|it| it.tip.log) else {
@@ -116,6 +117,34 @@ impl Node {
         }
         channel.effort.gave = Some(both);
         self.start_giving(journal, link, transfer).map(|()| true)
+    }
+
+    /// The branches that a device does not give to a peer that holds `theirs`: large orphans, and in a
+    /// full journal all orphans. They would count against every holder's quota for good. It still gives
+    /// those that a guardian has vouched for, or that any other fact descends from.
+    fn unshared_orphans(&mut self, journal: &Journal, theirs: &Cut) -> Result<Cut> {
+        let is_full = journal.root.bytes > self.config.limits.journal_bytes_max;
+        let (mut orphans, mut others): (Vec<_>, Vec<_>) =
+            journal.named_branches().partition(|(_, branch)| {
+                let log = branch.tip.log;
+                journal.has_base_for(log.seat) && (is_full || log.lane == Lane::Bulk)
+            });
+        let (mut unshared, mut needed) = (Cut::default(), journal.root.settled.clone());
+        if orphans.is_empty() || self.own_journal() != Some(journal.id) {
+            return Ok(unshared);
+        }
+        journal.root.covers.iter().for_each(|cover| _ = needed.join(cover));
+        // A branch is given whole or not at all, so one that is needed brings its own ancestors along.
+        while !others.is_empty() {
+            for (tip, _) in others {
+                needed.join(&journal.closure(&mut self.rows, tip)?.ancestors);
+            }
+            others = orphans
+                .extract_if(.., |(tip, _)| needed.get(tip.branch) > theirs.get(tip.branch))
+                .collect();
+        }
+        orphans.into_iter().for_each(|(tip, _)| _ = unshared.raise(tip));
+        Ok(unshared)
     }
 
     /// Gives the commits from `chain` on, which may be what lets the peer know this phone.

@@ -119,3 +119,16 @@ fn an_orphan_that_does_not_fit_again_leaves_no_chunk() {
     assert!(matches!(kept, Err(Error::Full { .. })));
     assert_eq!(space(&mut world, SECOND).used_bytes, used_bytes);
 }
+
+#[test]
+fn a_large_orphan_stays_on_its_phone_and_fills_no_other() {
+    let mut world = with_orphan(700_000, 700_000);
+    assert_eq!(world.get(SECOND, "film", Scope::Latest).unwrap(), [bytes(1, 700_000)]);
+    let note = world.put(OWNER, "note", &bytes(3, 100_000));
+    [0, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    assert!(world.acked(OWNER, note) && world.status(2).bytes < 850_000);
+    for phone in ROSTER {
+        let shortfalls = world.call(phone, |node| Ok(node.outcome().shortfalls)).unwrap();
+        assert!(shortfalls.is_empty(), "{phone}: {shortfalls:?}");
+    }
+}

@@ -1,0 +1,19 @@
+# A found device's orphans filled every replica's quota
+
+Cases: orphans-fail-every-sync and orphans-never-freed. Found by the testers of earlier leads and of months and years (models).
+
+**How it showed.** A device was removed with a large pending value, and added again. It uploaded the orphan, which counted against the quota everywhere for good.
+If it did not fit, every phone's `sync` exited with 6.
+
+**Cause.** Orphans were given like any other facts, and no compaction can name what never settles.
+
+**Fix.** Once a base is above a seat, a device gives none of that seat's large orphans, and in a full journal none at all. They stay readable on that device, which can keep
+or discard them. It still gives those that a guardian has vouched for or that another fact descends from, since a receipt or that fact could not be stored without them.
+
+**Test.** `a_large_orphan_stays_on_its_phone_and_fills_no_other`.
+
+**Cost.** Such an orphan is on one phone only, and that phone's digest differs from its mailboxes', so each of its wakes compares heads.
+
+**Left open.** An orphan still counts on the phones that hold it: its own device, and all replicas if it reached a mailbox before the removal.
+
+**Given up.** Freeing orphans. A compaction would have to name heads that are not settled, and that some replicas never get. Those could then neither check it nor apply it.

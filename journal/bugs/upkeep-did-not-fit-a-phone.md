@@ -1,0 +1,16 @@
+# Compaction needed more room, time and memory than a phone has
+
+Cases: compaction-needs-room-for-copy, weekly-look-outlasts-wakes and weekly-wake-grows-with-history. Found by the testers of a phone's disk, of overload and links,
+and of months and years (models).
+
+**How it showed.** A guardian with 15 MB free could not drop 1.5 MB of a journal of 30 MB, and then synced no journal at all. A device with 150,000 keys was killed in the
+same step of every wake. An idle wake took 24 bytes of memory for each write that there had ever been.
+
+**Cause.** A release rewrote all its runs in one commit. The survey read the whole index in one step, and collected every replaced write before it left out the released ones.
+
+**Fix.** Both are steps of upkeep now, with a commit after each. A release rewrites about 1 MiB of runs in a step. The survey saves its place and its finds in rows, which is
+sound because what was replaced stays replaced. A check fails or passes only by a survey that began after the compaction's heads were settled. Released writes are skipped as they are read.
+
+**Test.** `a_long_survey_and_a_large_release_go_on_in_steps_through_restarts`.
+
+**Cost.** A disk sync for each step, and rows of about 10 bytes for each replaced write while a survey is under way. `space` and `compact` still read the index at once.
