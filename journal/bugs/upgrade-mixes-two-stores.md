@@ -10,9 +10,13 @@ into a data folder was ignored.
 **Fix.** The header notes a fingerprint of the old files' lengths and change times. The copy starts again if that differs, if 0.6.0 began
 it, or if the half-made tree is damaged. The old files stop counting in one rename, and until then a finished copy starts again too.
 An old store with rows that turns up later stops the opening, with a message that says how to choose. An empty one, which 0.5.0 leaves
-when it is run by mistake, is deleted.
+when it is run by mistake, is deleted. The vault's file is converted straight after the store, and 0.5.0 then refuses the home.
 
-**Tests.** `faults::an_upgrade_that_was_stopped_keeps_what_the_old_program_did_meanwhile` and
+Killing the real program at each sync, and going on with 0.5.0, found a hole in the first version of this. The renamed database was
+deleted before the header said that the copy was over, so a store that 0.5.0 made in between replaced the copy.
+
+**Tests.** `faults::an_upgrade_never_gives_up_its_copy_for_a_store_that_the_old_program_made_afterwards`,
+`faults::an_upgrade_that_was_stopped_keeps_what_the_old_program_did_meanwhile` and
 `import::a_backup_that_is_unpacked_beside_todays_store_is_refused_until_one_of_them_goes`.
 
 **Cost.** A folder with both stores does not open until a person has chosen. The header's `Import` has a new variant, which 0.6.0 cannot read.

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::sectors::Sectors;
 use super::space::Extent;
-use crate::folder::{At, check_name, open_private};
+use crate::folder::{At, check_name, lay_out, open_private};
 
 /// No write shares a block with anything else, so a torn one harms no neighbour.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -102,6 +102,11 @@ impl Blocks {
     /// How many whole blocks the file has.
     pub fn count(&self) -> Result<u64, DiskError> {
         Ok(self.file.metadata().at(&self.path)?.len() / BLOCK_BYTES as u64)
+    }
+
+    /// Makes the file this many blocks long, if it is shorter.
+    pub fn extend(&self, end: u32) -> Result<(), DiskError> {
+        lay_out(&self.file, self.count()? * BLOCK_BYTES as u64..offset(end)).at(&self.path)
     }
 
     pub fn truncate(&self, end: u32) -> Result<(), DiskError> {

@@ -69,13 +69,16 @@ impl FileStore {
             self.checkpoint()?;
             self.retire()?;
         }
-        if self.tree.header.import.is_none() && !has_database(&self.folder)? {
+        // The old files go only after this, since they are how a copy is told from the only store.
+        let was_copying = self.tree.header.import.take().is_some();
+        if was_copying {
+            self.checkpoint()?;
+        } else if !self.folder.has(RETIRED)? && !has_database(&self.folder)? {
             return Ok(());
         }
         self.refuse_a_second_store()?;
-        sqlite::FILES.iter().chain([&RETIRED]).try_for_each(|name| self.folder.remove(name))?;
-        self.folder.sync()?;
-        self.tree.header.import.take().map_or(Ok(()), |_| self.checkpoint())
+        sqlite::FILES.iter().try_for_each(|name| self.folder.remove(name))?;
+        self.folder.sync().and_then(|()| self.folder.remove(RETIRED))
     }
 
     fn retire(&self) -> Result<(), DiskError> {

@@ -100,6 +100,11 @@ impl Space {
         self.used.iter().map(|word| word.count_ones()).sum()
     }
 
+    /// Whether more blocks are in use than at the last checkpoint.
+    pub fn has_grown(&self) -> bool {
+        self.used_blocks() > self.saved.iter().map(|word| word.count_ones()).sum()
+    }
+
     /// The block after the last one in use.
     pub fn end(&self) -> u32 {
         let last = self.used.iter().enumerate().rfind(|(_, word)| **word != 0);

@@ -18,6 +18,10 @@ pub(super) const LARGE_BYTES: usize = 32 << 10;
 const LOG_BYTES_MIN: u32 = 64 << 10;
 const LOG_BYTES_MAX: u32 = 1 << 20;
 
+/// Deleting rows takes a few new pages. So that this fits on a full disk, a checkpoint that adds rows
+/// leaves this many free blocks at the end of the file, once that is a few times as long.
+const RESERVE_BLOCKS: u32 = 32;
+
 pub(super) struct Tree {
     pub blocks: Blocks,
     /// What the next checkpoint will say.
@@ -97,8 +101,9 @@ impl Tree {
     /// Gives back the room of pages that were written past the file's end and never committed.
     pub fn cut_uncommitted(&self) -> Result<(), DiskError> {
         // While the copies of the header differ, the earlier checkpoint may come back and need them.
-        match self.blocks.count()? > self.header.blocks.into() && Header::read(&self.blocks)?.2 {
-            true => self.blocks.truncate(self.header.blocks),
+        let end = with_reserve(self.header.blocks);
+        match self.blocks.count()? > end.into() && Header::read(&self.blocks)?.2 {
+            true => self.blocks.truncate(end),
             false => Ok(()),
         }
     }
@@ -169,8 +174,12 @@ impl Tree {
         let mut list = encode(&space.extents());
         let extent = space.allocate_together(blocks_for(list.len()));
         let (blocks, released_blocks) = (space.end(), space.released_blocks);
+        let has_grown = space.has_grown();
         space.save();
         self.header.space = Some(self.blocks.write(&mut list, vec![extent])?);
+        if has_grown {
+            self.blocks.extend(with_reserve(blocks))?;
+        }
         self.blocks.sync()?;
 
         // The more pages a checkpoint rewrites, the more commits should share the next one.
@@ -215,6 +224,10 @@ impl Tree {
         }
         Ok(true)
     }
+}
+
+fn with_reserve(blocks: u32) -> u32 {
+    if blocks < 8 * RESERVE_BLOCKS { blocks } else { blocks + RESERVE_BLOCKS }
 }
 
 impl Cache {

@@ -44,6 +44,8 @@ struct Found {
     serial: u64,
     /// The newest file, if its slot was written into that very file.
     original: Option<Halves>,
+    /// Whether the name is known to be on disk. A process may have died before it synced that.
+    is_synced: bool,
 }
 
 impl FileVault {
@@ -65,6 +67,12 @@ impl FileVault {
             names.extend(entry.at(dir)?.file_name().to_str().and_then(serial_of));
         }
         names.sort_unstable();
+        // After a failed sync, 0.6.0 could make an empty file under the name before.
+        if let [before, _] = names[..]
+            && fs::metadata(self.path(before)).at(dir)?.len() == 0
+        {
+            self.folder.remove(&name_of(names.remove(0)))?;
+        }
         let Some(&named) = names.last() else { return Ok((Found::default(), None)) };
         let (halves, slot) = Halves::read(&self.path(named), named)?;
         let (origin, lock) = (halves.origin, self.folder.lock_file());
@@ -76,7 +84,7 @@ impl FileVault {
             _ => origin.made(slot.mark),
         };
         let (serial, original) = (named.max(slot.serial), is_original.then_some(halves));
-        Ok((Found { names, serial, original }, Some(slot)))
+        Ok((Found { names, serial, original, is_synced: false }, Some(slot)))
     }
 
     /// Whether the folder has held a later format than 1, whose mark says too little. Its lock is
@@ -105,7 +113,8 @@ impl FileVault {
     fn finish(&mut self, halves: Halves, named: u64, serial: u64) -> Result<(), DiskError> {
         self.folder.rename(&name_of(named), &name_of(serial))?;
         check_name(&self.path(serial), &halves.file)?;
-        self.found = Some(Found { names: vec![serial], serial, original: Some(halves) });
+        self.found =
+            Some(Found { names: vec![serial], serial, original: Some(halves), is_synced: true });
         Ok(())
     }
 }
@@ -138,17 +147,23 @@ impl Vault for FileVault {
             unless_full(halves.mend(&self.path(named)))?;
             self.found = Some(Found { original: Some(halves), ..found });
         }
-        if slot.format > 1 {
-            self.note_converted()?;
+        match slot.format {
+            // At once, so that 0.5.0 cannot go on beside a store that has been converted.
+            1 => unless_full(self.store(&slot.blob))?,
+            _ => self.note_converted()?,
         }
         Ok(VaultContents::Current(std::mem::take(&mut slot.blob)))
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        let Found { names, serial, original } = match self.found.take() {
+        let Found { names, serial, original, is_synced } = match self.found.take() {
             Some(found) => found,
             None => self.read()?.0,
         };
+        if !is_synced {
+            // Or a power loss could leave the slot two ahead of the name, which means a copy.
+            self.folder.sync()?;
+        }
         let serial = serial.checked_add(1).ok_or(DiskError::Full)?;
         let (&named, copies) = names.split_last().unwrap_or((&serial, &[]));
         let halves = match original {

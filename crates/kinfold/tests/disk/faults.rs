@@ -117,21 +117,26 @@ fn an_upgrade_keeps_every_row() {
     });
 }
 
+/// Opens the store on a disk that fails every call after some syncs.
+fn stop_after(mut syncs: i32, disk: &Disk, dir: &Path) {
+    disk.set_fault(Some(Box::new(move |call, _| {
+        syncs -= i32::from(call == Call::Sync);
+        (syncs < 0).then_some(Errno::IO)
+    })));
+    drop(FileStore::open(dir, 64 << 10));
+    disk.set_fault(None);
+}
+
 #[test]
 fn an_upgrade_that_was_stopped_keeps_what_the_old_program_did_meanwhile() {
     let expected = import::expected().pop().unwrap();
     for syncs in 0.. {
         let (disk, dir) = (Disk::new(), import::fixture());
         // The old store lacks its last commits at first, and has them by the second try.
-        let (recent, mut left) = (dir.path().join("store-recent"), syncs);
+        let recent = dir.path().join("store-recent");
         let commits = std::fs::read(&recent).unwrap();
         crate::truncate(&recent, 0);
-        disk.set_fault(Some(Box::new(move |call, _| {
-            left -= i32::from(call == Call::Sync);
-            (left < 0).then_some(Errno::IO)
-        })));
-        drop(FileStore::open(dir.path(), 64 << 10));
-        disk.set_fault(None);
+        stop_after(syncs, &disk, dir.path());
         if !dir.path().join("store").exists() {
             return assert!(syncs > 2);
         }
@@ -163,6 +168,18 @@ fn a_vault_keeps_its_blob_and_is_never_taken_for_a_copy() {
         disk.lose_power(dir.path());
         assert!(blobs.contains(&load(&mut vault).unwrap()));
     });
+}
+
+#[test]
+fn a_vaults_name_is_synced_before_the_next_blob_is_written() {
+    let (disk, dir) = (Disk::new(), tempdir().unwrap());
+    FileVault::open(dir.path()).unwrap().store(b"older").unwrap();
+    let mut vault = FileVault::open(dir.path()).unwrap();
+    vault.load().unwrap();
+    disk.set_fault(Some(Box::new(|_, path| path.is_dir().then_some(Errno::IO))));
+    assert!(vault.store(b"newer").is_err());
+    disk.set_fault(None);
+    assert!(matches!(vault.load(), Ok(VaultContents::Current(blob)) if blob == b"older"));
 }
 
 #[test]
@@ -259,6 +276,33 @@ fn pages_that_did_not_fit_give_their_room_back() {
     assert_eq!(large, Err(DiskError::Full));
     drop(store);
     assert!(read_all(&mut open(dir.path())).unwrap() == rows && length(&tree) <= before);
+}
+
+#[test]
+fn rows_can_be_deleted_when_the_file_cannot_grow() {
+    let (disk, dir) = (Disk::new(), tempdir().unwrap());
+    let mut store = open(dir.path());
+    (0..40).for_each(|key| store.put(&[key], &pattern(0, 60_000)).unwrap());
+    store.commit().unwrap();
+    let tree = dir.path().join("store-tree");
+    let room = length(&tree);
+    disk.set_fault(Some(Box::new(move |_, _| (length(&tree) > room).then_some(Errno::NOSPC))));
+    store.delete(&[1], &[39]).and_then(|()| store.commit()).unwrap();
+}
+
+#[test]
+fn an_upgrade_never_gives_up_its_copy_for_a_store_that_the_old_program_made_afterwards() {
+    let mut refusals = 0;
+    for syncs in 0..12 {
+        let (disk, dir) = (Disk::new(), import::fixture());
+        stop_after(syncs, &disk, dir.path());
+        if !dir.path().join("store").exists() {
+            import::unpack(dir.path());
+            assert!(FileStore::open(dir.path(), 0).is_err(), "after {syncs} syncs");
+            refusals += 1;
+        }
+    }
+    assert!(refusals > 3);
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub fn fixture() -> TempDir {
     dir
 }
 
-fn unpack(dir: &Path) {
+pub fn unpack(dir: &Path) {
     let files = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/disk/fixtures/store-2");
     for file in fs::read_dir(files).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), dir.join(file.file_name())).unwrap();

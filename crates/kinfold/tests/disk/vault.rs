@@ -173,6 +173,14 @@ fn a_store_whose_rename_was_lost_is_finished() {
     assert!(dir.path().join("vault.2").exists());
 }
 
+#[test]
+fn an_empty_file_under_the_name_before_makes_no_copy() {
+    let dir = tempdir().unwrap();
+    (0..2).for_each(|_| store(dir.path(), b"blob"));
+    shell(dir.path(), "touch vault.1");
+    assert_eq!(load(dir.path()), Found::Current(b"blob".into()));
+}
+
 const NEW_METADATA: &str = "chmod -R g+r vault; chown -R $(id -u) vault; ln vault/* links/";
 
 #[test]
@@ -238,7 +246,6 @@ fn a_copy_of_format_1_is_noticed_on_the_same_inode_and_beside_the_same_lock() {
         set_written(written);
     }
     assert_eq!(load(dir.path()), Found::Current(blob()));
-    store(dir.path(), b"converted");
     shell(dir.path(), "mv vault.3 vault.2");
     fs::write(&file, bytes).unwrap();
     assert_eq!(load(dir.path()), Found::Copied(blob()));
