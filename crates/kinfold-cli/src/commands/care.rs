@@ -1,14 +1,16 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
 
-use kinfold::{GuardianHealth, Health, Invitation, Phase, Role, Trouble};
+use kinfold::{GuardianHealth, Health, Invitation, Phase, Role, Status, Trouble};
 use serde_json::json;
 
-use super::{SYNC_HINT, journal_of, status, statuses};
+use super::{SYNC_HINT, journal_of, status};
 use crate::arguments::Globals;
-use crate::control::{PIECE_BYTES, Scrubbed};
+use crate::control::{Client, PIECE_BYTES, Scrubbed};
 use crate::failure::Result;
 use crate::output::{Report, table, wall_s, when, word};
 
+/// A disk that is still damaged after this many repairs in a row fails the command.
+const REPAIRS_MAX: usize = 8;
 /// How much a scrub reads before it lets the phone do other work.
 const SCRUB_STEP_BYTES: u64 = 8 * PIECE_BYTES as u64;
 
@@ -86,12 +88,25 @@ fn verdict(health: &Health) -> String {
     }
 }
 
+/// A status reads some rows, so it may meet damage too. That is noted in `damage`, and repaired.
+fn statuses_past_damage(phone: &mut Client, damage: &mut Option<String>) -> Result<Vec<Status>> {
+    for _ in 0..REPAIRS_MAX {
+        match phone.statuses_or_damage()? {
+            Ok(statuses) => return Ok(statuses),
+            Err(what) => *damage = damage.take().or(Some(what)),
+        }
+    }
+    super::statuses(phone)
+}
+
 pub fn scrub(globals: &Globals) -> Result<Report> {
     let mut phone = globals.phone()?;
-    let bytes: u64 = statuses(&mut phone)?.iter().map(|status| status.bytes).sum();
+    let mut damage = None;
+    let bytes: u64 =
+        statuses_past_damage(&mut phone, &mut damage)?.iter().map(|status| status.bytes).sum();
     let bar = globals.output.bytes_bar("Scrubbing", bytes);
     // The phone's own slow scrub may be part of the way through, so only the second pass is whole.
-    let (mut ends, mut damage) = (0, None);
+    let mut ends = 0;
     while ends < 2 && damage.is_none() {
         match phone.scrub(SCRUB_STEP_BYTES)? {
             Scrubbed::Part => bar.inc(SCRUB_STEP_BYTES * ends),
@@ -100,7 +115,8 @@ pub fn scrub(globals: &Globals) -> Result<Report> {
         }
     }
     // Damage to the newest commits leaves a sound, older store, which only the vault gives away.
-    let behind = statuses(&mut phone)?.into_iter().filter(|it| it.phase == Phase::CatchingUp);
+    let statuses = statuses_past_damage(&mut phone, &mut damage)?;
+    let behind = statuses.into_iter().filter(|it| it.phase == Phase::CatchingUp);
     let behind: Vec<_> = behind.map(|status| status.owner).collect();
     let lacks = damage.is_some() || !behind.is_empty();
     Ok(Report::new(json!({ "damage": damage, "catching_up": behind }))

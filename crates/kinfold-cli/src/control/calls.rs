@@ -110,6 +110,7 @@ calls! { session, phone;
     health() -> Health = phone.health();
     check_health() -> () = phone.check_health();
     scrub(bytes: u64) -> Scrubbed = session.scrub(bytes);
+    statuses_or_damage() -> Result<Vec<Status>, String> = session.statuses_or_damage();
     resign(journal: JournalId) -> () = phone.resign(journal);
     wards() -> Vec<Invitation> = phone.wards();
 
@@ -178,16 +179,30 @@ impl Session {
     }
 
     async fn scrub(&mut self, bytes: u64) -> Result<Scrubbed> {
+        Ok(match self.or_damage(move |node| node.scrub(bytes)).await? {
+            Ok(false) => Scrubbed::Part,
+            Ok(true) => Scrubbed::End,
+            Err(damage) => Scrubbed::Damage(damage),
+        })
+    }
+
+    async fn statuses_or_damage(&mut self) -> Result<Result<Vec<Status>, String>> {
+        self.or_damage(|node| node.journals().into_iter().map(|id| node.status(id)).collect()).await
+    }
+
+    /// Makes a call. If that meets damage, it says which, once the phone has opened again.
+    async fn or_damage<T: Send + 'static>(
+        &mut self,
+        call: impl FnOnce(&mut Node) -> kinfold::Result<T> + Send + 'static,
+    ) -> Result<Result<T, String>> {
         self.events = self.phone.events();
-        match self.phone.scrub(bytes).await {
-            Ok(false) => Ok(Scrubbed::Part),
-            Ok(true) => Ok(Scrubbed::End),
+        match self.phone.call(call).await {
             Err(Error::Disk(damage @ DiskError::Damaged(_))) => {
                 // The phone repairs its store as it reopens, and then says that events were missed.
                 while let Some(Notice::Event(_)) = self.events.next().await {}
-                Ok(Scrubbed::Damage(damage.to_string()))
+                Ok(Err(damage.to_string()))
             }
-            Err(error) => Err(error.into()),
+            result => Ok(Ok(result?)),
         }
     }
 

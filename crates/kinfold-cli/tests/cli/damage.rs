@@ -26,6 +26,11 @@ fn a_wake_goes_on_whichever_page_is_damaged() {
     damage_each_page(|world| world.run(GUARDIAN, &["sync"]).is_ok());
 }
 
+#[test]
+fn a_scrub_reports_damage_whichever_of_its_calls_meets_it() {
+    damage_each_page(|world| world.run(GUARDIAN, &["scrub"]).is_ok());
+}
+
 /// Runs `starts` on a guardian once for each page of its store, with a bit flipped in that page.
 fn damage_each_page(starts: impl Fn(&mut World) -> bool) {
     let mut world = World::founded(1);
