@@ -306,8 +306,13 @@ impl Keeper {
         Ok(())
     }
 
-    /// Stores the records under a stamp that no store has, so that none is trusted to match.
-    pub fn store_now(&mut self, rng: &mut Rng) -> Result<()> {
+    /// Stores a stale vault's records under a stamp that no store has, so that none is trusted to
+    /// match. It counts on from beyond its original's changes, or that one's data folders would prove
+    /// it stale again once it has new seats.
+    pub fn store_now(&mut self, rng: &mut Rng, wall_s: u64) -> Result<()> {
+        // Another copy may have leapt from the same count, and only the clock tells which came later.
+        let leapt = self.bound.stamp.count.saturating_add(1 << 24);
+        self.bound.stamp.count = leapt.max(wall_s.min(1 << 36) << 24);
         self.bound.stamp.nonce = rng.u64();
         self.store_bound()
     }

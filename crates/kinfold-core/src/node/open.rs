@@ -27,14 +27,14 @@ impl Node {
         if copied {
             // First, so that no later write can make a copied vault look current.
             node.lose_all_seats()?;
-            node.keeper.store_now(&mut node.rng)?;
+            node.keeper.store_now(&mut node.rng, now.wall_s)?;
         }
         if node.keeper.moving().is_frozen() {
             return node.open_frozen(repair).map(|()| node);
         }
         let is_migrated = node.open_store(repair)?;
         let (mut standing, doubts) = node.keeper.compare(&mut node.rows)?;
-        if standing == Standing::VaultStale && node.is_another_phones_store()? {
+        if standing == Standing::VaultStale && is_migrated && node.is_another_phones_store()? {
             standing = Standing::StoreBehind;
         }
         if is_migrated
@@ -47,6 +47,7 @@ impl Node {
         if standing == Standing::VaultStale {
             node.keeper.begin_search();
             node.lose_all_seats()?;
+            node.keeper.store_now(&mut node.rng, now.wall_s)?;
         }
         for id in node.journals() {
             if node.keeper.has_old_binding() && !node.is_repairing(id) {
@@ -148,7 +149,7 @@ impl Node {
     /// Whether a store that 0.5.0 wrote has no roster with this phone. Only later releases
     /// encrypt their last change, which shows whose it is.
     fn is_another_phones_store(&mut self) -> Result<bool> {
-        let mut is_foreign = self.keeper.has_old_binding() && self.totals.repairs.is_empty();
+        let mut is_foreign = self.totals.repairs.is_empty();
         let phone = self.keeper.phone().public();
         self.for_each_root(|node, _, id| {
             let epoch = Journal::load(&mut node.rows, id)?.epoch;

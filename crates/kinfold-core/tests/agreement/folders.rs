@@ -15,8 +15,8 @@ const ONE_WORD: &str = "no two words leave under one version";
 const KEEPS: &str = "an opening gives up no word but that of the folder's last change";
 const RETURNS: &str = "a crashed folder comes back after the phone has gone on from a backup";
 
-const CHANGES_MAX: u8 = 3;
-const OPENINGS_MAX: u8 = 3;
+const CHANGES_MAX: u8 = 4;
+const OPENINGS_MAX: u8 = 4;
 const SKIP: u8 = 8;
 
 /// A version, and the change that signed under it.

@@ -376,3 +376,16 @@ fn a_restored_phone_names_its_last_identity_even_after_a_repair() {
         assert_eq!(situation(&mut world, new), Situation::Restored { identity });
     }
 }
+
+#[test]
+#[should_panic(expected = "this phone has moved to another")]
+fn known_issue_a_move_to_a_phone_that_is_lost_strands_the_old_ones_saves() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "note", b"pending");
+    leave(&mut world, OWNER, SPARE[0]).unwrap();
+    world.peers[SPARE[0]].disk = MemoryDisk::default();
+    world.restart(SPARE[0]);
+    finish(&mut world, OWNER, SPARE[1]).unwrap();
+    assert_eq!(world.get(SPARE[1], "note", Scope::Latest).unwrap(), [b"pending"]);
+}

@@ -44,19 +44,23 @@ fn rivals_around_a_crash(seed: usize, folder: fn(Snapshot) -> Snapshot) -> Vec<W
         world.only(&[]);
         (0..seed).for_each(|_| world.restart(SPARE[1]));
         world.recover(SPARE[0], &[2, 3, VICTIM]);
-        world.recover(SPARE[1], &[VICTIM, 5, 6]);
-        world.only(&[]);
-        world.wake(&[VICTIM, 2, 3, VICTIM, 2, 3]);
+        world.wake(&[VICTIM, 2, 3, 2]);
         world.only(&[]);
         let backup = folder(world.peers[VICTIM].disk.snapshot());
         let crashed = crash(&mut world, VICTIM, after, |world| world.wake(&[VICTIM]))?;
         put_back(&mut world, VICTIM, &backup);
         wipe_relay(&mut world);
         world.only(&[VICTIM, 5, 6]);
+        if world.status(VICTIM).phase != Phase::Active {
+            // It had closed for the first, which only the two others have.
+            return Some(None);
+        }
+        world.recover(SPARE[1], &[5, 6, VICTIM]);
+        world.run();
         put_back(&mut world, VICTIM, &crashed);
-        Some(world)
+        Some(Some(world))
     };
-    (0..).map_while(play).collect()
+    (0..).map_while(play).flatten().collect()
 }
 
 #[test]
@@ -66,11 +70,13 @@ fn a_closing_stays_in_though_the_phone_has_used_its_version_since() {
     for mut world in worlds {
         commits += world.status(5).epoch.unwrap();
         wipe_relay(&mut world);
-        world.only(&[2, 3, VICTIM]);
-        let (mut words, journal) = (BTreeMap::new(), world.journal);
+        world.wake(&[VICTIM, 2, 3, VICTIM, 2, 3]);
+        let (mut closings, journal) = (BTreeMap::new(), world.journal);
         for said in world.frames.iter().flat_map(|(.., frame)| tap::said(frame, journal)) {
-            let first = words.entry((said.author, said.version)).or_insert(said.clone());
-            assert_eq!(*first, said, "a guardian has said two things under one version");
+            if let tap::Word::Closing(proposal, _) = said.word {
+                let first = *closings.entry(said.author).or_insert(proposal);
+                assert_eq!(first, proposal, "a guardian has closed for two proposals");
+            }
         }
         world.only(&GUARDIANS);
         world.assert_equal(&GUARDIANS);
@@ -158,4 +164,24 @@ fn a_genesis_that_no_peer_has_yet_outlasts_the_data_folder() {
         assert!(world.acked(OWNER, save));
         assert_eq!(world.settled(OWNER, "drafted").len(), usize::from(has_backup));
     }
+}
+
+#[test]
+fn a_folder_from_before_a_vault_was_put_back_does_not_cost_its_new_seat() {
+    let mut world = World::new(1);
+    let copy = world.peers[SECOND].disk.snapshot();
+    for note in 0..60 {
+        world.put(SECOND, "note", &[note]);
+    }
+    world.run();
+    let backup = world.peers[SECOND].disk.snapshot();
+    world.peers[SECOND].disk.restore_everything(&copy);
+    world.restart(SECOND);
+    world.run();
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.run();
+    put_back(&mut world, SECOND, &backup);
+    world.only(&ROSTER);
+    assert_eq!(world.status(SECOND).phase, Phase::Active);
 }
