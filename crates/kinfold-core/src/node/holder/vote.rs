@@ -18,11 +18,11 @@ impl Node {
             return Ok(());
         }
         let mut poll = journal.poll(&mut self.rows)?;
-        if poll.proposals.is_empty() {
+        if poll.proposals.is_empty() || self.awaits_mailbox(journal.id) {
             return Ok(());
         }
         // Its own vote comes from the vault, never from the store.
-        let before = match &record.guardian.vote {
+        let before = match &self.keeper.record(journal.id)?.guardian.vote {
             Some(Statement { epoch, body: Body::Vote { approved, vote }, .. })
                 if *epoch == number =>
             {

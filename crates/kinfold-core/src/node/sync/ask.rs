@@ -71,7 +71,7 @@ impl Node {
         if is_level {
             channel.effort = Default::default();
             self.note_lacking(journal.id, link, Vec::new());
-            self.mark_fetched(journal.id);
+            self.mark_fetched(journal.id, link);
         } else {
             channel.expect(0, false);
         }
@@ -99,7 +99,7 @@ impl Node {
         }
         let lacking = journal.not_held(&mut self.rows, &has.heads)?;
         self.note_lacking(journal.id, link, lacking);
-        self.mark_fetched(journal.id);
+        self.mark_fetched(journal.id, link);
         if let Some(question) = self.net.channel(journal.id, link).and_then(Channel::question) {
             question.has = Some(has);
         }
@@ -121,7 +121,7 @@ impl Node {
             _ if question.leaves_out(head) => Cause::Metered,
             _ => Cause::Missing,
         });
-        self.mark_fetched(id);
+        self.mark_fetched(id, link);
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
         (channel.theirs, channel.trouble) = (Some(done.holds), None);
         channel.effort.refusals = 0;

@@ -36,7 +36,7 @@ impl Node {
         }
         if access == Access::Full && ask.holds == journal.digest() {
             self.note_lacking(id, link, Vec::new());
-            self.mark_fetched(id);
+            self.mark_fetched(id, link);
         }
         Ok(())
     }

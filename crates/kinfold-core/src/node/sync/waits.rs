@@ -7,7 +7,7 @@ use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::sync::BEAT_MS;
 use crate::wire::Chunks;
-use crate::{Cause, JournalId, Lane};
+use crate::{Cause, JournalId, Lane, LinkId, PeerKey};
 
 /// How long a phone goes on waiting for what a lost peer had.
 const LOST_MS: u64 = 30_000;
@@ -15,9 +15,16 @@ const LOST_MS: u64 = 30_000;
 const CLOSING_PATIENCE_MS: u64 = 1_000;
 /// A long fetch is committed on each beat, and its receipts are given on every second one.
 const RECEIPT_BEAT_MS: u64 = 2 * BEAT_MS;
+/// The longest that a vote waits for a second mailbox, so that a bad relay cannot put it off.
+const VOTE_PATIENCE_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct Waits {
+    /// The mailboxes that have sent the statements that this phone lacked, in this wake.
+    answered: Vec<PeerKey>,
+    /// Whether no mailbox is still to do so, and until when a vote waits for that.
+    has_heard_all: bool,
+    vote_ms: u64,
     /// Whether a peer has sent the statements that this phone lacked, in this wake.
     has_fetched: bool,
     has_drained: bool,
@@ -89,12 +96,55 @@ impl Node {
         true
     }
 
-    pub(super) fn mark_fetched(&mut self, id: JournalId) {
-        if let Some(topic) = self.net.topics.get_mut(&id)
-            && !std::mem::replace(&mut topic.waits.has_fetched, true)
+    /// Whether a vote should wait for another mailbox, which may be the only one to hold a vote that
+    /// this phone has forgotten (R15).
+    pub(in crate::node) fn awaits_mailbox(&mut self, id: JournalId) -> bool {
+        self.review_mailboxes(id);
+        let Some(waits) = self.net.topics.get(&id).map(|topic| &topic.waits) else { return false };
+        let awaits = !waits.has_heard_all && self.now.monotonic_ms < waits.vote_ms;
+        if awaits {
+            self.timers.arm(Timer::Due(id), waits.vote_ms);
+        }
+        awaits
+    }
+
+    /// Notes when each mailbox has answered or failed. One with the digest of another has too.
+    fn review_mailboxes(&mut self, id: JournalId) {
+        let Some(topic) = self.net.topics.get(&id) else { return };
+        let has_answered = |it: &Channel| topic.waits.answered.contains(&it.reader.peer);
+        let is_heard = |it: &Channel| {
+            let mut answered = topic.channels.iter().filter(|other| has_answered(other));
+            it.trouble.is_some()
+                || it.is_unfit
+                || (it.theirs.is_some() && answered.any(|other| other.theirs == it.theirs))
+        };
+        let has_heard = |mailbox: &PeerKey| {
+            topic.waits.answered.contains(mailbox)
+                || topic.channels.iter().any(|it| it.reader.peer == *mailbox && is_heard(it))
+                || self.net.peers.get(mailbox).is_none_or(|peer| peer.evidence.failures > 0)
+        };
+        if topic.waits.has_fetched
+            && !topic.waits.has_heard_all
+            && topic.mailboxes.iter().all(has_heard)
         {
+            self.net.topics.entry(id).or_default().waits.has_heard_all = true;
             self.due.insert(id);
         }
+    }
+
+    pub(super) fn mark_fetched(&mut self, id: JournalId, link: LinkId) {
+        let peer = self.net.channel(id, link).filter(|it| it.is_mailbox).map(|it| it.reader.peer);
+        let Some(waits) = self.net.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
+            return;
+        };
+        if let Some(peer) = peer.filter(|peer| !waits.answered.contains(peer)) {
+            waits.answered.push(peer);
+        }
+        if !std::mem::replace(&mut waits.has_fetched, true) {
+            waits.vote_ms = self.now.monotonic_ms + VOTE_PATIENCE_MS;
+            self.due.insert(id);
+        }
+        self.review_mailboxes(id);
     }
 
     /// Waits a while for what a peer that has gone was known to have, as a new wake would not.
@@ -104,6 +154,7 @@ impl Node {
     }
 
     pub(super) fn review_drained(&mut self, id: JournalId) {
+        self.review_mailboxes(id);
         let now_ms = self.now.monotonic_ms;
         let Some(topic) = self.net.topics.get_mut(&id) else { return };
         let mut causes = topic.evidence.lacking.iter().map(|(.., cause)| *cause);
