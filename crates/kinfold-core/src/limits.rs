@@ -92,6 +92,14 @@ pub const SEAL_CHALLENGES_MAX: usize = 3;
 /// The newest seal keys that a guardian keeps for each device, at about 40 bytes of its vault each.
 /// The extra one is for a challenge that overtakes the device's proposal.
 pub const SEAL_KEYS_MAX: usize = SEAL_CHALLENGES_MAX + 1;
+/// The most data keys that a deal wraps. They take 33 bytes each, in a proposal of half a statement.
+pub const WRAPPED_KEYS_MAX: u64 = 11_800;
+/// How many epochs after a deal guardians stop approving by themselves, so that the keys still fit.
+pub const UNASKED_EPOCHS_MAX: u64 = 8_000;
+/// The same for the first few operations after a recovery.
+pub const YOUNG_UNASKED_EPOCHS_MAX: u64 = 9_000;
+/// How long a guardian change waits for a newcomer while it holds up other operations: 7 days.
+pub const NEWCOMER_AHEAD_S: u64 = 7 * 24 * 3600;
 /// A device challenges its guardians this often: 20 hours, so that a daily wake never skips one.
 pub const CHALLENGE_EVERY_S: u64 = 20 * 3600;
 /// The oldest proof on which `health` says that the owner could recover: 3 days. A daily wake hears

@@ -75,7 +75,9 @@ impl Node {
                 threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
             let recoverable = match node.phase(journal)? {
                 Phase::Draft | Phase::Halted | Phase::Deleted => Some(false),
-                Phase::Active if left.count() < threshold => Some(false),
+                Phase::Active if left.count() < threshold || node.has_bad_wrap(journal)? => {
+                    Some(false)
+                }
                 Phase::Active if fresh >= threshold => Some(true),
                 _ => None,
             };

@@ -184,6 +184,8 @@ pub(super) struct Own {
     pub finished: Vec<(OperationId, OperationState)>,
     pub operations: u64,
     pub recovery: Option<OperationId>,
+    /// For each thing that a guardian change may wait for: its nonce, and since when it has.
+    pub stalled: [Option<(u64, u64)>; 2],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,9 +10,9 @@ use super::Node;
 use crate::crypto::{SealKey, SigningSecret};
 use crate::journal::Journal;
 use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
-use crate::roster::{Deal, Seat};
+use crate::roster::{Deal, Device, Seat};
 use crate::statement::Body;
-use crate::{Hash, JournalId, Result};
+use crate::{Error, Hash, JournalId, Result};
 
 /// The secret of a seal key that a guardian has given to a device.
 #[derive(Clone, Serialize, Deserialize)]
@@ -76,22 +76,28 @@ impl Node {
     }
 
     /// The key with which `guardian` answered one of this device's last challenges, if it has.
-    /// It may have dropped any older one.
+    /// It may have dropped any older one. A device that was added, and has had no answer yet, takes
+    /// the key that another was given.
     pub(super) fn newest_seal_key(
         &mut self,
         journal: &Journal,
         guardian: &Seat,
     ) -> Result<Option<SealKey>> {
         let Some(device) = self.device(journal) else { return Ok(None) };
-        let slot = super::health::proof_slot(guardian.key, device.seat.key);
-        let proof = journal.statement(&mut self.rows, slot)?.map(|proof| proof.body);
-        let challenges = &self.keeper.record(journal.id)?.device.challenges;
-        Ok(match proof {
-            Some(Body::Proof { nonce, seal, .. }) if challenges.contains(&short(nonce)) => {
-                Some(seal)
-            }
-            _ => None,
-        })
+        let mut answer_to = |device: &Device| {
+            let slot = super::health::proof_slot(guardian.key, device.seat.key);
+            Ok::<_, Error>(match journal.statement(&mut self.rows, slot)?.map(|proof| proof.body) {
+                Some(Body::Proof { nonce, seal, .. }) => Some((short(nonce), seal)),
+                _ => None,
+            })
+        };
+        if let Some((nonce, seal)) = answer_to(&device)? {
+            let challenges = &self.keeper.record(journal.id)?.device.challenges;
+            return Ok(challenges.contains(&nonce).then_some(seal));
+        }
+        let others = journal.epoch.devices.iter().filter(|_| device.joined > 0);
+        let answer = others.map(answer_to).find_map(Result::transpose).transpose()?;
+        Ok(answer.map(|(_, seal)| seal))
     }
 
     pub(crate) fn opens_a_share(&self, replica: &mut Self, id: JournalId) -> Result<bool> {

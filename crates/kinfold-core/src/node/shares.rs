@@ -20,7 +20,8 @@ pub(super) enum Label {
     Wrap(u64),
 }
 
-/// What a deal wraps: the data keys since the deal before it, and that deal's wrap key.
+/// What a deal wraps: the data keys since the deal before it, and that deal's wrap key. One that
+/// mends a false wrap has all the data keys.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Wrapped {
     pub first_number: u64,

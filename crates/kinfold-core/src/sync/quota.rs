@@ -15,6 +15,7 @@ use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::journal::{Admission, Journal, Room};
 use crate::limits::{
     GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
+    UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
 };
 use crate::rows::Rows;
 use crate::statement::{Body, Statement};
@@ -131,7 +132,10 @@ impl<'a> Quota<'a> {
     /// begin, so each may have a few beyond the first step, and an owner can clear up.
     pub fn may_approve_unasked(&self, journal: &Journal, rows: &Rows) -> bool {
         let young = journal.epoch.number - journal.epoch.generation < GENERATION_OPERATIONS_MIN;
-        self.is_chain_under(journal, rows, if young { 3 } else { 2 })
+        // The next guardian change must wrap the key of each epoch since the last.
+        let epochs_max = if young { YOUNG_UNASKED_EPOCHS_MAX } else { UNASKED_EPOCHS_MAX };
+        journal.epoch.number - journal.epoch.dealt < epochs_max
+            && self.is_chain_under(journal, rows, if young { 3 } else { 2 })
     }
 
     fn is_chain_under(&self, journal: &Journal, rows: &Rows, quarters: u64) -> bool {

@@ -169,3 +169,29 @@ proptest! {
         prop_assert_eq!(plain.digests(), shuffled.digests());
     }
 }
+
+#[test]
+fn an_older_receipt_does_not_replace_a_parked_one() {
+    use crate::sync::{Access, Intake, Quota};
+    use crate::wire::Message;
+
+    let people = People::new(1);
+    let (first, older) = people.run(0, None, &[], b"a");
+    let (second, newer) = people.run(0, Some(older), &[], b"b");
+    let receipts = [people.receipt(0, 0, 2, &[newer]), people.receipt(0, 0, 1, &[older])];
+    let (Replica { mut rows, mut journal, .. }, limits) =
+        (people.replica(), crate::limits::Limits::phone());
+    let intake = Intake {
+        journal: &mut journal,
+        rows: &mut rows,
+        quota: Quota::of_phone(&limits, 0),
+        peer: PeerKey::default(),
+        access: Access::Full,
+        parked: &mut Vec::new(),
+        allocate: &mut || 1,
+        phone: None,
+    };
+    let runs = [first, second].map(Message::Run);
+    intake.take(receipts.clone().map(Message::Statement).into_iter().chain(runs)).unwrap();
+    assert_eq!(journal.statement(&mut rows, receipts[0].slot()), Ok(Some(receipts[0].clone())));
+}

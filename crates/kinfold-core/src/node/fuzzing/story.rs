@@ -2,6 +2,8 @@
 
 #[cfg(test)]
 mod compactions;
+#[cfg(test)]
+mod wraps;
 
 use std::collections::BTreeMap;
 

@@ -37,8 +37,8 @@ impl Node {
         let mut dealt = journal.epoch.dealt;
         while journal.root.local.keys <= dealt
             && let Some(key) = self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?
-            && let Some(plain) = key.decrypt(&journal.id.0, &self.deal_at(journal, dealt)?.wrapped)
-            && let Some(Wrapped { first_number, keys, earlier }) = decode(&Zeroizing::new(plain))
+            && let Some(Wrapped { first_number, keys, earlier }) =
+                self.unwrap_deal(journal, dealt, &key)?
         {
             for (number, key) in (first_number..=dealt).zip(&keys) {
                 self.keep_data_key(journal, number, key)?;
@@ -103,19 +103,10 @@ impl Node {
         journal: &Journal,
         circle: &Circle,
     ) -> Result<Option<(Deal, GroupSecret)>> {
-        let (chain, dealt) = (journal.root.chain, journal.epoch.dealt);
-        let earlier = self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?;
-        if journal.root.local.keys <= chain || (chain > 0 && earlier.is_none()) {
-            return Ok(None);
-        }
-        let first_number = if chain == 0 { 0 } else { dealt + 1 };
-        let keys = (first_number..=chain)
-            .map(|number| self.data_key(journal, number)?.ok_or_else(missing));
-        let wrapped = Wrapped { first_number, keys: keys.collect::<Result<_>>()?, earlier };
-
+        let Some(wrapped) = self.keys_to_wrap(journal)? else { return Ok(None) };
         let (group, secret, shares) =
             threshold::deal(&mut self.rng, circle.guardians.len(), circle.quorum());
-        let label = Label::Wrap(chain);
+        let label = Label::Wrap(journal.root.chain);
         let wrap_key =
             derive_key(&secret.sign(label.namespace(), &self.key_message(journal, label)?));
         let wrapped = wrap_key.encrypt(&journal.id.0, &Zeroizing::new(encode(&wrapped)));
@@ -183,7 +174,11 @@ impl Node {
         Ok(())
     }
 
-    fn stored_key(&mut self, journal: &Journal, row: &RowKey) -> Result<Option<DataKey>> {
+    pub(super) fn stored_key(
+        &mut self,
+        journal: &Journal,
+        row: &RowKey,
+    ) -> Result<Option<DataKey>> {
         let Some(cipher) = self.rows.get::<Vec<u8>>(row)? else { return Ok(None) };
         let plain = self.keeper.local_key().decrypt(&journal.id.0, &cipher).map(Zeroizing::new);
         plain.and_then(|plain| decode(&plain)).map(Some).ok_or_else(missing)
@@ -195,7 +190,7 @@ impl Node {
     }
 }
 
-fn key_row(journal: &Journal, label: Label) -> RowKey {
+pub(super) fn key_row(journal: &Journal, label: Label) -> RowKey {
     match label {
         Label::Data(epoch) => journal.key(Table::DataKey).number(epoch + 1),
         Label::Wrap(dealt) => journal.key(Table::WrapKey).number(dealt),

@@ -19,6 +19,7 @@ mod survey;
 mod unsettled;
 mod upload;
 mod wards;
+mod wraps;
 mod write;
 mod writes;
 
@@ -58,6 +59,11 @@ impl Node {
         if let Some(device) = self.device(journal) {
             if may_sign {
                 self.sign_base(journal, &device)?;
+                let record = &self.keeper.record(journal.id)?.device;
+                if record.needs_base && !record.ready && record.challenges.is_empty() {
+                    // The guardians who acknowledge its base then give it seal keys too.
+                    self.challenge_when_due(journal)?;
+                }
             }
             self.note_request(journal, &device)?;
             self.become_ready(journal, &device)?;

@@ -1,6 +1,7 @@
 //! A device's operations, from the queue to done or refused (R9, R12).
 
 mod overtaken;
+mod stalled;
 
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::{DEVICE_PROPOSALS_MAX, DEVICES_MAX, OPERATIONS_MAX};
@@ -160,10 +161,10 @@ impl Node {
                 _ => self.advance_change(journal, &operation, self.device(journal), may_sign)?,
             }
             if self.keeper.own().open.first().is_some_and(|first| first.id == operation.id) {
-                break;
+                return Ok(());
             }
         }
-        Ok(())
+        if may_sign { self.end_cancelled_change(journal) } else { Ok(()) }
     }
 
     /// Moves the removals of other devices to the front of the queue, since those may be stolen,
@@ -307,6 +308,10 @@ impl Node {
         }
         let proposer = device.seat.key;
         let poll = journal.poll(&mut self.rows)?;
+        if may_sign && self.withdraw_if_stalled(journal, &poll, (operation, proposer))? {
+            self.due.insert(journal.id);
+            return Ok(());
+        }
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
         // The rotation that withdraws a change must not be taken for it when it wins.
         let nonce = operation.nonce ^ u64::from(matches!(intent, Intent::Withdraw(_)));
@@ -326,6 +331,13 @@ impl Node {
         // The epoch's last proposal must not wait for people, or no removal could follow it. A
         // rotation ends the epoch, and the operation is proposed in the next.
         let needs_yes = matches!(intent, Intent::Deal(_) | Intent::Compact | Intent::Delete);
+        // Nor may people be asked about a proposal that a rotation is about to void.
+        let rotates = poll.made_by(proposer).any(|(_, it)| it.change() == Some(&Change::Rotate));
+        if (needs_yes && rotates && self.quota().may_approve_unasked(journal, &self.rows))
+            || (matches!(intent, Intent::Deal(_)) && self.awaits_seal_keys(journal, nonce)?)
+        {
+            return Ok(());
+        }
         if needs_yes && proposals_left == 1 && self.quota().may_approve_unasked(journal, &self.rows)
         {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
@@ -354,6 +366,8 @@ impl Node {
                 self.say_proposal(journal, proposer, proposal)?;
                 self.keeper.own_mut().open[0].proposed = Some((number, proposer));
                 self.set_state(id, OperationState::Proposed(prior));
+                // Its wait for newcomers begins now.
+                self.due.extend(matches!(intent, Intent::Deal(_)).then_some(journal.id));
             }
         }
         Ok(())

@@ -53,7 +53,15 @@ impl Node {
         if self.own_journal() == Some(link.journal)
             && self.with(link.journal, |node, journal| Ok(node.device(journal).is_some()))?
         {
-            return Err(Error::Refused("this phone is already a device of that identity".into()));
+            // Its base may name facts for which no guardian that is left has room (R16).
+            let why = match self.keeper.record(link.journal)?.device.ready {
+                true => "this phone is already a device of that identity",
+                false => {
+                    "this phone is already a device of that identity, and is fetching its data. If \
+                     that does not end though the guardians wake, abandon the identity and ask again"
+                }
+            };
+            return Err(Error::Refused(why.into()));
         }
         if self.keeper.record(link.journal).is_ok() {
             let phone = PeerKey(self.keeper.phone().public());

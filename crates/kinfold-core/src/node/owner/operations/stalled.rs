@@ -1,0 +1,107 @@
+//! What a guardian change waits for before it needs any yes, and how those waits end (R10).
+
+use crate::journal::{Journal, Poll};
+use crate::limits::{
+    CHALLENGE_EVERY_S, DEVICE_PROPOSALS_MAX, GRACE_S, NEWCOMER_AHEAD_S, SEAL_CHALLENGES_MAX,
+};
+use crate::node::Node;
+use crate::node::record::{Intent, OpenOperation};
+use crate::proposal::{Change, Motion, Proposal};
+use crate::{Result, SeatKey};
+
+#[derive(Clone, Copy)]
+enum Awaited {
+    SealKeys,
+    Newcomers,
+}
+
+impl Node {
+    /// Whether a device that was seated lately holds back its deal, because so few guardians have
+    /// given it a seal key that old copies of the others' vaults would open a quorum of shares.
+    pub(super) fn awaits_seal_keys(&mut self, journal: &Journal, nonce: u64) -> Result<bool> {
+        let (mut sealed, is_founder) = (0, self.device(journal).is_some_and(|it| it.joined == 0));
+        for seat in &journal.epoch.circle.guardians {
+            sealed += usize::from(self.newest_seal_key(journal, seat)?.is_some());
+        }
+        let waits = !is_founder && sealed < journal.epoch.quorum();
+        let most_s = SEAL_CHALLENGES_MAX as u64 * CHALLENGE_EVERY_S;
+        Ok(waits && !self.has_stalled(journal, Awaited::SealKeys, nonce, most_s))
+    }
+
+    /// Withdraws a guardian change that has waited too long for a newcomer, whose phone may be
+    /// gone. It waits less if it holds up other operations. Returns whether it did.
+    pub(super) fn withdraw_if_stalled(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        (operation, proposer): (&OpenOperation, SeatKey),
+    ) -> Result<bool> {
+        let made = poll.made_by(proposer).find(|(nonce, _)| *nonce == operation.nonce);
+        let (Intent::Deal(circle), Some((_, made))) = (&operation.intent, made) else {
+            return Ok(false);
+        };
+        let (id, mut names) = (made.id(), Vec::new());
+        for seat in circle.guardians.iter().filter(|seat| journal.epoch.seat(seat.key).is_none()) {
+            if !poll.ready.contains(&(id, seat.key)) {
+                names.push(format!("{:?}", self.first_card(journal.id, seat).name));
+            }
+        }
+        if names.is_empty() {
+            if self.keeper.own().stalled[Awaited::Newcomers as usize].is_some() {
+                self.keeper.own_mut().stalled[Awaited::Newcomers as usize] = None;
+            }
+            return Ok(false);
+        }
+        let most_s = if self.keeper.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
+        if !self.has_stalled(journal, Awaited::Newcomers, operation.nonce, most_s) {
+            return Ok(false);
+        }
+        let why = format!("{} did not confirm the new seat in time", names.join(" and "));
+        let why = self.forget_acceptances(journal, circle, why)?;
+        self.keeper.own_mut().open[0].intent = Intent::Withdraw(why);
+        Ok(true)
+    }
+
+    /// Ends the epoch of a guardian change that was cancelled, since its newcomers may read the
+    /// journal for as long as it is proposed.
+    pub(super) fn end_cancelled_change(&mut self, journal: &mut Journal) -> Result<()> {
+        let Some(proposer) = self.device(journal).map(|device| device.seat.key) else {
+            return Ok(());
+        };
+        let poll = journal.poll(&mut self.rows)?;
+        let made = || poll.made_by(proposer).filter_map(|(_, made)| made.change());
+        let is_stranger = |phone| journal.epoch.seats().all(|(_, seat)| seat.phone() != phone);
+        let has_stranger = |change: &Change| {
+            matches!(change, Change::Deal { circle, .. }
+                if circle.guardians.iter().any(|seat| is_stranger(seat.phone())))
+        };
+        if made().any(has_stranger)
+            && made().count() < DEVICE_PROPOSALS_MAX
+            && made().all(|change| *change != Change::Rotate)
+            && self.quota().may_approve_unasked(journal, &self.rows)
+        {
+            let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
+            self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
+        }
+        Ok(())
+    }
+
+    /// Whether the operation with `nonce` has waited for `most_s`.
+    fn has_stalled(
+        &mut self,
+        journal: &Journal,
+        awaited: Awaited,
+        nonce: u64,
+        most_s: u64,
+    ) -> bool {
+        let since_s = match self.keeper.own().stalled[awaited as usize] {
+            Some((timed, since_s)) if timed == nonce => since_s,
+            _ => {
+                let since_s = self.end_of_wait(0);
+                self.keeper.own_mut().stalled[awaited as usize] = Some((nonce, since_s));
+                since_s
+            }
+        };
+        self.has_waited(journal.id, since_s.saturating_add(most_s))
+    }
+}
