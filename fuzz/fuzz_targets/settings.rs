@@ -102,7 +102,7 @@ fn phone(path: &Path, scene: u64) -> bool {
     let Ok(settings) = Settings::load(home) else { return false };
     play_within(settings.limits.clone().unwrap_or_default(), scene);
     RUNTIME.block_on(async {
-        let options = Settings { listen: None, ..settings }.options(home).unwrap();
+        let options = settings.options(home);
         assert!(!options.online, "it would dial an address from the input");
         if let Ok(phone) = Phone::open(options).await {
             drop(phone.create_identity().await);
