@@ -15,18 +15,18 @@ The cancel was judged on the phone's own chain, and counted against the room for
 | --- | --- |
 | An objection to a wait, or to the question that began it | Holds all waits. Any device then cancels. |
 | A device's *doubt*: it has not checked a compaction yet, or the check failed | Holds that release and later ones, but no deletion. Devices cancel 14 days after the wait's end. |
-| A device has replaced its key since the wait began, and the new key has not spoken | The same, for a deletion too. |
+| A device has replaced its key, and the new key has not spoken | The old key's statement counts. If replicas no longer keep that, the earlier waits are held. |
 | One device has ended another's seat by seating its phone anew | Holds the earlier waits for good. Any device cancels. |
 
-A cancel is queued whatever the phone knows, also while it catches up, and always ends in a commit. Until then the device objects to what waits, and to whatever
-the current epoch may begin. A cancellation is exempt from the chain's room while anything waits. Cancelling one's own `Delete` or `Compact` objects to it.
+A cancel is queued whatever the phone knows, also while it catches up, and always ends in a commit. Until a cancellation with its nonce has won, it stands against
+every wait, and any device proposes that. A cancellation is exempt from the chain's room while anything waits. Cancelling one's own `Delete` or `Compact` objects to it.
 A device makes no cancellation of its own while a deletion waits: its doubt is enough. One that cannot check fetches what it needs in the last 30 days, also on a metered link.
 
 **Argument.** The new rules only make guardians approve less, so agreement is untouched. No commit means anything new, so 0.6.0's chains release and cancel what they did.
 A cancellation with nothing waiting is now admitted, and acts as a rotation. A seat ends in three ways. A removal or recovery cancels a deletion and prolongs a compaction, as before.
-After a new key the same vault has the objections, and guardians wait for it. After another's `SeatDevice` they wait for good.
+After a new key the same vault has the objections, and guardians go by the old key's until it speaks. After another's `SeatDevice` they wait for good.
 
-**Model check.** `journal/tests/models/objections.rs` takes a production replica through every order of five steps, out of objecting in both ways, a new key, speaking,
+**Model check.** `journal/tests/models/objections.rs` takes a production replica through every order of four steps, out of objecting in both ways, cancelling, a new key, speaking,
 a thief's `SeatDevice` and a rotation. An objection is never lost, and a wait that nobody opposes is not held. The model of deletion passes with the new admission.
 
 **Tests.** `tests/node/cancels.rs`, and `a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back`.
@@ -34,5 +34,9 @@ a thief's `SeatDevice` and a rotation. An objection is never lost, and a wait th
 **Cost.** A cancel with nothing waiting is a commit, where it was `invalid`. A device that doubts and then sleeps for 104 days costs one more wait.
 A device that is always metered fetches large values once a compaction has waited 60 days. Adding a device again that still has its seat cancels all waits.
 
-**Given up.** Keeping an ended seat's statement: a thief can make seats without end, so any bound on those can be flushed. Letting `SeatDevice` cancel in the chain: a new
+**What the first fix got wrong.** The tester of reads, compaction and cancels (a model) found three faults in it, each now a test in `cancels.rs`. A cancel named only the next
+epoch, so through a wiped relay it missed a later deletion (cancel-misses-later-epoch). A new key that never spoke held a deletion for good (new-key-stalls-deletion).
+A device that was catching up on a metered link doubted for good, and never fetched (metered-catch-up-blocks-release).
+
+**Given up.** Letting `SeatDevice` cancel in the chain: a new
 replica would then skip releases that 0.6.0 made.

@@ -88,7 +88,7 @@ impl Node {
             }
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
-            self.publish_objections(journal)?;
+            self.doubt_while_behind(journal)?;
         }
         if !seated && self.own_journal() == Some(journal.id) {
             self.serve_owner(journal, false)?;

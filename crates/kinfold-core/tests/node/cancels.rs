@@ -89,7 +89,7 @@ fn a_new_key_drops_no_cancel_and_stops_no_deletion() {
             world.propose(OWNER, Operation::CancelDeletion);
             world.wake(&[OWNER]);
         }
-        assert!(!ends(&mut world, &GUARDIANS));
+        assert_eq!(ends(&mut world, &GUARDIANS), !cancels);
         assert_eq!(ends(&mut world, &ROSTER), !cancels);
     }
 }
@@ -225,4 +225,44 @@ fn an_objection_to_a_recovery_outlasts_the_removal_of_its_device() {
     world.run();
     world.wake(&[5]);
     assert_eq!(world.call(5, Node::questions).unwrap()[0].objections, ["phone-0 (removed since)"]);
+}
+
+#[test]
+fn a_cancel_through_a_wiped_relay_holds_however_many_commits_its_phone_lacks() {
+    let (mut world, others) = (World::new(1), [OWNER, 2, 3, 4, 5, 6]);
+    let delete = |world: &mut World| {
+        world.propose(OWNER, Operation::Delete);
+        world.run();
+        world.approve_all(&YES);
+        world.run_for(60_000);
+    };
+    world.only(&others);
+    world.propose(OWNER, Operation::CancelDeletion);
+    world.run();
+    delete(&mut world);
+    pass_days(&mut world, 28, &[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.propose(SECOND, Operation::CancelDeletion);
+    world.wake(&[SECOND]);
+    assert!(!ends(&mut world, &GUARDIANS));
+    pass_days(&mut world, 0, &others);
+    assert_eq!(world.status(2).deleting_s, None);
+    delete(&mut world);
+    assert!(ends(&mut world, &GUARDIANS), "a cancel that was carried out stops no later deletion");
+}
+
+#[test]
+fn a_device_that_catches_up_on_a_metered_link_lets_the_space_come_back() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    world.run();
+    world.settled(SECOND, "photo");
+    world.only(&[]);
+    world.put(OWNER, "photo", b"overwritten");
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    [0, 8, 22, 70, 21].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    assert!(is_compacted(&mut world));
 }

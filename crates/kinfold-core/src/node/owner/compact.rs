@@ -72,7 +72,8 @@ impl Node {
             self.look_for_space(journal, survey)?;
         }
         let opposition = journal.opposition(&mut self.rows)?;
-        let cancels = self.must_cancel(journal, &opposition)?;
+        let cancels = self.must_cancel(journal, &opposition)?
+            && self.has_room_for(journal, &Change::CancelCompactions);
         let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
         let due = compactions.waiting.iter().filter(|it| {
             it.is_agreed && !it.deletes && !self.doubts(journal, it) && !opposition.holds_back(it)
@@ -81,7 +82,9 @@ impl Node {
             (due.clone().map(|it| it.until_s).min(), Vec::from_iter(due.map(|it| it.epoch)));
         let wanted_s =
             compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
-        if self.is_cancelling() || !(cancels || (is_indexed && due_s.or(wanted_s).is_some())) {
+        if self.open_cancel().is_some()
+            || !(cancels || (is_indexed && due_s.or(wanted_s).is_some()))
+        {
             return Ok(());
         }
 
@@ -109,7 +112,7 @@ impl Node {
             // Guardians may hold it back, and the epoch's last proposal must not wait.
             change = Change::Rotate;
         }
-        let motion = Motion::Change { proposer, nonce: 0, change };
+        let motion = Motion::Change { proposer, nonce: opposition.cancel.unwrap_or(0), change };
         self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })
     }
 
@@ -119,6 +122,25 @@ impl Node {
         let has_room = journal.root.bytes < self.config.limits.journal_bytes_max / 3;
         !waiting.deletes
             && (waiting.check != Check::Passed || (waiting.since > waiting.epoch && has_room))
+    }
+
+    /// Whether this phone is a device whose doubt will soon be all that holds a release back. It then
+    /// fetches large values even on a metered link, or no space would ever come back.
+    pub(in crate::node) fn is_late_to_check(&self, journal: &Journal) -> bool {
+        let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
+        let mut unchecked = waiting.skip_while(|it| it.check == Check::Passed);
+        self.device(journal).is_some()
+            && self.keeper.record(journal.id).is_ok_and(|record| record.device.ready)
+            && unchecked.any(|it| it.left_s(self.steady_s()) <= GRACE_S)
+    }
+
+    /// What a device does about the waits while it is catching up.
+    pub(in crate::node) fn doubt_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
+        self.time_compactions(journal)?;
+        if self.is_late_to_check(journal) {
+            self.fetch_closed(journal)?;
+        }
+        self.publish_objections(journal)
     }
 
     fn must_cancel(&mut self, journal: &Journal, opposition: &Opposition) -> Result<bool> {
@@ -168,10 +190,9 @@ impl Node {
             let check = check.unwrap_or(Check::Pending);
             journal.dirty |= check != waiting.check;
             journal.root.compactions.waiting[index].check = check;
-            if is_blind && waiting.left_s(self.steady_s()) <= GRACE_S {
-                // Or a device that only ever has a metered link would keep all space from coming back.
-                self.fetch_closed(journal)?;
-            }
+        }
+        if is_blind && self.is_late_to_check(journal) {
+            self.fetch_closed(journal)?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! A proposal dies with its epoch, and a device may sleep before it can make another. So whatever
 //! must stop a release or the end is also said in the device's standing objections.
 
-use crate::journal::{Journal, Waiting};
+use crate::journal::{Journal, Opposition, Waiting};
 use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
@@ -11,8 +11,8 @@ use crate::proposal::{Change, Proposal};
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{Hash, OperationId, OperationState, Result};
 
-/// A device's statement also has a doubt, and three names for a cancel.
-const OBJECTIONS_MAX: usize = REQUESTS_MAX - 4;
+/// A device's statement also has a doubt and a cancel.
+const OBJECTIONS_MAX: usize = REQUESTS_MAX - 2;
 
 impl Node {
     /// Queues the owner's cancel. The phone may not have heard yet of what waits, so it is never
@@ -32,10 +32,11 @@ impl Node {
         Ok(self.queue(Intent::CancelCompactions))
     }
 
-    /// Whether the owner has asked for a cancel that has not won yet.
-    pub(super) fn is_cancelling(&self) -> bool {
+    /// The nonce of the owner's last cancel, unless that has won.
+    pub(super) fn open_cancel(&self) -> Option<u64> {
         let mut open = self.keeper.own().open.iter();
-        open.any(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
+        open.rfind(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
+            .map(|it| it.nonce)
     }
 
     /// Objects to each deletion and compaction that guardians are being asked about.
@@ -119,18 +120,16 @@ impl Node {
         let Some(device) = self.device(journal) else { return Ok(()) };
         let (record, waiting) =
             (self.keeper.record(journal.id)?, &journal.root.compactions.waiting);
-        let mut named = Vec::new();
-        if self.is_cancelling() {
-            // A removal or a release may end some of the waits, and this epoch may begin another.
-            named.extend([waiting.first(), waiting.last()].into_iter().flatten().map(Waiting::id));
-            named.push(Waiting::id_in(journal.epoch.number + 1));
-        }
+        let epoch = journal.epoch.number;
+        let mut named = Vec::from_iter(
+            self.open_cancel().map(|nonce| Opposition::name_of_cancel(epoch, nonce)),
+        );
         if record.device.ready {
             named.extend(waiting.iter().find(|it| self.doubts(journal, it)).map(Waiting::doubt));
         }
         named.extend(&record.device.objections);
         named.truncate(REQUESTS_MAX);
-        // Guardians wait to hear from a new key, since the objections of the old one are gone.
+        // Until a new key has spoken, guardians go by what the old one said.
         let is_due = !named.is_empty() || waiting.iter().any(|it| it.epoch < device.joined);
         let (body, seat) = (Body::Objections(named), device.seat.key);
         let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Objections, seat, 0))?;

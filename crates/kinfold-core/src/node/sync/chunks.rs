@@ -83,6 +83,7 @@ impl Node {
         let Ok(record) = self.keeper.record(journal.id) else { return Ok(false) };
         let mut leavers = journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free);
         Ok((record.role != Role::Friend && self.phase(journal)? == Phase::Active)
+            || self.is_late_to_check(journal)
             || (!record.behind && leavers.any(|seat| record.seats.contains(&seat.key))))
     }
 }

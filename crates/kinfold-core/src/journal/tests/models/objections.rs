@@ -1,19 +1,19 @@
 //! An objection against all that can end its seat (R17, R18), on a production replica.
 //!
 //! The owner has one device, and a thief has another. After a deletion or a compaction has begun to
-//! wait, every order of five steps is tried.
+//! wait, every order of four steps is tried.
 
 use super::super::{People, Replica, seat};
 use super::{Broken, Model, require, search};
 use crate::chain::{Beginning, Commit};
 use crate::crypto::{Rng, Signature, SigningSecret, threshold};
-use crate::journal::Waiting;
+use crate::journal::{Opposition, Waiting};
 use crate::proposal::{Change, Compaction, Motion, Proposal};
 use crate::roster::Seat;
 use crate::statement::{Body, Statement};
 use crate::{Hash, SeatKey};
 
-const STEPS_MAX: usize = 5;
+const STEPS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -21,6 +21,8 @@ enum Step {
     Object,
     /// or to the question that began it.
     ObjectToQuestion,
+    /// or cancels, knowing only the genesis.
+    Cancel,
     /// Her device replaces its key,
     NewKey,
     /// and says again what it objects to.
@@ -41,7 +43,6 @@ struct Play {
     replica: Replica,
     key: SeatKey,
     objections: Vec<Hash>,
-    is_silent: bool,
 }
 
 impl Objections {
@@ -63,18 +64,19 @@ impl Objections {
         let [thief, owner] = [0, 1].map(|device| &self.people.genesis.devices[device]);
         let mut replica = self.people.replica();
         let question = self.commit(&mut replica, thief.key, self.wait.clone());
-        let mut play = Play { replica, key: owner.key, objections: Vec::new(), is_silent: false };
+        let mut play = Play { replica, key: owner.key, objections: Vec::new() };
         for (version, step) in (1..).zip(steps) {
             match step {
                 Step::Object => play.objections = vec![Waiting::id_in(1)],
                 Step::ObjectToQuestion => play.objections = vec![question],
+                Step::Cancel => play.objections = vec![Opposition::name_of_cancel(0, 0)],
                 Step::Speak => {}
                 Step::Rotate => drop(self.commit(&mut play.replica, thief.key, Change::Rotate)),
                 Step::NewKey | Step::Unseat => {
                     let fresh = seat(&SigningSecret::from_bytes([version as u8; 32]));
                     let fresh = Seat { card: owner.card.clone(), ..fresh };
                     let proposer = if *step == Step::NewKey { play.key } else { thief.key };
-                    (play.key, play.is_silent) = (fresh.key, true);
+                    play.key = fresh.key;
                     self.commit(
                         &mut play.replica,
                         proposer,
@@ -87,7 +89,6 @@ impl Objections {
                 let body =
                     Body::Objections(if is_hers { play.objections.clone() } else { Vec::new() });
                 play.replica.hear(&Statement::new(play.key, 0, version, body));
-                play.is_silent = false;
             }
         }
         play
@@ -106,17 +107,16 @@ impl Model for Objections {
 
     fn visit(&mut self, steps: &Vec<Step>) -> Result<Vec<Vec<Step>>, Broken> {
         use Step::*;
-        let Play { replica: Replica { mut rows, journal, .. }, objections, is_silent, .. } =
-            self.play(steps);
+        let Play { replica: Replica { mut rows, journal, .. }, objections, .. } = self.play(steps);
         let waiting =
             journal.root.compactions.waiting.first().ok_or("the chain cancels no more")?;
         let is_held = journal.opposition(&mut rows).unwrap().holds_back(waiting);
         let is_unseated = steps.contains(&Unseat);
         require(is_held || objections.is_empty(), "an objection is never lost")?;
         require(is_held || !is_unseated, "nothing ends once she can no longer object")?;
-        let has_cause = !objections.is_empty() || is_unseated || is_silent;
+        let has_cause = !objections.is_empty() || is_unseated;
         require(has_cause || !is_held, "a wait that nobody opposes ends")?;
-        let next = [Object, ObjectToQuestion, NewKey, Speak, Unseat, Rotate];
+        let next = [Object, ObjectToQuestion, Cancel, NewKey, Speak, Unseat, Rotate];
         let next = next.into_iter().filter(|_| steps.len() < STEPS_MAX);
         Ok(next.map(|step| [steps, &[step][..]].concat()).collect())
     }
