@@ -15,6 +15,6 @@ months and years (models).
 `a_handover_that_failed_does_not_outlive_what_the_apps_vault_did_since` and `of_two_vaults_that_were_both_in_use_neither_is_erased`.
 `tests/disk/faults.rs` fails each read, write and sync. `damage_never_passes_an_older_blob_as_current` now builds 0.6.0's layout by hand.
 
-**Cost.** A write of the vault takes three syncs in place of two, and writes the whole file. The format is the same.
+**Cost.** A write of the vault takes three syncs in place of two, and writes the whole file. The first write after an opening also syncs the folder.
 
 **Given up.** Letting the app's vault always win: a keychain that is restored would bring old seats back.

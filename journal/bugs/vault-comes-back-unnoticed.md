@@ -17,10 +17,11 @@ of 0.5.0 passed as the original, and a settled value went back.
 1. The file grows in place, and is never replaced while it is the original. So every link to it has the newest blob. That holds too
    once it has been taken for a copy: the blob with the lost seats goes into the same file.
 2. A slot that is more than one ahead of the name is a copy.
-3. Once a folder has held format 2, its lock is one byte long, and any slot of format 1 there is a copy. Before that, where 0.5.0 could
+3. The file's format rises to 3 at the first opening, and the folder's lock then becomes three bytes long. A slot of an older format
+   beside such a lock is a copy. A snapshot of hard links shares the lock, so this also finds a file that 0.6.0 had replaced. Before that, where 0.5.0 could
    have marked the birth, the lock's time counts only for a file that was written at least 40 ms after it was born.
 
-**Tests.** In `tests/disk/vault.rs`: `a_hard_link_never_brings_an_older_blob_back`,
+**Tests.** In `tests/disk/vault.rs`: `a_hard_link_never_brings_an_older_blob_back`, `a_link_to_a_file_of_format_2_that_was_replaced_is_a_copy`,
 `a_copy_of_format_1_is_noticed_on_the_same_inode_and_beside_the_same_lock` and `a_file_that_is_replaced_while_it_is_open_takes_no_blob`.
 The set-up of the older test of format 1 now lets 60 ms pass between a file's birth and its write.
 
@@ -29,6 +30,6 @@ is taken for a copy if the system began to tell birth times after its last write
 
 **Given up.** Wiping the replaced file leaves it whole if the phone is killed just after the rename.
 
-**Left.** A link to a file that 0.6.0 had already replaced is noticed only if that file was written twice after the link was made.
-Nothing in it says more. Where a platform tells neither a birth time nor a generation, the inode is all that there is (L12). No file
+**Left.** A link to a file that 0.6.0 had already replaced passes if it comes back before the upgrade, or without its lock, and that
+file was not written twice after the link was made. Nothing on the disk then differs from a sound home. Where a platform tells neither a birth time nor a generation, the inode is all that there is (L12). No file
 can hold more evidence than that, since a copy has all its bytes, and change times were tried ([stale-vaults.md](../stale-vaults.md)).

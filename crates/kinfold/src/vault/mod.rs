@@ -22,7 +22,7 @@ use kinfold_core::{DiskError, Vault, VaultContents};
 
 use self::halves::Halves;
 pub use self::sealed::SealedVault;
-use self::slot::Slot;
+use self::slot::{FORMAT, Slot};
 use crate::folder::{At, Folder, check_name, open_private, unless_full};
 
 const PREFIX: &str = "vault.";
@@ -77,27 +77,25 @@ impl FileVault {
         let (halves, slot) = Halves::read(&self.path(named), named)?;
         let (origin, lock) = (halves.origin, self.folder.lock_file());
         let is_original = match slot.format {
-            1 => {
-                !self.is_converted()?
-                    && origin.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?
-            }
+            ..FORMAT if self.is_converted()? => false,
+            1 => origin.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?,
             _ => origin.made(slot.mark),
         };
         let (serial, original) = (named.max(slot.serial), is_original.then_some(halves));
         Ok((Found { names, serial, original, is_synced: false }, Some(slot)))
     }
 
-    /// Whether the folder has held a later format than 1, whose mark says too little. Its lock is
-    /// then one byte long.
+    /// Whether the folder has held today's format. Its lock is then as many bytes long as that
+    /// number, also in a snapshot of hard links that was made before.
     fn is_converted(&self) -> Result<bool, DiskError> {
-        Ok(self.folder.lock_file().metadata().at(self.folder.path())?.len() > 0)
+        Ok(self.folder.lock_file().metadata().at(self.folder.path())?.len() >= FORMAT.into())
     }
 
     fn note_converted(&self) -> Result<(), DiskError> {
         if self.is_converted()? {
             return Ok(());
         }
-        unless_full(self.folder.lock_file().set_len(1).at(self.folder.path()))
+        unless_full(self.folder.lock_file().set_len(FORMAT.into()).at(self.folder.path()))
     }
 
     /// Writes `blob` to a new file, which replaces the file named by `named`.
@@ -148,8 +146,8 @@ impl Vault for FileVault {
             self.found = Some(Found { original: Some(halves), ..found });
         }
         match slot.format {
-            // At once, so that 0.5.0 cannot go on beside a store that has been converted.
-            1 => unless_full(self.store(&slot.blob))?,
+            // At once, so that an older program cannot go on beside a store that has been converted.
+            ..FORMAT => unless_full(self.store(&slot.blob))?,
             _ => self.note_converted()?,
         }
         Ok(VaultContents::Current(std::mem::take(&mut slot.blob)))

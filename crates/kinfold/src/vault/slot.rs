@@ -12,8 +12,8 @@ use zeroize::Zeroizing;
 use super::origin::Mark;
 
 const MAGIC: &[u8; 8] = b"KFVAULT\n";
-/// Format 1 differs only in its mark.
-const FORMAT: u32 = 2;
+/// Format 1 differs in its mark. Format 2 differs only in that its file may have been replaced.
+pub(super) const FORMAT: u32 = 3;
 const HEADER_BYTES: usize = 48;
 const CHECKSUM_BYTES: usize = 8;
 

@@ -232,6 +232,32 @@ fn a_file_of_format_1_outlives_new_metadata_and_still_notices_a_copy() {
     }
 }
 
+/// 0.6.0 replaced a file that had become too small, and left it whole.
+#[test]
+fn a_link_to_a_file_of_format_2_that_was_replaced_is_a_copy() {
+    let home = tempdir().unwrap();
+    let dir = home.path().join("vault");
+    let store_in_format_2 = |blob: &[u8]| {
+        let made = home.path().join("made");
+        store(&made, blob);
+        let mut bytes = fs::read(made.join("vault.1")).unwrap();
+        let end = 48 + blob.len();
+        bytes[8] = 2;
+        let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[..end]);
+        bytes[end..end + 8].copy_from_slice(&checksum.to_le_bytes());
+        bytes[4096..].fill(0);
+        fs::write(made.join("vault.1"), bytes).unwrap();
+        shell(home.path(), "mv made/vault.1 vault; rm -r made");
+    };
+    drop(FileVault::open(&dir).unwrap());
+    store_in_format_2(b"older");
+    shell(home.path(), "cp -al vault backup");
+    store_in_format_2(b"newer");
+    assert_eq!(load(&dir), Found::Current(b"newer".into()));
+    shell(home.path(), "rm -r vault; mv backup vault");
+    assert_eq!(load(&dir), Found::Copied(b"older".into()));
+}
+
 /// A file that was born in the same tick as the lock has the lock's time for its mark.
 #[test]
 fn a_copy_of_format_1_is_noticed_on_the_same_inode_and_beside_the_same_lock() {
