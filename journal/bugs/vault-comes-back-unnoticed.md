@@ -31,5 +31,5 @@ is taken for a copy if the system began to tell birth times after its last write
 **Given up.** Wiping the replaced file leaves it whole if the phone is killed just after the rename.
 
 **Left.** A link to a file that 0.6.0 had already replaced passes if it comes back before the upgrade, or without its lock, and that
-file was not written twice after the link was made. Nothing on the disk then differs from a sound home. Where a platform tells neither a birth time nor a generation, the inode is all that there is (L12). No file
+file was not written twice after the link was made. Nothing on the disk then differs from a sound home. Where a platform tells neither a birth time nor a generation, the inode is all that there is (L12), and the case inode-alone-misses-copy shows a copy that passes. No file
 can hold more evidence than that, since a copy has all its bytes, and change times were tried ([stale-vaults.md](../stale-vaults.md)).

@@ -1,7 +1,7 @@
 //! `put`, `get`, `delete`, `contexts` and `wait`.
 
 use std::fs::File;
-use std::io::{self, BufRead, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,7 @@ use base64::write::EncoderWriter;
 use kinfold::{Head, Key, Phase, SaveState, Scope, Version};
 use serde_json::{Value, json};
 
+use super::pipes::{note_failed_read, open_for};
 use super::values::{self, Saves};
 use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
@@ -17,7 +18,7 @@ use crate::control::Client;
 use crate::destination::write_file;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, Terminal, counted, json_line, when, word};
-use crate::source::{Steady, spool};
+use crate::source::Steady;
 
 /// How much of a fact's hash names a version in a table.
 pub const VERSION_DIGITS: usize = 12;
@@ -136,34 +137,6 @@ impl Put {
     }
 }
 
-/// Opens the phone to save `input` under `key`. Returns the input too, after its length or 0.
-///
-/// A pipe may be fed by commands that need this phone, as in `get note | sed ... | put note`. So the
-/// phone is taken only once the pipe has ended. And a pipe ends the same way if they fail, so an
-/// empty one replaces nothing.
-fn open_for(input: Steady, key: &Key, globals: &Globals) -> Result<(Client, u64, Box<dyn Read>)> {
-    if !input.is_stream() {
-        return Ok((globals.phone()?, input.expected_bytes(), Box::new(input)));
-    }
-    let (home, mut input) = (globals.home()?, io::BufReader::new(input));
-    let served = Client::open_served(&home, globals.timeout)?;
-    let is_empty = input.fill_buf()?.is_empty();
-    let (mut phone, bytes, input): (_, _, Box<dyn Read>) = match served {
-        Some(phone) => (phone, 0, Box::new(input)),
-        None => {
-            let (bytes, spool) = spool(input, &home).at(&home)?;
-            values::check_length(bytes)?;
-            (globals.phone()?, bytes, Box::new(spool))
-        }
-    };
-    if is_empty && phone.get(key.clone(), Scope::Latest)?.iter().any(|version| version.bytes > 0) {
-        let why = "the input was empty, as it is when a command before this one fails, so nothing \
-                   was saved; to empty the value, give '' as the value";
-        return Err(Kind::Invalid.because(why));
-    }
-    Ok((phone, bytes, input))
-}
-
 #[derive(clap::Args)]
 pub struct Delete {
     key: String,
@@ -196,6 +169,10 @@ pub struct Get {
 
 impl Get {
     pub fn run(self, globals: &Globals) -> Result<()> {
+        self.print(globals).inspect_err(|failure| note_failed_read(globals, failure))
+    }
+
+    fn print(self, globals: &Globals) -> Result<()> {
         let mut phone = globals.phone()?;
         let key = self.reading.context.key(&self.key);
         let versions = versions(&mut phone, &key, self.reading.scope())?;

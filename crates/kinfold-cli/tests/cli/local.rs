@@ -91,11 +91,28 @@ fn a_pipeline_on_one_home_saves_its_edit_or_nothing() {
     assert!(get.wait().unwrap().success() && put.wait().unwrap().success());
     assert!(world.value(OWNER, "note") == note.repeat(2));
 
-    assert_eq!(world.plain(OWNER, &["put", "note"], b"").status.code(), Some(2));
-    assert!(world.value(OWNER, "note") == note.repeat(2));
-    world.ok(OWNER, &["put", "note", ""]);
-    assert!(world.plain(OWNER, &["put", "new"], b"").status.success());
-    assert_eq!([world.value(OWNER, "note"), world.value(OWNER, "new")], [b"", b""]);
+    assert!(world.plain(OWNER, &["put", "note"], b"").status.success());
+    assert_eq!(world.value(OWNER, "note"), b"");
+
+    world.ok(OWNER, &["put", "note", "kept"]);
+    assert!(world.plain(OWNER, &["put", "large"], &note).status.success());
+    // `put` has started once it has made this folder again.
+    let run = world.home(OWNER).join("run");
+    std::fs::remove_dir_all(&run).unwrap();
+    let mut put = spawn(["put", "note"]);
+    while !run.exists() {
+        assert!(put.try_wait().unwrap().is_none());
+        std::thread::yield_now();
+    }
+    let mut holder = spawn(["get", "large"]);
+    std::io::Read::read_exact(holder.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    let mut get = world.command(OWNER);
+    get.args(["get", "note", "--timeout", "100ms"]).stdout(put.stdin.take().unwrap());
+    assert_eq!(get.status().unwrap().code(), Some(5));
+    drop((get, holder.stdout.take()));
+    holder.wait().unwrap();
+    assert_eq!(put.wait().unwrap().code(), Some(5));
+    assert_eq!(world.value(OWNER, "note"), b"kept");
 }
 
 #[test]
