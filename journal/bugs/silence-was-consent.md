@@ -37,6 +37,8 @@ A device that is always metered fetches large values once a compaction has waite
 **What the first fix got wrong.** The tester of reads, compaction and cancels (a model) found three faults in it, each now a test in `cancels.rs`. A cancel named only the next
 epoch, so through a wiped relay it missed a later deletion (cancel-misses-later-epoch). A new key that never spoke held a deletion for good (new-key-stalls-deletion).
 A device that was catching up on a metered link doubted for good, and never fetched (metered-catch-up-blocks-release).
+The hostile simulator found a fourth (`deletes`, seeds 81000024 and 81000254): a cancel beat another device's open `Delete`, which that device then proposed again.
+Such an operation is now refused if a cancel of the owner's has won since it was queued.
 
 **Given up.** Letting `SeatDevice` cancel in the chain: a new
 replica would then skip releases that 0.6.0 made.

@@ -266,3 +266,20 @@ fn a_device_that_catches_up_on_a_metered_link_lets_the_space_come_back() {
     [0, 8, 22, 70, 21].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
     assert!(is_compacted(&mut world));
 }
+
+#[test]
+fn a_cancel_ends_another_devices_request_for_a_deletion_but_not_its_own_later_one() {
+    for is_proposed in [true, false] {
+        let mut world = World::new(1);
+        world.set_online(OWNER, is_proposed);
+        let deletion = world.propose(OWNER, Operation::Delete);
+        world.run();
+        let cancel = world.propose(SECOND, Operation::CancelDeletion);
+        let later = world.propose(SECOND, Operation::Delete);
+        world.run();
+        pass_days(&mut world, 0, &ROSTER);
+        assert!(world.done(SECOND, cancel));
+        assert!(matches!(world.operation(OWNER, deletion), OperationState::Refused(_)));
+        assert!(matches!(world.operation(SECOND, later), OperationState::Proposed(_)));
+    }
+}

@@ -260,7 +260,10 @@ impl Node {
             operation.proposed.filter(|(number, _)| *number < journal.epoch.number)
         {
             let winner = journal.winner(&mut self.rows, number)?;
-            if matches!(winner.motion, Motion::Change { proposer, nonce, .. } if (proposer, nonce) == (seat, operation.nonce))
+            // A cancel's objection makes each of the owner's devices propose the same.
+            let cancels = matches!(operation.intent, Intent::CancelCompactions)
+                && winner.change() == Some(&Change::CancelCompactions);
+            if matches!(winner.motion, Motion::Change { proposer, nonce, .. } if nonce == operation.nonce && (proposer == seat || cancels))
             {
                 self.set_state(id, OperationState::Committed(winner.prior));
                 let done = match operation.intent {
@@ -270,6 +273,9 @@ impl Node {
                     }
                     _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
                 };
+                if done && cancels {
+                    self.note_own_cancel(number);
+                }
                 if done {
                     self.erase_old_seats(journal)?;
                     self.set_state(id, OperationState::Done(winner.prior));
@@ -278,15 +284,6 @@ impl Node {
             }
             if let Intent::Withdraw(why) = &operation.intent {
                 self.set_state(id, OperationState::Refused(why.clone()));
-                return Ok(());
-            }
-            // Its objection makes each of the owner's devices propose the same.
-            if matches!(operation.intent, Intent::CancelCompactions)
-                && number + 1 == journal.epoch.number
-                && winner.change() == Some(&Change::CancelCompactions)
-            {
-                self.set_state(id, OperationState::Committed(winner.prior));
-                self.set_state(id, OperationState::Done(winner.prior));
                 return Ok(());
             }
             // A change of guardians makes these no less urgent.

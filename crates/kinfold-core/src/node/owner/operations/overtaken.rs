@@ -2,13 +2,13 @@
 //!
 //! Calls work offline, so the roster that a caller saw may be months old. Most operations mean the
 //! same on any roster. But a guardian change names all the holders, and so would undo another, and
-//! an addition would undo a removal.
+//! an addition would undo a removal. A deletion or compaction would undo the owner's cancel.
 
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
-use crate::proposal::{Motion, Proposal};
+use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Epoch;
 
 impl Node {
@@ -21,6 +21,7 @@ impl Node {
         let (last, added): (fn(&Epoch) -> u64, _) = match &operation.intent {
             Intent::Deal(_) => (|epoch| epoch.dealt, None),
             Intent::SeatDevice(seat, _) => (|epoch| epoch.removal, Some(seat.phone())),
+            Intent::Delete | Intent::Compact => return self.cancel_since(journal, operation.chain),
             _ => return Ok(None),
         };
         let mut number = last(&journal.epoch);
@@ -40,5 +41,27 @@ impl Node {
             number = last(&before);
         }
         Ok(None)
+    }
+
+    /// A cancel of the owner's that has won since the chain had this length. A device's own have no nonce.
+    fn cancel_since(&mut self, journal: &Journal, chain: u64) -> Result<Option<Proposal>> {
+        for number in chain.saturating_sub(1)..journal.epoch.number {
+            let winner = journal.winner(&mut self.rows, number)?;
+            if let Motion::Change { nonce: 1.., change: Change::CancelCompactions, .. } =
+                winner.motion
+            {
+                return Ok(Some(winner));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Notes that this phone's own cancel has ended `epoch`. What is queued behind it was asked for later.
+    pub(super) fn note_own_cancel(&mut self, epoch: u64) {
+        for open in &mut self.keeper.own_mut().open {
+            if matches!(open.intent, Intent::Delete | Intent::Compact) {
+                open.chain = open.chain.max(epoch + 2);
+            }
+        }
     }
 }
