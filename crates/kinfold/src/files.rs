@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Component, Path, PathBuf};
 
 use kinfold_core::crypto::SigningSecret;
 use serde::de::DeserializeOwned;
@@ -66,6 +66,21 @@ pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
         .map_err(cannot(format!("write {}", path.display())))
 }
 
+/// Where `path` leads, with links and `..` followed. It need not exist.
+pub(crate) fn resolve(path: &Path) -> PathBuf {
+    let mut resolved = PathBuf::new();
+    for part in
+        std::path::absolute(Path::new(".").join(path)).as_deref().unwrap_or(path).components()
+    {
+        match part {
+            Component::ParentDir => _ = resolved.pop(),
+            part => resolved.push(part),
+        }
+        resolved = resolved.canonicalize().unwrap_or(resolved);
+    }
+    resolved
+}
+
 fn read_text(path: &Path) -> Result<String> {
     let mut text = String::new();
     File::open(path)
@@ -88,6 +103,9 @@ fn write(
     fs::create_dir_all(folder)?;
     let mut file =
         tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
+    // The umask must not hide a public file from a relay that runs as another user. A file system
+    // that has no modes may refuse this.
+    file.as_file().set_permissions(Permissions::from_mode(mode)).ok();
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;
     persist(file)?;
@@ -97,6 +115,15 @@ fn write(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_public_file_is_public_whatever_the_umask() {
+        let folder = tempfile::tempdir().unwrap();
+        // No umask in use lets this mode through, and a test cannot set one for itself alone.
+        let path = folder.path().join("list");
+        write(&path, "", 0o666, |file| file.persist(&path)).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o666);
+    }
 
     #[test]
     fn a_key_file_is_made_once_and_survives_an_editor() {

@@ -167,9 +167,12 @@ impl Door {
 
     async fn handshake(&self, mut stream: TcpStream, mut from: IpAddr) -> io::Result<()> {
         if self.hosts.entry.is_proxied {
-            // With no address in it, it is the load balancer's own check.
-            let Some(source) = read_proxy_header(&mut stream).await? else { return Ok(()) };
-            from = source;
+            match read_proxy_header(&mut stream).await? {
+                Some(source) => from = source,
+                // The load balancer's own check names no address, and sends nothing more.
+                None if stream.peek(&mut [0]).await.unwrap_or(0) == 0 => return Ok(()),
+                None => {}
+            }
         }
         let Some(counted) = Counted::new(&self.hosts, from) else {
             self.hosts.handshakes.lock().over_address_bound += 1;

@@ -32,7 +32,7 @@ pub struct RelayOptions {
     pub relay_list: Option<PathBuf>,
     /// The key that signs passes and `relay_list`.
     pub operator: Option<PeerKey>,
-    /// Who may found a mailbox. If it is not set, anyone may on loopback, and elsewhere a pass is needed.
+    /// Who may found a mailbox. If it is not set, a pass is needed, except on loopback with no `operator`.
     pub admission: Option<Admission>,
     /// The journals that need no pass, which the relay notes by itself: `key_file` with `.admitted` added.
     pub admitted_file: Option<PathBuf>,
@@ -41,8 +41,8 @@ pub struct RelayOptions {
     /// The mailboxes' rows in memory: 128 MiB for each core, up to 1 GiB. In a storm that lasts from a
     /// guardian's first question until her receipts.
     pub cache_bytes: usize,
-    /// Connections from phones, each a file descriptor: 16,384. A further one
-    /// fails its handshake.
+    /// Connections from phones, each a file descriptor: 16,384. A further one takes the place of an
+    /// idle one, or else hears `busy`.
     pub connections_max: usize,
     /// Connections from one IPv4 address or IPv6 /64, other than loopback: 1,024. A further one is
     /// dropped.
@@ -71,9 +71,9 @@ impl RelayOptions {
 
     /// Reads a TOML file. Relative paths in it start from the file's folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let options: Self = files::read_toml(path)?;
+        let options = files::read_toml::<Self>(path)?.within(path.parent().unwrap_or(path));
         options.check().map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
-        Ok(options.within(path.parent().unwrap_or(path)))
+        Ok(options)
     }
 
     pub(super) fn check(&self) -> Result<()> {
@@ -81,7 +81,9 @@ impl RelayOptions {
         if self.relay_list.is_some() && self.operator.is_none() {
             return invalid("`relay_list` needs `operator`, the key that signs it");
         }
-        if self.key_file.starts_with(&self.data) {
+        // A link inside `data` goes with it, wherever it leads.
+        let places = [&self.key_file, self.key_file.parent().unwrap_or(&self.key_file)];
+        if places.iter().any(|it| files::resolve(it).starts_with(files::resolve(&self.data))) {
             return invalid("`key_file` must be outside `data`, so that it outlives the mailboxes");
         }
         if !(1..=1 << 24).contains(&self.connections_max) {
@@ -106,9 +108,12 @@ impl RelayOptions {
             relay_list: self.relay_list.map(|path| folder.join(path)),
             admitted_file: self.admitted_file.map(|path| folder.join(path)),
             banned_file: self.banned_file.map(|path| folder.join(path)),
-            urgent_mail: self.urgent_mail.map(|mail| UrgentMail {
-                token_file: mail.token_file.map(|path| folder.join(path)),
-                ..mail
+            urgent_mail: self.urgent_mail.map(|mut mail| {
+                // A bare name is looked for in `PATH`.
+                if let Some(program) = mail.command.first_mut().filter(|it| it.contains('/')) {
+                    *program = folder.join(&program).to_string_lossy().into_owned();
+                }
+                UrgentMail { token_file: mail.token_file.map(|path| folder.join(path)), ..mail }
             }),
             ..self
         }
@@ -173,12 +178,25 @@ mod tests {
     }
 
     #[test]
+    fn a_push_command_with_a_relative_path_starts_at_the_files_folder() {
+        let command = |program: &str| {
+            let (folder, options) = load(&format!("[urgent_mail]\ncommand = ['{program}', 'a/b']"));
+            (folder, options.unwrap().urgent_mail.unwrap().command)
+        };
+        let (folder, relative) = command("./push");
+        assert_eq!((Path::new(&relative[0]), &relative[1][..]), (&*folder.join("push"), "a/b"));
+        assert_eq!(command("curl").1[0], "curl");
+    }
+
+    #[test]
     fn mistakes_are_named() {
         for (text, culprit) in [
             ("lisen = '127.0.0.1:1'", "lisen"),
             ("[limits]\nlink_max = 1", "link_max"),
             ("relay_list = 'relays.toml'", "operator"),
             ("key_file = 'data/key'", "key_file"),
+            ("data = './data'\nkey_file = 'data/key'", "key_file"),
+            ("key_file = 'keys/../data/key'", "key_file"),
             ("connections_max = 0", "connections_max"),
             ("[urgent_mail]", "command"),
             ("[urgent_mail]\nurl = 'localhost/wake'", "url"),
