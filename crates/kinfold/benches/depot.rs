@@ -59,11 +59,11 @@ fn trickle() {
             }
             store.commit().unwrap();
             if commits.next().unwrap() % SYNC_COMMITS == 0 {
-                depot.sync().unwrap();
+                depot.tidy().unwrap();
             }
         }
     }
-    depot.sync().unwrap();
+    depot.tidy().unwrap();
     cost.print("a week's saves, each", 7 * 60 * JOURNALS);
     print_room("after them", &*depot, dir.path());
     read_cold(
@@ -82,7 +82,7 @@ fn many() {
     let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([0; 32]));
     let depot = open(dir.path());
     (0..JOURNALS).for_each(|journal| found(&*depot, journal, 1, rng));
-    depot.sync().unwrap();
+    depot.tidy().unwrap();
     for (name, commits) in [("a save and 5 receipts at once", 1), ("the same in 6 commits", 6)] {
         let cost = Cost::start();
         for round in 0..SAVES * commits / SYNC_COMMITS {
@@ -98,7 +98,7 @@ fn many() {
                 }
                 store.commit().unwrap();
             }
-            depot.sync().unwrap();
+            depot.tidy().unwrap();
         }
         cost.print(name, SAVES);
     }
@@ -109,7 +109,7 @@ fn many() {
     cost.print("a cold start", 1);
     (0..JOURNALS).filter(|it| it % 10 > 0).for_each(|it| depot.forget(bin(it)).unwrap());
     for _ in 0..60 {
-        depot.sync().unwrap();
+        depot.tidy().unwrap();
     }
     print_room("after forgetting nine in ten, and 60 syncs", &*depot, dir.path());
 }
@@ -119,7 +119,7 @@ fn cold() {
     let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([0; 32]));
     let depot = open(dir.path());
     (0..JOURNALS).for_each(|journal| found(&*depot, journal, BACKLOG_RUNS, rng));
-    depot.sync().unwrap();
+    depot.tidy().unwrap();
     read_cold(depot, dir.path(), JOURNALS, 0, "a backlog that came at once");
 }
 
@@ -144,10 +144,10 @@ fn inbox(fans_out: bool) {
             stores[taker as usize].commit().unwrap();
         }
         if save % SYNC_COMMITS == 0 {
-            depot.sync().unwrap();
+            depot.tidy().unwrap();
         }
     }
-    depot.sync().unwrap();
+    depot.tidy().unwrap();
     cost.print(&format!("{name}, a save"), JOURNALS * BACKLOG_RUNS);
     print_room(name, &*depot, dir.path());
     drop((stores, depot));

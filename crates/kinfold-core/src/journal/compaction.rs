@@ -153,11 +153,7 @@ impl Compaction {
 
 impl Journal {
     /// Drops the bodies of each compaction that has been released, and whose heads are settled here.
-    pub fn compact(&mut self, rows: &mut Rows) -> Result<()> {
-        self.compact_some(rows, &mut { u64::MAX })
-    }
-
-    /// The same until it has rewritten runs of about `bytes`, which it counts down.
+    /// It stops once it has rewritten runs of about `bytes`, which it counts down.
     pub fn compact_some(&mut self, rows: &mut Rows, bytes: &mut u64) -> Result<()> {
         for epoch in self.root.compactions.released.clone() {
             let compaction = self.compaction(rows, epoch)?;
@@ -288,6 +284,10 @@ impl Journal {
         for span in spans.iter() {
             seq = seq.max(span.first);
             while let Some(place) = self.below(top, seq).filter(|_| seq < span.end()) {
+                if self.root.mailbox.pruned.has(place) {
+                    seq += 1;
+                    continue;
+                }
                 if *bytes == 0 {
                     return Ok(Some(seq));
                 }
@@ -298,7 +298,7 @@ impl Journal {
                     // Past a fork, the rest of this segment is not below `top`.
                     if self.below(top, at) == Some(Place { seq: at, ..place }) {
                         seq = seq.max(at + 1);
-                        if spans.has(at) && !self.root.mailbox.pruned.has(place) {
+                        if spans.has(at) {
                             self.root.bytes -= body.bytes().len() as u64;
                             self.root.room.refund(body.bytes().len() as u64);
                             has_dropped |= matches!(body, FactBody::Held(_));

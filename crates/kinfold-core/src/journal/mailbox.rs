@@ -6,15 +6,22 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::rebuild::Work;
+use super::retired::Gone;
 use super::{Cut, Journal, Kept, Place, Verdict};
 use crate::fact::FactBody;
-use crate::limits::{GRACE_S, LACKING_HEADS_MAX};
+use crate::limits::LACKING_HEADS_MAX;
 use crate::rows::{RowKey, Rows, Table, missing};
 use crate::statement::Kind;
 use crate::{Head, Lane, LogId, PeerKey, Result};
 
 /// Times are noted to within this, so that a member who only asks costs one write a day.
 const DAY_S: u64 = 24 * 3600;
+/// A relay that is nearly full waits this long for a silent member. One that a mailbox has not heard
+/// from since it began counts as silent for longer, or a lost guardian would hold up every refill.
+pub(crate) const SILENT_S_CRAMPED: u64 = 7 * DAY_S;
+/// A long job commits its rows after this much, because they stay in memory until then.
+const STEP_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Mailbox {
@@ -35,6 +42,14 @@ pub(super) struct Member {
     pub(super) seen_s: u64,
 }
 
+impl Member {
+    /// One that holds nothing until it says more, and that was last seen at `seen_s` or earlier.
+    fn unheard(phone: PeerKey, wall_s: u64, seen_s: u64) -> Self {
+        let seen_s = seen_s.min(wall_s.saturating_sub(SILENT_S_CRAMPED + 1));
+        Self { phone, holds: Cut::default(), seen_s }
+    }
+}
+
 impl Journal {
     pub fn note_asked(&mut self, wall_s: u64) {
         if self.root.mailbox.asked_s.is_none_or(|asked_s| asked_s.abs_diff(wall_s) > DAY_S) {
@@ -48,32 +63,72 @@ impl Journal {
         wall_s.saturating_sub(*self.root.mailbox.asked_s.get_or_insert(wall_s))
     }
 
-    /// Notes what a member has said that it holds.
-    pub fn note_member(&mut self, phone: PeerKey, holds: Cut, wall_s: u64) {
+    /// Notes that a phone with full access has asked, and what it `holds` if that is known. One
+    /// outside the roster, such as a new guardian, counts as a member from then on.
+    pub fn note_member(&mut self, phone: PeerKey, holds: Option<Cut>, wall_s: u64) {
         self.list_members(wall_s);
-        if let Some(member) = self.root.mailbox.members.iter_mut().find(|it| it.phone == phone)
-            && (member.holds != holds || member.seen_s.abs_diff(wall_s) > DAY_S)
-        {
+        let members = &mut self.root.mailbox.members;
+        let Some(member) = members.iter_mut().find(|it| it.phone == phone) else {
+            self.dirty |= holds.is_some();
+            return members.extend(holds.map(|holds| Member { phone, holds, seen_s: wall_s }));
+        };
+        if let Some(holds) = holds.filter(|holds| *holds != member.holds) {
             (member.holds, member.seen_s, self.dirty) = (holds, wall_s, true);
+        } else if member.seen_s.abs_diff(wall_s) > DAY_S {
+            (member.seen_s, self.dirty) = (wall_s, true);
         }
     }
 
-    /// Forgets the settled facts that every member holds. One that has been silent for 30 days does
-    /// not count.
-    pub fn forget_held(&mut self, rows: &mut Rows, wall_s: u64) -> Result<()> {
+    /// The members that have no seat in the roster.
+    pub fn unseated_members(&self) -> Vec<PeerKey> {
+        let phones = self.root.mailbox.members.iter().map(|member| member.phone);
+        phones.filter(|it| self.epoch.seats().all(|(_, seat)| seat.phone() != *it)).collect()
+    }
+
+    pub fn drop_member(&mut self, phone: PeerKey) {
+        self.root.mailbox.members.retain(|member| member.phone != phone);
+        self.dirty = true;
+    }
+
+    /// How many of the facts here a member is known to hold.
+    pub fn facts_held_by(&self, phone: PeerKey) -> u64 {
+        self.holds_of(phone).map_or(0, |holds| self.count(holds))
+    }
+
+    /// Forgets the facts that are safe with the guardians, and that every member holds. One that has
+    /// been silent for over `silent_s` does not count.
+    pub fn forget_held(&mut self, rows: &mut Rows, wall_s: u64, silent_s: u64) -> Result<()> {
         self.list_members(wall_s);
-        let (mailbox, mut floor) = (&self.root.mailbox, self.root.settled.clone());
-        let awake = mailbox.members.iter().filter(|it| wall_s <= it.seen_s.saturating_add(GRACE_S));
+        let (mailbox, mut floor) = (&self.root.mailbox, self.held_by_a_quorum());
+        let awake =
+            mailbox.members.iter().filter(|it| wall_s <= it.seen_s.saturating_add(silent_s));
         awake.for_each(|member| floor.meet(&member.holds));
-        // An open agreement may be about to seat a phone that holds nothing.
-        if mailbox.pruned.covers(&floor) || !self.poll(rows)?.proposals.is_empty() {
+        if mailbox.pruned.covers(&floor) {
             return Ok(());
         }
-        // All members hold the same and have said so, so what is still in the tail has no use.
-        if let Some(tail) = self.root.mailbox.tail.take() {
-            rows.drop_journal(tail)?;
+        // Once the refill is over, what is still in the tail follows from nothing that members hold.
+        if mailbox.tail.is_some() && self.still_forgotten(rows)?.is_empty() {
+            self.drop_tail(rows)?;
         }
         floor.places().try_for_each(|floor| self.forget_up_to(rows, floor))
+    }
+
+    /// Drops the facts that wait for a refill, and says whether there were any.
+    pub fn drop_tail(&mut self, rows: &mut Rows) -> Result<bool> {
+        let Some(tail) = self.root.mailbox.tail.take() else { return Ok(false) };
+        self.dirty = true;
+        rows.drop_journal(tail).map(|()| true)
+    }
+
+    /// Adds the logs that are retired for a member with this `latest_base`, while that base has yet
+    /// to come. The member names none of them, and they may be too large to wait for it.
+    pub fn add_retired(&self, rows: &mut Rows, holds: &mut Cut, latest_base: u64) -> Result<()> {
+        if (self.latest_base() + 1..=self.epoch.number).contains(&latest_base) {
+            let gone = Gone::by(&self.epoch_at(rows, latest_base)?);
+            let retired = self.branches().filter(|(_, branch)| gone.has(branch.tip.log.seat));
+            retired.for_each(|(tip, _)| _ = holds.raise(tip));
+        }
+        Ok(())
     }
 
     /// Whether the hash of the fact at `place` is forgotten.
@@ -111,10 +166,18 @@ impl Journal {
 
     /// Becomes a mailbox that has the commits and the open agreement, but no facts, so that members
     /// refill it as they would a wiped one.
-    pub fn start_again(&mut self, rows: &mut Rows) -> Result<()> {
+    pub fn start_again(&mut self, rows: &mut Rows, wall_s: u64) -> Result<()> {
         let (old, mut new) = (self.root.number, Self::empty(self.id));
         // The acknowledged facts in the tail are out of reach too, until the others are back.
-        let mut forgotten = self.heads(rows, &self.root.settled)?;
+        let mut safe = self.root.settled.clone();
+        safe.join(&self.root.mailbox.pruned);
+        // What an earlier refill has yet to bring back lies beyond all that is held of its log.
+        let mut forgotten = self.still_forgotten(rows)?;
+        for head in self.heads(rows, &safe)? {
+            if forgotten.iter().all(|it| it.log != head.log || it.seq <= head.seq) {
+                forgotten.push(head);
+            }
+        }
         forgotten.truncate(LACKING_HEADS_MAX);
         rows.put(&RowKey::new(0, Table::Forgotten), &forgotten)?;
         for number in 0..self.root.chain {
@@ -139,8 +202,10 @@ impl Journal {
         rows.delete_range(&RowKey::journal(old), &self.key(Table::Statement))?;
         rows.take_growth(old);
         new.news.clear();
-        new.root.mailbox =
-            Mailbox { asked_s: self.root.mailbox.asked_s, tail: Some(old), ..Mailbox::default() };
+        let Mailbox { members, asked_s, .. } = &self.root.mailbox;
+        let unheard = |it: &Member| Member::unheard(it.phone, wall_s, it.seen_s);
+        let (members, pruned) = (members.iter().map(unheard).collect(), Cut::default());
+        new.root.mailbox = Mailbox { pruned, members, asked_s: *asked_s, tail: Some(old) };
         *self = new;
         Ok(())
     }
@@ -161,7 +226,15 @@ impl Journal {
         let (Some(tail), before) = (self.root.mailbox.tail, self.digest()) else {
             return Ok(false);
         };
-        self.replay_runs(rows, tail)?;
+        loop {
+            let mut work = Work { bytes: STEP_BYTES, ..Work::UNLIMITED };
+            self.take_runs(rows, tail, &mut work)?;
+            self.news.clear();
+            if work.is_left() {
+                break;
+            }
+            self.commit_step(rows)?;
+        }
         let segments = RowKey::new(tail, Table::Segment);
         if rows.first_bytes(&segments, &segments.clone().end())?.is_none() {
             self.replay(rows, tail, || tail + 1, Kept::ALL)?;
@@ -170,38 +243,83 @@ impl Journal {
         Ok(self.digest() != before)
     }
 
-    /// Brings the members in line with the roster. A new one holds nothing until it says more.
+    /// Drops the bodies that have been released, and commits as it goes.
+    pub fn compact(&mut self, rows: &mut Rows) -> Result<()> {
+        loop {
+            let mut bytes = STEP_BYTES;
+            self.compact_some(rows, &mut bytes)?;
+            if bytes > 0 {
+                return Ok(());
+            }
+            self.commit_step(rows)?;
+        }
+    }
+
+    /// Commits what a long job has done so far. On a relay that does not wait for the disk.
+    pub fn commit_step(&mut self, rows: &mut Rows) -> Result<()> {
+        self.dirty = true;
+        self.tally(rows);
+        self.save(rows)?;
+        rows.commit()
+    }
+
+    /// Adds the phones that the roster has newly seated.
     fn list_members(&mut self, wall_s: u64) {
-        let (members, epoch) = (&mut self.root.mailbox.members, &self.epoch);
-        members.retain(|member| epoch.seats().any(|(_, seat)| seat.phone() == member.phone));
-        for phone in epoch.seats().map(|(_, seat)| seat.phone()) {
+        let members = &mut self.root.mailbox.members;
+        for phone in self.epoch.seats().map(|(_, seat)| seat.phone()) {
             if members.iter().all(|member| member.phone != phone) {
-                members.push(Member { phone, holds: Cut::default(), seen_s: wall_s });
+                members.push(Member::unheard(phone, wall_s, wall_s));
                 self.dirty = true;
             }
         }
     }
 
-    /// Forgets the runs that end at `floor` or before it.
-    fn forget_up_to(&mut self, rows: &mut Rows, floor: Place) -> Result<()> {
-        let start = self.root.branches[floor.branch].start;
-        while let before = self.root.mailbox.pruned.get(floor.branch)
-            && let seq = before.max(start) + 1
-            && seq <= floor.seq
-            && let mut segment = self.segment(rows, Place { seq, ..floor })?
-            && let last = (Place { seq: segment.run.last(), ..floor })
-            && last.seq <= floor.seq
-        {
-            self.root.bytes = self.root.bytes.saturating_sub(segment.run.weight_bytes());
-            let (index, run) = (&mut segment.index, &mut segment.run);
-            index.ids.drain(..index.ids.len() - 1);
-            run.skip(0, run.previous);
-            (index.first, run.first, run.bodies) =
-                (last.seq, last.seq, vec![FactBody::Held(Vec::new())]);
-            rows.delete(&self.segment_key(Place { seq: before, ..floor }))?;
-            rows.put(&self.segment_key(last), &segment)?;
-            self.dirty |= self.root.mailbox.pruned.raise(last);
+    fn holds_of(&self, phone: PeerKey) -> Option<&Cut> {
+        self.root.mailbox.members.iter().find(|it| it.phone == phone).map(|member| &member.holds)
+    }
+
+    /// The settled facts, and those that a quorum of guardians have said that they hold. Receipts
+    /// name only the tips, so nothing is settled in a mailbox that has part of a journal.
+    fn held_by_a_quorum(&self) -> Cut {
+        let (mut held, guardians) = (self.root.settled.clone(), &self.epoch.circle.guardians);
+        let holds = Vec::from_iter(guardians.iter().filter_map(|it| self.holds_of(it.phone())));
+        for (Place { branch, .. }, _) in self.branches() {
+            let mut seqs = Vec::from_iter(holds.iter().map(|holds| holds.get(branch)));
+            seqs.sort_unstable();
+            let seq = seqs.into_iter().nth_back(self.epoch.quorum().saturating_sub(1));
+            held.raise(Place { branch, seq: seq.unwrap_or(0) });
         }
+        held
+    }
+
+    /// Forgets the runs that end at `floor` or before it. It deletes them as one range, so that the
+    /// store need not keep them in memory.
+    fn forget_up_to(&mut self, rows: &mut Rows, floor: Place) -> Result<()> {
+        let before = Place { seq: self.root.mailbox.pruned.get(floor.branch), ..floor };
+        let mut last =
+            Place { seq: before.seq.max(self.root.branches[floor.branch].start), ..floor };
+        let (mut last_segment, mut fact_bytes) = (None, 0);
+        while last.seq < floor.seq
+            && let segment = self.segment(rows, Place { seq: last.seq + 1, ..floor })?
+            && segment.run.last() <= floor.seq
+        {
+            last.seq = segment.run.last();
+            self.root.bytes = self.root.bytes.saturating_sub(segment.run.weight_bytes());
+            fact_bytes += self.segment_key(last).row_bytes(&segment);
+            last_segment = Some(segment);
+        }
+        let Some(mut segment) = last_segment else { return Ok(()) };
+        let (index, run) = (&mut segment.index, &mut segment.run);
+        index.ids.drain(..index.ids.len() - 1);
+        run.skip(0, run.previous);
+        (index.first, run.first, run.bodies) =
+            (last.seq, last.seq, vec![FactBody::Held(Vec::new())]);
+        rows.delete(&self.segment_key(before))?;
+        rows.delete_range(&self.segment_key(before), &self.segment_key(last).next())?;
+        rows.put(&self.segment_key(last), &segment)?;
+        self.tally(rows);
+        self.root.fact_bytes = self.root.fact_bytes.saturating_sub(fact_bytes);
+        self.dirty |= self.root.mailbox.pruned.raise(last);
         Ok(())
     }
 }

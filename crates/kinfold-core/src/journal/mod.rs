@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
+pub(crate) use self::mailbox::SILENT_S_CRAMPED;
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::{Kept, Work};
 pub(crate) use self::room::{Admission, Room, Starter};

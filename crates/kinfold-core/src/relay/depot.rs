@@ -39,6 +39,21 @@ pub trait Depot: Send + Sync {
     /// Makes all commits so far survive a power loss.
     fn sync(&self) -> Result<(), DiskError>;
 
+    /// Gives back some of the room of rows that are gone. Syncs go on meanwhile.
+    fn tidy(&self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// Has [`tidy`](Self::tidy) erase, in time, every byte of the rows that are gone by now.
+    fn purge(&self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// Whether the disk has run out of room, and has little more than it takes to forget bins.
+    fn is_full(&self) -> bool {
+        false
+    }
+
     /// The first mailbox after `id`, in an order of the depot's choice.
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError>;
 
@@ -161,7 +176,7 @@ impl Store for Prefixed {
         Ok(())
     }
 
-    /// [`Mailboxes::tend`](super::Mailboxes::tend) saves every mailbox before it syncs.
+    /// [`Mailboxes::sync`](super::Mailboxes::sync) saves every mailbox before it syncs.
     fn commit(&mut self) -> Result<(), DiskError> {
         Ok(())
     }

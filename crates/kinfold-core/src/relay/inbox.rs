@@ -9,10 +9,19 @@ use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
 use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
-use crate::wire::{Digest, Message};
+use crate::wire::{Awaits, Digest, Message};
 
 /// Past this many pushes, or half of what a link may have unconfirmed, news becomes `Changed`.
 const PUSHES_MAX: usize = 256;
+
+/// What a mailbox wants of a phone that would not do it by itself.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Prompt {
+    /// To compare again, so that the mailbox learns what it holds.
+    Compare,
+    /// The same, and to give again what there was no room for.
+    Give,
+}
 
 #[derive(Default)]
 pub(super) struct Inbox(Mutex<State>);
@@ -30,8 +39,14 @@ struct State {
     /// When the pushes are due, and the first of the digests.
     pushes_ms: Option<u64>,
     changed_ms: Option<u64>,
+    /// What the phone is to do about each journal, and whether the visit has yet to hear of that.
+    prompts: BTreeMap<JournalId, Prompt>,
+    has_new_prompt: bool,
+    /// The sync that must end before the link's next frame leaves.
+    awaited_sync: u64,
     idle_since_ms: Option<u64>,
     is_evicted: bool,
+    has_ended: bool,
     waker: Option<Waker>,
 }
 
@@ -84,9 +99,37 @@ impl Inbox {
         lock(&self.0).changed.remove(&id);
     }
 
+    /// Posts a prompt, which leaves once the phone has been sent all that it asked for.
+    pub fn prompt(&self, id: JournalId, prompt: Prompt) {
+        let mut state = lock(&self.0);
+        let before = state.due_ms();
+        let posted = state.prompts.entry(id).or_insert(prompt);
+        *posted = prompt.max(*posted);
+        state.has_new_prompt = true;
+        state.wake_if_sooner(before);
+    }
+
+    pub fn await_sync(&self, number: u64) {
+        let mut state = lock(&self.0);
+        state.awaited_sync = state.awaited_sync.max(number);
+    }
+
+    pub fn awaited_sync(&self) -> u64 {
+        lock(&self.0).awaited_sync
+    }
+
+    pub fn end(&self) {
+        lock(&self.0).has_ended = true;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        lock(&self.0).has_ended
+    }
+
     /// Sends what is due. Pushes that are in no hurry leave with any other frame too.
     pub fn deliver(&self, session: &mut Session, now_ms: u64) {
         let mut state = lock(&self.0);
+        state.has_new_prompt = false;
         // The peer's next confirmation makes room, and brings the visit back here.
         if session.is_crowded() {
             let later_ms = on_beat(now_ms + UNHURRIED_MS);
@@ -98,7 +141,7 @@ impl Inbox {
         let is_due = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| at_ms <= now_ms);
         let changes = is_due(state.changed_ms);
         let receipts = changes || is_due(state.receipts_ms);
-        if receipts || is_due(state.pushes_ms) {
+        if receipts || is_due(state.pushes_ms) || !state.prompts.is_empty() {
             (state.pushes_ms, state.push_bytes) = (None, 0);
             for (id, push, access) in state.pushes.drain(..) {
                 session.writer(id).extend_from_slice(push.bytes(access));
@@ -115,6 +158,14 @@ impl Inbox {
                 session.send(id, &Message::Changed(digest));
             }
             state.changed_ms = state.changed.values().map(|(_, at_ms)| *at_ms).min();
+        }
+        let due = Vec::from_iter(state.prompts.extract_if(.., |id, _| !session.is_sending(*id)));
+        for (id, prompt) in due {
+            match prompt {
+                Prompt::Compare => session.send(id, &Message::Missed),
+                Prompt::Give => session.send(id, &Message::Busy { retry_ms: 0 }),
+            }
+            session.await_confirmation(Awaits::Now, now_ms);
         }
     }
 
@@ -147,10 +198,8 @@ impl State {
     }
 
     fn due_ms(&self) -> Option<u64> {
-        [self.pushes_ms, self.receipts_ms, self.changed_ms, self.is_evicted.then_some(0)]
-            .into_iter()
-            .flatten()
-            .min()
+        let now_ms = (self.is_evicted || self.has_new_prompt).then_some(0);
+        [self.pushes_ms, self.receipts_ms, self.changed_ms, now_ms].into_iter().flatten().min()
     }
 
     fn wake_if_sooner(&self, before_ms: Option<u64>) {

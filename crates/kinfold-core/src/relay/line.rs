@@ -20,6 +20,11 @@ use crate::sync::{BUSY_MS, Gate, TURN_MS};
 
 /// The longest wait in line. It ends before the phone's own patience with one mailbox does.
 const WAIT_MS: u64 = 2_000;
+/// A link that has been refused for this long may go ahead of all guardians, or newcomers with
+/// better ranks could keep it out for good.
+const OVERDUE_MS: u64 = 30_000;
+/// Relays do not agree on which those are, so for each place only one does so in this time.
+const PLACE_OVERDUE_GAP_MS: u64 = 16_000;
 /// For each place: the links that may wait, and those that may stay after they were refused.
 const PLACE_WAITERS_MAX: usize = 32;
 const PLACE_REFUSED_MAX: usize = 64;
@@ -35,6 +40,9 @@ const AHEAD_US_MAX: u64 = 40_000_000;
 pub struct DialRank(pub u8);
 
 impl DialRank {
+    /// Behind all saves, and ahead of all other wakes.
+    const OVERDUE: Self = Self(64);
+
     /// `luck` is random. A phone that waits for a save or an operation of its own ranks before all others.
     pub fn new(is_waiting: bool, luck: u8) -> Self {
         // The gap keeps saves clear of a bound that swings.
@@ -61,6 +69,8 @@ struct State {
     sent_off_us: u64,
     /// Since when there has been more work than places.
     crowded_ms: Option<u64>,
+    /// When the next link that is overdue may go ahead.
+    overdue_ms: u64,
 }
 
 /// Whether a link has a backlog, its rank, its phone and its number. The least goes first.
@@ -102,6 +112,8 @@ pub(super) struct Ticket {
     waits: Option<(Need, Position)>,
     until_ms: Option<u64>,
     is_refused: bool,
+    /// When it was first refused what it still wants, and whether it goes ahead for that.
+    refused: Option<(u64, bool)>,
 }
 
 impl Line {
@@ -149,9 +161,21 @@ impl Ticket {
         number: u64,
         waker: Option<Waker>,
     ) -> Self {
-        let (is_working, admitted, waits, until_ms, is_refused) = Default::default();
+        let (is_working, admitted, waits, until_ms, is_refused, refused) = Default::default();
         let line = line.clone();
-        Self { line, rank, peer, number, waker, is_working, admitted, waits, until_ms, is_refused }
+        Self {
+            line,
+            rank,
+            peer,
+            number,
+            waker,
+            is_working,
+            admitted,
+            waits,
+            until_ms,
+            is_refused,
+            refused,
+        }
     }
 
     /// Counts the link as at work, which needs nobody's leave.
@@ -170,6 +194,7 @@ impl Ticket {
         if !still_waits {
             self.leave(&mut state);
             self.until_ms = None;
+            self.refused.take_if(|_| !self.is_refused);
         }
         // Its own call may come now, if what it has just handled made room in the gate.
         line.advance(&mut state, u64::MAX);
@@ -181,8 +206,8 @@ impl Ticket {
             return Verdict::Go;
         }
         let line = self.line.clone();
-        let position = (need > Need::Look, self.rank, self.peer, self.number);
         let mut state = lock(&line.state);
+        let position = (need > Need::Look, self.rank(&mut state, now_ms), self.peer, self.number);
         if self.take_call(&mut state, need) {
             return Verdict::Go;
         }
@@ -208,6 +233,7 @@ impl Ticket {
         self.until_ms = None;
         let is_crowd = !self.is_refused && state.refused >= PLACE_REFUSED_MAX * line.places;
         self.set_refused(&mut state, !is_crowd);
+        self.refused.get_or_insert((now_ms, false));
         if is_crowd {
             let (now_us, gap_us) =
                 (now_ms * 1000, 1_000_000 / PLACE_SENT_OFF_PER_S / line.places as u64);
@@ -229,6 +255,15 @@ impl Ticket {
     /// When it has waited long enough.
     pub fn due_ms(&self) -> Option<u64> {
         self.until_ms
+    }
+
+    fn rank(&mut self, state: &mut State, now_ms: u64) -> DialRank {
+        let Some((since_ms, goes_ahead)) = &mut self.refused else { return self.rank };
+        if !*goes_ahead && (*since_ms + OVERDUE_MS).max(state.overdue_ms) <= now_ms {
+            *goes_ahead = true;
+            state.overdue_ms = now_ms + PLACE_OVERDUE_GAP_MS / self.line.places as u64;
+        }
+        if *goes_ahead { self.rank.min(DialRank::OVERDUE) } else { self.rank }
     }
 
     /// Takes the place that it has been given, if any, and says whether that is good for `need`.

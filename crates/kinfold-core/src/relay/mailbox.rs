@@ -3,18 +3,21 @@
 use std::sync::Arc;
 
 use super::cache::Cache;
+use super::inbox::Prompt;
 use super::{Bin, Inbox, Mailboxes, Waking};
 use crate::journal::{Journal, News};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{
     Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones, on_beat,
-    unnamed_phones,
+    proposed_phones, seatings_of, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Message};
-use crate::{Counters, JournalId, Pass, Result, Role, Time};
+use crate::{Counters, DiskError, Error, JournalId, Pass, PeerKey, Result, Role, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
+/// How often a listener is asked to compare while nothing changes: to fetch, and to say that it has.
+const QUESTIONS_MAX: u8 = 2;
 
 pub(super) struct Mailbox {
     id: JournalId,
@@ -24,6 +27,8 @@ pub(super) struct Mailbox {
     is_in_line: bool,
     /// A good pass that a phone has shown, ahead of its genesis.
     pass: Option<Box<Pass>>,
+    /// The sync that covers all that phones have given it.
+    awaited_sync: u64,
 }
 
 pub(super) struct Replica {
@@ -39,6 +44,13 @@ struct Listener {
     inbox: Arc<Inbox>,
     reader: Reader,
     is_live: bool,
+    /// Whether it has been asked to compare, and has yet to.
+    is_asked: bool,
+    /// How many facts it and the mailbox held when it was last asked, and how often it was since.
+    asked_at: (u64, u64),
+    questions: u8,
+    /// How much of the disk was in use when it was last told `full`.
+    refused_at_bytes: Option<u64>,
 }
 
 /// The link that a mailbox is serving.
@@ -54,7 +66,8 @@ pub(super) struct Caller<'a> {
 
 impl Mailbox {
     pub fn new(id: JournalId) -> Self {
-        Self { id, replica: None, listeners: Vec::new(), is_in_line: false, pass: None }
+        let (replica, listeners, is_in_line, pass, awaited_sync) = Default::default();
+        Self { id, replica, listeners, is_in_line, pass, awaited_sync }
     }
 
     pub fn is_loaded(&self) -> bool {
@@ -88,17 +101,17 @@ impl Mailbox {
             }
         };
         let bytes_before = replica.journal.total_bytes();
-        let result = work(self, &mut replica);
+        let result = relay.syncs.watch(work(self, &mut replica));
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         journal.tally(rows);
         *uses += 1;
         if saved_bytes.is_none() && (journal.dirty || rows.dirty > Dirty::No) {
             *saved_bytes = Some(bytes_before);
-            relay.cache.note_unsaved(self.id);
+            relay.note_unsaved(self.id);
         }
         let is_large = saved_bytes.is_some_and(|it| it + UNSAVED_BYTES_MAX < journal.total_bytes());
         if is_large && result.is_ok() {
-            self.save(&relay.cache)?;
+            self.save(relay)?;
         }
         self.weigh(&relay.cache);
         result
@@ -145,40 +158,66 @@ impl Mailbox {
         })
     }
 
-    pub fn leave(&mut self, inbox: &Arc<Inbox>) {
-        self.listeners.retain(|listener| !Arc::ptr_eq(&listener.inbox, inbox));
+    pub fn drop_ended_links(&mut self) {
+        self.listeners.retain(|listener| !listener.inbox.has_ended());
     }
 
-    pub fn save(&mut self, cache: &Cache) -> Result<()> {
-        if let Some(replica) = &mut self.replica
-            && replica.saved_bytes.take().is_some()
-        {
-            replica.journal.save(&mut replica.rows)?;
-            replica.rows.commit()?;
-            self.weigh(cache);
+    /// Asks the members that listen what they hold, if they last said that they lack something. They
+    /// would not say so by themselves after a push or a fetch.
+    pub fn ask_listeners(&mut self, journal: &Journal) {
+        let members = self.listeners.iter_mut().filter(|it| it.reader.access == Access::Full);
+        for listener in members.filter(|it| !it.is_asked) {
+            let counts = (journal.facts_held_by(listener.reader.peer), journal.fact_count());
+            if std::mem::replace(&mut listener.asked_at, counts) != counts {
+                listener.questions = 0;
+            }
+            if counts.0 < counts.1 && listener.questions < QUESTIONS_MAX {
+                (listener.is_asked, listener.questions) = (true, listener.questions + 1);
+                listener.inbox.prompt(self.id, Prompt::Compare);
+            }
         }
-        Ok(())
+    }
+
+    /// Has the listeners that were told `full` try again, if room has come back since.
+    pub fn call_refused(&mut self, relay: &Mailboxes) {
+        let used_bytes = relay.used_bytes().saturating_add(relay.limits.total_bytes_max / 64);
+        for listener in &mut self.listeners {
+            if listener.refused_at_bytes.take_if(|bytes| used_bytes < *bytes).is_some() {
+                listener.inbox.prompt(self.id, Prompt::Give);
+            }
+        }
+    }
+
+    /// Commits what has changed. A mailbox that turns out to be damaged is forgotten.
+    pub fn save_or_forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        match self.save(relay) {
+            Err(Error::Disk(DiskError::Damaged(_))) => self.forget(relay, now),
+            result => result,
+        }
     }
 
     /// Returns whether it is gone from memory. If not, it will be the next time, unless it is used.
-    pub fn unload_unless_used(&mut self, cache: &Cache) -> Result<bool> {
+    pub fn unload_unless_used(&mut self, relay: &Mailboxes, now: Time) -> Result<bool> {
         if self.replica.as_mut().is_some_and(|replica| std::mem::take(&mut replica.uses) > 2) {
             return Ok(false);
         }
-        self.save(cache)?;
-        self.drop_replica(cache);
+        self.save_or_forget(relay, now)?;
+        self.drop_replica(&relay.cache);
         self.is_in_line = false;
         Ok(true)
     }
 
     /// Drops all its rows, and has its listeners compare again.
     pub fn forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
-        if let Some(Replica { journal, .. }) = self.replica.as_deref() {
-            relay.unlist(self.id, journal.epoch.seats().map(|(_, seat)| seat.phone()))?;
+        if let Some(Replica { journal, rows, .. }) = self.replica.as_deref_mut() {
+            let seated = journal.epoch.seats().map(|(_, seat)| seat.phone());
+            // If they cannot be read, each goes when its phone next asks for its list.
+            let proposed = proposed_phones(journal, rows).unwrap_or_default();
+            relay.unlist(self.id, seated.chain(proposed))?;
         }
         self.drop_replica(&relay.cache);
-        relay.depot.forget(Bin::Mailbox(self.id))?;
-        relay.cache.note_unsynced();
+        relay.syncs.watch(relay.depot.forget(Bin::Mailbox(self.id)).map_err(Error::from))?;
+        relay.syncs.note_write();
         for listener in &mut self.listeners {
             listener.reader.access = Access::None;
         }
@@ -189,7 +228,7 @@ impl Mailbox {
     fn answer(&mut self, replica: &mut Replica, caller: &mut Caller, ask: &Ask) -> Result<()> {
         let (Replica { journal, rows, .. }, relay, now) = (replica, caller.relay, caller.now);
         let listener = self.listener(journal, rows, caller)?;
-        listener.is_live = ask.is_live;
+        (listener.is_live, listener.is_asked) = (ask.is_live, false);
         listener.reader.claim(journal, rows, ask.claim.as_ref())?;
         let access = listener.reader.access;
         caller.inbox.forget_change(self.id);
@@ -214,6 +253,10 @@ impl Mailbox {
         {
             self.tell_all(journal, now);
         }
+        if relay.is_cramped() {
+            self.ask_listeners(journal);
+        }
+        self.call_refused(relay);
         // Or a member that lacks them would take itself for level with a mailbox that is empty.
         if access == Access::Full
             && let heads = journal.still_forgotten(rows)?
@@ -250,6 +293,8 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
             return Ok(());
         }
+        let (chain, had_ended) = (journal.root.chain, journal.epoch.has_ended());
+        let proposed = proposed_phones(journal, rows)?;
         let intake = Intake {
             journal,
             rows,
@@ -265,31 +310,52 @@ impl Mailbox {
         if let Some(pass) = self.pass.take_if(|_| journal.root.chain > 0) {
             relay.passes.keep(rows, &pass)?;
         }
-        if taken.is_full && relay.may_find_room(now) {
+        if taken.has_stored || taken.has_stored_facts {
+            self.awaited_sync = relay.note_unsaved(self.id);
+            self.listeners.iter().for_each(|it| it.inbox.await_sync(self.awaited_sync));
+        }
+        let mut may_have_room = false;
+        if relay.is_cramped() {
+            let held_bytes = relay.depot.held_bytes();
+            relay.trim(journal, rows, now)?;
+            self.ask_listeners(journal);
+            may_have_room = relay.depot.held_bytes() < held_bytes;
+            // The facts that wait for a refill must not be what keeps it out.
+            may_have_room |= taken.is_short_of_room && !may_have_room && journal.drop_tail(rows)?;
+        }
+        if taken.is_short_of_room && may_have_room || taken.is_full && relay.may_find_room(now) {
             caller.session.send_busy(self.id, caller.counters);
         } else if taken.is_short_of_room {
             caller.counters.full_sent += 1;
             caller.session.send(self.id, &Message::Full { is_final: taken.is_full });
+            self.listener(journal, rows, caller)?.refused_at_bytes = Some(relay.used_bytes());
         } else if taken.has_missed || caller.session.parked.iter().any(|(id, _)| *id == self.id) {
             caller.session.send(self.id, &Message::Missed);
         }
         if let Some((waking, settled)) = waking {
             waking.note_news((journal, rows), &settled, caller.session.peer, now.monotonic_ms)?;
         }
-        self.announce(journal, rows, caller)?;
+        self.announce(journal, rows, caller, (journal.root.chain > chain).then_some(proposed))?;
         journal.compact(rows)?;
+        if journal.epoch.has_ended() && !had_ended {
+            journal.drop_tail(rows)?;
+            journal.commit_step(rows)?;
+            relay.depot.purge()?;
+        }
         if taken.has_stored_facts && journal.take_back_tail(rows)? {
             self.tell_all(journal, now);
         }
         Ok(())
     }
 
-    /// Passes on what the journal has newly stored, to all but `caller`.
+    /// Passes on what the journal has newly stored, to all but `caller`. If that ended an epoch,
+    /// `proposed` are the phones that its guardian changes would have seated.
     fn announce(
         &mut self,
         journal: &mut Journal,
         rows: &mut Rows,
         caller: &mut Caller,
+        mut proposed: Option<Vec<PeerKey>>,
     ) -> Result<()> {
         let news = std::mem::take(&mut journal.news);
         if news.is_empty() {
@@ -297,8 +363,15 @@ impl Mailbox {
         }
         for news in &news {
             caller.counters.count(news);
-            caller.relay.list(self.id, named_phones(journal, rows, news)?)?;
+            let named = named_phones(journal, rows, news)?;
+            proposed.iter_mut().for_each(|proposed| proposed.extend(&named));
+            caller.relay.list(self.id, named)?;
             caller.relay.unlist(self.id, unnamed_phones(journal, rows, news)?.into_iter())?;
+        }
+        for phone in proposed.into_iter().flatten() {
+            if seatings_of(journal, rows, phone)?.is_none() {
+                caller.relay.unlist(self.id, [phone].into_iter())?;
+            }
         }
         let (digest, now_ms) = (journal.digest(), caller.now.monotonic_ms);
         let may_change_access = news.iter().any(News::may_change_access);
@@ -308,7 +381,7 @@ impl Mailbox {
         // A closing may have made a commit, which its sender does not have.
         let has_committed = news.iter().any(|news| matches!(news, News::Epoch { .. }));
         let push = Arc::new(Push::new(journal, rows, news)?);
-        for Listener { inbox, reader, is_live } in &mut self.listeners {
+        for Listener { inbox, reader, is_live, .. } in &mut self.listeners {
             let has_risen = may_change_access && reader.review(journal, rows)?;
             let is_caller = Arc::ptr_eq(inbox, caller.inbox);
             let seat = journal.epoch.seats().find(|(_, seat)| seat.phone() == reader.peer);
@@ -357,10 +430,29 @@ impl Mailbox {
         let known = self.listeners.iter().position(|it| Arc::ptr_eq(&it.inbox, caller.inbox));
         if known.is_none() {
             let reader = Reader::new(journal, rows, caller.session.peer)?;
-            self.listeners.push(Listener { inbox: caller.inbox.clone(), reader, is_live: false });
+            caller.inbox.await_sync(self.awaited_sync);
+            self.listeners.push(Listener {
+                inbox: caller.inbox.clone(),
+                reader,
+                is_live: false,
+                is_asked: false,
+                asked_at: (0, 0),
+                questions: 0,
+                refused_at_bytes: None,
+            });
         }
         let last = self.listeners.len() - 1;
         Ok(&mut self.listeners[known.unwrap_or(last)])
+    }
+
+    fn save(&mut self, relay: &Mailboxes) -> Result<()> {
+        if let Some(Replica { journal, rows, saved_bytes, .. }) = self.replica.as_deref_mut()
+            && saved_bytes.take().is_some()
+        {
+            relay.syncs.watch(journal.save(rows).and_then(|()| rows.commit()))?;
+            self.weigh(&relay.cache);
+        }
+        Ok(())
     }
 
     fn weigh(&mut self, cache: &Cache) {

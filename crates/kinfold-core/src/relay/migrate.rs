@@ -3,6 +3,7 @@
 use super::{Bin, Mailboxes};
 use crate::journal::Journal;
 use crate::rows::{RowKey, Rows, Table};
+use crate::sync::proposed_phones;
 use crate::{DiskError, Error, JournalId, Result, Store};
 
 /// The layout of 0.5.0's rows.
@@ -12,7 +13,7 @@ const STEP_BYTES: usize = 4 << 20;
 
 impl Mailboxes {
     /// Copies every mailbox of `old`, and makes that durable. A damaged one is left to be refilled.
-    /// Call it before the first visit. If it is cut short, call it again.
+    /// Call it before the first visit. If it is cut short, call it again: it keeps what it has copied.
     pub fn migrate_from_2(&self, old: Box<dyn Store>) -> Result<()> {
         let mut old = Rows::new(old);
         if old.get::<u32>(&RowKey::new(0, Table::Version))?.is_some_and(|it| it != ROWS_VERSION) {
@@ -36,6 +37,35 @@ impl Mailboxes {
     }
 
     fn copy(&self, old: &mut Rows, id: JournalId, prefixes: [RowKey; 2]) -> Result<()> {
+        let (journal, mut rows) = match self.copied(id) {
+            Ok(Some(copied)) => copied,
+            Ok(None) => self.copy_rows(old, id, prefixes)?,
+            Err(Error::Disk(DiskError::Damaged(_))) => {
+                // The half copy gives its room back before the next one is made.
+                self.depot.forget(Bin::Mailbox(id))?;
+                self.depot.purge().and_then(|()| self.depot.tidy())?;
+                self.copy_rows(old, id, prefixes)?
+            }
+            Err(error) => return Err(error),
+        };
+        let seats = journal.epoch.seats().map(|(_, seat)| seat.phone());
+        self.list(id, seats.chain(proposed_phones(&journal, &mut rows)?).collect())
+    }
+
+    /// The mailbox, if the depot has all of it. The summary of a half copy has the old layout, so it
+    /// reads as damaged.
+    fn copied(&self, id: JournalId) -> Result<Option<(Journal, Rows)>> {
+        let mut rows = Rows::new(self.depot.open(Bin::Mailbox(id))?);
+        let journal = Journal::load(&mut rows, id)?;
+        Ok((journal.root.chain > 0).then_some((journal, rows)))
+    }
+
+    fn copy_rows(
+        &self,
+        old: &mut Rows,
+        id: JournalId,
+        prefixes: [RowKey; 2],
+    ) -> Result<(Journal, Rows)> {
         self.depot.forget(Bin::Mailbox(id))?;
         let (mut rows, mut bytes) = (Rows::new(self.depot.open(Bin::Mailbox(id))?), 0);
         for mut from in prefixes {
@@ -60,10 +90,6 @@ impl Mailboxes {
             rows.delete_range(&first, &first.clone().number(last.seq))?;
         }
         journal.recount(&mut rows)?;
-        rows.commit()?;
-        let seats = journal.epoch.seats().map(|(_, seat)| seat.phone());
-        let proposals = journal.poll(&mut rows)?.proposals.into_values();
-        let proposed = proposals.flat_map(|it| crate::sync::newcomer_phones(&journal.epoch, &it));
-        self.list(id, seats.chain(proposed).collect())
+        rows.commit().map(|()| (journal, rows))
     }
 }

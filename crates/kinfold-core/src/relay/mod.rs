@@ -14,10 +14,13 @@ mod node;
 mod passes;
 mod seats;
 mod sweep;
+mod syncs;
+#[cfg(test)]
+mod tests;
 mod visit;
 mod waking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
@@ -33,7 +36,7 @@ use crate::limits::Limits;
 use crate::sync::{Gate, Quota};
 use crate::{Counters, JournalId, Result, Time};
 
-/// A relay's writes count toward no promise, so it gathers them for this long before it syncs.
+/// How often a relay is tended. Writes that no phone waits for are synced only then.
 pub const TEND_MS: u64 = 1_000;
 /// How many links it looks at, in turn, to find an idle one.
 const SWEEP_LINKS: usize = 32;
@@ -50,6 +53,9 @@ pub struct Mailboxes {
     passes: passes::Passes,
     seats: seats::Locks,
     sweep: Mutex<sweep::Sweep>,
+    syncs: syncs::Syncs,
+    /// Mailboxes that were locked when one of their links ended, and so still list it.
+    deserted: Mutex<BTreeSet<JournalId>>,
     visits: Mutex<Visits>,
     channels: AtomicUsize,
     counters: Mutex<Counters>,
@@ -83,6 +89,8 @@ impl Mailboxes {
             passes: Default::default(),
             seats: Default::default(),
             sweep: Default::default(),
+            syncs: Default::default(),
+            deserted: Default::default(),
             visits: Default::default(),
             channels: Default::default(),
             counters: Default::default(),
@@ -98,17 +106,25 @@ impl Mailboxes {
     /// Makes all that was stored durable, and forgets some of what may go. Call it every
     /// [`TEND_MS`], on a thread that may wait for the disk.
     pub fn tend(&self, now: Time) -> Result<()> {
-        self.sweep(now)?;
-        if self.cache.save_all()? {
-            self.depot.sync()?;
-            lock(&self.counters).store_commits += 1;
+        let deserted = std::mem::take(&mut *lock(&self.deserted));
+        for id in deserted {
+            let mailbox = self.cache.mailbox(id);
+            lock(&mailbox).drop_ended_links();
+            self.cache.release(id, mailbox);
         }
-        Ok(())
+        self.sweep(now)?;
+        self.sync(now)?;
+        self.syncs.watch(self.depot.tidy().map_err(Into::into))
+    }
+
+    /// Whether the disk itself has no room, whatever the limits allow.
+    pub fn is_disk_full(&self) -> bool {
+        self.depot.is_full()
     }
 
     /// Whether [`tend`](Self::tend) has anything urgent to do.
     pub fn wants_tending(&self) -> bool {
-        self.cache.is_unsaved() || lock(&self.sweep).is_wanted
+        self.syncs.is_needed() || lock(&self.sweep).is_wanted
     }
 
     /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd.
@@ -124,7 +140,7 @@ impl Mailboxes {
         Counters { links, channels, held_bytes, ..*lock(&self.counters) }
     }
 
-    /// How many journals it keeps. It takes time in proportion.
+    /// How many journals it keeps.
     pub fn journal_count(&self) -> Result<u64> {
         Ok(self.depot.mailbox_count()?)
     }
@@ -143,7 +159,13 @@ impl Mailboxes {
     }
 
     fn quota(&self) -> Quota<'_> {
-        Quota::of_relay(&self.limits, self.depot.held_bytes())
+        Quota::of_relay(&self.limits, self.used_bytes())
+    }
+
+    /// What counts against `total_bytes_max`. A disk that something else has filled is full too.
+    fn used_bytes(&self) -> u64 {
+        let held_bytes = self.depot.held_bytes();
+        if self.is_disk_full() { held_bytes.max(self.limits.total_bytes_max) } else { held_bytes }
     }
 
     /// Gives a new link its number, unless there are too many and none is idle.

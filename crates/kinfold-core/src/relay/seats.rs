@@ -66,13 +66,13 @@ impl Mailboxes {
         work: impl FnOnce(&mut dyn Store) -> Result<T, DiskError>,
     ) -> Result<T> {
         let _only = lock(&self.seats[usize::from(phone.0[0]) % self.seats.len()]);
-        self.cache.note_unsynced();
-        match self.depot.open(Bin::Seats(phone)).and_then(|mut list| work(&mut *list)) {
+        let result = match self.depot.open(Bin::Seats(phone)).and_then(|mut it| work(&mut *it)) {
             Err(DiskError::Damaged(_)) => {
                 self.depot.forget(Bin::Seats(phone)).map(|()| T::default())
             }
             result => result,
-        }
-        .map_err(Error::from)
+        };
+        self.syncs.note_write();
+        self.syncs.watch(result.map_err(Error::from))
     }
 }

@@ -3,20 +3,22 @@
 //! | The disk is | It forgets |
 //! | --- | --- |
 //! | Any | A mailbox that no member has asked for in 90 days |
-//! | Half full | Also the facts that every member holds |
-//! | Seven eighths full | Also a mailbox that no member has asked for in 7 days |
+//! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
+//! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those |
 
 use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
-use crate::journal::Journal;
+use crate::journal::{Cut, Journal, SILENT_S_CRAMPED};
+use crate::limits::GRACE_S;
 use crate::rows::{Rows, missing};
-use crate::wire::{Ask, Chunks};
-use crate::{DiskError, Error, JournalId, PeerKey, Result, Time};
+use crate::sync::{Access, Reader};
+use crate::wire::{Ask, Chunks, Tips};
+use crate::{DiskError, Error, Hash, JournalId, PeerKey, Result, Time};
 
 const DAY_S: u64 = 24 * 3600;
 const UNASKED_S_MAX: u64 = 90 * DAY_S;
-const UNASKED_S_CRAMPED: u64 = 7 * DAY_S;
-/// How many mailboxes one tending looks at when the disk is nearly full. Otherwise it looks at one.
+/// How many mailboxes one tending looks at, and how many when the disk is nearly full.
+const MAILBOXES: usize = 8;
 const CRAMPED_MAILBOXES: usize = 1024;
 /// After a whole round that left the disk nearly full, the next begins this much later.
 const REST_MS: u64 = 60_000;
@@ -25,6 +27,7 @@ const REST_MS: u64 = 60_000;
 pub(super) struct Sweep {
     /// The last mailbox that it looked at.
     last: Option<JournalId>,
+    has_begun: bool,
     /// Whether the disk has been nearly full since this round began.
     is_whole_round: bool,
     rests_until_ms: u64,
@@ -49,8 +52,10 @@ impl Mailboxes {
             && journal.size(rows).fact_bytes > 0
             && !self.quota().has_room_for_commit(journal, rows)
         {
+            self.depot.purge()?;
             return Err(missing());
         }
+        journal.note_member(member, None, now.wall_s);
         if !self.is_over(4) && !journal.has_forgotten_any() {
             return Ok(false);
         }
@@ -58,9 +63,16 @@ impl Mailboxes {
             _ if ask.holds == journal.digest() => journal.whole_cut(),
             None => return Ok(false),
             Some(detail) => {
-                let spare = journal.spare_for(&detail.held(journal, rows)?.0, &detail.positions());
+                let held = detail.held(journal, rows)?.0;
+                let mut spare = journal.spare_for(&held, &detail.positions());
+                let latest_base = match &detail.tips {
+                    Tips::Marked { latest_base, .. } => *latest_base,
+                    Tips::Exact(holding) => holding.latest_base,
+                };
+                journal.add_retired(rows, &mut spare, latest_base)?;
                 if journal.has_forgotten_beyond(&spare, detail.chunks != Chunks::None) {
-                    journal.start_again(rows)?;
+                    journal.start_again(rows, now.wall_s)?;
+                    journal.note_member(member, Some(Cut::default()), now.wall_s);
                     // Each head of a closing now waits in a row. With no room for those, the
                     // mailbox goes as a damaged one does.
                     let fits = self.depot.held_bytes() <= self.limits.reserved_bytes_max();
@@ -69,22 +81,29 @@ impl Mailboxes {
                 spare
             }
         };
-        journal.note_member(member, holds, now.wall_s);
+        journal.note_member(member, Some(holds), now.wall_s);
         self.trim(journal, rows, now).map(|()| false)
     }
 
     /// Whether the disk is full, and the sweep may still find something to forget. It will look.
     pub(super) fn may_find_room(&self, now: Time) -> bool {
         let mut sweep = lock(&self.sweep);
-        let may = self.is_over(7) && sweep.rests_until_ms <= now.monotonic_ms;
+        let may = self.is_cramped() && sweep.rests_until_ms <= now.monotonic_ms;
         sweep.is_wanted |= may;
         may
     }
 
     pub(super) fn sweep(&self, now: Time) -> Result<()> {
-        for _ in 0..CRAMPED_MAILBOXES {
+        let mut sweep = lock(&self.sweep);
+        // Or a relay that is often restarted would never get to the last ones.
+        if !std::mem::replace(&mut sweep.has_begun, true) {
+            let start = Hash::of("kinfold 1 sweep", &(now.wall_s, now.monotonic_ms));
+            sweep.last = Some(JournalId(start.0));
+        }
+        drop(sweep);
+        for looked in 1..=CRAMPED_MAILBOXES {
             let Sweep { last, rests_until_ms, .. } = *lock(&self.sweep);
-            let is_cramped = self.is_over(7) && rests_until_ms <= now.monotonic_ms;
+            let is_cramped = self.is_cramped() && rests_until_ms <= now.monotonic_ms;
             let next = self.depot.next_mailbox(last)?;
             if let Some(id) = next {
                 self.sweep_one(id, now)?;
@@ -96,10 +115,12 @@ impl Mailboxes {
             sweep.last = next;
             if !is_cramped {
                 (sweep.is_whole_round, sweep.is_wanted) = (false, false);
-                break;
+                if next.is_none() || looked >= MAILBOXES {
+                    break;
+                }
             }
         }
-        self.cache.shrink()
+        self.shrink(now)
     }
 
     /// Runs `work` on a mailbox that no link need have open. One that is damaged is forgotten.
@@ -121,19 +142,34 @@ impl Mailboxes {
     }
 
     fn sweep_one(&self, id: JournalId, now: Time) -> Result<()> {
-        let unasked_s_max = if self.is_over(7) { UNASKED_S_CRAMPED } else { UNASKED_S_MAX };
+        let unasked_s_max = if self.is_cramped() { SILENT_S_CRAMPED } else { UNASKED_S_MAX };
         let is_unasked = self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
             self.trim(journal, rows, now)?;
+            if self.is_over(4) {
+                mailbox.ask_listeners(journal);
+            }
+            mailbox.call_refused(self);
             Ok(!mailbox.has_listeners() && journal.unasked_s(now.wall_s) > unasked_s_max)
         })?;
         if is_unasked == Some(true) { self.forget(id, now) } else { Ok(()) }
     }
 
-    fn trim(&self, journal: &mut Journal, rows: &mut Rows, now: Time) -> Result<()> {
-        if self.is_over(4) { journal.forget_held(rows, now.wall_s) } else { Ok(()) }
+    pub(super) fn trim(&self, journal: &mut Journal, rows: &mut Rows, now: Time) -> Result<()> {
+        for phone in journal.unseated_members() {
+            if Reader::new(journal, rows, phone)?.access < Access::Full {
+                journal.drop_member(phone);
+            }
+        }
+        let silent_s = if self.is_cramped() { SILENT_S_CRAMPED } else { GRACE_S };
+        if self.is_over(4) { journal.forget_held(rows, now.wall_s, silent_s) } else { Ok(()) }
+    }
+
+    /// Whether the disk is nearly full.
+    pub(super) fn is_cramped(&self) -> bool {
+        self.is_over(7)
     }
 
     fn is_over(&self, eighths: u64) -> bool {
-        self.depot.held_bytes() > self.limits.total_bytes_max / 8 * eighths
+        self.used_bytes() > self.limits.total_bytes_max / 8 * eighths
     }
 }

@@ -26,7 +26,7 @@ const MESSAGE_BYTES: usize = 512;
 ///
 /// Give it a frame, [`work`](Self::work) until that is done, and send what
 /// [`take_frames`](Self::take_frames) returns. Do the last two also when its waker is woken, and at
-/// [`next_timer`](Self::next_timer).
+/// [`next_timer`](Self::next_timer). While it [awaits a sync](Self::awaits_sync), frames must not leave.
 pub struct Visit {
     relay: Arc<Mailboxes>,
     /// Its place among the relay's links, unless it was turned away.
@@ -46,6 +46,8 @@ pub struct Visit {
     has_saved: bool,
     used_ms: u64,
     is_over: bool,
+    /// The sync that covers all frames that were taken.
+    awaited_sync: u64,
     counters: Counters,
     heard: Option<Heard>,
 }
@@ -83,6 +85,7 @@ impl Visit {
             has_saved: false,
             used_ms: now_ms,
             is_over: false,
+            awaited_sync: 0,
             counters: Counters::default(),
             heard: relay.waking.get().map(|waking| waking.note_link(peer, now_ms)),
         };
@@ -125,8 +128,10 @@ impl Visit {
             || (self.handle(now, blocking)?
                 && self.answer_put_off(now, blocking)?
                 && self.send_backlog(now, blocking)?);
-        self.relay.cache.shrink()?;
-        Ok(is_done)
+        match blocking {
+            Blocking::Allowed => self.relay.shrink(now).map(|()| is_done),
+            Blocking::Avoided => Ok(is_done && !self.relay.cache.is_over()),
+        }
     }
 
     /// Whether what is left of the work has a save, a vote, a receipt or one phone's own journal.
@@ -139,8 +144,10 @@ impl Visit {
 
     /// The frames to send, in order.
     pub fn take_frames(&mut self, now: Time) -> Vec<Vec<u8>> {
+        let has_questions = !self.put_off.is_empty() && !self.awaits_reader();
         let (now_ms, session) = (now.monotonic_ms, &mut self.session);
-        self.ticket.end_work(!self.put_off.is_empty() || session.wants_permit(), now_ms);
+        let wants_place = has_questions || (self.put_off.is_empty() && session.wants_permit());
+        self.ticket.end_work(wants_place, now_ms);
         self.inbox.deliver(session, now_ms);
         let mut frames = session.take_frames(now_ms, &mut self.counters);
         self.is_over |= session.stall_ms(false).is_some_and(|at_ms| at_ms <= now_ms);
@@ -149,10 +156,19 @@ impl Visit {
             self.turn_away(BUSY_MS);
             frames.extend(self.session.take_frames(now_ms, &mut self.counters));
         }
+        if !frames.is_empty() {
+            self.awaited_sync = self.inbox.awaited_sync();
+        }
         if self.counters != Counters::default() {
             lock(&self.relay.counters).add(std::mem::take(&mut self.counters));
         }
         frames
+    }
+
+    /// Whether the frames that were taken may show something that is not yet on the disk. If so,
+    /// call [`Mailboxes::sync`] before they are sent.
+    pub fn awaits_sync(&self) -> bool {
+        !self.relay.syncs.has_done(self.awaited_sync)
     }
 
     /// The monotonic time at which to work again.
@@ -191,7 +207,7 @@ impl Visit {
             let mailbox = match is_hurried {
                 true => acquire(&shared, blocking, Mailbox::is_loaded),
                 false => acquire(&shared, Blocking::Avoided, |it| {
-                    it.is_loaded() && !self.backlogs.contains(&id)
+                    it.is_loaded() && !self.backlogs.contains(&id) && !self.awaits_reader()
                 }),
             };
             if is_hurried && mailbox.is_none() {
@@ -210,6 +226,14 @@ impl Visit {
         Ok(true)
     }
 
+    /// Whether questions should wait until the phone has confirmed the answers so far. That takes a
+    /// round trip, so it is no reason to say `busy`, unless the relay is.
+    fn awaits_reader(&self) -> bool {
+        self.session.is_crowded()
+            && !self.relay.gate.is_full()
+            && (self.put_off.is_empty() || self.put_off_bytes <= PUT_OFF_BYTES_MAX)
+    }
+
     fn next_messages(&mut self) -> Vec<Message> {
         self.batches.pop_front().map(|((_, messages), _)| messages).unwrap_or_default()
     }
@@ -217,6 +241,7 @@ impl Visit {
     /// The first backlog sends the link back in line, so a phone that is refused costs one mailbox.
     fn answer_put_off(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
         while let Some(&id) = self.put_off.keys().next()
+            && !self.awaits_reader()
             && let need = if self.backlogs.is_empty() { Need::Look } else { Need::Load }
             && (self.session.has_permit() || self.gets_place(need, now))
             && let Some(shared) = self.channel(id, now)
@@ -323,14 +348,18 @@ impl Visit {
     }
 }
 
-/// It may wait for the mailboxes that are being read from the disk.
+/// It waits for no mailbox, since the thread that has one may be stuck on the disk.
 impl Drop for Visit {
     fn drop(&mut self) {
         let relay = &self.relay;
         self.number.and_then(|number| lock(&relay.visits).inboxes.remove(&number));
         relay.channels.fetch_sub(self.channels.len(), Relaxed);
+        self.inbox.end();
         for (id, mailbox) in std::mem::take(&mut self.channels) {
-            lock(&mailbox).leave(&self.inbox);
+            match mailbox.try_lock() {
+                Ok(mut mailbox) => mailbox.drop_ended_links(),
+                Err(_) => _ = lock(&relay.deserted).insert(id),
+            }
             relay.cache.release(id, mailbox);
         }
         lock(&relay.counters).add(self.counters);

@@ -25,8 +25,8 @@ pub(crate) use self::intake::{Intake, PhoneTerms};
 pub(crate) use self::push::Push;
 pub(crate) use self::quota::Quota;
 pub(crate) use self::seatings::{
-    PAGE_JOURNALS, SEATINGS_MAX, disowning, named_phones, newcomer_phones, seatings_of,
-    unnamed_phones,
+    PAGE_JOURNALS, SEATINGS_MAX, disowning, named_phones, newcomer_phones, proposed_phones,
+    seatings_of, unnamed_phones,
 };
 pub(crate) use self::session::{Batch, Session, Turn};
 pub(crate) use self::transfer::Transfer;

@@ -4,7 +4,7 @@ use crate::journal::{Journal, News};
 use crate::proposal::{Change, Proposal};
 use crate::roster::{Epoch, Seat};
 use crate::rows::Rows;
-use crate::statement::{Body, Statement};
+use crate::statement::{Body, Kind, Section, Statement};
 use crate::wire::Seating;
 use crate::{PeerKey, Result};
 
@@ -68,6 +68,17 @@ pub(crate) fn unnamed_phones(
     let before = journal.epoch_at(rows, number - 1)?;
     let mut phones = Vec::from_iter(before.seats().map(|(_, seat)| seat.phone()));
     phones.retain(|phone| journal.epoch.seats().all(|(_, seat)| seat.phone() != *phone));
+    Ok(phones)
+}
+
+/// The phones that the open guardian changes would seat.
+pub(crate) fn proposed_phones(journal: &Journal, rows: &mut Rows) -> Result<Vec<PeerKey>> {
+    let mut phones = Vec::new();
+    for statement in journal.statements(rows, Section::of(journal.epoch.number), Kind::Proposal)? {
+        if let Body::Proposal(proposal) = &statement.body {
+            phones.extend(newcomer_phones(&journal.epoch, proposal));
+        }
+    }
     Ok(phones)
 }
 

@@ -12,6 +12,7 @@ mod copies;
 mod deletion;
 mod disks;
 mod edits;
+mod forgetting;
 mod health;
 mod history;
 mod index;

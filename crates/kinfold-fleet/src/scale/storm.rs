@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kinfold::{JournalId, Node, Phone, TEND_MS};
+use kinfold::{JournalId, Node, Phone};
 use rand::RngExt;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -23,9 +23,6 @@ use crate::script::Window;
 
 /// How often a guardian that claims to have caught up, and has not, is looked at again.
 const RECOUNT: Duration = Duration::from_millis(250);
-/// A backlog stands for one of days, which is on the relays' disks. A relay that is killed sooner
-/// after an upload loses it, and the guardians then wait for its owner's next wake.
-const REST: Duration = Duration::from_millis(3 * TEND_MS);
 const UPLOADS_AT_ONCE: usize = 32;
 const MEGABYTE: u32 = 1_000_000;
 
@@ -33,9 +30,7 @@ const MEGABYTE: u32 = 1_000_000;
 pub async fn backlog(host: &Arc<Host>, stage: Stage, backlog: &Backlog) -> anyhow::Result<()> {
     let (count, bytes) = (backlog.batch_facts, host.scenario().value_bytes);
     let places = host.layout.mine(0, 0..backlog.identities);
-    pile_up(host, stage, places.collect(), backlog.batches, count, bytes).await?;
-    sleep(REST).await;
-    Ok(())
+    pile_up(host, stage, places.collect(), backlog.batches, count, bytes).await
 }
 
 /// The same for the identities that have their full data.

@@ -25,9 +25,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
+use kinfold::Contact;
 use kinfold::limits::Limits;
 use kinfold::puppets::{Band, Call, GUARDIANS, JOURNALS};
-use kinfold::{Contact, TEND_MS};
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -114,7 +114,6 @@ impl Bench {
                 total * (upload + 1) / UPLOADS - total * upload / UPLOADS
             };
             in_parallel(&mut bands[..behind], |it| self.load.make(&server.contact, it.save(facts)));
-            let_sync();
         }
         let (reading, journals) = (server.process.read(), count * JOURNALS);
         println!(
@@ -158,7 +157,6 @@ impl Bench {
             made[made.len() * 99 / 100].0.as_millis(),
             after.peak_bytes >> 20,
         );
-        let_sync();
         let (_, last) = made[0];
         (per_s, [last.bytes_sent, last.bytes_received])
     }
@@ -215,7 +213,6 @@ impl Bench {
                 Some(guardian) => band.fetch(guardian),
             };
             self.load.make_all(&server.contact, in_parallel(bands, call), 8);
-            let_sync();
         }
         let saves = (bands.len() * JOURNALS) as u32;
         println!(
@@ -246,11 +243,6 @@ impl Bench {
         }
         open(&self.home)
     }
-}
-
-/// Waits until the relay has synced what it holds, since each trial ends by killing it.
-fn let_sync() {
-    std::thread::sleep(Duration::from_millis(3 * TEND_MS));
 }
 
 /// Keeps this thread, and those that it starts, on `cores`.

@@ -58,7 +58,6 @@ impl Bench {
         // No journal has two saves, since the first may never arrive.
         let share = SAVING_BANDS / OVERLOADS.len();
         for (rate, saving) in rates.into_iter().zip(saving.chunks_mut(share)) {
-            super::let_sync();
             drop(server);
             server = self.start(true, 1);
             self.crowd(&mut server, rate, (behind, saving), &mut round);

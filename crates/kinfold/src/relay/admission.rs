@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::RelayOptions;
 use super::keeper::Service;
 use crate::files::{self, cannot};
-use crate::{Error, Result, open_key_file};
+use crate::{Error, Result};
 
 /// The longest such file: 16 million journals, which take 512 MB of memory.
 const FILE_BYTES_MAX: u64 = 1 << 30;
@@ -36,7 +36,8 @@ impl RelayOptions {
         // Two commands at once must not lose a ban.
         let only = File::open(&self.key_file).and_then(|key| key.lock().map(|()| key));
         let _only = only.map_err(cannot(format!("open {}", self.key_file.display())))?;
-        let mut banned = BTreeSet::from_iter(read(&self.banned_path())?.unwrap_or_default());
+        let Listed { journals, fault } = read(&self.banned_path())?.unwrap_or_default();
+        let mut banned = fault.map_or(Ok(BTreeSet::from_iter(journals)), Err)?;
         let changes = if is_banned { banned.insert(journal) } else { banned.remove(&journal) };
         write(&self.banned_path(), &banned).map(|()| changes)
     }
@@ -46,8 +47,8 @@ impl RelayOptions {
         let is_local = self.listen.ip().to_canonical().is_loopback() && !self.proxy_protocol;
         match (self.admission, self.operator) {
             (Some(Admission::Open), _) => Ok(None),
-            (None, _) if is_local => Ok(None),
             (_, Some(operator)) => Ok(Some(operator)),
+            (None, None) if is_local => Ok(None),
             (Some(Admission::Pass), None) => {
                 Err(Error::Invalid("passes need `operator`, the key that signs them".into()))
             }
@@ -68,60 +69,92 @@ impl RelayOptions {
     }
 }
 
-/// Keeps one opening of the mailboxes in step with the bans and the list of relays.
+/// Keeps the mailboxes in step with the bans and the list of relays. It outlasts their openings, so
+/// a file that has gone bad since the start does not keep the relay down.
+#[derive(Default)]
 pub(super) struct Admitting {
-    /// The inode, length and time of the file of bans when it was last read.
+    admitted: Option<Vec<JournalId>>,
+    banned: BTreeSet<JournalId>,
+    /// The inode, length and time of the file of bans when it was last read, once it has been.
     seen: Option<Option<(u64, u64, i64, i64)>>,
+    /// Why it could not be read the last time.
+    failure: Option<Error>,
+}
+
+/// The journals in a file, and its first line that names none.
+#[derive(Default)]
+struct Listed {
+    journals: Vec<JournalId>,
+    fault: Option<Error>,
 }
 
 impl Admitting {
-    /// Call it before the first visit. The first time that a relay requires passes, it notes the
-    /// journals that it holds, such as those of 0.5.0. Those never need one here.
-    pub fn begin(service: &Service, mailboxes: &Mailboxes) -> Result<Self> {
+    /// Call it before the first visit of each opening.
+    pub fn begin(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
         let options = &service.options;
         if let Some(operator) = options.pass_issuer()? {
-            let admitted = match read(&options.admitted_path())? {
-                Some(admitted) => admitted,
-                None => {
-                    let mut held = Vec::new();
-                    while let Some(next) = mailboxes.next_journal(held.last().copied())? {
-                        held.push(next);
-                    }
-                    write(&options.admitted_path(), &held).map(|()| held)?
-                }
-            };
-            let secret = open_key_file(&options.key_file)?;
+            let admitted = self.admitted.take().map_or_else(|| admit(options, mailboxes), Ok)?;
+            let (admitted, secret) =
+                (self.admitted.insert(admitted).clone(), service.secret.clone());
             mailboxes.require_passes(PassTerms { operator, secret, admitted });
         }
-        let mut admitting = Self { seen: None };
-        admitting.update(service, mailboxes).map(|()| admitting)
+        if self.seen.is_none() {
+            self.read_bans(options)?;
+        }
+        self.follow(service, mailboxes)?;
+        mailboxes.ban(self.banned.clone(), service.clock.now())
     }
 
-    /// Only the disk's failure is an error. A bad file of bans is reported once and left alone.
+    /// Only the disk's failure is an error. A file of bans that cannot be read is reported once, and
+    /// tried again each time.
     pub fn follow(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
-        match self.update(service, mailboxes) {
-            Err(error @ Error::Disk(_)) => return Err(error),
-            Err(error) => tracing::warn!(%error, "keeping the last bans"),
-            Ok(()) => {}
+        let listed = service.settings.directory.relays();
+        mailboxes.trust_relays(listed.iter().chain(&service.options.relays).map(|relay| relay.key));
+        let read = self.read_bans(&service.options);
+        let last = std::mem::replace(&mut self.failure, read.clone().err());
+        match read {
+            Ok(true) => return mailboxes.ban(self.banned.clone(), service.clock.now()),
+            Err(error) if last != self.failure => tracing::warn!(%error, "keeping the last bans"),
+            _ => {}
         }
         Ok(())
     }
 
-    fn update(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
-        let listed = service.settings.directory.relays();
-        mailboxes.trust_relays(listed.iter().chain(&service.options.relays).map(|relay| relay.key));
-        let path = service.options.banned_path();
+    /// Returns whether the file has changed. While it has a bad line, it adds bans and lifts none.
+    fn read_bans(&mut self, options: &RelayOptions) -> Result<bool> {
+        let path = options.banned_path();
         let found =
             path.metadata().ok().map(|it| (it.ino(), it.len(), it.mtime(), it.mtime_nsec()));
-        if self.seen.replace(found) == Some(found) {
-            return Ok(());
+        if self.seen == Some(found) {
+            return Ok(false);
         }
-        mailboxes.ban(read(&path)?.into_iter().flatten().collect(), service.clock.now())
+        let Listed { journals, fault } = read(&path)?.unwrap_or_default();
+        match fault {
+            Some(error) => tracing::warn!(%error, "keeping the last bans"),
+            None => self.banned.clear(),
+        }
+        self.banned.extend(journals);
+        self.seen = Some(found);
+        Ok(true)
     }
 }
 
-/// The journals in a file, unless there is no such file.
-fn read(path: &Path) -> Result<Option<Vec<JournalId>>> {
+/// The journals that never need a pass here. The first time that a relay requires passes, it notes
+/// those that it holds, such as those of 0.5.0.
+fn admit(options: &RelayOptions, mailboxes: &Mailboxes) -> Result<Vec<JournalId>> {
+    if let Some(Listed { journals, fault }) = read(&options.admitted_path())? {
+        fault.inspect(|error| tracing::warn!(%error, "skipping bad lines"));
+        return Ok(journals);
+    }
+    let mut held = Vec::new();
+    while let Some(next) = mailboxes.next_journal(held.last().copied())? {
+        held.push(next);
+    }
+    write(&options.admitted_path(), &held).map(|()| held)
+}
+
+/// `None` if there is no such file.
+fn read(path: &Path) -> Result<Option<Listed>> {
     let unreadable = || cannot(format!("read {}", path.display()));
     let file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -130,17 +163,22 @@ fn read(path: &Path) -> Result<Option<Vec<JournalId>>> {
     if file.metadata().map_err(unreadable())?.len() > FILE_BYTES_MAX {
         return Err(Error::Invalid(format!("{} is over {FILE_BYTES_MAX} bytes", path.display())));
     }
-    let mut journals = Vec::new();
-    for (number, line) in (1..).zip(BufReader::new(file.take(FILE_BYTES_MAX)).lines()) {
+    let mut listed = Listed::default();
+    for (number, line) in (1..).zip(BufReader::new(file.take(FILE_BYTES_MAX)).split(b'\n')) {
         let line = line.map_err(|error| unreadable()(error))?;
+        let line = String::from_utf8_lossy(&line);
         let text = line.trim_start_matches('\u{feff}').trim();
-        if !text.is_empty() {
-            let why =
-                || format!("{}, line {number}: a journal's id is 64 hex digits", path.display());
-            journals.push(text.parse().map_err(|_| Error::Invalid(why()))?);
+        match text.parse() {
+            Ok(journal) => listed.journals.push(journal),
+            Err(_) if text.is_empty() || listed.fault.is_some() => {}
+            Err(_) => {
+                let why = "a journal's id is 64 hex digits";
+                listed.fault =
+                    Some(Error::Invalid(format!("{}, line {number}: {why}", path.display())));
+            }
         }
     }
-    Ok(Some(journals))
+    Ok(Some(listed))
 }
 
 fn write<'a>(path: &Path, journals: impl IntoIterator<Item = &'a JournalId>) -> Result<()> {
@@ -152,7 +190,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_relay_on_loopback_is_open_without_saying_so() {
+    fn only_a_relay_on_loopback_with_no_operator_is_open_without_saying_so() {
         let key = PeerKey([1; 32]);
         let issuer = |listen: &str, proxy_protocol, operator, admission| {
             let (listen, defaults) = (listen.parse().unwrap(), RelayOptions::default());
@@ -161,7 +199,7 @@ mod tests {
                 .ok()
         };
         assert_eq!(issuer("127.0.0.1:1", false, None, None), Some(None));
-        assert_eq!(issuer("[::1]:1", false, Some(key), None), Some(None));
+        assert_eq!(issuer("[::1]:1", false, Some(key), None), Some(Some(key)));
         assert_eq!(issuer("[::1]:1", false, Some(key), Some(Admission::Pass)), Some(Some(key)));
         assert_eq!(issuer("[::1]:1", false, None, Some(Admission::Pass)), None);
         for (listen, is_proxied) in [("0.0.0.0:1", false), ("[::]:1", false), ("127.0.0.1:1", true)]
@@ -173,12 +211,23 @@ mod tests {
     }
 
     #[test]
+    fn bans_that_could_not_be_read_are_read_again_though_their_file_is_unchanged() {
+        let home = tempfile::tempdir().unwrap();
+        let (options, mut admitting) = (RelayOptions::new(home.path()), Admitting::default());
+        std::fs::create_dir(options.banned_path()).unwrap();
+        assert!(admitting.read_bans(&options).is_err() && admitting.read_bans(&options).is_err());
+    }
+
+    #[test]
     fn a_file_of_journals_survives_an_editor_and_names_its_bad_line() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let text = format!("\u{feff} {}\r\n\r\n", "AB".repeat(32));
         std::fs::write(&file, &text).unwrap();
-        assert_eq!(read(file.path()), Ok(Some(vec![JournalId([0xab; 32])])));
-        std::fs::write(&file, text + "ann").unwrap();
-        assert!(read(file.path()).unwrap_err().to_string().contains("line 3"));
+        let Listed { journals, fault } = read(file.path()).unwrap().unwrap();
+        assert_eq!((journals, fault), (vec![JournalId([0xab; 32])], None));
+        std::fs::write(&file, [text.as_bytes(), b"\xffann\n", &[b'0'; 64]].concat()).unwrap();
+        let Listed { journals, fault } = read(file.path()).unwrap().unwrap();
+        assert_eq!(journals, [JournalId([0xab; 32]), JournalId([0; 32])]);
+        assert!(fault.unwrap().to_string().contains("line 3"));
     }
 }

@@ -20,7 +20,7 @@ struct Guest {
     visit: Visit,
     service: Arc<Service>,
     /// After the visit, so that it is dropped last.
-    _opening: Arc<Opening>,
+    opening: Arc<Opening>,
 }
 
 /// Rings when a mailbox has news for this connection.
@@ -43,12 +43,12 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
     let (peer, connection, bell) = (reader.peer, reader.connection.clone(), Arc::<Bell>::default());
     let waker = Some(Waker::from(bell.clone()));
     let visit = Visit::new(&opening.mailboxes, (peer, reader.rank), waker, service.clock.now());
-    let mut guest = Box::new(Guest { visit, service: service.clone(), _opening: opening });
+    let mut guest = Box::new(Guest { visit, service: service.clone(), opening });
     // A read cannot be given up halfway, so it outlasts each turn of the loop.
     let read = async |mut reader: Reader| (reader.next().await, reader);
     let (mut next, mut timer) = (pin!(read(reader)), pin!(sleep_until(Instant::now())));
     let mut is_armed = false;
-    while guest.answer(&connection) {
+    while guest.answer(&connection).await? {
         // A timer that rings too early costs less than moving it for each frame.
         let due = guest.visit.next_timer().and_then(|at_ms| service.clock.instant(at_ms));
         if let Some(due) = due.map(Instant::from).filter(|due| !is_armed || *due < timer.deadline())
@@ -111,9 +111,20 @@ impl Guest {
     }
 
     /// Queues what the visit has to say, and returns whether the connection goes on.
-    fn answer(&mut self, connection: &Connection) -> bool {
+    async fn answer(&mut self, connection: &Connection) -> io::Result<bool> {
         let frames = self.visit.take_frames(self.service.clock.now());
-        frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over()
+        if self.visit.awaits_sync() {
+            let turn = self.opening.syncing.clone().lock_owned().await;
+            // The sync of a guest ahead in the queue has often covered this one too.
+            if self.visit.awaits_sync() {
+                let (opening, now) = (self.opening.clone(), self.service.clock.now());
+                let (synced, _turn) =
+                    tokio::task::spawn_blocking(move || (opening.mailboxes.sync(now), turn))
+                        .await?;
+                self.report(|_| synced.map(|()| true))?;
+            }
+        }
+        Ok(frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over())
     }
 }
 

@@ -5,6 +5,8 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::limits::Limits;
 use kinfold_core::{Mailboxes, TEND_MS};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -22,6 +24,7 @@ use crate::{Error, Listener, Result};
 /// What lasts for as long as the relay runs.
 pub struct Service {
     pub options: RelayOptions,
+    pub secret: SigningSecret,
     pub credentials: Credentials,
     pub settings: Settings,
     pub clock: Clock,
@@ -41,6 +44,8 @@ pub struct Service {
 pub struct Opening {
     pub mailboxes: Arc<Mailboxes>,
     pub host: Arc<Host>,
+    /// Guests that wait for a sync queue here, so that only the first takes a thread.
+    pub syncing: Arc<tokio::sync::Mutex<()>>,
     /// Its end tells the keeper that nothing uses the disk any more.
     _user: Sender<()>,
 }
@@ -70,12 +75,12 @@ pub struct Keeper {
 impl Keeper {
     /// Returns once the relay is closed, or if its first opening fails.
     pub fn run(mut self) -> Result<()> {
-        let mut backoff = Duration::ZERO;
+        let (mut backoff, mut admitting) = (Duration::ZERO, Admitting::default());
         loop {
             let start = Instant::now();
-            let admit = |it: Arc<Mailboxes>| Ok((Admitting::begin(&self.service, &it)?, it));
+            let admit = |it: Arc<Mailboxes>| admitting.begin(&self.service, &it).map(|()| it);
             let opened = open(&self.service.options).and_then(admit);
-            let error = match opened.map(|(admitting, it)| self.serve(it, admitting)) {
+            let error = match opened.map(|it| self.serve(it, &mut admitting)) {
                 Ok(Ok(ended)) => return ended,
                 Err(error) if self.started.is_some() => return Err(error),
                 Ok(Err(error)) | Err(error) => error,
@@ -99,7 +104,11 @@ impl Keeper {
 
     /// Returns how the relay ends, or the disk error after which it goes on. Either way, nothing
     /// else has the mailboxes by then.
-    fn serve(&mut self, mailboxes: Arc<Mailboxes>, mut admitting: Admitting) -> Result<Result<()>> {
+    fn serve(
+        &mut self,
+        mailboxes: Arc<Mailboxes>,
+        admitting: &mut Admitting,
+    ) -> Result<Result<()>> {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
         service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
@@ -107,7 +116,9 @@ impl Keeper {
         let takes_dial =
             move |rank| asked.upgrade().is_some_and(|it| it.takes_dial(rank, shared.clock.now()));
         host.takes_dial.get_or_init(|| Box::new(takes_dial));
-        let opening = Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), _user });
+        let syncing = Arc::default();
+        let opening =
+            Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), syncing, _user });
         *service.opening.lock() = Ok(Arc::downgrade(&opening));
         let shared = service.clone();
         self.listener.add(&host, move |reader| {
@@ -140,5 +151,7 @@ impl Keeper {
 
 fn open(options: &RelayOptions) -> Result<Arc<Mailboxes>> {
     let places = options.disk_threads_max.div_ceil(2);
-    open_mailboxes(&options.data, options.limits.clone(), options.cache_bytes, places)
+    let links_max = options.limits.links_max.min(options.connections_max);
+    let limits = Limits { links_max, ..options.limits.clone() };
+    open_mailboxes(&options.data, limits, options.cache_bytes, places)
 }

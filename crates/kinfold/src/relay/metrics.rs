@@ -2,8 +2,9 @@
 
 use std::convert::Infallible;
 use std::fmt::Write;
-use std::sync::Arc;
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -11,13 +12,15 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use kinfold_core::TEND_MS;
+use kinfold_core::{DiskError, TEND_MS};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::keeper::Service;
-use crate::net::Incoming;
+use crate::files::cannot;
+use crate::net::{Incoming, Port};
 use crate::{Error, Result};
 
 /// Requests served at once. Further ones wait in the kernel's backlog.
@@ -29,7 +32,35 @@ const UNTENDED_MS_MAX: u64 = TEND_MS + 5_000;
 /// The counters that can go down.
 const GAUGES: [&str; 3] = ["links", "channels", "held_bytes"];
 
-pub async fn serve(incoming: Incoming, relay: Arc<Service>) {
+/// It has a thread of its own, so it answers even if all others are stuck on the disk.
+pub struct Server {
+    pub port: Port,
+    /// Ends that thread.
+    _stop: DropGuard,
+}
+
+impl Server {
+    pub fn start(address: SocketAddr, relay: &Arc<Service>) -> Result<Self> {
+        let (stop, (opened, port)) = (CancellationToken::new(), mpsc::channel());
+        let (stopped, relay) = (stop.clone(), relay.clone());
+        let run = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            match runtime.map_err(cannot("start a runtime")) {
+                Ok(runtime) => runtime.block_on(async {
+                    opened.send(Port::open(address, |it| serve(it, relay))).ok();
+                    stopped.cancelled().await;
+                }),
+                Err(error) => drop(opened.send(Err(error))),
+            }
+        };
+        let _stop = stop.drop_guard();
+        let thread = std::thread::Builder::new().name("kinfold-metrics".into());
+        thread.spawn(run).map_err(cannot("start a thread"))?;
+        Ok(Self { port: port.recv().unwrap_or(Err(Error::Closed))?, _stop })
+    }
+}
+
+async fn serve(incoming: Incoming, relay: Arc<Service>) {
     let mut requests = JoinSet::new();
     loop {
         if requests.len() >= REQUESTS_MAX {
@@ -98,7 +129,9 @@ fn measure(service: &Service) -> Result<String> {
 }
 
 fn check_health(service: &Service) -> Result<String> {
-    service.opening()?;
+    if service.opening()?.mailboxes.is_disk_full() {
+        return Err(DiskError::Full.into());
+    }
     match service.clock.monotonic_ms().saturating_sub(service.tended_ms.load(Relaxed)) {
         ..=UNTENDED_MS_MAX => Ok("ok\n".into()),
         since_ms => Err(Error::Io(format!("the disk has not been synced for {since_ms} ms"))),

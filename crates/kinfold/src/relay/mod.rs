@@ -26,11 +26,14 @@ pub use self::urgent::UrgentMail;
 use self::waits::Waits;
 use crate::driver::Clock;
 use crate::files::cannot;
-use crate::net::{Bounds, Credentials, Directory, Entry, Meter, Port, Settings};
+use crate::net::{Bounds, Credentials, Directory, Entry, Meter, Settings};
 use crate::{Error, Listener, RelayList, Result, Traffic, open_key_file};
 
 /// How often the relay list's file is read.
 const LIST_POLL: Duration = Duration::from_secs(1);
+/// This many phones past `connections_max` get through their handshakes, each to take the place of
+/// an idle one, or else to hear `busy`.
+const SPARE_CONNECTIONS: usize = 1024;
 
 /// A running relay. Clones share it, and dropping the last one closes it.
 ///
@@ -42,7 +45,7 @@ pub struct Relay(Arc<Running>);
 struct Running {
     service: Arc<Service>,
     address: SocketAddr,
-    metrics: Mutex<Option<Port>>,
+    metrics: Mutex<Option<metrics::Server>>,
     /// How the keeper ended, once it has let go of its files and its listener.
     ended: watch::Receiver<Option<Result<()>>>,
 }
@@ -58,7 +61,8 @@ impl Relay {
     pub async fn start(options: RelayOptions) -> Result<Self> {
         options.check()?;
         options.pass_issuer()?;
-        let credentials = Credentials::new(&open_key_file(&options.key_file)?);
+        let secret = open_key_file(&options.key_file)?;
+        let credentials = Credentials::new(&secret);
         let directory = Directory::new(options.relays.clone(), options.operator);
         let list = options.relay_list.clone().zip(options.operator);
         if let Some((path, operator)) = &list {
@@ -70,7 +74,8 @@ impl Relay {
             ..Entry::RELAY
         };
         let listener = Listener::bind_for(entry, options.listen)?;
-        let bounds = Bounds { connections_max: options.connections_max, ..Bounds::RELAY };
+        let spare = options.connections_max.min(SPARE_CONNECTIONS);
+        let bounds = Bounds { connections_max: options.connections_max + spare, ..Bounds::RELAY };
         let ((stop, stops), clock) = (mpsc::channel(), Clock::new(0));
         let service = Arc::new(Service {
             settings: Settings {
@@ -89,11 +94,12 @@ impl Relay {
             disk_failures: 0.into(),
             tended_ms: 0.into(),
             options,
+            secret,
             credentials,
             stop,
         });
-        let serve = |incoming| metrics::serve(incoming, service.clone());
-        let metrics = service.options.metrics.map(|at| Port::open(at, serve)).transpose()?.into();
+        let serve = |address| metrics::Server::start(address, &service);
+        let metrics = service.options.metrics.map(serve).transpose()?.into();
         tokio::spawn(urgent::plan(Arc::downgrade(&service)));
         if let Some((path, operator)) = list {
             tokio::spawn(follow_list(Arc::downgrade(&service), path, operator));
@@ -126,7 +132,7 @@ impl Relay {
 
     /// Where it serves `/metrics` and `/health`.
     pub fn metrics_address(&self) -> Option<SocketAddr> {
-        self.0.metrics.lock().as_ref().map(|port| port.address)
+        self.0.metrics.lock().as_ref().map(|server| server.port.address)
     }
 
     /// Bytes and connections since it started.

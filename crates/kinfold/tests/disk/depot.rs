@@ -96,7 +96,7 @@ fn bins_behave_like_ordered_maps() {
                     committed.clone_from(&rows);
                 }
                 if rng.below(20) == 0 {
-                    depot.sync().unwrap();
+                    depot.tidy().unwrap();
                 }
             }
             drop(store);
@@ -126,7 +126,7 @@ fn threads_commit_while_another_cleans() {
     let bins = std::thread::scope(|scope| {
         let writers = Vec::from_iter((0..6).map(|number| scope.spawn(move || write(number))));
         while !writers.iter().all(|writer| writer.is_finished()) {
-            depot.sync().unwrap();
+            depot.tidy().unwrap();
         }
         Vec::from_iter(writers.into_iter().map(|writer| writer.join().unwrap()))
     });
@@ -141,7 +141,7 @@ fn a_power_loss_leaves_each_bin_at_one_of_its_commits_since_the_last_sync() {
     let (mut bins, mut lost_some) = (vec![Rows::new(); 6], 0);
     for _ in 0..60 {
         let depot = FileDepot::open(dir.path()).unwrap();
-        depot.sync().unwrap();
+        depot.tidy().unwrap();
         let (synced, mut states) =
             (files(dir.path()), Vec::from_iter(bins.iter().map(|it| vec![it.clone()])));
         for _ in 0..40 {
@@ -191,7 +191,7 @@ fn a_flipped_bit_costs_only_the_bins_that_it_hits() {
             store
                 .commit()
                 .and_then(|()| depot.forget(bin(BINS)))
-                .and_then(|()| depot.sync())
+                .and_then(|()| depot.tidy())
                 .unwrap();
         }
     }
@@ -230,7 +230,7 @@ fn room_comes_back_after_bins_are_forgotten_and_rows_deleted() {
                 store.delete(&key(0, 0), &key(0, 10)).and_then(|()| store.commit()).unwrap();
             }
         }
-        depot.sync().unwrap();
+        depot.tidy().unwrap();
         let (taken, held) = (files(dir.path()).values().sum::<u64>(), depot.held_bytes());
         assert_eq!(held, kept * 10 * 20_014);
         assert!(taken <= held * 8 / 5 + (2 << 20), "{taken} bytes for {held}");
@@ -268,4 +268,26 @@ fn a_second_open_is_refused_until_the_last_bin_closes() {
     assert!(matches!(FileDepot::open(dir.path()), Err(DiskError::InUse(_))));
     drop(store);
     FileDepot::open(dir.path()).unwrap();
+}
+
+#[test]
+fn a_purge_erases_forgotten_rows_from_files_that_are_mostly_in_use_even_after_a_restart() {
+    let (dir, secret) = (tempdir().unwrap(), pattern(7, 64));
+    let depot = FileDepot::open(dir.path()).unwrap();
+    for (number, value) in [(0, pattern(1, 200_000)), (2, secret.clone())] {
+        let mut store = depot.open(bin(number)).unwrap();
+        store.put(b"key", &value).and_then(|()| store.commit()).unwrap();
+    }
+    let has_secret = || {
+        let mut contents = files(dir.path()).into_keys().map(|path| fs::read(path).unwrap());
+        contents.any(|bytes| bytes.windows(secret.len()).any(|it| it == secret))
+    };
+    depot.forget(bin(2)).and_then(|()| depot.tidy()).unwrap();
+    assert!(has_secret());
+    depot.purge().unwrap();
+    drop(depot);
+    let depot = FileDepot::open(dir.path()).unwrap();
+    depot.tidy().unwrap();
+    assert!(!has_secret() && read(&depot, 0).unwrap()[&b"key"[..]] == pattern(1, 200_000));
+    assert_eq!(depot.mailbox_count(), Ok(1));
 }

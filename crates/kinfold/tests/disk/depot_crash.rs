@@ -51,7 +51,7 @@ fn write_round(depot: &FileDepot) -> Result<u64, DiskError> {
         store.commit()?;
         lowest = lowest.min(round + 1);
     }
-    depot.sync().map(|()| lowest)
+    depot.tidy().map(|()| lowest)
 }
 
 fn check(data: &Path, reported: u64) {
@@ -165,4 +165,19 @@ fn a_migration_that_is_cut_short_loses_nothing() {
         };
         assert!(migrated(&kill) == whole && migrated(&fill) == whole, "step {step}");
     }
+}
+
+#[test]
+fn a_migration_does_not_copy_again_what_an_earlier_try_has_copied() {
+    let data = tempdir().unwrap();
+    let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/fixtures/0.5.0/relay/data");
+    // Each try is as if it was killed just before it removed the old store.
+    let logged_bytes = [(); 2].map(|()| {
+        for file in fs::read_dir(&old).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), data.path().join(file.file_name())).unwrap();
+        }
+        drop(open_mailboxes(data.path(), Limits::relay(), 1 << 20, 1).unwrap());
+        crate::length(&data.path().join("mailboxes/log-0000000000000000"))
+    });
+    assert!(logged_bytes[0] > 10_000 && logged_bytes[1] < logged_bytes[0] + 100);
 }

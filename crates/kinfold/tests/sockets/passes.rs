@@ -178,3 +178,16 @@ async fn a_ban_frees_the_mailbox_and_outlasts_a_wipe_until_it_is_lifted() {
     until(&[]).await;
     acknowledge(&ann, &guardians).await;
 }
+
+#[tokio::test]
+async fn a_bad_line_among_the_bans_neither_lifts_one_nor_keeps_the_relay_down() {
+    let mut cluster = Cluster::start_with(1, require_passes).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    let journal = found(&ann, &guardians).await;
+    ann.set_pass(&Pass::issue(journal, &operator())).await.unwrap();
+    let path = cluster.relay_options(0).key_file.with_added_extension("banned");
+    std::fs::write(&path, format!("# spammers\n{journal}\n")).unwrap();
+    restart(&mut cluster, false).await;
+    assert_eq!(causes(&ann).await, [Cause::Banned]);
+    assert!(cluster.relay_options(0).set_banned(journal, false).is_err());
+}

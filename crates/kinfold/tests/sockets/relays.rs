@@ -59,14 +59,15 @@ async fn all_relays_are_replaced_under_load_by_signed_lists() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("relays.toml");
     let secret = SigningSecret::from_bytes([9; 32]);
-    let operator = Some(PeerKey(secret.public()));
+    let (operator, admission) = (Some(PeerKey(secret.public())), Some(kinfold::Admission::Open));
     let mut cluster = Cluster::start(5).await;
     let all = cluster.contacts.clone();
     RelayList::sign(2, all[..2].to_vec(), &secret).unwrap().save(&path).unwrap();
     for index in 0..all.len() {
         cluster.relays[index].close().await.unwrap();
         let relay_list = Some(path.clone());
-        let options = RelayOptions { relay_list, operator, ..cluster.relay_options(index) };
+        let options =
+            RelayOptions { relay_list, operator, admission, ..cluster.relay_options(index) };
         cluster.relays[index] = Relay::start(options).await.unwrap();
     }
     // The app ships with the first two.
@@ -210,4 +211,41 @@ async fn a_relay_whose_disk_fails_opens_it_again_and_is_refilled() {
     let address = cluster.relays[0].metrics_address().unwrap();
     assert!(get(address, "/metrics").await.contains("kinfold_disk_failures_total 1\n"));
     assert!(get(address, "/health").await.starts_with("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn idle_phones_at_the_bound_on_connections_give_way() {
+    let cluster = Cluster::start_with(1, |options| options.connections_max = 5).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    found(&ann, &guardians).await;
+    ann.sync(PATIENCE).await.unwrap();
+    connect(&guardians).await;
+    for guardian in &guardians {
+        soon(guardian.wait_caught_up()).await.unwrap();
+    }
+    ann.connect().await.unwrap();
+    save(&ann, "note", b"hello").await;
+}
+
+#[tokio::test]
+async fn a_proxy_header_with_no_address_is_served() {
+    let mut cluster = Cluster::start_with(1, |options| {
+        (options.proxy_protocol, options.admission) = (true, Some(kinfold::Admission::Open));
+    })
+    .await;
+    let (proxy, relay) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.relays[0].address());
+    cluster.contacts[0].address = Some(proxy.local_addr().unwrap().to_string());
+    let _proxy = tokio::spawn(async move {
+        while let Ok((mut phone, _)) = proxy.accept().await {
+            let mut relay = tokio::net::TcpStream::connect(relay).await.unwrap();
+            relay.write_all(b"PROXY UNKNOWN\r\n").await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut phone, &mut relay).await },
+            );
+        }
+    });
+    let ann = cluster.phone("ann").await;
+    found(&ann, &cluster.guardians().await).await;
+    assert_eq!(ann.sync(PATIENCE).await.unwrap().shortfalls, []);
 }

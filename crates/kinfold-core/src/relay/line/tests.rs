@@ -272,3 +272,23 @@ impl Depot for Counting {
         self.0.held_bytes()
     }
 }
+
+#[test]
+fn newcomers_do_not_keep_a_bad_rank_out_for_good() {
+    use super::{Line, Need, Ticket, Verdict};
+    let line = Line::new(Arc::new(crate::sync::Gate::new(&Limits::relay())), 1);
+    let ticket =
+        |rank, number| Ticket::new(&line, (PeerKey::default(), DialRank(rank)), number, None);
+    let (mut unlucky, mut served) = (ticket(255, 0), ticket(128, 1));
+    assert_eq!(served.ask(Need::Load, 0), Verdict::Go);
+    // Each second, a newcomer is in line by the time that the one place is free.
+    let gets_in = (1..60).any(|second| {
+        let (mut newcomer, now_ms) = (ticket(128, second + 1), second * 1000);
+        assert_eq!(newcomer.ask(Need::Load, now_ms), Verdict::Wait);
+        unlucky.ask(Need::Load, now_ms);
+        served.end_work(false, now_ms);
+        served = newcomer;
+        served.ask(Need::Load, now_ms) != Verdict::Go
+    });
+    assert!(gets_in && unlucky.ask(Need::Load, 60_000) == Verdict::Go);
+}

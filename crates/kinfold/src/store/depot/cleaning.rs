@@ -11,7 +11,7 @@ use super::snapshot::{Saved, Snapshot};
 use crate::folder::unless_full;
 use crate::store::blocks::readable;
 
-/// One sync moves about this much at most.
+/// One cleaning moves about this much at most.
 const MOVED_BYTES_FULL: u64 = 32 << 20;
 /// A start reads this many times the snapshot's length of the log at most, or [`REPLAY_BYTES_MIN`].
 const REPLAY_SNAPSHOTS: u64 = 16;
@@ -20,13 +20,15 @@ const REPLAY_BYTES_MIN: u64 = 64 << 20;
 impl Shared {
     /// Syncs the log. The files stay within one and a half times what the bins name.
     pub(super) fn clean_and_sync(&self, saved: &mut Saved) -> Result<(), DiskError> {
-        let emptied = self.emptiest(*saved);
+        let mut emptied = self.emptiest(*saved);
+        emptied.extend(self.purge.lock().step(&self.log)?);
         // Room comes back without either step too, as whole segments die.
         unless_full(self.evacuate(&emptied))?;
         let is_long =
             self.log.end() - saved.start > REPLAY_BYTES_MIN.max(REPLAY_SNAPSHOTS * saved.bytes);
         if is_long || emptied.iter().any(|segment| segment.end() > saved.start) {
-            let written = Snapshot::write(self.salt, &self.shards, &self.log);
+            let write = || Snapshot::write(self.salt, &self.shards, &self.log);
+            let written = self.log.reserve.back(&self.log.folder, write);
             unless_full(written.map(|written| *saved = written))?;
         }
         // The records that ended their pieces must be on disk before they go, and a start must not
@@ -36,7 +38,13 @@ impl Shared {
             |it: &Arc<Segment>| it.end() < end && it.end() <= saved.start && it.live_bytes() == 0;
         let dead = Vec::from_iter(self.log.all().into_iter().filter(is_dead));
         self.log.sync()?;
-        dead.iter().try_for_each(|segment| self.log.remove(segment))
+        dead.iter().try_for_each(|segment| self.log.remove(segment))?;
+        if self.log.reserve.is_in_use() { self.lay_reserve(*saved) } else { Ok(()) }
+    }
+
+    /// Keeps room for emptying one segment, and for the snapshot that lets it go.
+    pub(super) fn lay_reserve(&self, saved: Saved) -> Result<(), DiskError> {
+        self.log.reserve.lay(&self.log.folder, self.log.full_bytes() + 2 * saved.bytes)
     }
 
     /// The segments to empty now, if the files are too large.
@@ -49,10 +57,16 @@ impl Shared {
         }
         let bytes: u64 = all.iter().map(|segment| segment.dead_bytes()).sum();
         let mut excess = bytes.saturating_sub(self.log.live_bytes() / 2 + 2 * SEGMENT_BYTES_MIN);
+        let mut moved_bytes_full = MOVED_BYTES_FULL;
+        if self.log.reserve.is_spent() {
+            // All that is dead should go, and there is room to move one segment's pieces at most.
+            all.retain(|it| it.dead_bytes() > it.live_bytes().max(SEGMENT_BYTES_MIN / 16));
+            (excess, moved_bytes_full) = (bytes, 1);
+        }
         all.sort_by_cached_key(|it| it.live_bytes() * 1024 / it.bytes().max(1));
         let mut moved = 0;
         let is_needed = |segment: &Arc<Segment>| {
-            let is_needed = excess > 0 && moved < MOVED_BYTES_FULL;
+            let is_needed = excess > 0 && moved < moved_bytes_full;
             excess = excess.saturating_sub(segment.dead_bytes());
             moved += segment.live_bytes();
             is_needed

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kinfold_core::limits::Limits;
-use kinfold_core::{Mailboxes, Result, Store};
+use kinfold_core::{DiskError, Error, Mailboxes, Result, Store};
 
 use super::FileDepot;
+use crate::folder::At;
 use crate::store::FileStore;
 
 /// The depot's own folder, inside the data folder.
@@ -22,14 +23,31 @@ pub fn open_mailboxes(
     cache_bytes: usize,
     places: usize,
 ) -> Result<Arc<Mailboxes>> {
-    let depot = FileDepot::open(&data.join(FOLDER))?;
-    let mailboxes = Mailboxes::new(Box::new(depot), limits, cache_bytes, places);
+    let folder = data.join(FOLDER);
+    let open = || -> Result<_> {
+        let depot = FileDepot::open(&folder)?;
+        depot.prepare()?;
+        Ok(Mailboxes::new(Box::new(depot), limits.clone(), cache_bytes, places))
+    };
+    let mut mailboxes = open()?;
     if FileStore::exists(data)? {
         tracing::info!("moving the mailboxes of 0.5.0");
-        let mut old = FileStore::open(data, cache_bytes)?;
-        // A mailbox that has lost a row is forgotten when that row is missed.
-        old.salvage()?;
-        mailboxes.migrate_from_2(Box::new(old))?;
+        let open_old = || -> Result<_> {
+            let mut old = FileStore::open(data, cache_bytes)?;
+            // A mailbox that has lost a row is forgotten when that row is missed.
+            old.salvage()?;
+            Ok(Box::new(old))
+        };
+        match mailboxes.migrate_from_2(open_old()?) {
+            // Earlier tries may have filled the disk with copies. The old store still has it all.
+            Err(Error::Disk(DiskError::Full)) => {
+                drop(mailboxes);
+                std::fs::remove_dir_all(&folder).at(&folder)?;
+                mailboxes = open()?;
+                mailboxes.migrate_from_2(open_old()?)?;
+            }
+            result => result?,
+        }
         FileStore::remove(data)?;
     }
     Ok(mailboxes)

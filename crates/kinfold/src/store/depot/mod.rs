@@ -10,12 +10,16 @@
 //! | `index` | the index as of some position in the log |
 //! | `unreadable` | where a read failed, until it works or its file has gone |
 //! | `lock` | the lock |
+//! | `reserve` | zeros, which are deleted when the disk is full |
+//! | `purging` | nothing; it says that a purge has yet to end |
 
 mod bin;
 mod cleaning;
 mod head;
 mod index;
 mod migrate;
+mod purge;
+mod reserve;
 mod segments;
 mod snapshot;
 
@@ -30,15 +34,16 @@ use parking_lot::Mutex;
 use self::bin::OpenBin;
 use self::index::{Action, CHECKSUM_BYTES, Commit, Header, Name, Piece, SHARDS, Shard};
 pub use self::migrate::open_mailboxes;
+use self::purge::Purge;
 use self::segments::{Segment, Segments};
 use self::snapshot::{Saved, Snapshot};
 use super::sectors::Sectors;
-use crate::folder::Folder;
+use crate::folder::{Folder, unless_full};
 
 /// A [`Depot`] in one folder. The folder is free once this and all its open bins are dropped.
 pub struct FileDepot {
     shared: Arc<Shared>,
-    /// Only one sync runs at a time.
+    /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
 }
 
@@ -48,6 +53,8 @@ struct Shared {
     log: Segments,
     salt: u64,
     held_bytes: AtomicU64,
+    mailbox_count: AtomicU64,
+    purge: Mutex<Purge>,
 }
 
 impl FileDepot {
@@ -73,9 +80,21 @@ impl FileDepot {
                 (salt, shards, saved)
             }
         };
-        let shared = Shared { shards, log, salt, held_bytes: AtomicU64::new(0) };
+        let (purge, (held_bytes, mailbox_count)) =
+            (Purge::open(&log.folder)?.into(), Default::default());
+        let shared = Shared { shards, log, salt, held_bytes, mailbox_count, purge };
         shared.shards.iter().for_each(|shard| shared.take_stock(&mut shard.lock()));
         Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved) })
+    }
+
+    /// Shows that the disk takes writes, which opening does not, and syncs what a killed process left.
+    /// From now on it keeps a reserve, with which it can free a full disk.
+    pub fn prepare(&self) -> Result<(), DiskError> {
+        let log = &self.shared.log;
+        self.shared.lay_reserve(*self.saved.lock())?;
+        // A replay steps over it.
+        unless_full(log.append(&mut [0], |_, _| {}).map(drop))?;
+        log.sync()
     }
 }
 
@@ -89,7 +108,19 @@ impl Depot for FileDepot {
     }
 
     fn sync(&self) -> Result<(), DiskError> {
+        self.shared.log.sync()
+    }
+
+    fn tidy(&self) -> Result<(), DiskError> {
         self.shared.clean_and_sync(&mut self.saved.lock())
+    }
+
+    fn purge(&self) -> Result<(), DiskError> {
+        self.shared.purge.lock().ask(&self.shared.log.folder)
+    }
+
+    fn is_full(&self) -> bool {
+        self.shared.log.reserve.is_spent()
     }
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
@@ -102,8 +133,7 @@ impl Depot for FileDepot {
     }
 
     fn mailbox_count(&self) -> Result<u64, DiskError> {
-        let count = |shard: &Mutex<Shard>| shard.lock().range(..Name(true, [0; 32])).count() as u64;
-        Ok(self.shared.shards.iter().map(count).sum())
+        Ok(self.shared.mailbox_count.load(Relaxed))
     }
 
     fn held_bytes(&self) -> u64 {
@@ -118,6 +148,7 @@ impl Shared {
             self.log.find(piece.at).is_some_and(|it| piece.at + u64::from(piece.bytes) <= it.end())
         };
         shard.retain(|_, entry| entry.pieces.iter().all(is_there));
+        self.mailbox_count.fetch_add(shard.keys().filter(|name| !name.0).count() as u64, Relaxed);
         for entry in shard.values() {
             entry.pieces.iter().for_each(|piece| self.log.count(piece, 1));
             self.count(0, entry.held_bytes);
@@ -193,7 +224,11 @@ impl Shared {
         if pieces.is_empty() && !matches!(header.action, Action::Commit(_)) {
             self.count(shard.get(&name).map_or(0, |entry| entry.held_bytes), 0);
         }
+        let bins_before = shard.len() as u64;
         let outcome = header.apply(&mut shard, at + start);
+        if !name.0 {
+            self.mailbox_count.fetch_add((shard.len() as u64).wrapping_sub(bins_before), Relaxed);
+        }
         outcome.added.iter().for_each(|piece| self.log.count(piece, 1));
         outcome.dropped.iter().for_each(|piece| self.log.count(piece, -1));
         Ok(Some(outcome.state))

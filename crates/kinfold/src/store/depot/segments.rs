@@ -13,6 +13,7 @@ use kinfold_core::DiskError;
 use parking_lot::{Mutex, RwLock};
 
 use super::index::Piece;
+use super::reserve::Reserve;
 use crate::folder::{At, Folder, check_name, open_private, without_read_ahead};
 use crate::store::sectors::Sectors;
 
@@ -34,6 +35,9 @@ pub(super) struct Segments {
     /// The pieces that some bin names.
     live_bytes: AtomicU64,
     has_new_name: AtomicBool,
+    /// Held during a sync. After one has failed, the system may report success for what it has dropped.
+    failure: Mutex<Option<DiskError>>,
+    pub reserve: Reserve,
 }
 
 pub(super) struct Segment {
@@ -68,6 +72,8 @@ impl Segments {
             end: Mutex::new(end),
             live_bytes,
             has_new_name,
+            failure: Mutex::default(),
+            reserve: Reserve::default(),
         })
     }
 
@@ -105,15 +111,29 @@ impl Segments {
         record: &mut [u8],
         sign: impl FnOnce(&mut [u8], u64),
     ) -> Result<u64, DiskError> {
-        let (segment, at) = self.reserve(record.len() as u64)?;
+        let (segment, at) = self.reserve.back(&self.folder, || self.place(record.len() as u64))?;
         sign(record, at);
-        let written = segment.file.write_all_at(record, at - segment.start).at(&segment.path);
+        let write = || segment.file.write_all_at(record, at - segment.start).at(&segment.path);
+        let written = self.reserve.back(&self.folder, write);
         segment.is_unsynced.store(true, SeqCst);
         written.map(|()| at)
     }
 
     /// Makes all records so far survive a power loss. That takes one fsync, unless a segment is new.
     pub fn sync(&self) -> Result<(), DiskError> {
+        let mut failure = self.failure.lock();
+        if failure.is_none() {
+            *failure = self.sync_files().err();
+        }
+        failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// The size at which a segment is full.
+    pub fn full_bytes(&self) -> u64 {
+        (self.live_bytes() / 64).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX)
+    }
+
+    fn sync_files(&self) -> Result<(), DiskError> {
         for segment in self.all().iter().filter(|it| it.is_unsynced.swap(false, SeqCst)) {
             segment.file.sync_data().at(&segment.path)?;
             check_name(&segment.path, &segment.file)?;
@@ -132,8 +152,8 @@ impl Segments {
         *self.end.lock() += 1;
     }
 
-    fn reserve(&self, bytes: u64) -> Result<(Arc<Segment>, u64), DiskError> {
-        let full_bytes = (self.live_bytes() / 64).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
+    fn place(&self, bytes: u64) -> Result<(Arc<Segment>, u64), DiskError> {
+        let full_bytes = self.full_bytes();
         let mut end = self.end.lock();
         let last = self.all.read().values().next_back().cloned();
         let segment = match last.filter(|last| last.end() == *end && last.bytes() < full_bytes) {

@@ -1,0 +1,236 @@
+//! Visits against a disk that fails, and a relay that is killed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
+
+use super::{Bin, Blocking, Depot, DialRank, Mailboxes, RelayNode, StoreDepot, Visit, lock};
+use crate::limits::Limits;
+use crate::memory::MemoryDisk;
+use crate::puppets::{Band, Call};
+use crate::{DiskError, JournalId, KeyRange, LinkId, Output, PeerKey, Result, Row, Store, Time};
+
+const NOW_S: u64 = 1_800_000_000;
+const SYNC_FAILS: u8 = 1;
+const COMMIT_MEETS_DAMAGE: u8 = 2;
+
+/// A depot or a bin.
+struct Faulty<T>(T, Arc<Probe>);
+
+#[derive(Default)]
+struct Probe {
+    /// It happens once.
+    fault: AtomicU8,
+    /// The rows that were put since the last commit, and the most that there have been.
+    uncommitted: AtomicU64,
+    uncommitted_max: AtomicU64,
+}
+
+impl<T> Faulty<T> {
+    fn fail(&self, fault: u8, error: DiskError) -> Result<(), DiskError> {
+        self.1.fault.compare_exchange(fault, 0, SeqCst, SeqCst).map_or(Ok(()), |_| Err(error))
+    }
+}
+
+impl Depot for Faulty<StoreDepot> {
+    fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
+        Ok(Box::new(Faulty(self.0.open(bin)?, self.1.clone())))
+    }
+
+    fn forget(&self, bin: Bin) -> Result<(), DiskError> {
+        self.0.forget(bin)
+    }
+
+    fn sync(&self) -> Result<(), DiskError> {
+        self.fail(SYNC_FAILS, DiskError::Failed("no sync".into())).and_then(|()| self.0.sync())
+    }
+
+    fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
+        self.0.next_mailbox(id)
+    }
+
+    fn mailbox_count(&self) -> Result<u64, DiskError> {
+        self.0.mailbox_count()
+    }
+
+    fn held_bytes(&self) -> u64 {
+        self.0.held_bytes()
+    }
+}
+
+impl Store for Faulty<Box<dyn Store>> {
+    fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+        self.0.get(key)
+    }
+
+    fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
+        self.0.scan(from, to, count)
+    }
+
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
+        self.1.uncommitted_max.fetch_max(self.1.uncommitted.fetch_add(1, SeqCst) + 1, SeqCst);
+        self.0.put(key, value)
+    }
+
+    fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
+        self.0.delete(from, to)
+    }
+
+    fn commit(&mut self) -> Result<(), DiskError> {
+        self.1.uncommitted.store(0, SeqCst);
+        self.fail(COMMIT_MEETS_DAMAGE, DiskError::Damaged("rot".into()))
+    }
+
+    fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
+        self.0.salvage()
+    }
+}
+
+fn open(disk: &MemoryDisk) -> (Arc<Mailboxes>, Arc<Probe>) {
+    open_with(disk, Limits::relay())
+}
+
+fn open_with(disk: &MemoryDisk, limits: Limits) -> (Arc<Mailboxes>, Arc<Probe>) {
+    let probe = Arc::<Probe>::default();
+    let depot = Faulty(StoreDepot::new(disk.store()).unwrap(), probe.clone());
+    (Mailboxes::new(Box::new(depot), limits, usize::MAX, 4), probe)
+}
+
+/// Makes a call, in which no time passes.
+fn make(mailboxes: &Arc<Mailboxes>, mut call: Call) -> Result<Call> {
+    let (mut relay, link) = (RelayNode::of(mailboxes.clone(), Time::at(NOW_S)), LinkId(1));
+    relay.link_up(link, PeerKey(call.phone.public()));
+    while !call.is_over() && call.retry_ms().is_none() {
+        let frames = call.take_frames(0);
+        assert!(!frames.is_empty(), "the call is stuck");
+        frames.iter().try_for_each(|frame| relay.handle_frame(link, frame))?;
+        for output in relay.flush()? {
+            let Output::Send(_, frame) = output else { panic!("the link ended") };
+            call.receive(&frame, 0).unwrap();
+        }
+    }
+    Ok(call)
+}
+
+fn found(mailboxes: &Arc<Mailboxes>, journals: usize) -> Band {
+    let (band, call) = Band::found(0, journals);
+    make(mailboxes, call).unwrap();
+    band
+}
+
+/// A visit that has handled the first frames of `call`, and has yet to answer.
+fn visit(mailboxes: &Arc<Mailboxes>, call: &mut Call) -> Visit {
+    let (peer, now) = (PeerKey(call.phone.public()), Time::at(NOW_S));
+    let mut visit = Visit::new(mailboxes, (peer, DialRank(0)), None, now);
+    call.take_frames(0).iter().for_each(|frame| visit.receive(frame, now));
+    visit.work(now, Blocking::Allowed).unwrap();
+    visit
+}
+
+#[test]
+fn a_confirmed_upload_outlives_the_relays_process() {
+    let disk = MemoryDisk::default();
+    let mailboxes = open(&disk).0;
+    let mut band = found(&mailboxes, 1);
+    make(&mailboxes, band.save(|_| 5)).unwrap();
+    drop(mailboxes);
+    assert_eq!(make(&open(&disk).0, band.fetch(0)).unwrap().counters.facts_stored, 5);
+}
+
+#[test]
+fn a_second_link_is_not_shown_an_upload_before_it_is_synced() {
+    let mailboxes = open(&MemoryDisk::default()).0;
+    let mut band = found(&mailboxes, 1);
+    drop(visit(&mailboxes, &mut band.save(|_| 5)));
+    let mut second = visit(&mailboxes, &mut band.fetch(0));
+    assert!(!second.take_frames(Time::at(NOW_S)).is_empty() && second.awaits_sync());
+    mailboxes.sync(Time::at(NOW_S)).unwrap();
+    assert!(!second.awaits_sync());
+}
+
+#[test]
+fn no_sync_counts_after_one_has_failed() {
+    let (mailboxes, probe) = open(&MemoryDisk::default());
+    let mut band = found(&mailboxes, 1);
+    probe.fault.store(SYNC_FAILS, SeqCst);
+    assert!(make(&mailboxes, band.save(|_| 5)).is_err());
+    assert!(mailboxes.sync(Time::at(NOW_S)).is_err());
+}
+
+#[test]
+fn damage_that_a_commit_meets_costs_only_its_mailbox() {
+    let (mailboxes, probe) = open(&MemoryDisk::default());
+    let mut band = found(&mailboxes, 2);
+    drop(visit(&mailboxes, &mut band.save(|_| 5)));
+    probe.fault.store(COMMIT_MEETS_DAMAGE, SeqCst);
+    assert_eq!((mailboxes.tend(Time::at(NOW_S)), mailboxes.journal_count()), (Ok(()), Ok(1)));
+}
+
+#[test]
+fn a_link_ends_without_waiting_for_its_mailbox() {
+    let mailboxes = open(&MemoryDisk::default()).0;
+    let mut band = found(&mailboxes, 1);
+    let visit = visit(&mailboxes, &mut band.save(|_| 5));
+    let mailbox = mailboxes.cache.mailbox(mailboxes.next_journal(None).unwrap().unwrap());
+    let stuck = lock(&mailbox);
+    drop(visit);
+    drop(stuck);
+    mailboxes.tend(Time::at(NOW_S)).unwrap();
+    assert!(!lock(&mailbox).has_listeners());
+}
+
+#[test]
+fn a_relay_that_is_often_restarted_sweeps_all_its_mailboxes() {
+    let disk = MemoryDisk::default();
+    found(&open(&disk).0, 20);
+    // The first look starts each mailbox's 90 days.
+    for start_s in (0..20).map(|start| NOW_S + start + start / 10 * 91 * 24 * 3600) {
+        let mailboxes = open(&disk).0;
+        (0..2).for_each(|_| mailboxes.tend(Time::at(start_s)).unwrap());
+    }
+    assert_eq!(open(&disk).0.journal_count(), Ok(0));
+}
+
+#[test]
+fn an_idle_relay_is_not_busy_for_a_guardian_with_many_small_backlogs() {
+    let mailboxes = open(&MemoryDisk::default()).0;
+    let mut band = found(&mailboxes, 40);
+    make(&mailboxes, band.save(|_| 60)).unwrap();
+    let call = make(&mailboxes, band.fetch(0)).unwrap();
+    assert_eq!((call.counters.busy_received, call.counters.facts_stored), (0, 40 * 60));
+}
+
+/// A real bin keeps in memory the rows that it has changed, and their neighbours, until it commits.
+#[test]
+fn forgetting_and_refilling_change_few_rows_between_commits() {
+    const RUNS: usize = 60;
+    let disk = MemoryDisk::default();
+    let upload = |mailboxes: &Arc<Mailboxes>, band: &mut Band| {
+        for _ in 0..RUNS {
+            drop(visit(mailboxes, &mut band.save(|_| 200)));
+            mailboxes.sync(Time::at(NOW_S)).unwrap();
+        }
+    };
+    let mailboxes = open(&disk).0;
+    let mut band = found(&mailboxes, 1);
+    upload(&mailboxes, &mut band);
+
+    let total_bytes_max = mailboxes.counters().held_bytes;
+    let (mailboxes, probe) = open_with(&disk, Limits { total_bytes_max, ..Limits::relay() });
+    for guardian in 0..3 {
+        band.fetch(guardian);
+        drop(visit(&mailboxes, &mut band.fetch(guardian)));
+    }
+    mailboxes.sync(Time::at(NOW_S)).unwrap();
+    assert!(mailboxes.counters().held_bytes < total_bytes_max / 100);
+    assert!(probe.uncommitted_max.load(SeqCst) < RUNS as u64 / 2);
+
+    let (mailboxes, probe) = open(&disk);
+    upload(&mailboxes, &mut band);
+    drop(visit(&mailboxes, &mut band.fetch(4)));
+    upload(&mailboxes, &mut Band::found(0, 1).0);
+    assert_eq!(
+        make(&mailboxes, band.rehearse(3, 0)).unwrap().counters.facts_stored,
+        2 * 200 * RUNS as u64
+    );
+    assert!(probe.uncommitted_max.load(SeqCst) < RUNS as u64 / 2);
+}

@@ -1,0 +1,196 @@
+//! Nothing keeps a relay from forgetting, and a journal that is larger than its room streams through.
+
+use kinfold_core::{Cause, Direct, Operation};
+
+use crate::world::*;
+
+const RELAY: usize = PHONES;
+const NEW: usize = SPARE[0];
+const DAY_S: u64 = 24 * 3600;
+const ROOM_BYTES: u64 = 2_000_000;
+const PHOTO_BYTES: usize = 400_000;
+
+/// Phones that cannot reach each other, and one relay with room for about five photos.
+fn small_relay() -> World {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.peers[RELAY].config.limits.total_bytes_max = ROOM_BYTES;
+    for peer in 0..=RELAY {
+        world.peers[peer].config.direct = Direct::Never;
+        world.restart(peer);
+    }
+    world
+}
+
+/// Saves twelve photos. After each, the phones `waking` wake in turn while those `online` stay so.
+fn save_photos(world: &mut World, waking: &[usize], online: &[usize]) {
+    for n in 0..12 {
+        let save = world.put(OWNER, &format!("photo-{n}"), &bytes(n, PHOTO_BYTES));
+        for phone in waking.repeat(2) {
+            world.only(&[online, &[phone]].concat());
+        }
+        assert!(world.acked(OWNER, save), "photo {n}");
+    }
+}
+
+fn assert_whole(world: &mut World, phone: usize) {
+    for n in 0..12 {
+        assert!(world.settled(phone, &format!("photo-{n}")) == [bytes(n, PHOTO_BYTES)]);
+    }
+}
+
+fn wake_in_rounds(world: &mut World, phones: &[usize]) {
+    (0..12).for_each(|_| world.wake(phones));
+}
+
+#[test]
+fn three_guardians_restore_a_journal_that_is_larger_than_their_relay() {
+    for together in [false, true] {
+        let mut world = small_relay();
+        save_photos(&mut world, &ROSTER, &[]);
+        let recovery = world.recover(NEW, &[2, 3, 4]);
+        if together {
+            world.only(&[2, 3, 4, NEW]);
+            world.run_for(60_000);
+        } else {
+            wake_in_rounds(&mut world, &[2, 3, 4, NEW]);
+        }
+        assert!(world.done(NEW, recovery), "together: {together}");
+        assert_whole(&mut world, NEW);
+    }
+}
+
+#[test]
+fn a_second_recovery_streams_the_logs_that_the_first_one_retired() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    for phone in [SPARE[0], SPARE[1]] {
+        let recovery = world.recover(phone, &[2, 3, 4]);
+        wake_in_rounds(&mut world, &[2, 3, 4, phone]);
+        assert!(world.done(phone, recovery), "phone {phone}");
+        assert_whole(&mut world, phone);
+    }
+}
+
+#[test]
+fn a_new_guardian_copies_a_journal_that_is_larger_than_its_relay() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    crate::agreement::change_guardians(&mut world, &GUARDIANS[1..], &[NEW]);
+    world.wake(&ROSTER);
+    world.approve_all(&[3, 4, 5]);
+    wake_in_rounds(&mut world, &[OWNER, SECOND, 3, 4, 5, 6, NEW]);
+    let status = world.status(NEW);
+    assert!(status.bytes > 12 * PHOTO_BYTES as u64);
+}
+
+#[test]
+fn a_wiped_relay_takes_saves_again_though_the_journal_does_not_fit_and_a_guardian_is_lost() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    world.only(&[]);
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    let save = world.put(OWNER, "note", &bytes(1, 100_000));
+    wake_in_rounds(&mut world, &[OWNER, SECOND, 2, 3, 4, 5]);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_declined_request_does_not_stop_the_forgetting() {
+    let mut world = small_relay();
+    let journal = world.journal;
+    let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+    let (_, request) = world.call(NEW, |node| node.recover(&link)).unwrap();
+    for guardian in GUARDIANS {
+        let question = world.call(guardian, |node| node.hand_request(&request)).unwrap();
+        world.call(guardian, |node| node.answer(journal, question, false)).unwrap();
+    }
+    save_photos(&mut world, &ROSTER, &[]);
+    assert!(world.counters(RELAY).held_bytes < ROOM_BYTES * 3 / 4);
+}
+
+#[test]
+fn members_that_stay_online_do_not_stop_the_forgetting() {
+    let mut world = small_relay();
+    world.peers[RELAY].config.limits.total_bytes_max = 300_000;
+    world.restart(RELAY);
+    world.only(&ROSTER);
+    for n in 0..60 {
+        let save = world.put(OWNER, &format!("note-{n}"), &bytes(n, 10_000));
+        world.run();
+        assert!(world.acked(OWNER, save), "note {n}");
+    }
+}
+
+#[test]
+fn a_guardian_that_fell_silent_while_the_relay_had_room_does_not_count() {
+    let mut world = small_relay();
+    world.wake(&ROSTER);
+    world.only(&[]);
+    world.pass(31 * DAY_S);
+    save_photos(&mut world, &[OWNER, SECOND, 2, 3, 4, 5], &[]);
+    assert!(world.counters(RELAY).held_bytes < ROOM_BYTES * 3 / 4);
+}
+
+#[test]
+fn an_upload_that_no_guardian_has_is_not_forgotten() {
+    let mut world = small_relay();
+    world.pass(8 * DAY_S);
+    let save = world.put(OWNER, "film", &bytes(1, ROOM_BYTES as usize * 9 / 10));
+    world.wake(&[OWNER, OWNER, 2, 3, 4, OWNER]);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_mailbox_that_starts_again_twice_still_names_what_it_has_let_go() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    // The first refill gets part of the way, and that part is forgotten too.
+    for (phone, waking) in [(SECOND, &[SECOND, 2, 3, 4, SECOND, SECOND][..]), (6, &[6])] {
+        world.only(&[]);
+        world.peers[phone].disk.wipe();
+        world.restart(phone);
+        world.wake(waking);
+    }
+    world.only(&[SECOND]);
+    let outcome = world.call(SECOND, |node| Ok(node.outcome())).unwrap();
+    let blames_mailbox =
+        |it: &kinfold_core::Shortfall| it.cause == Cause::Missing && it.peer.is_some();
+    assert!(outcome.shortfalls.iter().any(blames_mailbox), "{outcome:?}");
+}
+
+#[test]
+fn a_compaction_of_forgotten_facts_does_not_have_the_mailbox_refilled() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    world.put(OWNER, "photo-0", b"gone");
+    world.only(&ROSTER);
+    world.propose(OWNER, Operation::Compact);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    let (stored, held_bytes) = (world.counters(RELAY).facts_stored, world.status(2).bytes);
+    for _ in 0..4 {
+        world.only(&[]);
+        world.pass(16 * DAY_S);
+        world.only(&ROSTER);
+    }
+    assert!(world.status(2).bytes < held_bytes - 300_000, "the compaction was released");
+    assert_eq!(world.counters(RELAY).facts_stored, stored);
+}
+
+#[test]
+fn a_relay_keeps_nothing_about_the_newcomer_of_a_change_that_lost() {
+    let mut world = World::new(1);
+    let change = crate::agreement::change_guardians(&mut world, &GUARDIANS[1..], &[NEW]);
+    world.only(&ROSTER);
+    world.call(OWNER, |node| node.cancel(change)).unwrap();
+    let rotation = world.propose(OWNER, Operation::Rotate);
+    world.run();
+    assert!(world.done(OWNER, rotation));
+    world.only(&[]);
+    let relay = world.peers[RELAY].relay.as_ref().unwrap();
+    relay.mailboxes().forget(world.journal, kinfold_core::Time::default()).unwrap();
+    assert_eq!(world.counters(RELAY).held_bytes, 0);
+}
