@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cut, Journal, News, Verdict};
 use crate::chain::{Beginning, COMMIT_NAMESPACE, Commit};
-use crate::proposal::{Change, Proposal};
+use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Device, Epoch, Seat};
 use crate::rows::{Rows, Table, missing};
 use crate::statement::{Kind, Section};
@@ -181,13 +181,15 @@ impl Journal {
         Ok(None)
     }
 
-    /// Whether replacements alone lead from `seat` to `device`.
+    /// Whether the phone of `device` has come from `seat` by replacing its own key, once or more.
     pub fn has_replaced(&self, rows: &mut Rows, device: &Device, seat: SeatKey) -> Result<bool> {
         let (phone, mut joined) = (device.seat.phone(), device.joined);
-        while joined > 0 && self.winner(rows, joined - 1)?.change().is_some() {
+        while joined > 0
+            && let Motion::Change { proposer, .. } = self.winner(rows, joined - 1)?.motion
+        {
             let before = self.epoch_at(rows, joined - 1)?;
-            match before.devices.iter().find(|earlier| earlier.seat.phone() == phone) {
-                Some(earlier) if earlier.seat.key == seat => return Ok(true),
+            match before.device(proposer).filter(|earlier| earlier.seat.phone() == phone) {
+                Some(_) if proposer == seat => return Ok(true),
                 Some(earlier) => joined = earlier.joined,
                 None => break,
             }

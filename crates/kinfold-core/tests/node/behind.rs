@@ -98,3 +98,32 @@ fn a_save_of_an_abandoned_draft_is_never_called_acknowledged() {
     assert_eq!(world.call(OWNER, |node| node.save_state(&gone)), Err(CATCHING_UP));
     assert!(world.acked(OWNER, kept));
 }
+
+#[test]
+fn a_save_that_was_given_up_for_lost_undoes_no_later_one_when_it_turns_up() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let backup = world.peers[OWNER].disk.snapshot();
+    for key in ["kept", "deleted", "edited", "edited twice"] {
+        world.put(OWNER, key, b"old");
+    }
+    world.wake(&[OWNER, 2]);
+    put_back(&mut world, OWNER, &backup);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.wake(&[OWNER]);
+    assert_eq!(world.status(OWNER).lost_facts, 4);
+    world.call(OWNER, |node| node.delete(&"deleted".into())).unwrap();
+    world.put(OWNER, "edited", b"new");
+    world.put(OWNER, "edited twice", b"new");
+    world.only(&[OWNER, SECOND]);
+    world.put(SECOND, "edited twice", b"newer");
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(world.settled(phone, "kept"), [b"old"]);
+        assert!(world.settled(phone, "deleted").is_empty());
+        assert_eq!(world.settled(phone, "edited"), [b"new"]);
+        assert_eq!(world.settled(phone, "edited twice"), [b"newer"]);
+    }
+}

@@ -183,3 +183,20 @@ fn a_removed_phone_counts_its_unsafe_saves_while_it_waits_for_a_seat() {
         assert_eq!(pending_facts + orphaned_saves + lost_facts, 1, "{recovers} {is_lost}");
     }
 }
+
+#[test]
+fn a_stolen_phone_that_is_seated_afresh_with_no_removal_adopts_nothing_from_before() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"old");
+    world.run();
+    world.only(&OTHERS);
+    world.put(SECOND, "note", b"thief");
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.put(SECOND, "later", b"mine");
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.run();
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "note"), [b"old"]);
+    assert_eq!(world.settled(OWNER, "later"), [b"mine"]);
+    assert_eq!(world.status(SECOND).orphaned_saves, 1);
+}

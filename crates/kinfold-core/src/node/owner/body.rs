@@ -35,8 +35,8 @@ pub(super) struct Mutation<'a> {
 }
 
 /// The writes of its key that a write replaces though they are not its ancestors: those in each of
-/// these logs, up to that position. Their seats had left, so naming them as parents would settle
-/// all that is below them, a thief's writes too (R5).
+/// these logs, up to that position (R5). Its author could not name them as parents. Either their
+/// seat had left, and that would settle a thief's writes too, or they went with its data folder.
 pub(super) type Dismissed = Vec<(LogId, u64)>;
 
 /// The most logs that one write lists. A write that would need more lists none.

@@ -100,11 +100,12 @@ impl Node {
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let mut parents = self.seen(journal)?;
-        // If those heads are all the tips, they are above every write.
-        let is_above_all =
-            parents.len() >= journal.root.branches.len() && journal.epoch.removal == 0;
+        // If those heads are all the tips, and no log has ended, the key's writes add nothing.
+        let is_above_all = parents.len() >= journal.root.branches.len()
+            && journal.epoch.removal == 0
+            && journal.branches().all(|(_, branch)| branch.tip.log.device_stream() == 0);
         let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
-        let dismissed = dismissed(journal, &writes);
+        let dismissed = self.dismissed(journal, &writes)?;
         parents.extend(self.replaced(journal, key, writes, &parents)?);
         let plain = Mutation::encode(key, value, self.now.wall_s, dismissed.as_ref());
         if must_fit
@@ -219,16 +220,15 @@ impl Node {
         room.ok_or(Error::Full { used_bytes, quota_bytes })
     }
 
-    /// What this phone wrote from seats that it gave up for a new one. What it wrote before it was
-    /// removed is not adopted if it comes back, or a recovery would not have restored it all.
+    /// What this phone wrote from seats that it gave up itself for a new one. What it wrote before
+    /// another device removed it or seated it afresh may be a thief's, and is not adopted.
     pub(super) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
-        if self.device(journal).is_none() {
-            return Ok(heads);
-        }
+        let Some(device) = self.device(journal) else { return Ok(heads) };
         for head in &self.keeper.record(journal.id)?.device.written {
-            if journal.tenure(&mut self.rows, head.log.seat)?.is_some_and(|it| it.left.is_some())
-                && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
+            if let Some(tenure) = journal.tenure(&mut self.rows, head.log.seat)?
+                && tenure.left.is_some()
+                && journal.has_replaced(&mut self.rows, &device, tenure.key)?
                 && journal.find(&mut self.rows, head)?.is_some()
             {
                 heads.push(*head);
@@ -268,6 +268,37 @@ impl Node {
             heads.extend(write.map(|write| Head { log, seq: write.place.seq, fact: write.fact }));
         }
         Ok(heads)
+    }
+
+    /// What a write dismisses, given its key's newest `writes`: those that it cannot name as parents,
+    /// all that those dismissed, since a compaction may drop them, and this phone's own lost saves,
+    /// which may yet turn up.
+    fn dismissed(&mut self, journal: &Journal, writes: &[Write]) -> Result<Option<Dismissed>> {
+        let mut lost = Vec::new();
+        for head in &self.keeper.record(journal.id)?.device.written {
+            if journal.highest(head.log) < head.seq
+                && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
+            {
+                lost.push((head.log, head.seq));
+            }
+        }
+        let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
+        let held = held.filter(|(log, _)| !journal.epoch.has_device(log.seat));
+        let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
+        let is_settled = |log, seq| {
+            let mut tips = journal.branches().filter(|(_, it)| it.tip.log == log).peekable();
+            tips.peek().is_some()
+                && tips.all(|(tip, _)| journal.root.settled.has(Place { seq, ..tip }))
+        };
+        let mut logs = BTreeMap::new();
+        for (log, seq) in held.chain(earlier).chain(lost.into_iter().rev().take(DISMISSED_MAX / 2))
+        {
+            if !is_settled(log, seq) {
+                let last = logs.entry(log).or_default();
+                *last = seq.max(*last);
+            }
+        }
+        Ok((logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect()))
     }
 
     fn append(
@@ -348,27 +379,6 @@ impl Node {
         let lineage = journal.lineage_of(&mut self.rows, &run, after)?.ok_or_else(missing)?;
         Ok(Unsigned { seat, run, ids: Vec::new(), after, lineage, weight_bytes: 0 })
     }
-}
-
-/// What a write dismisses, given its key's newest `writes`: those that it cannot name as parents, and
-/// all that those dismissed, since a compaction may drop them.
-fn dismissed(journal: &Journal, writes: &[Write]) -> Option<Dismissed> {
-    let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
-    let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
-    let is_settled = |log, seq| {
-        let mut branches =
-            journal.branches().filter(|(_, branch)| branch.tip.log == log).peekable();
-        branches.peek().is_some()
-            && branches.all(|(tip, _)| journal.root.settled.has(Place { seq, ..tip }))
-    };
-    let mut logs = BTreeMap::new();
-    for (log, seq) in held.chain(earlier) {
-        if !journal.epoch.has_device(log.seat) && !is_settled(log, seq) {
-            let last = logs.entry(log).or_default();
-            *last = seq.max(*last);
-        }
-    }
-    (logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect())
 }
 
 fn weight_bytes(plain: &[u8]) -> u64 {

@@ -64,12 +64,17 @@ impl Write {
         Head { log, seq: self.place.seq, fact: self.fact }
     }
 
-    /// Whether it replaces `other` without descending from it. Only a write under a key from after
-    /// the end of the other's seat can, so no two dismiss each other, and none a current device's.
+    /// Whether it replaces `other` without descending from it. It must come after the end of the
+    /// other's seat, or descend from a later log of that seat. So it dismisses no write yet to come.
     pub fn dismisses(&self, journal: &Journal, rows: &mut Rows, other: &Self) -> Result<bool> {
         let Head { log, seq, .. } = other.head(journal);
-        Ok(self.dismissed.iter().flatten().any(|(listed, last)| *listed == log && seq <= *last)
-            && self.follows_end_of(journal, rows, other)?)
+        if !self.dismissed.iter().flatten().any(|(listed, last)| *listed == log && seq <= *last) {
+            return Ok(false);
+        }
+        let ancestors = journal.closure(rows, self.place)?.ancestors;
+        let mut logs = ancestors.places().map(|it| journal.root.branches[it.branch].tip.log);
+        Ok(logs.any(|it| it.seat == log.seat && it.device_stream() > log.device_stream())
+            || self.follows_end_of(journal, rows, other)?)
     }
 
     /// Whether its data key is from after the end of the seat that wrote `other`.
