@@ -86,6 +86,14 @@ pub(crate) enum Table {
     Incomplete = 41,
     /// Number 0: what the runtime of a phone that has moved kept outside its store.
     Luggage = 42,
+    /// On a device: where the facts are that none of its keys opens.
+    Unreadable = 50,
+    /// On a device: a draft's first key that the genesis does not wrap.
+    StrayKey = 51,
+    /// On a device: the mark that its keys have been checked against the genesis.
+    KeysChecked = 52,
+    /// On a device: the mark that its index has all that it has ever shown.
+    IndexShown = 53,
     /// On a guardian: until when its yeses to recoveries hold releases back.
     Yeses = 60,
     /// On a device: how far its survey of the index has come, and then what each step found.

@@ -153,6 +153,8 @@ pub struct Status {
     /// The orphans that this device can read, up to 256. All its data is acknowledged only if this
     /// and `pending_facts` are both 0.
     pub orphaned_saves: u64,
+    /// On a device: settled facts that none of its keys opens. Reads leave them out.
+    pub unreadable_facts: u64,
     pub bytes: u64,
     pub members: Vec<Member>,
     /// On a device: other devices have saved large values that wait for an unmetered link.

@@ -84,6 +84,7 @@ impl Recover {
                 return Err(Kind::Refused.because(why));
             }
             json["identity"] = json!(status.identity);
+            json["unreadable_facts"] = json!(status.unreadable_facts);
             let devices = status.members.iter().filter(|member| member.role == Role::Device);
             let line = match devices.count() {
                 1 => format!("Recovered. This phone is now {}'s only device.", status.owner),
@@ -91,6 +92,7 @@ impl Recover {
             };
             return Ok(Report::new(json)
                 .line(line)
+                .lines(super::status::unreadable(&status))
                 .hint("Did you guard anyone? See `kinfold wards`."));
         }
         let progress = phone.recovery_progress()?;

@@ -119,6 +119,7 @@ fn journal(status: &Status) -> Vec<String> {
     if status.lost_facts > 0 {
         lines.push(format!("lost      {}", counted(status.lost_facts, "pending fact")));
     }
+    lines.extend(unreadable(status));
     if status.orphaned_saves > 0 {
         let count = super::orphans::count(status.orphaned_saves);
         lines.push(format!(
@@ -156,4 +157,11 @@ fn phase(phase: Phase) -> &'static str {
         Phase::Deleted => "deleted",
         Phase::Halted => "halted: there are two commits on one state. Export the data",
     }
+}
+
+/// The warning for a journal with facts that this device cannot open.
+pub fn unreadable(status: &Status) -> Option<String> {
+    let facts = counted(status.unreadable_facts, "acknowledged fact");
+    (status.unreadable_facts > 0)
+        .then(|| format!("WARNING   no key of this phone opens {facts}, so values may be missing"))
 }

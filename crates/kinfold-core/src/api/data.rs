@@ -75,8 +75,8 @@ pub struct Version {
     /// That phone's clock at the time, in seconds since 1970. It may be wrong, and orders nothing.
     /// Saves of 0.5.0 have none.
     pub saved_s: Option<u64>,
-    /// Large values of other devices wait for an unmetered link, and any of them may replace this
-    /// one. Their keys are unknown until they arrive.
+    /// Saves of other devices wait for an unmetered link or for their data key, and any of them may
+    /// replace this one.
     pub may_be_outdated: bool,
 }
 

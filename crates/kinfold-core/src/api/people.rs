@@ -225,6 +225,8 @@ pub struct Status {
     /// On a device: the orphans that it can read, up to 256. All its data is acknowledged only if
     /// this and `pending_facts` are both 0.
     pub orphaned_saves: u64,
+    /// On a device: settled facts that none of its keys opens. Reads leave them out.
+    pub unreadable_facts: u64,
     /// Bytes of facts held.
     pub bytes: u64,
     /// The roster.

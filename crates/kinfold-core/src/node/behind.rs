@@ -3,7 +3,7 @@
 use super::Node;
 use crate::journal::Journal;
 use crate::rows::Dirty;
-use crate::{Event, Head, Result, Role};
+use crate::{Event, Head, Lane, Result, Role};
 
 impl Node {
     /// Ends "catching up" once the store holds all that the vault remembers (R14).
@@ -14,6 +14,9 @@ impl Node {
             // Its operations, its keys and its saves all rest on the commits that it holds.
             self.bind_roster(journal)?;
             self.review_missing(journal, was_behind)?;
+            if has_caught_up {
+                self.doubt_index(journal)?;
+            }
         }
         if !has_caught_up {
             return Ok(());
@@ -66,12 +69,24 @@ impl Node {
         if !was_behind && !record.device.unsure {
             return Ok(());
         }
-        let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
+        let (device, is_draft) = (record.device.clone(), record.founding.is_some());
         let is_asked = self.net.has_drained(journal.id);
-        let missing = journal.not_held(&mut self.rows, &record.device.written)?;
-        let unsure = record.founding.is_none() && missing.iter().any(|it| !is_asked || waits(it));
-        if unsure != record.device.unsure {
-            self.keeper.record_mut(journal.id)?.device.unsure = unsure;
+        if !was_behind && !is_asked && device.awaits_large {
+            return Ok(());
+        }
+        let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
+        let mut missing = journal.not_held(&mut self.rows, &device.written)?;
+        missing
+            .retain(|it| !is_asked || waits(it) || self.net.was_cut_off_from(journal.id, it.log));
+        let unsure = !is_draft && !missing.is_empty();
+        // Its next saves dismiss those, so they need not hold up a small one.
+        let awaits_large = unsure
+            && is_asked
+            && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head))
+            && self.parked(journal.id)?.is_empty();
+        if (unsure, awaits_large) != (device.unsure, device.awaits_large) {
+            let device = &mut self.keeper.record_mut(journal.id)?.device;
+            (device.unsure, device.awaits_large) = (unsure, awaits_large);
             self.emit(Event::Settled(journal.id));
         }
         Ok(())

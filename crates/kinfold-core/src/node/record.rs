@@ -133,6 +133,8 @@ pub(super) struct DeviceRecord {
     pub written: Vec<Head>,
     /// Saves may be missing, and it has not yet asked a peer for them.
     pub unsure: bool,
+    /// It has asked, and those that a peer has are large values that wait for an unmetered link.
+    pub awaits_large: bool,
     pub objections: Vec<Hash>,
     /// When it last challenged its guardians.
     pub challenged: Moment,

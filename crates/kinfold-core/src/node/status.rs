@@ -28,6 +28,7 @@ impl Node {
             };
             let (carried, orphaned_saves) =
                 (node.carried_facts(journal)?, node.count_orphans(journal)?);
+            let unreadable_facts = node.count_unreadable(journal)?;
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
             let (mut missing, now_s) = (0, node.steady_s());
             for head in &record.device.written {
@@ -57,6 +58,7 @@ impl Node {
                 lost_facts,
                 large_values_wait: !journal.root.local.waiting.is_empty(),
                 orphaned_saves,
+                unreadable_facts,
                 bytes: journal.root.bytes,
                 members,
                 deleting_s: journal
@@ -85,7 +87,11 @@ impl Node {
                 node.keeper.record_mut(journal.id)?.device.needs_base = false;
             }
             if device {
-                node.check_readable(journal)?
+                node.check_readable(journal)?;
+                // Its values must be those of every device with the same state.
+                if !journal.root.local.indexed.covers(&journal.root.settled) {
+                    return Err(Error::Busy(Busy::Keys));
+                }
             } else {
                 node.bind_view(journal)?
             }
@@ -176,7 +182,10 @@ impl Node {
             Some(_) if record.is_stale() => Phase::CatchingUp,
             _ if journal.root.halted => Phase::Halted,
             _ if record.founding.is_some() => Phase::Draft,
-            Some((Role::Device, _)) if !record.device.ready || record.device.unsure => {
+            Some((Role::Device, _))
+                if !record.device.ready
+                    || (record.device.unsure && !record.device.awaits_large) =>
+            {
                 Phase::CatchingUp
             }
             Some(_) => Phase::Active,

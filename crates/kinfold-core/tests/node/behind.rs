@@ -1,5 +1,7 @@
 //! A device that may hold less than it showed or wrote answers busy (R14).
 
+mod keys;
+
 use kinfold_core::memory::Snapshot;
 use kinfold_core::*;
 
@@ -126,4 +128,29 @@ fn a_save_that_was_given_up_for_lost_undoes_no_later_one_when_it_turns_up() {
         assert_eq!(world.settled(phone, "edited"), [b"new"]);
         assert_eq!(world.settled(phone, "edited twice"), [b"newer"]);
     }
+}
+
+#[test]
+fn a_large_save_that_waits_for_an_unmetered_link_holds_up_no_small_one_and_is_not_lost() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "kept", &bytes(1, 100_000));
+    world.put(OWNER, "deleted", &bytes(2, 100_000));
+    world.run();
+    put_back(&mut world, OWNER, &backup);
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    world.restart(OWNER);
+    let Status { phase, lost_facts, large_values_wait, .. } = world.status(OWNER);
+    assert_eq!((phase, lost_facts, large_values_wait), (Phase::Active, 0, true));
+    let first = world.call(OWNER, |node| node.put_if(&"kept".into(), b"new", &[]));
+    assert_eq!(first, Err(CATCHING_UP));
+    world.call(OWNER, |node| node.delete(&"deleted".into())).unwrap();
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
+    world.only(&ROSTER);
+    assert!(world.settled(OWNER, "kept") == [bytes(1, 100_000)]);
+    assert!(world.settled(OWNER, "deleted").is_empty());
+    assert_eq!(world.status(OWNER).pending_facts, 0);
 }

@@ -200,3 +200,19 @@ fn a_stolen_phone_that_is_seated_afresh_with_no_removal_adopts_nothing_from_befo
     assert_eq!(world.settled(OWNER, "later"), [b"mine"]);
     assert_eq!(world.status(SECOND).orphaned_saves, 1);
 }
+
+#[test]
+fn a_save_of_a_replaced_key_that_a_backup_brings_back_is_acknowledged() {
+    let mut world = World::new(1);
+    replace_key(&mut world);
+    let save = world.put(SECOND, "note", b"pending");
+    let backup = world.peers[SECOND].disk.snapshot();
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.only(&[SECOND, 2, 3, 4]);
+    world.only(&[]);
+    world.peers[SECOND].disk.restore_data(&backup);
+    world.restart(SECOND);
+    world.only(&[SECOND, 2, 3, 4]);
+    assert!(world.acked(SECOND, save));
+}

@@ -7,6 +7,7 @@
 #![cfg(test)]
 
 mod carry_on;
+mod drafts;
 mod moves;
 mod names;
 mod nodes;

@@ -135,7 +135,11 @@ impl Node {
             && let Some(key) = self.data_key(journal, envelope.key_number)?
         {
             let log = journal.root.branches[place.branch].tip.log;
-            plain = envelope.open(&key, journal.id, log, place.seq, cipher);
+            let open = |key: DataKey| envelope.open(&key, journal.id, log, place.seq, cipher);
+            plain = match open(key) {
+                None if envelope.key_number == 0 => self.stray_key(journal)?.and_then(open),
+                plain => plain,
+            };
         }
         self.reader(journal).keep(run);
         Ok(plain)

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::journal::Journal;
 use crate::node::Node;
 use crate::{Busy, Error, Head, Key, Result, Scope};
 
@@ -24,16 +25,22 @@ impl Node {
 
     /// Fails unless a write of `key` that came next would replace exactly the saves in `replaces`.
     pub(super) fn check_unchanged(&mut self, key: &Key, replaces: &[Head]) -> Result<()> {
+        // It would dismiss this phone's own large values, which are still to come back.
+        if self.keeper.record(self.own()?)?.device.awaits_large {
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
         let latest: BTreeSet<_> = self.get(key, Scope::Latest)?.iter().map(|v| v.save).collect();
         if latest != replaces.iter().copied().collect() {
             return Err(Error::Conflict);
         }
-        // It would also replace writes that wait for their data key, which no read shows yet.
-        self.reading(|node, journal| {
-            match journal.root.local.indexed.covers(&node.followed(journal)?) {
-                true => Ok(()),
-                false => Err(Error::Busy(Busy::Keys)),
-            }
-        })
+        self.reading(|node, journal| node.check_all_opened(journal))
+    }
+
+    /// Fails while a write would replace some that wait for their data key, which no read shows yet.
+    pub(in crate::node) fn check_all_opened(&mut self, journal: &Journal) -> Result<()> {
+        match journal.root.local.indexed.covers(&self.followed(journal)?) {
+            true => Ok(()),
+            false => Err(Error::Busy(Busy::Keys)),
+        }
     }
 }

@@ -105,7 +105,7 @@ impl Node {
         Ok((self.ancestors(journal, place)?, save.fact))
     }
 
-    fn ancestors(&mut self, journal: &Journal, place: Place) -> Result<u64> {
+    pub(super) fn ancestors(&mut self, journal: &Journal, place: Place) -> Result<u64> {
         Ok(journal.count(&journal.closure(&mut self.rows, place)?.ancestors))
     }
 }

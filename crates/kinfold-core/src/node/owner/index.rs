@@ -74,7 +74,8 @@ impl Node {
             let (save, state) = (write.head(journal), self.state_at(journal, write.place)?);
             let (device, device_name) = self.author(journal, save.log.seat)?;
             versions.push(Version {
-                may_be_outdated: !journal.root.local.waiting.is_empty(),
+                may_be_outdated: !journal.root.local.waiting.is_empty()
+                    || !journal.root.local.indexed.covers(&journal.root.settled),
                 save,
                 bytes,
                 state,

@@ -5,12 +5,14 @@
 
 use super::body::{Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
+use super::unreadable::{self, Unreadable};
 use super::writes::{NewWrites, Write};
 use crate::crypto::DataKey;
 use crate::fact::Run;
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHANGED_KEYS_MAX;
 use crate::node::Node;
+use crate::rows::Table;
 use crate::{Event, FactId, Key, Lane, Result};
 
 /// The writes of facts that were opened and are not in the index yet. If it is lost, those facts
@@ -22,6 +24,7 @@ pub(in crate::node) struct Indexing {
     opened: Cut,
     writes: NewWrites,
     changed: Vec<Key>,
+    unreadable: Unreadable,
 }
 
 impl Node {
@@ -66,6 +69,18 @@ impl Node {
         Ok(())
     }
 
+    /// Has every fact opened again, because the keys have changed.
+    pub(super) fn forget_index(&mut self, journal: &mut Journal) -> Result<()> {
+        for table in [Table::Newest, Table::Older, Table::Spill, Table::Unreadable] {
+            self.rows.delete_range(&journal.key(table), &journal.key(table).end())?;
+        }
+        self.reader(journal).keys.clear();
+        *self.without_orphans(journal) = Cut::default();
+        (self.indexing, self.index_waits) = (None, true);
+        (journal.root.local.indexed, journal.dirty) = (Cut::default(), true);
+        self.doubt_index(journal)
+    }
+
     fn take_indexing(&mut self, journal: &Journal) -> Indexing {
         let number = journal.root.number;
         let earlier = self.indexing.take().filter(|earlier| earlier.number == number);
@@ -74,6 +89,7 @@ impl Node {
             opened: journal.root.local.indexed.clone(),
             writes: NewWrites::new(journal),
             changed: Vec::new(),
+            unreadable: Unreadable::new(),
         })
     }
 
@@ -106,12 +122,15 @@ impl Node {
         let mut last_key: Option<(u64, DataKey)> = None;
         for ((seq, body), &fact) in (first.seq..).zip(&run.bodies).zip(ids) {
             let place = Place { seq, ..first };
+            // A base and a fact that has been compacted have no body.
+            let mut is_readable = body.bytes().is_empty();
             if let Some((envelope, cipher)) = Envelope::split(body.bytes()).filter(opens) {
                 let number = envelope.key_number;
                 if last_key.as_ref().is_none_or(|(last, _)| *last != number) {
                     last_key = self.data_key(journal, number)?.map(|key| (number, key));
                 }
                 let Some((_, key)) = &last_key else { return Ok(false) };
+                is_readable = envelope.chunk;
                 if !envelope.chunk
                     && let Some(plain) = envelope.open(key, journal.id, log, seq, cipher)
                     && let Some(mutation @ Mutation { context, name, .. }) =
@@ -119,6 +138,7 @@ impl Node {
                     && check_key(context, name).is_ok()
                     && mutation.value.is_well_formed()
                 {
+                    is_readable = true;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.writes.add(&mut self.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
@@ -126,6 +146,13 @@ impl Node {
                         indexing.changed.push(Key::new(context, name));
                     }
                 }
+            }
+            if !is_readable {
+                // Its only key may be a stray one, until it can open the genesis.
+                if journal.root.local.keys == 1 && journal.root.chain > 0 {
+                    return Ok(false);
+                }
+                unreadable::add(&mut indexing.unreadable, place, 1);
             }
             indexing.opened.raise(place);
         }
@@ -137,6 +164,7 @@ impl Node {
 
     fn merge_writes(&mut self, journal: &mut Journal, indexing: &mut Indexing) -> Result<()> {
         indexing.writes.merge(&mut self.rows)?;
+        self.note_unreadable(journal, std::mem::take(&mut indexing.unreadable))?;
         journal.dirty |= journal.root.local.indexed.join(&indexing.opened);
         let changed = std::mem::take(&mut indexing.changed);
         if !changed.is_empty() && self.keeper.record(journal.id)?.device.ready {

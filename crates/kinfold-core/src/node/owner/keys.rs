@@ -20,7 +20,18 @@ const CACHED_KEYS_MAX: usize = 8;
 impl Node {
     /// Makes every key for which a quorum's shares are held, and opens what those keys wrap.
     pub(in crate::node) fn gather_keys(&mut self, journal: &mut Journal) -> Result<()> {
-        if journal.root.chain == 0 || journal.root.local.keys > journal.root.chain {
+        if journal.root.chain == 0 {
+            return Ok(());
+        }
+        self.make_keys(journal)?;
+        while self.check_keys(journal)? {
+            self.make_keys(journal)?;
+        }
+        Ok(())
+    }
+
+    fn make_keys(&mut self, journal: &mut Journal) -> Result<()> {
+        if journal.root.local.keys > journal.root.chain {
             return Ok(());
         }
         let record = self.keeper.record(journal.id)?;
@@ -184,7 +195,12 @@ impl Node {
         plain.and_then(|plain| decode(&plain)).map(Some).ok_or_else(missing)
     }
 
-    fn store_key(&mut self, journal: &Journal, row: &RowKey, key: &DataKey) -> Result<()> {
+    pub(super) fn store_key(
+        &mut self,
+        journal: &Journal,
+        row: &RowKey,
+        key: &DataKey,
+    ) -> Result<()> {
         self.rows
             .put(row, &self.keeper.local_key().encrypt(&journal.id.0, &Zeroizing::new(encode(key))))
     }

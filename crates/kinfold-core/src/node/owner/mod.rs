@@ -15,7 +15,9 @@ mod reader;
 mod removal;
 mod rescue;
 mod stale;
+mod stray_keys;
 mod survey;
+mod unreadable;
 mod unsettled;
 mod upload;
 mod wards;
@@ -91,8 +93,12 @@ impl Node {
         let lacks_own =
             record.needs_base && !own.any(|(_, branch)| branch.lineage.based >= device.joined);
         drop(own);
-        let adopts = journal.branches().all(|(_, branch)| branch.tip.log.seat != device.number)
-            && !self.adopted(journal)?.is_empty();
+        // A backup can bring such facts back after its first base.
+        let (adopted, mut below) = (self.adopted(journal)?, journal.root.settled.clone());
+        for (tip, _) in journal.live_branches().filter(|_| !adopted.is_empty()) {
+            below.join(&journal.closure(&mut self.rows, tip)?.ancestors);
+        }
+        let adopts = !below.covers(&journal.find_held(&mut self.rows, &adopted)?.ancestors);
         let epoch = journal.epoch.removal.max(device.joined);
         if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
             return Ok(());

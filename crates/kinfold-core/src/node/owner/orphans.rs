@@ -77,9 +77,10 @@ impl Node {
     }
 
     pub(super) fn save_orphans(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
+        self.save_strays(journal)?;
         let mut tips = self.keeper.record(journal.id)?.device.written.clone();
         tips.retain(|tip| tip.log.seat != device.number);
-        if tips.is_empty() || !self.sees_newer_writes(journal, device)? {
+        if tips.is_empty() || !self.sees_newer_writes(journal)? {
             return Ok(());
         }
         let (adopted, before) =
@@ -123,7 +124,8 @@ impl Node {
     }
 
     /// Whether its index has all that was acknowledged while it was out, and all that a peer has.
-    fn sees_newer_writes(&mut self, journal: &mut Journal, device: &Device) -> Result<bool> {
+    pub(super) fn sees_newer_writes(&mut self, journal: &mut Journal) -> Result<bool> {
+        let Some(device) = self.device(journal) else { return Ok(false) };
         if !self.net.has_drained(journal.id) || journal.root.local.keys <= journal.root.chain {
             return Ok(false);
         }

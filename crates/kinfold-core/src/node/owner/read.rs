@@ -2,10 +2,12 @@
 
 use super::body::{Mutation, Value};
 use super::index::{RESERVED, check_key};
+use super::stray_keys::KeyCheck;
 use super::writes::Keys;
 use crate::journal::Journal;
 use crate::limits::LISTED_VERSIONS_MAX;
 use crate::node::Node;
+use crate::rows::Table;
 use crate::{Busy, Entry, Error, Head, Key, Phase, Result, SaveState, Scope, Version};
 
 impl Node {
@@ -95,17 +97,41 @@ impl Node {
             return Err(self.inactive(journal, phase)?);
         }
         self.index_waiting(journal)?;
-        if !journal.root.local.indexed.covers(&journal.root.settled) {
+        if self.reader(journal).key_check == KeyCheck::Due
+            || !journal.root.local.indexed.covers(&journal.root.settled)
+        {
             self.gather_keys(journal)?;
             self.index(journal)?;
         }
-        if !journal.root.local.indexed.covers(&journal.root.settled) {
+        // Facts that wait for their key only leave it as far back as one that has not fetched them.
+        if !self.has_indexed_all_shown(journal)? {
             return Err(Error::Busy(Busy::Keys));
         }
         if self.reader(journal).orphaned.is_none() {
             self.note_orphaned(journal)?;
         }
         self.bind_view(journal)
+    }
+
+    /// Whether the index has been whole at some time since it was made, or the data folder put back.
+    fn has_indexed_all_shown(&mut self, journal: &Journal) -> Result<bool> {
+        let row = journal.key(Table::IndexShown);
+        if !self.reader(journal).has_all_shown {
+            if self.rows.get::<()>(&row)?.is_none() {
+                if !journal.root.local.indexed.covers(&journal.root.settled) {
+                    return Ok(false);
+                }
+                self.rows.put(&row, &())?;
+            }
+            self.reader(journal).has_all_shown = true;
+        }
+        Ok(true)
+    }
+
+    /// Has reads wait for a whole index, since this one may lack what they have shown.
+    pub(in crate::node) fn doubt_index(&mut self, journal: &Journal) -> Result<()> {
+        self.reader(journal).has_all_shown = false;
+        self.rows.delete(&journal.key(Table::IndexShown))
     }
 
     pub(super) fn reading<T>(

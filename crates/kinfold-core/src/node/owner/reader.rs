@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::stray_keys::KeyCheck;
 use crate::crypto::DataKey;
 use crate::fact::FactBody;
 use crate::journal::{Cut, Journal, Place, Segment};
@@ -21,6 +22,9 @@ pub(in crate::node) struct Reader {
     runs: Vec<Opened>,
     /// The data keys that were used last, by their numbers.
     pub(super) keys: Vec<(u64, DataKey)>,
+    pub(super) key_check: KeyCheck,
+    /// Whether the store is known to have the mark that the index has all that reads have shown.
+    pub(super) has_all_shown: bool,
     /// Facts of seats that have left, among which no orphan remains, and the epoch in which that
     /// holds. A later removal can orphan what was live, or the write that dismissed one.
     without_orphans: (u64, Cut),

@@ -125,6 +125,7 @@ impl Node {
     /// The current writes of the orphan's key, and the orphan's own. It must still be one.
     fn split_orphan(&mut self, journal: &Journal, orphan: &Orphan) -> Result<(Vec<Write>, Write)> {
         check_key(&orphan.key.context, &orphan.key.name)?;
+        self.check_all_opened(journal)?;
         let newest = self.newest(journal, &orphan.key)?;
         let (current, orphans) = self.current(journal, &orphan.key, newest, Scope::Latest)?;
         let write = orphans.into_iter().find(|write| write.fact == orphan.save.fact);

@@ -84,6 +84,7 @@ impl Node {
         let mut leavers = journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free);
         Ok((record.role != Role::Friend && self.phase(journal)? == Phase::Active)
             || self.is_late_to_check(journal)
+            || (!record.behind && record.device.ready && record.device.unsure)
             || (!record.behind && leavers.any(|seat| record.seats.contains(&seat.key))))
     }
 }

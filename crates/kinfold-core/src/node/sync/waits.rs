@@ -7,7 +7,7 @@ use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::sync::BEAT_MS;
 use crate::wire::Chunks;
-use crate::{Cause, JournalId, Lane, LinkId, PeerKey};
+use crate::{Cause, JournalId, Lane, LinkId, LogId, PeerKey};
 
 /// How long a phone goes on waiting for what a lost peer had.
 const LOST_MS: u64 = 30_000;
@@ -54,6 +54,12 @@ impl Net {
     /// Whether a peer has sent all that it has of this journal, and none is known to have more.
     pub fn has_drained(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_drained)
+    }
+
+    /// Whether a peer that can no longer be reached has named facts of `log` that this phone lacks.
+    pub fn was_cut_off_from(&self, id: JournalId, log: LogId) -> bool {
+        let mut lacking = self.topics.get(&id).into_iter().flat_map(|it| &it.evidence.lacking);
+        lacking.any(|(head, _, cause)| head.log == log && *cause == Cause::Unreachable)
     }
 
     /// Whether a fetch is under way that has more facts of `lane` to bring.

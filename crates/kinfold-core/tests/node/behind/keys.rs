@@ -1,0 +1,71 @@
+//! No data key outlives its identity.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+#[test]
+fn a_phone_that_is_handed_down_opens_the_next_identity_with_that_ones_keys() {
+    let (mut world, tim) = (World::new(1), SPARE[0]);
+    world.put(SECOND, "note", b"of the first identity");
+    world.run();
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    world.enlist(OWNER, Role::Friend, &[SECOND]);
+    world.journal = world.found(tim, &[], &GUARDIANS, 0);
+    world.put(tim, "note", b"of the second");
+    world.run();
+    let recovery = world.recover(SECOND, &[2, 3, 4]);
+    world.run();
+    assert!(world.done(SECOND, recovery));
+    assert_eq!(world.settled(SECOND, "note"), [b"of the second"]);
+    assert_eq!(world.status(SECOND).unreadable_facts, 0);
+}
+
+/// 0.6.0 left such a folder on a phone that was handed down.
+#[test]
+fn a_folder_that_counts_keys_which_it_never_stored_makes_them_again() {
+    const DATA_KEYS: u8 = 13;
+    const INDEX: [u8; 2] = [15, 16];
+    const KEYS_CHECKED: u8 = 52;
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    world.only(&[]);
+    world.peers[SECOND].node.take().unwrap().close().unwrap();
+    let mut store = world.peers[SECOND].disk.store();
+    for table in INDEX.into_iter().chain([DATA_KEYS, KEYS_CHECKED]) {
+        store.delete(&[0, 0, 0, 0, 1, table], &[0, 0, 0, 0, 1, table + 1]).unwrap();
+    }
+    store.commit().unwrap();
+    drop(store);
+    world.restart(SECOND);
+    assert_eq!(world.settled(SECOND, "note"), [b"hello"]);
+}
+
+#[test]
+fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
+    let mut world = World::new(1);
+    world.put(OWNER, "pin", b"1234");
+    world.run();
+    assert_eq!(world.settled(SECOND, "pin"), [b"1234"]);
+    world.set_online(SECOND, false);
+    for epoch in 0..3 {
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+        world.put(OWNER, &format!("note {epoch}"), b"text");
+        world.run();
+    }
+    world.put(OWNER, "video", &bytes(1, 3_000_000));
+    world.run();
+    world.set_online(SECOND, true);
+    let mut has_lacked_keys = false;
+    while world.settled(SECOND, "note 0").is_empty() {
+        world.run_frames(1);
+        let pin = world.call(SECOND, |node| node.get(&"pin".into(), Scope::Settled)).unwrap();
+        let lacks_keys = world.view(SECOND) == Err(Error::Busy(Busy::Keys));
+        assert_eq!(pin[0].may_be_outdated, lacks_keys);
+        has_lacked_keys |= lacks_keys;
+    }
+    assert!(has_lacked_keys);
+}
