@@ -8,7 +8,7 @@ clients (models), on 6a26ea1.
 | --- | --- | --- |
 | Setting the clock made all five silent. | Silence was timed by the wall clock. | By steady time. |
 | So did a new key or a deal. | Answers to the last challenge could no longer be checked, and its clock ran on. | Such a challenge is void. Its time does not count, and the device challenges again at once. |
-| A backup that was tried on a spare phone left the real one `seat_lost`. | The copy's report stood for good. | A proof outweighs it if the challenge came after the device saw the report, and until the guardian falls silent. |
+| A backup that was tried on a spare phone left the real one `seat_lost`. | The copy's report stood for good. | A proof outweighs it if the challenge came after the device saw the report, and until the guardian falls silent. A report carries the version of the seat's last proof, so an original that is lost later reports again. Without that, hostile `moves` seeds 81000095 and 81000153 failed. |
 | A friend that had left showed `bad_share`. | It gets stances without the revocations that explain them. | A phone that has left reads no trouble from stances. |
 | `health --check --wait` took old proofs. | It compared two readings of the wall clock. | It waits for `has_met_last`. Two challenges in one second now differ. |
 | "Recoverable" after a reboot with the clock set back. | Nothing bounds how long a machine was off. | Only challenges since the machine started count, and the first wake makes one. |
@@ -16,4 +16,5 @@ clients (models), on 6a26ea1.
 **Tests.** The last five of `tests/node/health.rs`, and `a_phone_that_has_left_reads_no_trouble_from_stances`.
 
 **Cost.** After a reboot, a move or the upgrade, `health` is unknown until a quorum has answered again. Time that a device is switched off does not
-count toward a guardian's silence. The vault grows by about 20 bytes.
+count toward a guardian's silence. The vault grows by about 20 bytes. If the original is then put back to before it knew the journal, its `Disown` is no
+new report, and the seat shows as lost only after 7 days.

@@ -34,3 +34,7 @@ written again. A write that would list over 64 logs lists none.
 **Given up.** Naming the orphan as a parent: that settles the log below it, a thief's writes too. Letting every write under a later key replace a
 departed seat's settled writes: that drops an edit which nobody saw, and changes what old journals show. Answering `busy` until the other device's
 base arrives: that device may sleep for good.
+
+**Still open: old-discard-comes-back.** A write of 0.6.0 has no list, so an orphan that it hid and that settles later is a concurrent value, as it was
+in 0.6.0. The fact does not say whether its author held the orphan, and both guesses lose something. Saving such keys again after the upgrade would
+undo any edit or delete that another device makes at the same time.

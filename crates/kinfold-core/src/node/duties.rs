@@ -5,7 +5,7 @@ use super::record::{Recall, Record};
 use super::timers::Timer;
 use crate::journal::Journal;
 use crate::rows::Dirty;
-use crate::statement::{Body, Kind, Slot, Statement};
+use crate::statement::{Body, Statement};
 use crate::{Event, JournalId, Result, Role, SeatKey};
 
 impl Node {
@@ -159,9 +159,9 @@ impl Node {
     fn report_lost_seat(&mut self, journal: &mut Journal) -> Result<()> {
         let lost = self.keeper.record(journal.id)?.lost.iter();
         if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
-            && journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat, 0))?.is_none()
+            && let Some(version) = self.unreported_version(journal, seat)?
         {
-            let statement = Statement::new(seat, 0, 0, Body::SeatLost);
+            let statement = Statement::new(seat, 0, version, Body::SeatLost);
             journal
                 .keep_statement(&mut self.rows, &statement.sign(journal.id, self.keeper.phone()))?;
         }

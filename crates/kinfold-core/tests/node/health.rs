@@ -178,6 +178,11 @@ fn a_proof_from_after_a_copy_reported_the_seat_lost_outweighs_that() {
     world.call(OWNER, Node::check_health).unwrap();
     world.wake(&[OWNER, 2, OWNER]);
     assert_eq!(troubles(&mut world), []);
+    // The original is lost too, and says so although there is a report already.
+    world.peers[2].disk.restore_everything(&copy);
+    world.restart(2);
+    world.wake(&[2, OWNER]);
+    assert_eq!(troubles(&mut world), [Trouble::SeatLost]);
 }
 
 #[test]

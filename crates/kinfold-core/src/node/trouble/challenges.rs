@@ -2,6 +2,7 @@
 
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
+use crate::node::health::proof_slot;
 use crate::node::record::{Moment, Setting};
 use crate::node::{DAY_S, Node};
 use crate::rows::{RowKey, Table};
@@ -64,7 +65,24 @@ impl Node {
         let since_s = last.and_then(|last| time_of(&last.reported, seat));
         let proved = self.proved(journal, seat)?.zip(since_s);
         Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
+            || self.unreported_version(journal, seat)?.is_none()
             || self.is_silent(journal, seat)?)
+    }
+
+    /// The version for a report that `seat` is lost, unless there is one since its last proof. A
+    /// report takes that proof's version, so a vault that is lost after a copy's report says so anew.
+    pub(in crate::node) fn unreported_version(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<Option<u64>> {
+        let mut version = 0;
+        for device in &journal.epoch.devices {
+            let proof = journal.item(&mut self.rows, proof_slot(seat, device.seat.key))?;
+            version = version.max(proof.map_or(0, |proof| proof.version));
+        }
+        let report = journal.item(&mut self.rows, report_slot(seat))?;
+        Ok(report.is_none_or(|report| report.version < version).then_some(version))
     }
 
     /// Only a device challenges, so only a device can tell.
@@ -99,8 +117,12 @@ impl Node {
     }
 
     fn is_reported_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        Ok(journal.item(&mut self.rows, Slot::new(0, Kind::SeatLost, seat, 0))?.is_some())
+        Ok(journal.item(&mut self.rows, report_slot(seat))?.is_some())
     }
+}
+
+fn report_slot(seat: SeatKey) -> Slot {
+    Slot::new(0, Kind::SeatLost, seat, 0)
 }
 
 fn time_of(times: &[(SeatKey, u64)], seat: SeatKey) -> Option<u64> {
