@@ -110,6 +110,8 @@ pub(super) struct Grounds {
     pub epoch: u64,
     pub proposals: BTreeSet<ProposalId>,
     pub statements: Vec<Statement>,
+    /// The spans of each compaction among those, which are left out there.
+    pub spans: Vec<Vec<u8>>,
 }
 
 /// Whether a record knows all that its phone has shown of the journal (R15).

@@ -307,3 +307,42 @@ fn a_long_survey_and_a_large_release_go_on_in_steps_through_restarts() {
     }
     assert!(sizes.windows(2).all(|pair| pair[0] < pair[1] + 2_500_000), "{sizes:?}");
 }
+
+#[test]
+fn scattered_edits_take_little_of_a_vault_and_all_go_in_time() {
+    let (mut world, guardians) = (World::new(1), [2, 3, 4]);
+    let edits = bytes(1, 30_000);
+    let save = |node: &mut Node| {
+        let key =
+            |(n, byte): (usize, &u8)| if byte & 1 == 0 { n.to_string() } else { "hot".into() };
+        edits
+            .iter()
+            .enumerate()
+            .try_for_each(|it| node.put(&key(it).as_str().into(), b"v").map(drop))
+    };
+    world.call(OWNER, save).unwrap();
+    world.run_for(60_000);
+    world.only(&[]);
+    world.propose(OWNER, Operation::Compact);
+    world.wake(&[OWNER, 2, 3, 4]);
+    world.approve_all(&guardians);
+    world.wake(&[2, 3, 4, 2]);
+    let Ok(VaultContents::Current(blob)) = world.peers[2].disk.vault().load() else { panic!() };
+    let vault_bytes = blob.len();
+    assert!((3_000..6_500).contains(&vault_bytes), "{vault_bytes}");
+
+    // The proposal now survives only in the vaults.
+    world.only(&[]);
+    for peer in [2, 3, 4, PHONES] {
+        world.peers[peer].disk.wipe();
+        world.restart(peer);
+    }
+    pass_days(&mut world, 1, &GUARDIANS);
+    world.run_for(60_000);
+    assert_eq!(world.status(2).epoch, Some(1));
+    pass_days(&mut world, 1, &ROSTER);
+    world.pass(UNASKED_WAIT_S);
+    pass_days(&mut world, 1, &ROSTER);
+    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 0);
+    assert!(world.status(2).epoch > Some(2), "it took more than one compaction");
+}

@@ -3,7 +3,7 @@
 //! The types here never change, and one that they borrow may only gain variants at its end. A field
 //! that is new since then starts as it does in a new record, unless a conversion below says more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 
@@ -13,8 +13,10 @@ use crate::cards::CardKey;
 use crate::crypto::{DataKey, SigningSecret};
 use crate::ids::decode;
 use crate::node::clock::Clock;
-use crate::node::record::{self, Grounds, Moment, Recall, Revoking};
+use crate::node::record::{self, Moment, Recall, Revoking};
 use crate::node::seal_keys::Given;
+use crate::proposal::ProposalId;
+use crate::statement::Statement;
 use crate::{Contact, Hash, Head, IdentityId, JournalId, Role, SeatKey};
 
 /// Reads what follows the version.
@@ -30,7 +32,10 @@ pub(super) fn read(bytes: &[u8]) -> Option<(super::Unbound, super::Bound)> {
         ..super::Unbound::of(old.phone, old.local)
     };
     let records = old.records.into_iter().map(|(id, record)| (id, record.into())).collect();
-    let (stamp, own, grounds) = (old.stamp, old.own.into(), old.grounds);
+    let grounds = old.grounds.into_iter().map(|(id, (epoch, proposals, statements))| {
+        (id, record::Grounds { epoch, proposals, statements, spans: Vec::new() })
+    });
+    let (stamp, own, grounds) = (old.stamp, old.own.into(), grounds.collect());
     Some((unbound, super::Bound { stamp, records, own, grounds }))
 }
 
@@ -53,7 +58,7 @@ struct Contents {
     stamp: Stamp,
     records: BTreeMap<JournalId, Record>,
     own: Own,
-    grounds: BTreeMap<JournalId, Grounds>,
+    grounds: BTreeMap<JournalId, (u64, BTreeSet<ProposalId>, Vec<Statement>)>,
 }
 
 #[derive(Deserialize)]

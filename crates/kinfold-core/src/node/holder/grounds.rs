@@ -9,7 +9,8 @@ use crate::Result;
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::record::Grounds;
-use crate::proposal::{Motion, ProposalId};
+use crate::proposal::{Change, Compaction, Motion, ProposalId};
+use crate::rows::unreadable;
 use crate::statement::{Body, Kind, Section, Statement};
 
 impl Node {
@@ -55,7 +56,12 @@ impl Node {
             statements.extend(journal.statements(&mut self.rows, Section::of(epoch), kind)?);
         }
         statements.retain(is_ground);
-        self.keeper.set_grounds(journal.id, Some(Grounds { epoch, proposals, statements }));
+        let mut spans = Vec::new();
+        for compaction in statements.iter_mut().filter_map(compaction_in) {
+            spans.push(compaction.packed_spans());
+            compaction.logs.iter_mut().for_each(|(_, named)| named.clear());
+        }
+        self.keeper.set_grounds(journal.id, Some(Grounds { epoch, proposals, statements, spans }));
         Ok(())
     }
 
@@ -80,11 +86,25 @@ impl Node {
     /// Puts this guardian's vote and closings back in a store that lost them, with their grounds.
     pub(in crate::node) fn restore_vote(&mut self, journal: &mut Journal) -> Result<()> {
         let guardian = &self.keeper.record(journal.id)?.guardian;
-        let grounds = self.keeper.grounds(journal.id).into_iter().flat_map(|it| &it.statements);
+        let mut grounds = Vec::new();
+        if let Some(Grounds { statements, spans, .. }) = self.keeper.grounds(journal.id) {
+            grounds.clone_from(statements);
+            for (compaction, packed) in grounds.iter_mut().filter_map(compaction_in).zip(spans) {
+                compaction.unpack_spans(packed).ok_or_else(unreadable)?;
+            }
+        }
         let closings = guardian.late_closings.iter().chain(&guardian.closing);
-        for statement in grounds.chain(&guardian.vote).chain(closings) {
+        for statement in grounds.iter().chain(&guardian.vote).chain(closings) {
             journal.keep_statement(&mut self.rows, statement)?;
         }
         Ok(())
+    }
+}
+
+fn compaction_in(statement: &mut Statement) -> Option<&mut Compaction> {
+    let Body::Proposal(proposal) = &mut statement.body else { return None };
+    match &mut proposal.motion {
+        Motion::Change { change: Change::Compact(compaction), .. } => Some(compaction),
+        _ => None,
     }
 }

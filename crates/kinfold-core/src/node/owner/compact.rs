@@ -44,10 +44,7 @@ impl Node {
     /// A compaction for which the guardians' people will be asked.
     pub(super) fn asked_compaction(&mut self, journal: &Journal) -> Result<Compaction> {
         let (survey, named) = (self.survey(journal)?, self.named_by_waiting(journal, true)?);
-        Ok(Compaction {
-            terms: Compaction::ASKED,
-            logs: self.plan_compaction(journal, &survey, &named)?,
-        })
+        self.plan_compaction(journal, &survey, &named, Compaction::ASKED)
     }
 
     /// Warns once a day while the journal is four fifths full.
@@ -184,6 +181,12 @@ impl Node {
                 _ => {
                     let check = self.check(journal, survey, waiting.epoch)?;
                     (is_blind, is_surveying) = (check == Some(Check::Pending), check.is_none());
+                    if check == Some(Check::Passed)
+                        && journal.compaction(&mut self.rows, waiting.epoch)?.is_crowded()
+                    {
+                        // What it had no room for follows at once.
+                        journal.root.compactions.plan.wanted_s.get_or_insert(self.steady_s());
+                    }
                     check
                 }
             };
@@ -273,13 +276,13 @@ impl Node {
     ) -> Result<Option<Compaction>> {
         let Some(survey) = self.survey_once(journal, survey)? else { return Ok(None) };
         let named = self.named_by_waiting(journal, false)?;
-        let logs = self.plan_compaction(journal, survey, &named)?;
-        if logs.iter().all(|(_, spans)| spans.is_empty()) {
+        let compaction = self.plan_compaction(journal, survey, &named, Compaction::UNASKED)?;
+        if compaction.logs.iter().all(|(_, spans)| spans.is_empty()) {
             let plan = &mut journal.root.compactions.plan;
             (plan.found_s, plan.wanted_s, journal.dirty) = (None, None, true);
             return Ok(None);
         }
-        Ok(Some(Compaction { terms: Compaction::UNASKED, logs }))
+        Ok(Some(compaction))
     }
 
     /// A survey reads the whole index, so the steps of one duty share it.

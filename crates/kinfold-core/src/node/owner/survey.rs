@@ -4,6 +4,7 @@
 //! show as replaced stays: chunks may get their value years later, and a fact that this device cannot
 //! open may be one that another device can.
 
+mod packed;
 mod steps;
 
 use std::collections::BTreeMap;
@@ -111,11 +112,31 @@ impl Node {
         journal: &Journal,
         survey: &Survey,
         named: &Named,
+        terms: u64,
+    ) -> Result<Compaction> {
+        let mut room = COMPACTION_SPANS_MAX;
+        loop {
+            let compaction =
+                Compaction { terms, logs: self.plan_logs(journal, survey, named, room)? };
+            match compaction.spans_that_fit() {
+                Some(fewer) if room > 0 => room = fewer,
+                _ => return Ok(compaction),
+            }
+        }
+    }
+
+    /// The settled heads, with up to `room` spans below them.
+    fn plan_logs(
+        &mut self,
+        journal: &Journal,
+        survey: &Survey,
+        named: &Named,
+        mut room: usize,
     ) -> Result<Vec<(Head, Vec<Span>)>> {
         let log_of = |place: &Place| journal.root.branches[place.branch].tip.log;
         let mut places: Vec<_> = journal.root.settled.places().collect();
         places.sort_by_key(|place| log_of(place).lane == Lane::Main);
-        let (mut logs, mut room) = (BTreeMap::new(), COMPACTION_SPANS_MAX);
+        let mut logs = BTreeMap::new();
         // With these heads, a replica drops nothing before it has what replaced it.
         logs.extend(
             journal
