@@ -16,7 +16,9 @@ of the review's suspicions, of rival commits and of a phone's disk (models).
 used to accept an older state after damage to the log. They now require the newest, unless the same record is hit in both files.
 
 **Cost.** The log is written twice and synced once, and takes up to 1 MiB more. An opening reads both files whole. The format is the
-same, and the first opening of 0.6.0's folder writes the second file.
+same, and the first opening of 0.6.0's folder writes the second file. A commit does not wait for room in that file: the first
+version did, and a full disk then failed `status` after the upgrade (full-disk-upgrade-fails-status, found by the tester of disks and repairs, a model).
+`faults::a_commit_needs_no_room_for_the_logs_copy_which_catches_up_later` shows that.
 
 **Given up.** Stepping over the bad record. The log is not erased at a checkpoint, so stale records that fit each other lie after its
 end, and would pass for later ones. And a later record may be a patch of a row in the lost one.

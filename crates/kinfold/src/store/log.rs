@@ -10,7 +10,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -30,12 +30,14 @@ const STEP_BYTES: u64 = 32 << 10;
 
 pub(super) struct Log {
     paths: [PathBuf; 2],
-    /// The files, once a write has needed them.
-    files: Option<[File; 2]>,
+    /// The first file, once a write has needed it.
+    file: Option<File>,
     records: Vec<u8>,
+    /// The second file lacks the records from this byte on, because it had no room.
+    uncopied: Option<usize>,
     /// The last record's checksum, or the edition.
     seed: u64,
-    /// Whether both files are known to have the records, and the first to have them on disk.
+    /// Whether both files are known to have been given the records, and the first to have them on disk.
     pub is_settled: bool,
 }
 
@@ -57,13 +59,13 @@ impl Log {
             seed = checksum;
         }
         let is_settled = found.iter().all(|bytes| bytes.starts_with(&records));
-        Ok((Self { paths, files: None, records, seed, is_settled }, recent))
+        Ok((Self { paths, file: None, records, uncopied: None, seed, is_settled }, recent))
     }
 
     /// Writes the records afresh, if a file may lack some or not have them on disk.
     pub fn settle(&mut self, folder: &Folder) -> Result<(), DiskError> {
         if !self.is_settled && !self.records.is_empty() {
-            self.files = None;
+            self.file = None;
             self.write(folder, 0)?;
             folder.sync()?;
         }
@@ -103,7 +105,8 @@ impl Log {
 
     /// Starts again, on top of a new checkpoint.
     pub fn restart(&mut self, edition: u64) {
-        (self.records, self.seed, self.files, self.is_settled) = (Vec::new(), edition, None, true);
+        (self.records, self.seed, self.is_settled) = (Vec::new(), edition, true);
+        (self.file, self.uncopied) = (None, None);
     }
 
     /// Removes the bytes of earlier records. It must just have [restarted](Self::restart).
@@ -119,41 +122,41 @@ impl Log {
     fn ends_as_written(&mut self, sectors: &Sectors) -> Result<bool, DiskError> {
         let start = self.records.len().saturating_sub(512);
         let mut found = vec![0; self.records.len() - start];
-        let [file, _] = open_files(&mut self.files, &self.paths)?;
+        let file = open_once(&mut self.file, &self.paths[0])?;
         let read = readable(sectors.read(file, &self.paths[0], &mut found, start as u64))?;
         Ok(read.is_some() && found == self.records[start..])
     }
 
-    /// Writes the records from byte `start` on to both files.
+    /// Writes the records from byte `start` on to the first file, and if it has room to the second.
     fn write(&mut self, folder: &Folder, start: usize) -> Result<(), DiskError> {
-        let (files, end) = (open_files(&mut self.files, &self.paths)?, self.records.len() as u64);
-        for (file, path) in files.iter().zip(&self.paths) {
-            let length = file.metadata().at(path)?.len();
-            if length == 0 && *path == self.paths[0] {
-                // A commit syncs only the file, so its name must be on disk before its first byte.
-                folder.sync()?;
-            }
-            if length < end {
-                lay_out(file, length..end.next_multiple_of(STEP_BYTES)).at(path)?;
-            }
+        let [path, copy] = &self.paths;
+        let file = open_once(&mut self.file, path)?;
+        if file.metadata().at(path)?.len() == 0 {
+            // A commit syncs only the file, so its name must be on disk before its first byte.
+            folder.sync()?;
         }
-        let write = |file: &File| file.write_all_at(&self.records[start..], start as u64);
-        write(&files[0]).and_then(|()| files[0].sync_data()).at(&self.paths[0])?;
-        write(&files[1]).at(&self.paths[1])?;
-        files.iter().zip(&self.paths).try_for_each(|(file, path)| check_name(path, file))
+        write_from(file, &self.records, start).and_then(|()| file.sync_data()).at(path)?;
+        check_name(path, file)?;
+        let start = self.uncopied.take().map_or(start, |uncopied| uncopied.min(start));
+        match open_private(copy).and_then(|file| write_from(&file, &self.records, start)).at(copy) {
+            Err(DiskError::Full) => self.uncopied = Some(start),
+            written => written?,
+        }
+        Ok(())
     }
 }
 
-fn open_files<'a>(
-    files: &'a mut Option<[File; 2]>,
-    paths: &[PathBuf; 2],
-) -> Result<&'a [File; 2], DiskError> {
-    let open = |path| open_private(path).at(path);
-    let opened = match files.take() {
-        Some(opened) => opened,
-        None => [open(&paths[0])?, open(&paths[1])?],
-    };
-    Ok(files.insert(opened))
+fn open_once<'a>(file: &'a mut Option<File>, path: &Path) -> Result<&'a File, DiskError> {
+    let opened = file.take().map_or_else(|| open_private(path).at(path), Ok)?;
+    Ok(file.insert(opened))
+}
+
+fn write_from(file: &File, records: &[u8], start: usize) -> std::io::Result<()> {
+    let (length, end) = (file.metadata()?.len(), records.len() as u64);
+    if length < end {
+        lay_out(file, length..end.next_multiple_of(STEP_BYTES))?;
+    }
+    file.write_all_at(&records[start..], start as u64)
 }
 
 /// The record at the start of `bytes` and its checksum, if it is sound and follows `seed`.

@@ -306,6 +306,25 @@ fn an_upgrade_never_gives_up_its_copy_for_a_store_that_the_old_program_made_afte
 }
 
 #[test]
+fn a_commit_needs_no_room_for_the_logs_copy_which_catches_up_later() {
+    let (disk, dir) = (Disk::new(), tempdir().unwrap());
+    let (mut rows, log) = (fill(dir.path()), dir.path().join("store-log"));
+    std::fs::remove_file(dir.path().join("store-log-copy")).unwrap();
+    disk.set_fault(Some(Box::new(|call, path| {
+        (call == Call::Write && !path.ends_with("store-log")).then_some(Errno::NOSPC)
+    })));
+    let mut store = open(dir.path());
+    for key in [4, 5] {
+        store.put(&[key], b"small").and_then(|()| store.commit()).unwrap();
+        rows.insert(vec![key], b"small".into());
+        disk.set_fault(None);
+    }
+    drop(store);
+    crate::flip_bit(&log, 0);
+    assert!(read_all(&mut open(dir.path())).unwrap() == rows);
+}
+
+#[test]
 fn a_commit_goes_to_the_tree_if_the_log_has_no_room() {
     let (disk, dir) = (Disk::new(), tempdir().unwrap());
     disk.set_fault(Some(Box::new(|call, path| {
