@@ -121,7 +121,24 @@ fn a_mailbox_that_never_answers_holds_up_no_commit() {
 }
 
 #[test]
-fn a_phone_whose_base_no_longer_fits_anywhere_can_ask_to_recover_again() {
+#[should_panic = "both sides have committed"]
+fn known_issue_a_snapshot_that_is_cut_off_from_its_vote_signs_again() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    let snapshot = world.peers[4].disk.snapshot();
+    let done = [[OWNER, 2, 3, 4], [SECOND, 4, 5, 6]].map(|side| {
+        world.peers[4].disk.restore_blocks(&snapshot);
+        world.restart(4);
+        let rotation = world.propose(side[0], Operation::Rotate);
+        world.only(&side);
+        world.only(&[]);
+        world.done(side[0], rotation)
+    });
+    assert!(done != [true, true], "both sides have committed");
+}
+
+/// A recovery whose base names facts that only a lost guardian had, with the others full.
+fn with_a_base_that_fits_nowhere() -> (World, OperationId) {
     let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 500_000);
     world.put(OWNER, "note", b"precious");
     world.run();
@@ -144,8 +161,19 @@ fn a_phone_whose_base_no_longer_fits_anywhere_can_ask_to_recover_again() {
     lose(&mut world, &[4]);
     world.only(&[2, 3, 5, NEW]);
     world.run_for(120_000);
-    assert!(!world.done(NEW, recovery));
+    (world, recovery)
+}
 
+#[test]
+#[should_panic = "the first recovery never ends"]
+fn known_issue_a_recovery_in_a_full_journal_may_have_to_be_made_twice() {
+    let (world, recovery) = with_a_base_that_fits_nowhere();
+    assert!(world.done(NEW, recovery), "the first recovery never ends");
+}
+
+#[test]
+fn a_phone_whose_base_no_longer_fits_anywhere_can_ask_to_recover_again() {
+    let (mut world, _) = with_a_base_that_fits_nowhere();
     let journal = world.journal;
     let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
     let refusal = world.call(NEW, |node| node.recover(&link)).unwrap_err().to_string();

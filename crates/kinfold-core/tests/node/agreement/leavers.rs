@@ -92,6 +92,7 @@ fn a_leavers_notice_does_not_run_out_before_a_quorum_has_taken_over() {
     world.only(&[&[OWNER], &newcomers[..]].concat());
     agree(&mut world, &[4, 5, 6]);
     assert_eq!(world.status(6).epoch, Some(1));
+    world.only(&[]);
     world.pass(40 * DAY_S);
     world.wake(&[6]);
     assert_eq!(world.status(6).facts, 1);
@@ -159,15 +160,16 @@ fn a_guardian_that_cannot_confirm_a_deal_keeps_the_key_that_opens_its_share() {
     let devices = [OWNER, SECOND, FRIEND];
     world.only(&[&devices[..], &GUARDIANS].concat());
     world.run_for(70_000);
-    // With five logs, no challenge is sure to name the oldest.
+    // With six logs, a challenge need not name the oldest.
+    for device in [SECOND, FRIEND, OWNER] {
+        world.put(device, "video", &bytes(1, 600_000));
+        world.run();
+        world.put(device, "small", b"");
+        world.run();
+    }
     world.only(&[&devices[..], &[2, 3, 4, 5]].concat());
     set_metered(&mut world, 6);
-    world.put(SECOND, "photo", &bytes(1, 70_000));
-    world.run();
-    for device in devices {
-        world.put(device, "small", b"");
-    }
-    world.put(FRIEND, "other", b"");
+    world.put(SECOND, "photo", &bytes(2, 70_000));
     world.run();
     let change = propose_holders(&mut world, &GUARDIANS, &[], &[], 0);
     for _ in 0..40 {
@@ -210,4 +212,19 @@ fn a_metered_guardian_or_leaver_fetches_for_a_late_closing_that_a_take_over_need
         world.wake(&[6]);
         assert_recovers(&mut world, &[2, 3, last]);
     }
+}
+
+#[test]
+fn a_late_closing_that_a_take_over_needs_outlives_a_later_closing_and_the_data_folder() {
+    let mut world = with_a_note();
+    propose_holders(&mut world, &[2, 3, 4, NEWCOMER, 6], &[NEWCOMER], &[], 0);
+    world.wake(&[OWNER, NEWCOMER]);
+    commit_with_a_lost_photo(&mut world);
+    // These three decide, and cannot close. Guardian 6 then closes both epochs in one wake.
+    world.recover(FRIEND, &[2, 3, NEWCOMER]);
+    world.only(&[2, 3, NEWCOMER]);
+    world.wake(&[6]);
+    wipe_relays(&mut world);
+    wipe(&mut world, 6);
+    assert_recovers(&mut world, &[2, 3, 6]);
 }

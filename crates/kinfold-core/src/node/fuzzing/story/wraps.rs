@@ -8,6 +8,28 @@ use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
 use crate::rows::Table;
 
 impl Stage {
+    fn with_a_false_wrap() -> Result<Self> {
+        let mut stage = Self::new();
+        stage.found()?;
+        stage.node(OWNER).put(&"diary".into(), b"mine")?;
+        stage.rounds(3)?;
+        let id = stage.story.journal;
+        stage.node(TABLET).with(id, |node, journal| {
+            node.rows.delete(&journal.key(Table::DataKey).number(1))?;
+            node.reader = Default::default();
+            let junk = DataKey::generate(&mut node.rng);
+            node.keep_data_key(journal, 1, &junk)
+        })?;
+        stage.deal_again(TABLET)?;
+        Ok(stage)
+    }
+
+    fn recovered_diary(&mut self) -> Result<Vec<Vec<u8>>> {
+        self.recover()?;
+        let phone = self.node(NEW_PHONE);
+        phone.get(&"diary".into(), Scope::Settled)?.iter().map(|it| phone.read(it)).collect()
+    }
+
     fn deal_again(&mut self, device: usize) -> Result<()> {
         let holders = self.holders(GUARDIANS);
         self.node(device).propose(Operation::SetHolders(holders))?;
@@ -24,28 +46,14 @@ impl Stage {
 
 #[test]
 fn a_device_with_the_true_keys_notices_a_false_wrap_and_mends_it() -> Result<()> {
-    let mut stage = Stage::new();
-    stage.found()?;
-    stage.node(OWNER).put(&"diary".into(), b"mine")?;
-    stage.rounds(3)?;
-    let id = stage.story.journal;
-    stage.node(TABLET).with(id, |node, journal| {
-        node.rows.delete(&journal.key(Table::DataKey).number(1))?;
-        node.reader = Default::default();
-        let junk = DataKey::generate(&mut node.rng);
-        node.keep_data_key(journal, 1, &junk)
-    })?;
-    stage.deal_again(TABLET)?;
+    let mut stage = Stage::with_a_false_wrap()?;
     assert_eq!(stage.is_recoverable()?, Some(false));
 
     stage.deal_again(OWNER)?;
     assert_eq!(stage.is_recoverable()?, Some(true));
     // A device with the false key does not undo that.
     stage.deal_again(TABLET)?;
-    stage.recover()?;
-    let phone = stage.node(NEW_PHONE);
-    let versions = phone.get(&"diary".into(), Scope::Settled)?;
-    assert_eq!(versions.iter().map(|it| phone.read(it)).collect::<Result<Vec<_>>>()?, [b"mine"]);
+    assert_eq!(stage.recovered_diary()?, [b"mine"]);
     Ok(())
 }
 
@@ -69,4 +77,11 @@ fn guardians_stop_approving_by_themselves_while_the_keys_still_fit_a_deal() -> R
         assert_eq!(approved, [true, false, true, false, true]);
         Ok(())
     })
+}
+
+#[test]
+#[should_panic = "the diary is lost"]
+fn known_issue_a_false_wrap_that_no_device_has_mended_loses_the_older_data() {
+    let diary = Stage::with_a_false_wrap().unwrap().recovered_diary();
+    assert!(diary.is_ok_and(|diary| diary == [b"mine"]), "the diary is lost");
 }
