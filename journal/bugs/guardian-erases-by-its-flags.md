@@ -11,6 +11,7 @@ metered-guardian-withholds-closing, metered-leaver-withholds-closing and unseate
 
 - `resign` only records a wish. A phone leaves at once only if it is a friend, and no key of its own can have been given a guardian's seat.
 - A phone that any guardian change has replaced stays until it is relieved (R10), whatever its role and its notice.
+- At the end of its notice it asks a peer whether it has been replaced, and leaves without an answer only 30 days later.
 - A notice begins again when the phone gets a seat. A phone without one starts its notice at once, says `Unready` to any change that would seat it, and asks a peer before it leaves.
 - A guardian that gets a fresh seat while it is behind keeps its earlier keys. They close an epoch once all that they vouched for is back.
 - It keeps the seal key of each open deal, confirmed or not, and of every deal since the first closing that it owes.

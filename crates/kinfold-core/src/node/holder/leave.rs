@@ -107,6 +107,7 @@ impl Node {
         let is_relieved = !self.has_been_replaced(journal)? || self.is_relieved(journal)?;
         let Some(until_s) = notice.filter(|_| stays) else { return Ok(is_relieved) };
         let is_over = self.has_waited(journal.id, until_s);
+        let is_long_over = is_over && self.has_waited(journal.id, until_s.saturating_add(GRACE_S));
 
         let record = self.keeper.record(journal.id)?;
         // A guardian change may have given such a key a seat since this phone last heard. It has
@@ -116,8 +117,12 @@ impl Node {
             may_be_seated |= has_spoken && !journal.was_seated(&mut self.rows, *key)?;
         }
         let is_only_friend = record.role == Role::Friend && !may_be_seated && !record.is_stale();
+        // It may also have been replaced since, so it asks first, unless no peer is there for long.
         let has_asked = self.net.has_fetched(journal.id) || self.net.is_denied(journal.id);
-        Ok(is_relieved && (is_only_friend || (is_over && (has_asked || !may_be_seated))))
+        Ok(is_relieved
+            && (is_only_friend
+                || (is_over && (has_asked || !has_spoken))
+                || (is_long_over && !may_be_seated)))
     }
 
     /// Whether a guardian change has ended a guardian's seat of this phone.

@@ -85,17 +85,19 @@ fn a_guardian_that_was_made_a_friend_and_resigns_keeps_the_facts_until_the_other
 
 #[test]
 fn a_leavers_notice_does_not_run_out_before_a_quorum_has_taken_over() {
-    let mut world = with_a_note();
-    resign(&mut world, 6);
-    let newcomers = [SPARE[2], SPARE[3], SPARE[4]];
-    propose_holders(&mut world, &[&[2, 3], &newcomers[..]].concat(), &newcomers, &[], 0);
-    world.only(&[&[OWNER], &newcomers[..]].concat());
-    agree(&mut world, &[4, 5, 6]);
-    assert_eq!(world.status(6).epoch, Some(1));
-    world.only(&[]);
-    world.pass(40 * DAY_S);
-    world.wake(&[6]);
-    assert_eq!(world.status(6).facts, 1);
+    for closers in [[4, 5, 6], [2, 4, 5]] {
+        let mut world = with_a_note();
+        resign(&mut world, 6);
+        world.wake(&[6]);
+        let newcomers = [SPARE[2], SPARE[3], SPARE[4]];
+        propose_holders(&mut world, &[&[2, 3], &newcomers[..]].concat(), &newcomers, &[], 0);
+        world.only(&[&[OWNER], &newcomers[..]].concat());
+        agree(&mut world, &closers);
+        world.only(&[]);
+        world.pass(40 * DAY_S);
+        world.wake(&[6]);
+        assert_eq!((world.status(6).epoch, world.status(6).facts), (Some(1), 1));
+    }
 }
 
 #[test]
