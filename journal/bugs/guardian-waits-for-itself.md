@@ -31,5 +31,5 @@ Vault contents 4 has a field for the earlier closings.
 **Given up.** A stance that names its generation and is answered `NeedsCommits`: the bad copy can come from a replica that has the commit, and loses it later.
 Freeing a guardian that vouched for a fact which is now nowhere: it cannot know that the two lost guardians did not hold it too, so it still needs a new seat.
 
-**A test changed.** `a_guardian_put_back_from_a_copy_never_helps_a_rival` expected that nothing commits while only the put-back guardian knows of the first recovery. With its own vault it now leads the others
-to that commit, so the test expects the rival to be refused. With a stale vault it expects what it did.
+**Two tests changed.** `a_guardian_put_back_from_a_copy_never_helps_a_rival` and the CLI's `an_older_data_folder_catches_up` expected that nothing commits while only the put-back guardian knows of the first recovery. With its own vault it now leads the others
+to that commit, so they expect the rival to be refused. With a stale vault they expect what they did.

@@ -45,10 +45,17 @@ fn put_back(part: &str) -> World {
             assert!(name == "di" && failure.message.contains("once held facts"), "{failure}");
         }
     }
-    assert_eq!(world.ok("rival", &["recover"])["progress"]["committed"], false);
-    world.fails(Kind::Busy, "rival", &["list"]);
+    // With its own vault, di leads the others to the commit that it had helped to make.
+    let has_vault = part != "di";
+    if has_vault {
+        assert!(world.fails(Kind::Refused, "rival", &["recover"]).contains("\"first\""));
+        world.fails(Kind::Refused, "rival", &["list"]);
+    } else {
+        assert_eq!(world.ok("rival", &["recover"])["progress"]["committed"], false);
+        world.fails(Kind::Busy, "rival", &["list"]);
+    }
     for guardian in ["ed", "flo"] {
-        assert_eq!(world.ok(guardian, &["status", OWNER])["epoch"], 0);
+        assert_eq!(world.ok(guardian, &["status", OWNER])["epoch"], u64::from(has_vault));
     }
 
     world.start_each(&GUARDIANS);
