@@ -18,7 +18,7 @@ If its key also has pending writes, a second write in the main log replaces thos
 | The device itself | Three quarters of that, so that holders take what several devices delete at once |
 
 That room is counted apart from the journal's size, so it is there in a journal that 0.6.0 left stuck. Compactions and recoveries give it back. Spare logs are sent first.
-`orphans --keep` now makes the same test for room as a put, before its first chunk.
+`orphans --keep` now makes the same test for room as a put, before its first chunk. Chunks that a failed one left under 0.6.0 stay, as all chunks without a value do.
 
 **Argument and model check.** Nothing is discarded, so R2, R9 and R10 are unchanged. A thief can fill the new room, so the reserve grows by as much for each source and recovery.
 In `journal/tests/models/room.rs` the thief now fills spare logs too. Every take-over and base still fits, and a reserve that is two quotas short still fails.

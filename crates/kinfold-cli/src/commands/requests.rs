@@ -60,7 +60,14 @@ impl Chosen {
 
     pub fn object(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
-        let asked = self.find(&mut phone)?;
+        let asked = self.find(&mut phone).map_err(|failure| match failure.kind {
+            Kind::NotFound => Kind::NotFound.because(format!(
+                "{}; if it was for a deletion or compaction, `kinfold delete-account --cancel` \
+                 stops that even after the yeses",
+                failure.message
+            )),
+            _ => failure,
+        })?;
         phone.object(asked.id)?;
         Ok(Report::new(json!({ "id": asked.id, "code": asked.code }))
             .line("Objected. Your guardians will see it, but it is no veto: call them too.")

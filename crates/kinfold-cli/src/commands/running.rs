@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
-use kinfold::{Cause, Event};
+use kinfold::{Cause, Event, Notice};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -81,7 +81,13 @@ impl Serve {
             let json = json!({ "name": card.name, "phone": card.contact.key });
             let ready = Report::new(json).line(format!("Serving {}.", card.name));
             let mut events = host.phone.events();
-            let stopped = async { while events.next().await.is_some() {} };
+            let stopped = async {
+                while let Some(event) = events.next().await {
+                    if let Notice::Event(Event::SpaceLow { used_bytes, quota_bytes }) = event {
+                        tracing::warn!(used_bytes, quota_bytes, "the journal is nearly full");
+                    }
+                }
+            };
             self.daemon.run(globals.output, ready, stopped).await?;
             Ok(host.phone.close().await?)
         })

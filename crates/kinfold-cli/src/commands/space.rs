@@ -6,7 +6,7 @@ use kinfold::Operation;
 use super::operations::Waiting;
 use crate::arguments::Globals;
 use crate::failure::Result;
-use crate::output::{Report, when};
+use crate::output::{Report, wall_s, when};
 
 #[derive(clap::Args)]
 pub struct Compact {
@@ -30,7 +30,7 @@ pub fn show(globals: &Globals) -> Result<Report> {
         [space.used_bytes, space.quota_bytes, space.reclaimable_bytes, space.waiting_bytes]
             .map(HumanBytes);
     let release = space.release_s.map(|at_s| {
-        format!("Of those, {waiting} wait to be dropped. The first wait ends {}.", when(Some(at_s)))
+        format!("Of those, {waiting} wait to be dropped. The first go {}.", end_of_wait(at_s))
     });
     Ok(Report::new(space)
         .line(format!("{used} of {quota} are used."))
@@ -40,4 +40,14 @@ pub fn show(globals: &Globals) -> Result<Report> {
             space.reclaimable_bytes > 0,
             "They go by themselves after 90 days. `kinfold compact` makes that 30, and `kinfold compact --cancel` starts the wait again.",
         ))
+}
+
+/// When a release or a deletion will come whose wait is over `at_s`, or what it still waits for.
+pub fn end_of_wait(at_s: u64) -> String {
+    if at_s > wall_s() {
+        return when(Some(at_s));
+    }
+    "once a quorum of guardians has woken (a device's objection or doubt holds them back, \
+     and so does a yes to a recovery in the last 30 days)"
+        .into()
 }

@@ -110,10 +110,13 @@ fn journal(status: &Status) -> Vec<String> {
     if status.large_values_wait {
         lines.push("waiting   large values of other devices, for an unmetered link".into());
     }
-    if status.deleting_s.is_some() {
+    if status.space_low {
+        lines.push("WARNING   over four fifths of the quota are used (see `kinfold space`)".into());
+    }
+    if let Some(at_s) = status.deleting_s {
         lines.push(format!(
             "WARNING   it will be deleted {}, unless a device runs `kinfold delete-account --cancel`",
-            when(status.deleting_s)
+            super::space::end_of_wait(at_s)
         ));
     }
     if status.lost_facts > 0 {

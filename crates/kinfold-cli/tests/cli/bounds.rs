@@ -192,3 +192,17 @@ fn status_of(process: u32, field: &str) -> String {
     let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap();
     status.split_whitespace().skip_while(|word| *word != field).nth(1).unwrap().into()
 }
+
+#[test]
+fn status_warns_of_a_nearly_full_journal_each_time() {
+    let mut world = World::founded(1);
+    world.kill(OWNER).unwrap();
+    let path = world.home(OWNER).join("phone.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("{settings}\n[limits]\njournal_bytes_max = 200000\n")).unwrap();
+    let warns =
+        || String::from_utf8_lossy(&world.plain(OWNER, &["status"], b"").stdout).contains("quota");
+    assert!(!warns());
+    assert!(world.plain(OWNER, &["put", "photo"], &vec![7; 170_000]).status.success());
+    assert!(warns() && warns());
+}

@@ -233,6 +233,8 @@ pub struct Status {
     pub members: Vec<Member>,
     /// On a device: other devices have saved large values that wait for an unmetered link.
     pub large_values_wait: bool,
+    /// On a device: the journal has used four fifths of its quota.
+    pub space_low: bool,
     /// If a deletion is waiting: about the wall time at which the identity goes.
     pub deleting_s: Option<u64>,
 }

@@ -61,6 +61,7 @@ impl Node {
                 unreadable_facts,
                 bytes: journal.root.bytes,
                 members,
+                space_low: node.device(journal).is_some() && node.is_space_low(journal),
                 deleting_s: journal
                     .deletion()
                     .filter(|_| !matches!(phase, Phase::Deleted | Phase::Removed))

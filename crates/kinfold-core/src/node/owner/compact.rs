@@ -47,13 +47,16 @@ impl Node {
         self.plan_compaction(journal, &survey, &named, Compaction::ASKED)
     }
 
+    pub(in crate::node) fn is_space_low(&self, journal: &Journal) -> bool {
+        journal.root.bytes >= self.config.limits.journal_bytes_max / 5 * 4
+    }
+
     /// Warns once a day while the journal is four fifths full.
     pub(super) fn warn_of_space(&mut self, journal: &mut Journal) {
         let (used_bytes, quota_bytes) = (journal.root.bytes, self.config.limits.journal_bytes_max);
+        let is_low = self.is_space_low(journal);
         let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.steady_s());
-        if used_bytes >= quota_bytes / 5 * 4
-            && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S)
-        {
+        if is_low && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S) {
             (*warned_s, journal.dirty) = (Some(now_s), true);
             self.emit(Event::SpaceLow { used_bytes, quota_bytes });
         }
