@@ -2,7 +2,7 @@
 //!
 //! | The disk is | It forgets |
 //! | --- | --- |
-//! | Any | A mailbox that no member has asked for in 90 days |
+//! | Any | A mailbox that no member has asked for in 90 days, or in 21 if the list gives it to other relays |
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
 //! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those |
 
@@ -13,10 +13,12 @@ use crate::limits::GRACE_S;
 use crate::rows::{Rows, missing};
 use crate::sync::{Access, Reader};
 use crate::wire::{Ask, Chunks, Tips};
-use crate::{DiskError, Error, Hash, JournalId, PeerKey, Result, Time};
+use crate::{Config, Contact, DiskError, Error, Hash, JournalId, PeerKey, Result, Time, mailboxes};
 
 const DAY_S: u64 = 24 * 3600;
 const UNASKED_S_MAX: u64 = 90 * DAY_S;
+/// Nobody tells a former mailbox of a deletion, so it goes in less time than a deletion takes.
+const UNASKED_S_MOVED: u64 = 21 * DAY_S;
 /// How many mailboxes one tending looks at, and how many when the disk is nearly full.
 const MAILBOXES: usize = 8;
 const CRAMPED_MAILBOXES: usize = 1024;
@@ -28,6 +30,8 @@ pub(super) struct Sweep {
     /// The last mailbox that it looked at.
     last: Option<JournalId>,
     has_begun: bool,
+    /// This relay's key, and the list by which phones pick mailboxes.
+    list: (PeerKey, Vec<Contact>),
     /// Whether the disk has been nearly full since this round began.
     is_whole_round: bool,
     rests_until_ms: u64,
@@ -36,6 +40,11 @@ pub(super) struct Sweep {
 }
 
 impl Mailboxes {
+    /// Tells the relay with this `key` by which list phones pick their mailboxes.
+    pub fn follow_list(&self, key: PeerKey, relays: &[Contact]) {
+        lock(&self.sweep).list = (key, relays.to_vec());
+    }
+
     /// Notes what a member holds, and lets go of what all do. If this one lacks what was let go,
     /// the mailbox starts again, and this returns true.
     pub(super) fn serve_member(
@@ -142,7 +151,11 @@ impl Mailboxes {
     }
 
     fn sweep_one(&self, id: JournalId, now: Time) -> Result<()> {
-        let unasked_s_max = if self.is_cramped() { SILENT_S_CRAMPED } else { UNASKED_S_MAX };
+        let unasked_s_max = match self.is_cramped() {
+            true => SILENT_S_CRAMPED,
+            false if self.has_moved(id) => UNASKED_S_MOVED,
+            false => UNASKED_S_MAX,
+        };
         let is_unasked = self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
             self.trim(journal, rows, now)?;
             if self.is_over(4) {
@@ -151,7 +164,18 @@ impl Mailboxes {
             mailbox.call_refused(self);
             Ok(!mailbox.has_listeners() && journal.unasked_s(now.wall_s) > unasked_s_max)
         })?;
-        if is_unasked == Some(true) { self.forget(id, now) } else { Ok(()) }
+        if is_unasked != Some(true) {
+            return Ok(());
+        }
+        self.forget(id, now)?;
+        if unasked_s_max == UNASKED_S_MOVED { Ok(self.depot.purge()?) } else { Ok(()) }
+    }
+
+    /// Whether the list gives the journal's mailboxes to other relays.
+    fn has_moved(&self, id: JournalId) -> bool {
+        let (key, relays) = &lock(&self.sweep).list;
+        let listed = mailboxes(&id.0, relays, Config::default().mailboxes);
+        !listed.is_empty() && listed.iter().all(|relay| relay.key != *key)
     }
 
     pub(super) fn trim(&self, journal: &mut Journal, rows: &mut Rows, now: Time) -> Result<()> {

@@ -182,6 +182,7 @@ fn a_link_ends_without_waiting_for_its_mailbox() {
 fn a_relay_that_is_often_restarted_sweeps_all_its_mailboxes() {
     let disk = MemoryDisk::default();
     found(&open(&disk).0, 20);
+    assert_eq!(open(&disk).0.journal_count(), Ok(20));
     // The first look starts each mailbox's 90 days.
     for start_s in (0..20).map(|start| NOW_S + start + start / 10 * 91 * 24 * 3600) {
         let mailboxes = open(&disk).0;
@@ -233,4 +234,18 @@ fn forgetting_and_refilling_change_few_rows_between_commits() {
         2 * 200 * RUNS as u64
     );
     assert!(probe.uncommitted_max.load(SeqCst) < RUNS as u64 / 2);
+}
+
+#[test]
+fn a_mailbox_that_the_list_has_moved_goes_sooner_than_a_deletion_ends() {
+    let contact = |key| crate::Contact { key: PeerKey([key; 32]), address: None };
+    for (list, left) in [(vec![], 1), (vec![contact(1), contact(2)], 1), (vec![contact(2)], 0)] {
+        let mailboxes = open(&MemoryDisk::default()).0;
+        found(&mailboxes, 1);
+        mailboxes.follow_list(contact(1).key, &list);
+        for day in [0, 0, 29, 29] {
+            mailboxes.tend(Time::at(NOW_S + day * 24 * 3600)).unwrap();
+        }
+        assert_eq!(mailboxes.journal_count(), Ok(left));
+    }
 }

@@ -110,6 +110,7 @@ impl Admitting {
     pub fn follow(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
         let listed = service.settings.directory.relays();
         mailboxes.trust_relays(listed.iter().chain(&service.options.relays).map(|relay| relay.key));
+        mailboxes.follow_list(service.credentials.key, &listed);
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());
         match read {
