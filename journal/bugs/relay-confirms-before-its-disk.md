@@ -12,6 +12,7 @@ Cases: upload-gone-after-sync (K14), the relay's benchmark (K29), health-200-on-
 
 **Tests.** `relay/tests.rs`: a kill after a confirmed upload, a second link that asks before the sync, a failed sync, and a link that ends while its
 mailbox is locked. The depot's tests call `tidy` where they called `sync`, since that is what cleans now. It also syncs, so they check what they did.
+The simulator's `wakes` checker excused a false "caught up" if any peer had restarted. It now requires that a relay had the saves on its disk as it spoke.
 
 **Cost.** Each frame that answers an upload or a receipt waits for one or two syncs of the relay's disk, and so does the push of it to others.
 A relay with a slow disk is slow, where it was fast and wrong. The log gets a record for each sync of a mailbox, where a second's changes shared one.

@@ -307,7 +307,9 @@ impl<'a> Trial<'a> {
                 }
                 Deed::Took(from, frame) => {
                     if let Some(wake) = self.wakes.get_mut(&host) {
-                        wake.arrived(from, &frame, self.journal, self.world.life(from));
+                        let sender =
+                            (self.world.life(from), self.plan.relay_hosts().contains(&from));
+                        wake.arrived(from, &frame, self.journal, sender);
                     }
                 }
                 Deed::Woke { is_caught_up } => {

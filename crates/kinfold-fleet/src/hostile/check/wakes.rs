@@ -23,6 +23,8 @@ pub(in crate::hostile) struct Wake {
     /// Those of them in which a relay says that it has lost the mailbox.
     losses: Vec<(HostId, Hash)>,
     heard: BTreeMap<HostId, Heard>,
+    /// Each relay's disk as it sent each of those that have arrived.
+    relay_disks: BTreeMap<HostId, Vec<Snapshot>>,
     /// Changes if the phone crashes or its disk fails, either of which ends a real `sync`.
     life: u64,
 }
@@ -39,8 +41,8 @@ struct Heard {
 impl Wake {
     pub(in crate::hostile) fn begin(world: &Stage, phone: HostId, hosts: &[HostId]) -> Self {
         let began = hosts.iter().map(|host| (*host, world.disk(*host).snapshot())).collect();
-        let (in_flight, losses, heard) = Default::default();
-        Self { began, in_flight, losses, heard, life: world.life(phone) }
+        let (in_flight, losses, heard, relay_disks) = Default::default();
+        Self { began, in_flight, losses, heard, relay_disks, life: world.life(phone) }
     }
 
     pub(in crate::hostile) fn sent(
@@ -65,9 +67,12 @@ impl Wake {
         from: HostId,
         frame: &[u8],
         journal: JournalId,
-        life: u64,
+        (life, is_relay): (u64, bool),
     ) {
         let Some(disk) = self.in_flight.remove(&(from, Hash::of("frame", &frame))) else { return };
+        if is_relay {
+            self.relay_disks.entry(from).or_default().push(disk.clone());
+        }
         let has_summarized = tap::has_summary(frame, journal);
         if self.heard.get(&from).is_none_or(|heard| has_summarized && !heard.has_summarized) {
             self.heard.insert(from, Heard { disk, has_summarized, life });
@@ -131,8 +136,17 @@ impl Wake {
             holders.count() < status.threshold
         });
         for (peer, heard) in &self.heard {
-            if unsent.is_empty() || world.life(*peer) != heard.life {
+            if unsent.is_empty() {
                 return Ok(true);
+            }
+            if world.life(*peer) != heard.life {
+                // A relay confirms only what is on its disk, though that may have been lost since.
+                let Some(disks) = self.relay_disks.get(peer) else { return Ok(true) };
+                for disk in disks {
+                    let held = truth::holdings(&disk.to_disk(), journal, epoch).facts;
+                    unsent.retain(|fact| !held.contains(fact));
+                }
+                continue;
             }
             // It has lost what it was given, and word of that has yet to reach the phone.
             if self.losses.iter().any(|id| id.0 == *peer && self.in_flight.contains_key(id)) {
