@@ -25,4 +25,8 @@ which demanded the bug.
 **Cost.** Chunks whose value never comes are never freed: at most one value for each lost device, and what 0.5.0's interrupted saves left.
 A release takes one more reading of the index.
 
+**Left open.** A replica that is still fetching the released side can be given the stripped rival first. That takes a bad relay, a forked log and a guardian that is catching up, all at once.
+Hashes prove only backward from the head, so it cannot tell as the facts arrive, and a branch cannot be taken out again. The test is
+`known_issue_a_replica_that_lacks_a_releases_head_takes_its_rival_without_a_body`.
+
 **Given up.** Waiting for a base before freeing such chunks: a device that had not heard of the removal can still make the value settle.

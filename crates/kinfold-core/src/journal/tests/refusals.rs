@@ -163,30 +163,47 @@ fn branches_are_bounded_except_for_those_that_a_closing_names() {
     assert!(replica.is_settled(&head));
 }
 
-#[test]
-fn only_the_released_side_of_a_fork_may_lack_its_body() {
+/// A replica that holds a fork's trunk and the release of one side, and the runs of that side and its rival.
+fn released_fork() -> (Replica, Run, Run) {
     let people = People::new(1);
     let (trunk, fork) = people.run(0, None, &[], &[1]);
     let [(released, head), (rival, _)] = [2, 3].map(|body| people.run(0, Some(fork), &[], &[body]));
-    let strip =
-        |run: &Run| Run { bodies: vec![FactBody::Dropped(run.bodies[0].hash())], ..run.clone() };
     let logs = vec![(head, vec![crate::proposal::Span { first: 2, count: 1 }])];
     let compaction =
         crate::proposal::Compaction { terms: crate::proposal::Compaction::UNASKED, logs };
-    let replica = || {
-        let mut replica = people.replica();
-        for change in [Change::Compact(compaction.clone()), Change::ReleaseAll(vec![1])] {
-            let epoch = replica.journal.epoch.clone();
-            let (proposal, said) = people.propose(&epoch, change);
-            replica.statement(&said);
-            (0..3)
-                .for_each(|by| _ = replica.statement(&people.closing(by, &epoch, &proposal, &[])));
-        }
-        assert_eq!(replica.run(&trunk), Verdict::Stored);
-        replica
-    };
-    let (mut first, mut second) = (replica(), replica());
+    let mut replica = people.replica();
+    for change in [Change::Compact(compaction), Change::ReleaseAll(vec![1])] {
+        let epoch = replica.journal.epoch.clone();
+        let (proposal, said) = people.propose(&epoch, change);
+        replica.statement(&said);
+        (0..3).for_each(|by| _ = replica.statement(&people.closing(by, &epoch, &proposal, &[])));
+    }
+    assert_eq!(replica.run(&trunk), Verdict::Stored);
+    (replica, released, rival)
+}
+
+fn strip(run: &Run) -> Run {
+    Run { bodies: vec![FactBody::Dropped(run.bodies[0].hash())], ..run.clone() }
+}
+
+#[test]
+fn only_the_released_side_of_a_fork_may_lack_its_body() {
+    let (mut first, released, rival) = released_fork();
     let verdicts = [strip(&released), strip(&rival), rival.clone()].map(|run| first.run(&run));
     assert_eq!(verdicts, [Verdict::Stored, Verdict::Refused, Verdict::Stored]);
+    let mut second = released_fork().0;
     assert_eq!([rival, strip(&released)].map(|run| second.run(&run)), [Verdict::Stored; 2]);
+}
+
+#[test]
+#[should_panic = "it holds the rival without its body"]
+fn known_issue_a_replica_that_lacks_a_releases_head_takes_its_rival_without_a_body() {
+    let (mut replica, released, rival) = released_fork();
+    for run in [strip(&rival), strip(&released), rival.clone()] {
+        replica.run(&run);
+    }
+    let head = Head { log: rival.log, seq: 2, fact: rival.ids(replica.journal.id)[0] };
+    let place = replica.journal.find(&mut replica.rows, &head).unwrap().unwrap();
+    let body = replica.journal.body(&mut replica.rows, place).unwrap();
+    assert_eq!(body, rival.bodies[0], "it holds the rival without its body");
 }
