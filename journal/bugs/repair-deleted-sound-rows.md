@@ -17,8 +17,10 @@ that in one commit.
   so they do not keep the journal from syncing. They are erased when the phone drops the journal's data, or the identity ends.
 - Rows without a genesis are matched to their journal by its summary, a key, a statement or a first fact. A draft is made again under its founder's seat.
 - Keys move to the new prefix. So do waiting acceptances, unless the folder is also an old one.
-- If no peer has the missing fact, a device saves again its own writes behind it, before its user's next save. Each names only what it first
-  followed, so a concurrent write stays beside it. `export-stale` reads parked values where they lie, which serves a phone without a seat.
+- A device saves again its own writes behind a fact that is gone: the last of each key, unless it has written that key since. Each names only what it
+  first followed, so a concurrent write stays beside it. `export-stale` reads parked values where they lie, which serves a phone without a seat.
+- First it saves a marker in each lane, and waits until both are acknowledged. A receipt is stored only with all that its guardian holds, and any
+  two quorums share a guardian. So it then holds every acknowledged fact, and copies none. The vault notes the streams that are done.
 - Each step copies a megabyte, and is committed.
 
 Parked rows are in no summary, so no receipt, closing or view rests on them, and one that is taken in passes the checks of a peer's row. A save
@@ -27,7 +29,12 @@ that is made again is an ordinary save. So no rule of agreement changes.
 **Tests.** `tests/node/repairs.rs`. Its last test hits each row of a device and of a guardian in turn, and then seeded pairs.
 
 **Cost.** Rows behind a fact that never comes back stay on a holder's disk, outside its quota. A save that is made again has a new head, so
-`save_state` calls the old one lost, and `status` counts only the facts that are gone. If the missing fact turns up after all, such a key shows its
-value twice. A repair syncs once for each megabyte. There is one new table, and no format version rises.
+`save_state` calls the old one lost, and `status` counts only the facts that are gone. Until the markers are acknowledged, all of them count as lost.
+If a missing fact that no quorum had turns up after all, the copy is concurrent with the original and with what replaced that. The copies need 8 of a
+seat's 32 logs to be free. A repair syncs once for each megabyte. There is one new table, and no format version rises.
+
+**Faults of the first fix,** found by the tester of disks and repairs (a model). It took one drained relay for proof that a fact was gone, and so undid
+another device's delete (rescue-revives-deleted-value). Only the data folder knew what was saved again (rescue-repeats-after-restore), and a metered
+wake skipped it (metered-wake-skips-rescue). A second repair forgot a first that a kill had cut short (killed-repair-costs-seat, killed-repair-hides-lost-save).
 
 **Given up.** Signing the same positions again around the gap: that forks the log, and can settle a value whose chunks are gone.

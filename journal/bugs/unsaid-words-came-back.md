@@ -16,7 +16,8 @@ again. Key shares have no version, and a genesis was always kept.
 - its own votes, closings and key shares beyond its last commit, whatever their versions;
 - a genesis other than the vault's, with the keys and the saves under it. The draft's saves stay.
 
-The vote and the closing that the vault holds are exempt. The journal is then made again as after damage, in steps and with its keys (L6).
+The vault's vote and its last 16 closings are exempt. The first fix knew only the last closing, and so dropped a sound
+commit (old-backup-drops-last-commit, found by the tester of disks and repairs, a model). The journal is then made again as after damage, in steps and with its keys (L6).
 The vault keeps the genesis until a quorum has answered it.
 
 **Argument.** The store commits a change only after the one before it has reached the vault, or after an opening that applied this rule. So
@@ -28,7 +29,7 @@ earlier change is given up. With the old rule it finds the bug. The agreement's 
 **Tests.** `tests/node/unsaid.rs`.
 
 **Cost.** A restore makes again the journals in which the backup's last change signed something, and fetches those statements again. A folder
-from 0.6.0 or 0.5.0 does not say what its last change signed, so its last 8 statements go. The vault is about 2 KB larger from `found` until
+from 0.6.0 or 0.5.0 does not say what its last change signed, so up to 8 statements go, back to its last closing. The vault is about 2 KB larger from `found` until
 three guardians have woken.
 
 **Given up.** Telling exactly whether a change reached the vault: that takes a list of all openings, or a third sync for each change.

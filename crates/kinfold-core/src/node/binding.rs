@@ -8,6 +8,7 @@
 mod contents_2;
 #[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 mod contents_3;
+mod landmarks;
 pub(super) mod moving;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, Zeroizing};
 
+pub(super) use self::landmarks::Landmarks;
 pub(super) use self::moving::{Asking, Moving, Opened};
 use super::DAY_S;
 use super::clock::Clock;
@@ -95,6 +97,7 @@ struct Unbound {
     moving: Moving,
     /// The move requests that it has given up. A parcel may have been sealed to any of them.
     withdrawn: Vec<Asking>,
+    landmarks: BTreeMap<JournalId, Landmarks>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -144,8 +147,12 @@ impl Parts {
     ) -> Self {
         let records: Vec<(_, Record)> =
             records.into_iter().map(|(id, record)| (id, record.into())).collect();
-        let versions =
-            records.iter().map(|(_, it)| it.version.saturating_sub(OLD_CHANGE_STATEMENTS));
+        // A closing before the last one is of an epoch that has a commit, which must not be lost.
+        let before = |it: &Record| {
+            let closed = it.guardian.closing.as_ref().map_or(0, |closing| closing.version);
+            it.version.saturating_sub(OLD_CHANGE_STATEMENTS).max(closed.saturating_sub(1))
+        };
+        let versions = records.iter().map(|(_, record)| before(record));
         Self { versions: versions.collect(), records, own: own.into() }
     }
 }
@@ -166,6 +173,7 @@ impl Unbound {
             clock: None,
             moving: Moving::No,
             withdrawn: Vec::new(),
+            landmarks: BTreeMap::new(),
         }
     }
 }
@@ -205,6 +213,9 @@ impl Keeper {
                 return Err(Error::Invalid(why));
             }
         };
+        if version < VAULT_VERSION {
+            keeper.note_closings();
+        }
         let copied = keeper.unbound.moving.take_is_copy() || copied;
         if copied {
             keeper.begin_search();
@@ -473,6 +484,7 @@ impl Keeper {
     }
 
     fn store_bound(&mut self) -> Result<()> {
+        self.note_closings();
         let Bound { stamp, records, own, grounds } = &mut self.bound;
         grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));

@@ -28,23 +28,26 @@ impl Node {
             self.with(id, Self::shed_foreign_keys)?;
         }
         if !self.is_repairing(id) {
-            self.mend(id)?;
+            self.offer_all_parked(id)?;
         }
         self.with(id, |node, journal| {
             node.do_duties(journal)?;
             node.forget_spread_genesis(journal)?;
             node.erase_parked(journal)
-        })
+        })?;
+        self.rescue_saves(id)
     }
 
     /// Takes in what has become placeable, and saves again what never will be.
     pub(super) fn mend(&mut self, id: JournalId) -> Result<()> {
+        self.offer_all_parked(id)?;
+        self.rescue_saves(id)
+    }
+
+    fn offer_all_parked(&mut self, id: JournalId) -> Result<()> {
         while !self.parked(id)?.is_empty()
             && !self.with(id, |node, journal| node.offer_parked(journal, &mut { STEP }))?
         {
-            self.commit()?;
-        }
-        while self.own_journal() == Some(id) && !self.with(id, Self::rescue_saves)? {
             self.commit()?;
         }
         Ok(())

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Node;
 use super::parked::STEP;
+use super::{Node, Totals};
 use crate::ids::decode;
 use crate::journal::{Journal, Segment, Work};
 use crate::rows::{RowKey, Table};
@@ -40,15 +40,18 @@ impl Node {
     /// missing or wrong.
     pub(super) fn begin_repairs(&mut self, lost: Option<&[KeyRange]>) -> Result<()> {
         let key = RowKey::new(0, Table::Totals);
-        if lost.is_some()
-            && let Some(Some(totals)) = unless_damaged(self.rows.get(&key))?
-        {
-            self.totals = totals;
-        }
-        let parked = BTreeMap::from_iter(self.all_parked()?);
+        let totals = lost.map(|_| unless_damaged(self.rows.get::<Totals>(&key))).transpose()?;
+        let (totals, parked) =
+            (totals.flatten().flatten(), BTreeMap::from_iter(self.all_parked()?));
+        // A journal that was being mended has a sound summary, and its vault may not know yet.
+        let unfinished: Vec<_> = match &totals {
+            Some(totals) => totals.repairs.iter().map(|repair| repair.journal).collect(),
+            None => parked.values().copied().collect(),
+        };
+        self.totals = totals.unwrap_or(self.totals.clone());
         let named = self.named_prefixes()?;
         let sound = self.keep_sound_summaries(lost)?;
-        let (mut hit, mut unnamed) = (BTreeSet::new(), Vec::new());
+        let (mut hit, mut unnamed) = (BTreeSet::from_iter(unfinished), Vec::new());
         while let from = RowKey::journal(self.totals.numbers + 1)
             && let Some((key, ())) = self.rows.scan(&from, &RowKey::journal(u64::MAX), 1)?.pop()
         {

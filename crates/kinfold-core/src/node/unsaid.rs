@@ -9,7 +9,7 @@
 //! more than a lost folder does: what did leave comes back from the vault or from a peer.
 
 use super::Node;
-use super::binding::Doubt;
+use super::binding::{Doubt, Landmarks};
 use super::record::Record;
 use crate::Result;
 use crate::chain::Beginning;
@@ -20,6 +20,7 @@ use crate::statement::{Kind, Statement};
 /// What tells the statements that have surely reached the vault from the others.
 struct Sieve<'a> {
     record: &'a Record,
+    landmarks: Option<&'a Landmarks>,
     /// The seats of the folder's last change, and their last version before it.
     doubt: Option<&'a Doubt>,
     /// How many of the genesis and commits the folder keeps.
@@ -40,7 +41,8 @@ impl Sieve<'_> {
             _ => false,
         };
         let is_own = self.record.seats.contains(&statement.author);
-        let is_in_vault = guardian.vote.iter().chain(&guardian.closing).any(|it| it == statement);
+        let is_in_vault = guardian.vote.iter().chain(&guardian.closing).any(|it| it == statement)
+            || self.landmarks.is_some_and(|it| it.has_closing(statement));
         !is_in_vault
             && (self.record.may_be_unsaid(statement)
                 || self.doubt.is_some_and(is_last)
@@ -54,7 +56,8 @@ impl Node {
     pub(super) fn unsay(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
         let prefixes = self.prefixes(journal)?;
         let (record, rows) = (self.keeper.record(journal.id)?, &mut self.rows);
-        let (mut sieve, mut has_cut) = (Sieve { record, doubt, chain: u64::MAX }, false);
+        let landmarks = self.keeper.landmarks(journal.id);
+        let (mut sieve, mut has_cut) = (Sieve { record, landmarks, doubt, chain: u64::MAX }, false);
         let mut chain = 0;
         for &number in &prefixes {
             has_cut |= drop_other_genesis(rows, record, number)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kinfold_core::memory::Snapshot;
+use kinfold_core::memory::{Fault, Point, Snapshot};
 use kinfold_core::*;
 
 use crate::world::*;
@@ -197,12 +197,12 @@ fn whichever_rows_are_hit_no_sound_one_vanishes() {
     world.wake(&[OWNER, 2]);
     world.only(&[]);
     let (mut rng, mut tables) = (crypto::Rng::new([1; 32]), BTreeSet::new());
-    for (victim, other) in [(OWNER, 3), (2, 3)] {
+    for victim in [OWNER, 2] {
         let (sound, facts) = (world.peers[victim].disk.snapshot(), world.fact_ids(victim));
         let rows = sound.rows().count() as u64;
         let pairs = Vec::from_iter((0..20).map(|_| vec![rng.below(rows), rng.below(rows)]));
         for picks in (0..rows).map(|row| vec![row]).chain(pairs) {
-            for phone in [victim, other, PHONES] {
+            for phone in [victim, 3, 4, 5, PHONES] {
                 let before = if phone == victim { &sound } else { &spread[phone] };
                 world.peers[phone].disk.restore_blocks(before);
                 world.restart(phone);
@@ -221,7 +221,7 @@ fn whichever_rows_are_hit_no_sound_one_vanishes() {
                 assert!(hit.iter().any(|it| it == key) || kept.contains(&end(value)), "{hit:?}");
             }
 
-            world.only(&[victim, other]);
+            world.only(&[victim, 3, 4, 5]);
             let runs_hit = hit.iter().filter(|key| key[5] == RUNS).count();
             if runs_hit == 0 {
                 let held = BTreeSet::from_iter(world.fact_ids(victim));
@@ -238,4 +238,76 @@ fn whichever_rows_are_hit_no_sound_one_vanishes() {
         }
     }
     assert!(tables.len() >= 12, "{tables:?}");
+}
+
+#[test]
+fn an_acknowledged_save_is_not_made_again_though_the_relay_has_lost_what_it_follows() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "hit", b"old");
+    world.put(OWNER, "secret", b"old");
+    world.wake(&[OWNER]);
+    world.only(&ROSTER[1..]);
+    world.call(SECOND, |node| node.delete(&"secret".into())).unwrap();
+    world.run();
+    world.only(&[]);
+    wipe_relay(&mut world);
+    hit(&mut world, OWNER, RUNS, 0);
+    world.wake(&[OWNER]);
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "hit"), [b"old"]);
+    assert!(latest(&mut world, OWNER, "secret").is_empty());
+}
+
+#[test]
+fn a_save_is_made_again_only_once_and_never_over_a_later_one() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    for key in ["hit", "edited", "deleted"] {
+        world.put(OWNER, key, b"old");
+    }
+    hit(&mut world, OWNER, RUNS, 0);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.wake(&[OWNER]);
+    world.put(OWNER, "edited", b"new");
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "deleted"), [b"old"]);
+    world.call(OWNER, |node| node.delete(&"deleted".into())).unwrap();
+    world.run();
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    world.only(&ROSTER);
+    assert_eq!(latest(&mut world, OWNER, "edited"), [b"new"]);
+    assert!(latest(&mut world, OWNER, "deleted").is_empty());
+}
+
+#[test]
+fn a_repair_that_is_killed_at_any_sync_and_meets_damage_again_reports_the_lost_save() {
+    for after in 0..4 {
+        let mut world = World::new(1);
+        world.put(OWNER, "photo", &bytes(1, 3 << 20));
+        world.run();
+        world.only(&[]);
+        world.put(OWNER, "hit", b"lost");
+        world.put(OWNER, "note", b"kept");
+        let disk = world.peers[OWNER].disk.clone();
+        let runs = disk
+            .snapshot()
+            .rows()
+            .enumerate()
+            .filter(|it| it.1.0[5] == RUNS)
+            .map(|it| it.0)
+            .collect::<Vec<_>>();
+        disk.rot(runs[runs.len() - 2] as u64);
+        let error = DiskError::Failed("power".into());
+        disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands: true }));
+        let (config, now) = (Config::default(), world.time(OWNER));
+        assert!(Node::open_phone(disk.store(), disk.vault(), config, [1; 32], now, true).is_err());
+        // The layout's version, which belongs to no journal.
+        disk.rot(0);
+        world.restart(OWNER);
+        world.only(&ROSTER);
+        assert_eq!(world.status(OWNER).lost_facts, 1, "after {after}");
+        assert_eq!(world.settled(OWNER, "note"), [b"kept"]);
+    }
 }

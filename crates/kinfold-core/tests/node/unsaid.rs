@@ -185,3 +185,25 @@ fn a_folder_from_before_a_vault_was_put_back_does_not_cost_its_new_seat() {
     world.only(&ROSTER);
     assert_eq!(world.status(SECOND).phase, Phase::Active);
 }
+
+#[test]
+fn a_backup_keeps_a_commit_whose_closing_the_vault_remembers() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let mut backups = Vec::new();
+    for _ in 0..3 {
+        world.propose(OWNER, Operation::Rotate);
+        for phone in [OWNER, 2, 3, VICTIM].into_iter().cycle().take(16) {
+            world.wake(&[phone]);
+            if phone == 2 {
+                backups.push((world.peers[2].disk.snapshot(), world.status(2).epoch));
+            }
+        }
+    }
+    assert_eq!(world.status(2).epoch, Some(3));
+    for (backup, epoch) in backups {
+        put_back(&mut world, 2, &backup);
+        let beginnings = world.peers[2].disk.snapshot().rows().filter(|row| row.0[5] == 5).count();
+        assert_eq!(Some(beginnings as u64 - 1), epoch);
+    }
+}

@@ -1,30 +1,19 @@
 //! A device's saves that are parked behind a fact which exists nowhere any more (R14).
 //!
-//! No replica can ever store them, but their rows are sound and this device has the keys. So it
-//! saves them again, each as the successor of what it first followed. A phone that cannot save
-//! any more can still read them out.
+//! No replica can ever store them, but their rows are sound and this device has the keys. So it can
+//! read them out, and if it has a seat, it [saves them again](again).
+
+mod again;
 
 use std::collections::BTreeMap;
 
 use super::body::{Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
-use crate::fact::{FactBody, Run};
+use crate::fact::Run;
 use crate::journal::{Journal, Place, Segment};
 use crate::node::Node;
-use crate::node::parked::STEP;
-use crate::proposal::Span;
 use crate::rows::RowKey;
-use crate::{Error, FactId, Head, Key, Lane, LogId, Result};
-
-/// The first parked run of a branch that has a write.
-struct Next {
-    /// Where the branch's rows start, and this run's row.
-    start: RowKey,
-    row: RowKey,
-    segment: Segment,
-    /// The position of its first write.
-    seq: u64,
-}
+use crate::{Head, Key, LogId, Result};
 
 /// A parked put.
 pub(super) struct Stranded {
@@ -34,33 +23,6 @@ pub(super) struct Stranded {
 }
 
 impl Node {
-    /// Saves some of them again once no peer has what is missing, and says whether that was all.
-    /// The phone stays `unsure` until then, so its user's next save comes after them.
-    pub(in crate::node) fn rescue_saves(&mut self, journal: &mut Journal) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
-        let is_asked = (record.behind || record.device.unsure) && self.net.has_drained(journal.id);
-        if !(record.founding.is_some() || is_asked) || self.parked(journal.id)?.is_empty() {
-            return Ok(true);
-        }
-        self.gather_keys(journal)?;
-        self.index(journal)?;
-        self.catch_up(journal)?;
-        // A metered link may have left the missing fact unfetched.
-        if self.keeper.record(journal.id)?.behind || !journal.root.local.waiting.is_empty() {
-            return Ok(true);
-        }
-        let is_done = match self.rescue_some(journal) {
-            Err(error @ Error::Disk(_)) => return Err(error),
-            // It cannot save, so they stay parked.
-            rescued => rescued.unwrap_or(true),
-        };
-        self.seal(journal)?;
-        if !is_done {
-            self.keeper.record_mut(journal.id)?.device.unsure = true;
-        }
-        Ok(is_done)
-    }
-
     /// The last parked put of each of the first `count` keys after `after` that have one.
     pub(super) fn stranded(
         &mut self,
@@ -122,123 +84,6 @@ impl Node {
                 None => Ok(None),
             },
         }
-    }
-
-    fn rescue_some(&mut self, journal: &mut Journal) -> Result<bool> {
-        let (seat, until_bytes) = (self.writer(journal)?.number, journal.root.bytes + STEP.bytes);
-        while journal.root.bytes < until_bytes {
-            let mut all = self.next_writes(journal, seat)?;
-            let waits = |next: &Next| {
-                let is_named =
-                    |it: &Next, head: &Head| head.log == it.segment.run.log && head.seq >= it.seq;
-                let parents = &next.segment.run.parents;
-                parents.iter().any(|head| all.iter().any(|other| is_named(other, head)))
-            };
-            let Some(first) = all.iter().position(|next| !waits(next)) else {
-                for old in self.parked(journal.id)? {
-                    self.unpark_if_empty(journal.id, old)?;
-                }
-                return Ok(true);
-            };
-            let Next { start, row, mut segment, .. } = all.swap_remove(first);
-            for (index, seq) in (segment.run.first..=segment.run.last()).enumerate() {
-                if is_write(&segment.run, seq) {
-                    self.rescue(journal, &segment.run, seq)?;
-                    let body = &mut segment.run.bodies[index];
-                    *body = FactBody::Dropped(body.hash());
-                }
-            }
-            // The run's last chunks may be those of the next value.
-            self.rows.put(&row, &segment)?;
-            self.rows.take_growth(row.journal_number());
-            self.rows.delete_range(&start, &row)?;
-        }
-        Ok(false)
-    }
-
-    /// The next write in each parked branch of `seat`. Once none has any, they all go.
-    fn next_writes(&mut self, journal: &Journal, seat: u32) -> Result<Vec<Next>> {
-        let (mut all, mut spent) = (Vec::new(), Vec::new());
-        for (start, end) in self.parked_branches(journal)? {
-            let mut from = start.clone();
-            loop {
-                let Some((row, segment)) = self.rows.scan::<Segment>(&from, &end, 1)?.pop() else {
-                    break spent.push((start, end));
-                };
-                let run = &segment.run;
-                if run.log.seat != seat || !run.is_well_formed() {
-                    break;
-                }
-                if let Some(seq) = (run.first..=run.last()).find(|seq| is_write(run, *seq)) {
-                    break all.push(Next { start, row, segment, seq });
-                }
-                from = row.next();
-            }
-        }
-        for (start, end) in spent.into_iter().filter(|_| all.is_empty()) {
-            self.rows.delete_range(&start, &end)?;
-        }
-        Ok(all)
-    }
-
-    /// Saves again the write at `seq`, unless damage has hit its value.
-    fn rescue(&mut self, journal: &mut Journal, run: &Run, seq: u64) -> Result<()> {
-        let plain = self.open_parked(journal, run, seq)?.ok_or(Error::Busy(crate::Busy::Keys))?;
-        let Some(write) = well_formed(&plain) else { return Ok(()) };
-        if !self.has_chunks(journal, run.log, &write.value)? {
-            return Ok(());
-        }
-        // They had their room when they were first saved.
-        let slack_bytes = self.config.limits.journal_bytes_max;
-        let (key, mut spans, mut facts) = (Key::new(write.context, write.name), Vec::new(), 1);
-        let parents = self.first_followed(journal, run, &key)?;
-        for seq in chunks_of(&write.value) {
-            let chunk = self.plain_at(journal, run.log, seq)?.ok_or_else(super::read::gone)?;
-            let copy =
-                self.write_fact(journal, Lane::Bulk, true, &chunk, Vec::new(), slack_bytes)?;
-            Span::extend(&mut spans, copy.seq);
-            facts += u64::from(seq > journal.highest(run.log));
-            self.announce(journal, None)?;
-        }
-        let value = match write.value {
-            Value::Chunks { bytes, .. } => Value::Chunks { bytes, spans },
-            value => value,
-        };
-        let saved_s = write.saved_s.unwrap_or(self.now.wall_s);
-        let plain = Mutation::encode(&key, value, saved_s, write.dismissed.as_ref());
-        self.write_fact(journal, run.log.lane, false, &plain, parents, slack_bytes)?;
-        self.count_as_rescued(journal, run.log, facts)
-    }
-
-    /// What is held of all that a write of `key` in `run` followed. It replaces nothing else, so a
-    /// write that it never saw stays beside it.
-    fn first_followed(&mut self, journal: &mut Journal, run: &Run, key: &Key) -> Result<Vec<Head>> {
-        let lacking = journal.not_held(&mut self.rows, &run.parents)?;
-        let mut heads = run.parents.clone();
-        heads.retain(|head| !lacking.contains(head));
-        heads.extend(journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == run.log));
-        self.seal(journal)?;
-        let stream = self.keeper.record(journal.id)?.device.stream;
-        let is_earlier = |it: &Head| {
-            it.log.seat == run.log.seat
-                && (it.log.device_stream() <= run.log.device_stream()
-                    || it.log.device_stream() == stream)
-        };
-        let writes = self.newest(journal, key)?;
-        heads.extend(writes.iter().map(|write| write.head(journal)).filter(is_earlier));
-        Ok(heads)
-    }
-
-    /// Lowers the tip that the vault remembers, so that only the facts that are gone count as lost.
-    fn count_as_rescued(&mut self, journal: &Journal, log: LogId, facts: u64) -> Result<()> {
-        let held = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log).max();
-        let written = &mut self.keeper.record_mut(journal.id)?.device.written;
-        if let Some(index) = written.iter().position(|head| head.log == log) {
-            let seq = written.remove(index).seq.saturating_sub(facts);
-            let lost = Head { log, seq, fact: FactId::default() };
-            written.extend((seq > journal.highest(log)).then_some(lost).or(held));
-        }
-        Ok(())
     }
 
     fn has_chunks(&mut self, journal: &Journal, log: LogId, value: &Value<'_>) -> Result<bool> {

@@ -1,0 +1,56 @@
+//! What the vault keeps only to judge an old data folder by (R13, R14). None of it binds the phone,
+//! so the store has no copy.
+
+use serde::{Deserialize, Serialize};
+
+use super::Keeper;
+use crate::statement::Statement;
+use crate::{Hash, JournalId};
+
+const CLOSINGS_MAX: usize = 16;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::node) struct Landmarks {
+    /// Digests of a guardian's last closings, newest first. They take the same room at any age.
+    closings: [[u8; 4]; CLOSINGS_MAX],
+    /// A device's seat and a stream. Its parked saves of all before those have been made again.
+    pub rescued_below: (u32, u32),
+}
+
+impl Landmarks {
+    /// Whether `statement` is one of the last closings that have reached this vault.
+    pub fn has_closing(&self, statement: &Statement) -> bool {
+        statement.closing().is_some() && self.closings.contains(&digest(statement))
+    }
+}
+
+impl Keeper {
+    pub fn landmarks(&self, id: JournalId) -> Option<&Landmarks> {
+        self.unbound.landmarks.get(&id)
+    }
+
+    /// Commit the copies first, since this reaches the vault ahead of the store's next commit.
+    pub fn note_rescued(&mut self, id: JournalId, below: (u32, u32)) {
+        self.unbound.landmarks.entry(id).or_default().rescued_below = below;
+        self.unbound_changed = true;
+    }
+
+    /// Remembers each closing. The vault must hold the records as they are, or be about to.
+    pub(super) fn note_closings(&mut self) {
+        let (all, records) = (&mut self.unbound.landmarks, &self.bound.records);
+        all.retain(|id, _| records.get(id).is_some_and(|record| !record.is_deleted()));
+        for (id, record) in records.iter().filter(|(_, it)| !it.is_deleted()) {
+            let landmarks = all.entry(*id).or_default();
+            if let Some(closing) = &record.guardian.closing
+                && !landmarks.has_closing(closing)
+            {
+                landmarks.closings.rotate_right(1);
+                landmarks.closings[0] = digest(closing);
+            }
+        }
+    }
+}
+
+fn digest(statement: &Statement) -> [u8; 4] {
+    (Hash::of("kinfold 1 closed", &statement.signature).short() as u32).to_le_bytes()
+}

@@ -1,0 +1,235 @@
+//! Saving again the writes that are parked for good.
+//!
+//! A copy is a new fact, so a write that has replaced the original would not replace it. The device
+//! therefore makes sure first that no original was acknowledged: it saves a *marker* in each lane, and
+//! waits until those are. A receipt is stored only with all the facts that its guardian holds, so by
+//! then the device has everything that a quorum had. A draft has no peers, and needs no marker.
+
+use std::collections::BTreeMap;
+
+use super::{chunks_of, is_write, well_formed};
+use crate::fact::Run;
+use crate::journal::{Journal, Segment};
+use crate::limits::SEAT_BRANCHES_MAX;
+use crate::node::Node;
+use crate::node::owner::body::{Mutation, Value};
+use crate::node::owner::read::gone;
+use crate::node::parked::STEP;
+use crate::proposal::Span;
+use crate::rows::{RowKey, missing};
+use crate::{Error, FactId, Hash, Head, JournalId, Key, Lane, LogId, Result};
+
+/// The markers take two logs and the copies two. As many again are left for the user's saves.
+const LOGS_NEEDED: usize = 8;
+
+/// What there is to save again.
+#[derive(Default)]
+struct Plan {
+    seat: u32,
+    /// The ranges of the parked branches' rows.
+    branches: Vec<(RowKey, RowKey)>,
+    /// The runs with writes, each after all that it names, and where their branches start.
+    runs: Vec<(RowKey, RowKey)>,
+    /// By the hash of its key: the last write whose value is whole. No other is saved again.
+    last: BTreeMap<Hash, (LogId, u64)>,
+    /// What the runs so far have named and is held, by their log and then the log that they name.
+    seen: BTreeMap<LogId, BTreeMap<LogId, Head>>,
+    /// Whether the device is in the stream that takes the copies.
+    has_stream: bool,
+}
+
+impl Node {
+    /// Does all that is possible now, and commits after each megabyte.
+    pub(in crate::node) fn rescue_saves(&mut self, id: JournalId) -> Result<()> {
+        if self.own_journal() != Some(id) || self.parked(id)?.is_empty() {
+            return Ok(());
+        }
+        match self.try_rescue(id) {
+            Err(error @ Error::Disk(_)) => Err(error),
+            // It cannot save just now, so they stay parked.
+            _ => self.seal_own(),
+        }
+    }
+
+    fn try_rescue(&mut self, id: JournalId) -> Result<()> {
+        let Some(mut plan) = self.with(id, Self::plan_rescue)? else { return Ok(()) };
+        let below = (plan.seat, self.keeper.record(id)?.device.stream);
+        let mut committed_bytes = self.totals.bytes;
+        for (start, row) in std::mem::take(&mut plan.runs) {
+            self.with(id, |node, journal| {
+                let Segment { run, .. } = node.rows.need(&row)?;
+                node.rescue_run(journal, &run, &mut plan)?;
+                // This run's last chunks may be those of the next value.
+                node.rows.delete_range(&start, &row)
+            })?;
+            if self.totals.bytes >= committed_bytes + STEP.bytes {
+                self.seal_own().and_then(|()| self.commit())?;
+                committed_bytes = self.totals.bytes;
+            }
+        }
+        for (start, end) in plan.branches {
+            self.rows.delete_range(&start, &end)?;
+        }
+        self.parked(id)?.into_iter().try_for_each(|old| self.unpark_if_empty(id, old))?;
+        self.seal_own().and_then(|()| self.commit())?;
+        // A backup may bring the same rows back.
+        self.keeper.note_rescued(id, below);
+        Ok(())
+    }
+
+    fn plan_rescue(&mut self, journal: &mut Journal) -> Result<Option<Plan>> {
+        let (seat, record) = (self.writer(journal)?.number, self.keeper.record(journal.id)?);
+        let is_draft = record.founding.is_some();
+        let rescued_below = self.keeper.landmarks(journal.id).map_or((0, 0), |it| it.rescued_below);
+        let mut plan = Plan { seat, ..Plan::default() };
+        for (start, end) in self.parked_branches(journal)? {
+            let (_, Segment { run, .. }) =
+                self.rows.scan(&start, &end, 1)?.pop().ok_or_else(missing)?;
+            if run.log.seat == seat
+                && (is_draft || (seat, run.log.device_stream()) >= rescued_below)
+            {
+                plan.branches.push((start, end));
+            }
+        }
+        let logs = journal.branches().filter(|(_, branch)| branch.tip.log.seat == seat).count();
+        if plan.branches.is_empty()
+            || logs + LOGS_NEEDED > SEAT_BRANCHES_MAX
+            || journal.root.local.keys <= journal.root.chain
+            || !(is_draft || self.has_all_acknowledged(journal, seat)?)
+        {
+            return Ok(None);
+        }
+        self.index(journal)?;
+        let mut next = Vec::new();
+        for (start, end) in &plan.branches {
+            next.extend(self.next_with_writes(start, end)?.map(|it| (start, end, it)));
+        }
+        while let Some(first) = next.iter().position(|(.., (_, run))| {
+            let is_next = |head: &Head, it: &Run| head.log == it.log && head.seq >= it.first;
+            !run.parents.iter().any(|head| next.iter().any(|(.., (_, it))| is_next(head, it)))
+        }) {
+            let (start, end, (row, run)) = next.swap_remove(first);
+            for seq in (run.first..=run.last()).filter(|seq| is_write(&run, *seq)) {
+                let plain = self.open_parked(journal, &run, seq)?.unwrap_or_default();
+                if let Some(write) = well_formed(&plain)
+                    && self.has_chunks(journal, run.log, &write.value)?
+                {
+                    plan.last.insert(key_hash(&write), (run.log, seq));
+                }
+            }
+            next.extend(
+                self.next_with_writes(&row.clone().next(), end)?.map(|it| (start, end, it)),
+            );
+            plan.runs.push((start.clone(), row));
+        }
+        Ok(next.is_empty().then_some(plan))
+    }
+
+    /// Whether a save of each lane from since the repair is acknowledged. Makes any that is lacking.
+    fn has_all_acknowledged(&mut self, journal: &mut Journal, seat: u32) -> Result<bool> {
+        let (stream, mut has_all) = (self.keeper.record(journal.id)?.device.stream, true);
+        for lane in [Lane::Main, Lane::Bulk] {
+            let log = LogId { seat, stream, lane };
+            let tip = journal.branches().find(|(_, it)| it.tip.log == log).map(|(tip, _)| tip);
+            has_all &= tip.is_some_and(|tip| journal.root.settled.get(tip.branch) > 0);
+            if tip.is_none() && self.net.has_drained(journal.id) {
+                self.write_fact(journal, lane, true, &[], Vec::new(), self.slack_bytes())?;
+                self.seal(journal)?;
+            }
+        }
+        // A metered link may have left the missing fact unfetched.
+        Ok(has_all && journal.root.local.waiting.is_empty())
+    }
+
+    fn next_with_writes(&mut self, from: &RowKey, end: &RowKey) -> Result<Option<(RowKey, Run)>> {
+        let mut from = from.clone();
+        while let Some((row, Segment { run, .. })) = self.rows.scan(&from, end, 1)?.pop() {
+            if run.is_well_formed() && (run.first..=run.last()).any(|seq| is_write(&run, seq)) {
+                return Ok(Some((row, run)));
+            }
+            from = row.next();
+        }
+        Ok(None)
+    }
+
+    fn rescue_run(&mut self, journal: &mut Journal, run: &Run, plan: &mut Plan) -> Result<()> {
+        let lacking = journal.not_held(&mut self.rows, &run.parents)?;
+        let held = run.parents.iter().filter(|head| !lacking.contains(head));
+        plan.seen.entry(run.log).or_default().extend(held.map(|head| (head.log, *head)));
+        for seq in (run.first..=run.last()).filter(|seq| is_write(run, *seq)) {
+            let plain = self.open_parked(journal, run, seq)?.unwrap_or_default();
+            let Some(write) = well_formed(&plain) else { continue };
+            let Some(&last) = plan.last.get(&key_hash(&write)) else { continue };
+            let chunks = chunks_of(&write.value).filter(|seq| *seq > journal.highest(run.log));
+            let facts = 1 + chunks.count() as u64;
+            let is_whole = self.has_chunks(journal, run.log, &write.value)?;
+            if is_whole && (last != (run.log, seq) || self.copy(journal, run.log, write, plan)?) {
+                self.count_as_rescued(journal, run.log, facts)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves `write` again as the successor of just what it followed, so that a write which it never
+    /// saw stays beside it. Says whether it did: this seat may have written the key since.
+    fn copy(
+        &mut self,
+        journal: &mut Journal,
+        log: LogId,
+        write: Mutation<'_>,
+        plan: &mut Plan,
+    ) -> Result<bool> {
+        self.seal(journal)?;
+        let key = Key::new(write.context, write.name);
+        let writes = self.newest(journal, &key)?;
+        let own = writes.iter().map(|it| it.head(journal)).filter(|it| it.log.seat == log.seat);
+        let mut parents = Vec::from_iter(own);
+        if parents.iter().any(|it| it.log.device_stream() > log.device_stream()) {
+            return Ok(false);
+        }
+        parents.extend(plan.seen.get(&log).into_iter().flat_map(BTreeMap::values));
+        parents.extend(journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log));
+        if !std::mem::replace(&mut plan.has_stream, true) {
+            // The logs in use follow all that the device has seen since.
+            let device = &mut self.keeper.record_mut(journal.id)?.device;
+            let is_used = device.written.iter().any(|it| it.log.device_stream() == device.stream);
+            device.stream = device.stream.wrapping_add(is_used.into());
+        }
+        let (slack_bytes, mut spans) = (self.slack_bytes(), Vec::new());
+        for seq in chunks_of(&write.value) {
+            let chunk = self.plain_at(journal, log, seq)?.ok_or_else(gone)?;
+            let copy =
+                self.write_fact(journal, Lane::Bulk, true, &chunk, Vec::new(), slack_bytes)?;
+            Span::extend(&mut spans, copy.seq);
+            self.announce(journal, None)?;
+        }
+        let value = match write.value {
+            Value::Chunks { bytes, .. } => Value::Chunks { bytes, spans },
+            value => value,
+        };
+        let saved_s = write.saved_s.unwrap_or(self.now.wall_s);
+        let plain = Mutation::encode(&key, value, saved_s, write.dismissed.as_ref());
+        self.write_fact(journal, log.lane, false, &plain, parents, slack_bytes).map(|_| true)
+    }
+
+    /// They had their room when they were first saved.
+    fn slack_bytes(&self) -> u64 {
+        self.config.limits.journal_bytes_max
+    }
+
+    /// Lowers the tip that the vault remembers, so that only the facts that are gone count as lost.
+    fn count_as_rescued(&mut self, journal: &Journal, log: LogId, facts: u64) -> Result<()> {
+        let held = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log).max();
+        let written = &mut self.keeper.record_mut(journal.id)?.device.written;
+        if let Some(index) = written.iter().position(|head| head.log == log) {
+            let seq = written.remove(index).seq.saturating_sub(facts);
+            let lost = Head { log, seq, fact: FactId::default() };
+            written.extend((seq > journal.highest(log)).then_some(lost).or(held));
+        }
+        Ok(())
+    }
+}
+
+fn key_hash(write: &Mutation<'_>) -> Hash {
+    Hash::of("kinfold 1 parked key", &(write.context, write.name))
+}
