@@ -8,7 +8,7 @@ added again while it is still seated.
 | A phone that was found and added again, with no removal, got a thief's pending saves acknowledged, and kept the thief's queue. | Any new seat for the same phone counted as replacing its own key. | Only one that the old seat proposed does (`has_replaced`). Any other is treated as a removal and an addition: saves since the acceptance are made again, and earlier ones are orphans. |
 | A save from before `replace-key` came back with a backup, and stayed pending for good. | Only a seat's first fact adopted anything. | A device signs a base whenever an adopted head is not live without it. |
 
-R11 said "replaces its own key" already, so no rule changed. The tests are the last two of `tests/node/live.rs`.
+R11 said "replaces its own key" already, so no rule changed. The tests are in `tests/node/live.rs`.
 
 **Cost.** An honest phone that is seated afresh has its earlier pending saves as orphans, which `orphans --keep` saves again.
 

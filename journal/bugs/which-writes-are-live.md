@@ -25,7 +25,11 @@ nothing. It repeats the lists of the writes that it replaces, so a compaction of
 - **Old facts mean the same.** A write with no list replaces no settled write that it did not, and still hides all earlier seats' orphans.
 
 `tests/node/live/model.rs` checks it on real nodes, in all 120 orders of two writes, two wakes and the end of the seat, for a put, a delete and a
-removal: a settled put is a value unless a settled write's author was shown it. The other tests are in `tests/node/live.rs`.
+removal: a settled put is a value unless a settled write's author was shown it. The other tests are in `tests/node/live.rs`. Six runs of
+concurrent conditional saves on three devices through the Python bindings, with 42 new keys among them, ended with exactly the values that nobody had replaced.
+
+The case discarded-orphan-comes-back named a value and its orphan through one `get --json`, which now names only the version that it prints. Its
+corrected copy reads both with `--nth`, asserts the same, and still fails on 0.6.0.
 
 **Cost.** One byte a save, and about four for each log listed. The wire is at version 4, since 0.6.0 would pass over such a fact. Once a seat or a
 log has ended, each save reads its key from the index. An orphan that arrives after its key was written is shown, last, until the key is

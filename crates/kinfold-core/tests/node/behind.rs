@@ -154,3 +154,16 @@ fn a_large_save_that_waits_for_an_unmetered_link_holds_up_no_small_one_and_is_no
     assert!(world.settled(OWNER, "deleted").is_empty());
     assert_eq!(world.status(OWNER).pending_facts, 0);
 }
+
+#[test]
+#[should_panic(expected = "can start no more logs")]
+fn known_issue_a_device_that_has_lost_32_data_folders_must_replace_its_key_to_save() {
+    let mut world = World::new(1);
+    for _ in 0..=limits::SEAT_BRANCHES_MAX {
+        try_put(&mut world, OWNER, "note").unwrap();
+        world.run();
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        world.only(&[OWNER, 2, 3, 4]);
+    }
+}

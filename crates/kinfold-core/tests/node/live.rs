@@ -216,3 +216,13 @@ fn a_save_of_a_replaced_key_that_a_backup_brings_back_is_acknowledged() {
     world.only(&[SECOND, 2, 3, 4]);
     assert!(world.acked(SECOND, save));
 }
+
+#[test]
+#[should_panic(expected = "the thief's save is acknowledged")]
+fn known_issue_a_stolen_phone_that_connects_with_its_seat_sends_the_thiefs_saves() {
+    let mut world = World::new(1);
+    world.only(&OTHERS);
+    let save = world.put(SECOND, "note", b"thief");
+    world.only(&ROSTER);
+    assert!(!world.acked(OWNER, save), "the thief's save is acknowledged");
+}
