@@ -35,4 +35,8 @@ three guardians have woken.
 **Given up.** Telling exactly whether a change reached the vault: that takes a list of all openings, or a third sync for each change.
 
 **Left.** If damage also destroys the store's copy of the last change, only the other two rules and the versions apply: an unsaid receipt can
-then leave, but no rival vote or closing. A phone that 0.6.0 has already run on a second genesis is not mended while its folder stays in step.
+then leave, but no rival vote or closing.
+
+**Phones that 0.6.0 has run on a second genesis** drop it at the upgrade, and save again under the right key each value that nobody has written since
+(`saves_under_a_second_genesis_are_made_again_under_the_right_key`). The originals stay, and are reported as facts that no key opens. A recovery that
+unsaid key shares have already stopped is not mended. By reading, a second recovery brings every share again.

@@ -86,6 +86,8 @@ pub(crate) enum Table {
     Incomplete = 41,
     /// Number 0: what the runtime of a phone that has moved kept outside its store.
     Luggage = 42,
+    /// Number 0, by journal id: the key of a second genesis, under which 0.6.0 has saved.
+    Astray = 43,
     /// On a device: where the facts are that none of its keys opens.
     Unreadable = 50,
     /// On a device: a draft's first key that the genesis does not wrap.

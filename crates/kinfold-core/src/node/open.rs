@@ -50,13 +50,15 @@ impl Node {
             node.keeper.store_now(&mut node.rng, now.wall_s)?;
         }
         for id in node.journals() {
-            if node.keeper.has_old_binding() && !node.is_repairing(id) {
-                node.with(id, Self::mend_if_cut_short)?;
+            let mut is_doubtful = standing != Standing::InStep;
+            if node.keeper.has_old_binding() {
+                // 0.6.0 looked at an old folder only once it had repaired it, and kept any genesis.
+                is_doubtful |= node.is_repairing(id) || node.with(id, Self::has_other_genesis)?;
+                if !node.is_repairing(id) {
+                    node.with(id, Self::mend_if_cut_short)?;
+                }
             }
-            // 0.6.0 looked at an old folder only once it had repaired it.
-            if standing != Standing::InStep
-                || (node.keeper.has_old_binding() && node.is_repairing(id))
-            {
+            if is_doubtful {
                 node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
             }
         }
@@ -157,6 +159,11 @@ impl Node {
             Ok(())
         })?;
         Ok(is_foreign)
+    }
+
+    fn has_other_genesis(&mut self, journal: &mut Journal) -> Result<bool> {
+        let known = self.keeper.record(journal.id)?.identity;
+        Ok(journal.root.chain > 0 && known.is_some_and(|known| known != journal.epoch.identity))
     }
 
     /// Rids a data folder that is not the vault's latest of all that may no longer hold.

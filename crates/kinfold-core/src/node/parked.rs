@@ -144,6 +144,10 @@ impl Node {
         if !journal.epoch.has_ended() && !record.is_ok_and(has_let_go) {
             return Ok(());
         }
+        let astray = super::owner::astray_key(journal.id);
+        if self.rows.first_bytes(&astray, &astray.clone().next())?.is_some() {
+            self.rows.delete(&astray)?;
+        }
         for old in self.parked(journal.id)? {
             let commits = RowKey::new(old, Table::Beginning);
             let (before, after) = (RowKey::journal(old), RowKey::journal(old + 1));

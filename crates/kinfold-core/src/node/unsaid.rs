@@ -56,11 +56,14 @@ impl Node {
     pub(super) fn unsay(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
         let prefixes = self.prefixes(journal)?;
         let (record, rows) = (self.keeper.record(journal.id)?, &mut self.rows);
+        // 0.6.0 may have gone on from such a genesis, and saved under its key.
+        let has_gone_on = self.keeper.has_old_binding() && record.identity.is_some();
+        let astray = has_gone_on.then(|| super::owner::astray_key(journal.id));
         let landmarks = self.keeper.landmarks(journal.id);
         let (mut sieve, mut has_cut) = (Sieve { record, landmarks, doubt, chain: u64::MAX }, false);
         let mut chain = 0;
         for &number in &prefixes {
-            has_cut |= drop_other_genesis(rows, record, number)?;
+            has_cut |= drop_other_genesis(rows, record, number, astray.as_ref())?;
             has_cut |= retain(rows, number, Table::Beginning, |beginning| {
                 let closings = match &beginning {
                     Beginning::Commit(commit) => &commit.closings[..],
@@ -82,8 +85,14 @@ impl Node {
 }
 
 /// Deletes a genesis that the vault never knew, with its keys and the saves under them, none of
-/// which has returned. The draft's own saves are under key 0, and stay.
-fn drop_other_genesis(rows: &mut Rows, record: &Record, number: u64) -> Result<bool> {
+/// which has returned. The draft's own saves are under key 0, and stay. With `astray`, all saves
+/// stay, and their key goes into that row.
+fn drop_other_genesis(
+    rows: &mut Rows,
+    record: &Record,
+    number: u64,
+    astray: Option<&RowKey>,
+) -> Result<bool> {
     let row = RowKey::new(number, Table::Beginning).number(0);
     let Some(Beginning::Genesis(genesis)) = rows.get(&row)? else { return Ok(false) };
     // A vault that was put back may be from before the genesis.
@@ -91,10 +100,14 @@ fn drop_other_genesis(rows: &mut Rows, record: &Record, number: u64) -> Result<b
         return Ok(false);
     }
     let later_keys = RowKey::new(number, Table::DataKey).number(1);
+    if let Some((row, key)) = astray.zip(rows.get::<Vec<u8>>(&later_keys)?) {
+        rows.put(row, &key)?;
+    }
     rows.delete_range(&later_keys, &RowKey::new(number, Table::WrapKey).end())?;
     rows.delete_range(&row, &row.clone().next())?;
     retain(rows, number, Table::Statement, |_: Statement| false)?;
-    retain(rows, number, Table::Segment, |it: Segment| super::owner::is_drafted(&it.run))?;
+    let is_kept = |it: Segment| astray.is_some() || super::owner::is_drafted(&it.run);
+    retain(rows, number, Table::Segment, is_kept)?;
     Ok(true)
 }
 

@@ -82,3 +82,26 @@ fn a_wrong_clock_at_the_update_ends_no_wait() {
     let answers = Vec::from_iter(guardian.questions().unwrap().into_iter().map(|it| it.answer));
     assert!(matches!(answers[..], [Answer::Waiting(_)]), "{answers:?}");
 }
+
+/// In `second-genesis-0.6.0`, ann's folder has another genesis than her vault and her guardians.
+#[test]
+fn saves_under_a_second_genesis_are_made_again_under_the_right_key() {
+    let folder = copy_of(&fixtures().with_file_name("second-genesis-0.6.0"));
+    let open = |name| open(&folder.path().join(name), Opening::InPlace);
+    let (mut relay, mut now) = (open_relay(&folder.path().join("relay")), NOW);
+    let mut rounds = |phones: &mut [kinfold_core::Node]| {
+        for index in (0..phones.len()).cycle().take(4 * phones.len()) {
+            exchange(&mut phones[index], &mut relay, &mut now);
+        }
+    };
+    rounds(&mut ["g1", "g2", "g3", "ann"].map(open));
+    // With its vault alone, it has only the keys that the guardians give.
+    std::fs::remove_dir_all(folder.path().join("ann/data")).unwrap();
+    let mut alone = [open("ann")];
+    rounds(&mut alone);
+    for (key, value) in [("old", &b"draft"[..]), ("note", b"precious"), ("large", &[b'x'; 70_000])]
+    {
+        let versions = alone[0].get(&key.into(), Scope::Settled).unwrap();
+        assert!(versions.len() == 1 && alone[0].read(&versions[0]).unwrap() == value, "{key}");
+    }
+}

@@ -27,7 +27,7 @@ mod writes;
 
 pub(super) use self::indexing::Indexing;
 pub(super) use self::reader::Reader;
-pub(super) use self::rescue::is_drafted;
+pub(super) use self::rescue::{astray_key, is_drafted};
 pub(super) use self::upload::Spools;
 pub use self::upload::Upload;
 pub(super) use self::write::Unsigned;

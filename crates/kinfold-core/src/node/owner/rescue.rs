@@ -4,9 +4,11 @@
 //! read them out, and if it has a seat, it [saves them again](again).
 
 mod again;
+mod astray;
 
 use std::collections::BTreeMap;
 
+pub(in crate::node) use self::astray::astray_key;
 use super::body::{Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
 use crate::fact::Run;

@@ -41,10 +41,10 @@ struct Plan {
 impl Node {
     /// Does all that is possible now, and commits after each megabyte.
     pub(in crate::node) fn rescue_saves(&mut self, id: JournalId) -> Result<()> {
-        if self.own_journal() != Some(id) || self.parked(id)?.is_empty() {
+        if self.own_journal() != Some(id) {
             return Ok(());
         }
-        match self.try_rescue(id) {
+        match self.try_rescue(id).and_then(|()| self.with(id, Self::save_astray)) {
             Err(error @ Error::Disk(_)) => Err(error),
             // It cannot save just now, so they stay parked.
             _ => self.seal_own(),
@@ -52,6 +52,9 @@ impl Node {
     }
 
     fn try_rescue(&mut self, id: JournalId) -> Result<()> {
+        if self.parked(id)?.is_empty() {
+            return Ok(());
+        }
         let Some(mut plan) = self.with(id, Self::plan_rescue)? else { return Ok(()) };
         let below = (plan.seat, self.keeper.record(id)?.device.stream);
         let mut committed_bytes = self.totals.bytes;
