@@ -13,3 +13,7 @@ the testers of agreement and recovery, of the cluster under load, and of upgrade
 **Tests.** The last three in `tests/node/revocations.rs`.
 
 **Cost.** None.
+
+**What the fix broke.** A phone that was removed before its first fetch after `accept` had no note, and so did not revoke that seat when it heard
+(unsynced-acceptance-survives-removal, found by the tester of seats, a model). `accept` now marks the seat as one to be noted
+(`a_phone_that_is_removed_before_it_has_noted_a_seat_gives_that_up_when_it_hears`).

@@ -18,3 +18,7 @@ No acknowledged data is lost.
 **Given up.** Ending a request by itself after too many declines, since a guardian can still change a decline to a yes.
 
 **Also** abandon-leaves-waiter: giving up an identity emitted no event, so a wait for one of its saves went on. It now emits `Changed`.
+
+**What the fix broke.** The tester of seats (a model) cancelled a request and asked again. The first won, and the phone was told that it had
+lost (cancelled-request-wins-says-lost). A request is now done if any recovery has seated the phone since it was made
+(`a_second_request_is_done_if_the_cancelled_first_one_wins`).

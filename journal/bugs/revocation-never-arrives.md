@@ -17,3 +17,6 @@ replaced, each upload carries 100 bytes more.
 
 **Left.** A seat that is given more than 30 days after the removal counts until the next daily delivery. A thief who has a thousand devices
 seated and removed, each with a note, can still crowd out all but the first note of an honest one.
+
+**Missed at first.** A device looked only at removals since it had joined (later-device-never-revokes, found by the tester of seats, a model). It now
+looks at all (`a_device_that_is_added_after_a_removal_delivers_its_revocations_too`).

@@ -12,7 +12,6 @@ use super::{DAY_S, Node};
 use crate::journal::Journal;
 use crate::limits::{REVOKING_DAYS, WARD_NOTES_MAX};
 use crate::proposal::Change;
-use crate::roster::Device;
 use crate::statement::{Body, Statement};
 use crate::{Result, Role};
 
@@ -23,10 +22,10 @@ impl Node {
     /// On a device: delivers the revocations of removed phones, in each wake of its first days
     /// online after a removal, and once a day from then on. Nobody confirms them: a mailbox may be
     /// wiped, or a ward may seat the phone at any later time.
-    pub(super) fn deliver_revocations(&mut self, journal: &Journal, device: &Device) -> Result<()> {
+    pub(super) fn deliver_revocations(&mut self, journal: &Journal) -> Result<()> {
         let before = self.keeper.record(journal.id)?.device.revoking;
         let (mut revoking, day) = (before, self.steady_s() / DAY_S);
-        let looked = revoking.epoch.unwrap_or(device.joined.saturating_sub(1));
+        let looked = revoking.epoch.unwrap_or(0);
         if looked < journal.epoch.removal {
             revoking.epoch = Some(journal.epoch.removal);
             if self.has_removed_since(journal, looked)? {

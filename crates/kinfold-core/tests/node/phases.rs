@@ -152,3 +152,14 @@ fn whoever_waits_on_an_identity_is_told_that_it_was_abandoned() {
     world.call(OWNER, Node::abandon_identity).unwrap();
     assert!(world.peers[OWNER].events.contains(&Event::Changed(None)));
 }
+
+#[test]
+fn a_second_request_is_done_if_the_cancelled_first_one_wins() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    let first = world.recover(NEW, &GUARDIANS[..3]);
+    world.call(NEW, |node| node.cancel(first)).unwrap();
+    let second = world.recover(NEW, &[6]);
+    world.only(&[NEW, 2, 3, 4]);
+    assert!(world.done(NEW, second), "{:?}", world.operation(NEW, second));
+}

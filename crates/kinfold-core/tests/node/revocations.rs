@@ -341,3 +341,27 @@ fn a_phone_that_has_left_reads_no_trouble_from_stances() {
     assert_eq!(phase, Phase::Removed);
     assert!(members.iter().all(|member| member.trouble != Some(Trouble::BadShare)));
 }
+
+#[test]
+fn a_device_that_is_added_after_a_removal_delivers_its_revocations_too() {
+    let (mut world, holders) = removed_before_the_founding();
+    let key = world.enlist(BOBS_OTHER, Role::Device, &[THIEF])[0];
+    world.propose(BOBS_OTHER, Operation::AddDevice(key));
+    world.only(&[&[BOBS_OTHER, THIEF][..], &BOBS_GUARDIANS].concat());
+    world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+    world.wake(&[OWNER, THIEF, OWNER]);
+    assert!(is_revoked(&mut world, OWNER));
+}
+
+#[test]
+fn a_phone_that_is_removed_before_it_has_noted_a_seat_gives_that_up_when_it_hears() {
+    let mut world = World::unfounded(2, |_| {});
+    world.found(STOLEN, &[BOBS_OTHER], &BOBS_GUARDIANS, 0);
+    world.only(&(0..PHONES).collect::<Vec<_>>());
+    world.only(&[]);
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    world.wake(&[OWNER]);
+    remove(&mut world);
+    world.wake(&[STOLEN, STOLEN, OWNER]);
+    assert!(is_revoked(&mut world, OWNER));
+}

@@ -72,7 +72,7 @@ impl Node {
             self.review_saves(journal, &device)?;
             if self.keeper.record(journal.id)?.device.ready {
                 self.warn_of_space(journal);
-                self.deliver_revocations(journal, &device)?;
+                self.deliver_revocations(journal)?;
                 if may_sign {
                     // Before a fetch its seat may be a removed one, whose notes revoke what they name.
                     self.note_wards(journal)?;

@@ -200,11 +200,15 @@ impl Node {
             return Ok(());
         }
         let committed = matches!(operation.state, OperationState::Committed(_));
-        // An earlier request of its own may have begun the generation of the link that it was given.
-        let has_won = self.device(journal).is_some_and(|device| {
-            device.joined == request.generation && device.joined >= operation.chain.max(1)
-        });
-        let generation = request.generation - u64::from(has_won);
+        // An earlier request of its own, which it replaced or cancelled, may have won in its place.
+        let (mut has_won, mut generation) = (false, request.generation);
+        if let Some(Device { joined, .. }) = self.device(journal)
+            && joined >= operation.chain.max(generation).max(1)
+            && journal.winner(&mut self.rows, joined - 1)?.change().is_none()
+        {
+            (has_won, generation) =
+                (true, journal.epoch_at(&mut self.rows, joined - 1)?.generation);
+        }
         if epoch.generation == generation {
             let state = match check_not_holder(epoch, request.seat.phone()) {
                 Ok(()) => OperationState::Proposed(epoch.state),

@@ -49,14 +49,21 @@ impl Node {
         // Accepting twice gives one seat. After a commit, that seat may have come and gone.
         let (record, invited) = (self.keeper.record(id)?, Some((role, invitation.chain)));
         let own = self.own_journal().filter(|own| *own != id).map(|own| self.keeper.record(own));
-        let is_revoked = own.transpose()?.is_some_and(|own| own.retired);
+        let own = own.transpose()?;
+        let is_revoked = own.is_some_and(|own| own.retired);
+        let is_device = own.is_some_and(|own| own.device.ready && own.founding.is_none());
         let unseated = record.unseated.filter(|_| record.invited == invited && !is_revoked);
         let seat = match unseated {
             Some(key) => self.seat(id, key)?,
             None => self.new_seat(id)?,
         };
         self.await_seat(id, role, seat.key)?;
-        self.keeper.record_mut(id)?.invited = invited;
+        let record = self.keeper.record_mut(id)?;
+        record.invited = invited;
+        if role != Role::Device && is_device && !is_revoked {
+            // Its note waits for a fetch. If that brings its removal, it must revoke the seat itself.
+            record.noted.get_or_insert(0);
+        }
         let consent = self.consent(id, &seat)?;
         let accepted = Accepted::new(id, role, seat, consent, self.keeper.phone());
         Ok(Acceptance { accepted, name: self.config.name.clone() })
