@@ -41,6 +41,7 @@ fn whole_round(depot: &FileDepot, bin: usize) -> Result<(u64, Box<dyn Store>), D
 
 /// Takes each bin one round further, and returns the lower of their rounds.
 fn write_round(depot: &FileDepot) -> Result<u64, DiskError> {
+    depot.tidy()?;
     let mut lowest = u64::MAX;
     for bin in 0..BINS.len() {
         let (round, mut store) = whole_round(depot, bin)?;
@@ -51,7 +52,7 @@ fn write_round(depot: &FileDepot) -> Result<u64, DiskError> {
         store.commit()?;
         lowest = lowest.min(round + 1);
     }
-    depot.tidy().map(|()| lowest)
+    depot.sync().map(|()| lowest)
 }
 
 fn check(data: &Path, reported: u64) {
