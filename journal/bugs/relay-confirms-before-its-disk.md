@@ -12,9 +12,23 @@ Cases: upload-gone-after-sync (K14), the relay's benchmark (K29), health-200-on-
 
 **Tests.** `relay/tests.rs`: a kill after a confirmed upload, a second link that asks before the sync, a failed sync, and a link that ends while its
 mailbox is locked. The depot's tests call `tidy` where they called `sync`, since that is what cleans now. It also syncs, so they check what they did.
+The tests that kill a writer clean first, and report a round after `sync` alone, as a relay does.
 The simulator's `wakes` checker excused a false "caught up" if any peer had restarted. It now requires that a relay had the saves on its disk as it spoke.
 
 **Cost.** Each frame that answers an upload or a receipt waits for one or two syncs of the relay's disk, and so does the push of it to others.
 A relay with a slow disk is slow, where it was fast and wrong. The log gets a record for each sync of a mailbox, where a second's changes shared one.
+`cargo bench -p kinfold --bench relay -- 5`, on 32 quiet cores of an AMD EPYC, as medians of 3 runs. The later commit also has the other fixes to relays.
+
+| | Before | After |
+| --- | --- | --- |
+| Guardians a second, on one core | 220 | 162 |
+| On eight cores, with 32 guardians at once | 1,144 | 564 |
+| The same with pages evicted, and 64 at once | 695 | 464 |
+| The relay's CPU for each, on eight cores | 5.7 ms | 7.1 ms |
+| A small upload during that storm | 7 ms | 42 ms |
+| Bytes written for a save and its receipts | 2,700 | 3,200 |
+
+At full size the benchmark now ends, in one run of one, with no rests. Its panic was not reproduced before the fix, so that cause is by reading. The trials of
+overload and on many machines have not been run again.
 
 **Given up.** Making only a device's own facts wait. A guardian that refills a mailbox, or gives a receipt, goes to sleep on the same word.

@@ -14,4 +14,5 @@ push-command-ignores-folder, proxy-unknown-dropped. Found by the testers of rela
 | `PROXY UNKNOWN` was dropped. | It was taken for the balancer's check. | It is served under the socket's address, unless nothing follows it. | `tests/sockets/relays.rs` |
 
 **Cost.** A loopback relay that has `operator` only for its signed list now needs `admission = "open"` to stay open. One test of lists sets that, and
-checks what it did. A list of bans that cannot be read at all still stops the first start, since the relay would otherwise serve banned journals.
+checks what it did. So do the corrected copies of moved-relay-new-app-ignored, moved-relays-strand-recovery, wrong-address-in-list-strands-phones, list-lost-in-move
+and former-mailbox-outlives-deletion. A list of bans that cannot be read at all still stops the first start, since the relay would otherwise serve banned journals.
