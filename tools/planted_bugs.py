@@ -59,8 +59,8 @@ BUGS: dict[str, list[Edit]] = {
     "skip-take-over": [
         Edit(
             "node/holder/closing.rs",
-            "journal.take_over(&mut self.rows, epoch.number)? else",
-            "journal.take_over(&mut self.rows, epoch.number)?.or(Some(Vec::new())) else",
+            "self.closings_to_take_over(journal, epoch.number)? else",
+            "self.closings_to_take_over(journal, epoch.number)?.or(Some(Vec::new())) else",
         )
     ],
     # R3: a guardian's receipts of earlier epochs are not kept.

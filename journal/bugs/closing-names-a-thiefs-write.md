@@ -23,3 +23,7 @@ the guardian makes the commit itself, or a closing inside the commit names a fac
 
 **A checker changed.** `hostile/check/words.rs` required a closing to name all that its guardian had ever vouched for. For a seat that ended before the closing's epoch it no longer does. In its place, each closing
 must now name all that a quorum of the last epoch's closings name, where it had only to hold that.
+
+**A second case,** slow-photo-settles-thiefs-write, was found by the tester of seats and agreement (a model). A late closing stood in for one of the commit's whose large value was only still on its way.
+After a removal, a phone now uses a late closing only once it has heard its mailboxes, and no peer is still to bring what the commit's own name. Test: `a_late_closing_does_not_stand_in_for_one_whose_photo_is_on_its_way`.
+A fact that only a sleeping guardian has still looks lost.

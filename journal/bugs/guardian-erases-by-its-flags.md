@@ -28,3 +28,6 @@ that turns out not to be needed. Vault contents 4 has a field for the earlier se
 
 **A test changed.** `years.rs` compared the median bytes of a guardian's wake in two periods. Half of all wakes carry a large value: in both periods the 49th percentile is 17 KB and the 51st is 73 KB.
 A few more fetches moved the median across that gap. The test now compares both quartiles, with the same bound.
+
+**Two more cases** were found by the tester of seats and agreement (a model), and have tests in the same file. In resigned-newcomer-leaves-unheard, which the fix above caused, a notice ran offline and one wiped relay's denial ended it.
+A phone that has confirmed a seat now starts its notice only in a wake, and a denial counts only from all mailboxes in reach. In promoted-in-draft-resigns-unheard, a genesis had seated a friend as a guardian without its word. That phone now gives notice too.

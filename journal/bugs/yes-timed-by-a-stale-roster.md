@@ -12,3 +12,6 @@ Within a generation the waiting period cannot change, so no other answer depends
 **Tests.** `a_guardian_that_has_not_heard_of_a_waiting_period_keeps_to_it` and `the_wait_of_a_request_for_a_later_generation_begins_when_the_owner_can_see_it`.
 
 **Cost.** Such a guardian's wait begins at its next wake.
+
+**A third case,** wait-runs-before-request-is-passed-on, was found by the tester of seats and agreement (a model). A yes that was given offline sat out the wait before any stance named the request. It is now timed only once one does.
+Test: `a_waiting_period_begins_only_when_the_request_is_passed_on`.

@@ -167,11 +167,13 @@ impl Journal {
         Ok((whole.len() == quorum).then_some(whole))
     }
 
-    /// Whether all is held that the closings inside the commit that began epoch `number` name.
-    pub fn is_commit_whole(&self, rows: &mut Rows, number: u64) -> Result<bool> {
-        let Beginning::Commit(commit) = self.beginning(rows, number)? else { return Ok(true) };
+    /// The heads that are not held, of those that the commit that began epoch `number` names.
+    pub fn lacking_of_commit(&self, rows: &mut Rows, number: u64) -> Result<Vec<Head>> {
+        let Beginning::Commit(commit) = self.beginning(rows, number)? else {
+            return Ok(Vec::new());
+        };
         let heads = commit.closings.iter().filter_map(Statement::closing).flat_map(|it| &it.heads);
-        Ok(self.find_all(rows, &Vec::from_iter(heads.copied()))?.is_some())
+        self.not_held(rows, &Vec::from_iter(heads.copied()))
     }
 
     /// The last fact in each branch of `epoch`'s devices that a quorum of `covers` includes.

@@ -69,6 +69,13 @@ impl Node {
                 (_, false) => Answer::Declined,
                 // The waiting period is in the roster, so a guardian without it cannot say yes yet.
                 (_, true) if !node.has_roster_of(journal, &asked)? => Answer::Waiting(UNTIMED),
+                // The wait is for the owner, who cannot see a request until it is passed on.
+                (_, true)
+                    if journal.epoch.circle.wait_s > 0
+                        && journal.poll(&mut node.rows)?.proposal(asked.id()).is_none() =>
+                {
+                    Answer::Waiting(UNTIMED)
+                }
                 (_, true) => node.timed_yes(journal),
             };
             if let Motion::Recover(request) = &asked.motion {

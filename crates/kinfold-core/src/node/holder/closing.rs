@@ -51,7 +51,7 @@ impl Node {
         let Some(me) = record.guardian_in(&epoch.circle) else { return Ok(()) };
         let (mut vouched, earlier) = (record.guardian.held.clone(), &record.guardian.earlier);
         vouched.extend(earlier.held.iter().filter(|_| earlier.seats.contains(&me.1)));
-        let Some(taken_over) = journal.take_over(&mut self.rows, epoch.number)? else {
+        let Some(taken_over) = self.closings_to_take_over(journal, epoch.number)? else {
             // Once the commit exists, this closing is awaited only if the others fall short.
             let is_awaited =
                 epoch.number == journal.epoch.number || self.lacks_closings(journal)?;
@@ -84,7 +84,7 @@ impl Node {
     fn closings_still_needed(&mut self, journal: &Journal) -> Result<Vec<Statement>> {
         let (guardian, mut needed) = (&self.keeper.record(journal.id)?.guardian, Vec::new());
         for closing in guardian.late_closings.iter().chain(&guardian.closing) {
-            if !journal.is_commit_whole(&mut self.rows, closing.epoch + 1)? {
+            if !journal.lacking_of_commit(&mut self.rows, closing.epoch + 1)?.is_empty() {
                 needed.push(closing.clone());
             }
         }

@@ -30,11 +30,13 @@ impl Node {
     }
 
     /// Starts a notice once a peer is there to hear of it, so that none runs out unheard. A phone
-    /// without a seat has nobody to tell, and begins again if it gets one.
+    /// that has confirmed no seat, or whose mailboxes know of none, has nobody to tell. It begins
+    /// again if it gets one.
     pub(in crate::node) fn start_notice(&mut self, journal: &Journal) -> Result<()> {
         let (id, record) = (journal.id, self.keeper.record(journal.id)?);
         let is_seatless =
             journal.root.chain >= record.chain && record.seat_in(&journal.epoch).is_none();
+        let is_seatless = is_seatless && (record.version == 0 || self.net.is_denied(id));
         if record.guardian.resigned_until_s == Some(UNTIMED)
             && (is_seatless || self.net.is_in_touch(id))
         {
@@ -116,7 +118,11 @@ impl Node {
         for key in &record.seats {
             may_be_seated |= has_spoken && !journal.was_seated(&mut self.rows, *key)?;
         }
-        let is_only_friend = record.role == Role::Friend && !may_be_seated && !record.is_stale();
+        // A genesis needs no word of its guardians.
+        let may_be_founded = journal.root.chain == 0
+            && (record.seats.len() > 1 || matches!(record.invited, Some((Role::Guardian, _))));
+        let is_only_friend =
+            record.role == Role::Friend && !may_be_seated && !may_be_founded && !record.is_stale();
         // It may also have been replaced since, so it asks first, unless no peer is there for long.
         let has_asked = self.net.has_fetched(journal.id) || self.net.is_denied(journal.id);
         Ok(is_relieved

@@ -54,7 +54,7 @@ impl Node {
 
     /// Takes over from the last guardian change's leavers, if it holds all that it needs to.
     fn take_over_deal(&mut self, journal: &Journal) -> Result<()> {
-        let Some(closings) = journal.take_over(&mut self.rows, journal.epoch.number)? else {
+        let Some(closings) = self.closings_to_take_over(journal, journal.epoch.number)? else {
             let is_awaited = journal.taken_over_count(&mut self.rows)? < journal.epoch.quorum();
             return if is_awaited { self.fetch_closed(journal) } else { Ok(()) };
         };

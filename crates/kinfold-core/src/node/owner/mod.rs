@@ -103,7 +103,7 @@ impl Node {
         if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
             return Ok(());
         }
-        let Some(closings) = journal.take_over(&mut self.rows, epoch)? else {
+        let Some(closings) = self.closings_to_take_over(journal, epoch)? else {
             return self.fetch_closed(journal);
         };
         let named: Vec<_> =

@@ -2,9 +2,11 @@
 
 use super::Net;
 use super::channel::{Channel, State};
+use crate::Result;
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::timers::Timer;
+use crate::statement::Statement;
 use crate::sync::BEAT_MS;
 use crate::wire::Chunks;
 use crate::{Cause, JournalId, Lane, LinkId, LogId, PeerKey};
@@ -28,6 +30,7 @@ pub(super) struct Waits {
     /// Whether a peer has sent the statements that this phone lacked, in this wake.
     has_fetched: bool,
     has_drained: bool,
+    was_denied: bool,
     /// Until when the facts of a peer that has gone are awaited.
     lost_until_ms: u64,
     /// When a closing stops waiting for a fetch, and for each lane a receipt.
@@ -46,9 +49,17 @@ impl Net {
         self.has_fetched(id) && !self.channels_of(id).all(declines)
     }
 
-    /// Whether a mailbox has said that it knows of no seat of this phone's.
+    /// Whether each mailbox in reach has said that it knows of no seat of this phone's.
     pub fn is_denied(&self, id: JournalId) -> bool {
-        self.channels_of(id).any(|it| it.is_mailbox && it.trouble == Some(Cause::Denied))
+        let Some(topic) = self.topics.get(&id) else { return false };
+        let denies = |mailbox: &PeerKey| {
+            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
+            channels.any(|it| it.trouble == Some(Cause::Denied))
+        };
+        let has_failed =
+            |it: &PeerKey| self.peers.get(it).is_none_or(|it| it.evidence.failures > 0);
+        topic.mailboxes.iter().any(denies)
+            && topic.mailboxes.iter().all(|mailbox| denies(mailbox) || has_failed(mailbox))
     }
 
     /// Whether a peer has sent all that it has of this journal, and none is known to have more.
@@ -75,6 +86,33 @@ impl Net {
 }
 
 impl Node {
+    /// The closings with which this phone takes over epoch `number` (R10). After a removal, a late
+    /// closing may name what the removed device wrote afterwards. So none stands in for one of the
+    /// commit's own while the facts of that may still come.
+    pub(in crate::node) fn closings_to_take_over(
+        &mut self,
+        journal: &Journal,
+        number: u64,
+    ) -> Result<Option<Vec<Statement>>> {
+        let closings = journal.take_over(&mut self.rows, number)?;
+        if closings.is_none()
+            || number == 0
+            || journal.epoch_at(&mut self.rows, number)?.removal < number
+        {
+            return Ok(closings);
+        }
+        let lacking = journal.lacking_of_commit(&mut self.rows, number)?;
+        let (topic, is_drained) =
+            (self.net.topics.get(&journal.id), self.net.has_drained(journal.id));
+        let may_come =
+            topic.into_iter().flat_map(|it| &it.evidence.lacking).any(|(tip, _, cause)| {
+                (!is_drained || *cause == Cause::Metered)
+                    && lacking.iter().any(|head| head.log == tip.log && head.seq <= tip.seq)
+            });
+        let waits = may_come || (!lacking.is_empty() && self.awaits_mailbox(journal.id));
+        Ok(closings.filter(|_| !waits))
+    }
+
     /// Whether a closing should wait a moment more, to cover the facts that are being fetched.
     pub(in crate::node) fn awaits_fetch(&mut self, id: JournalId) -> bool {
         let now_ms = self.now.monotonic_ms;
@@ -161,8 +199,11 @@ impl Node {
 
     pub(super) fn review_drained(&mut self, id: JournalId) {
         self.review_mailboxes(id);
-        let now_ms = self.now.monotonic_ms;
+        let (now_ms, is_denied) = (self.now.monotonic_ms, self.net.is_denied(id));
         let Some(topic) = self.net.topics.get_mut(&id) else { return };
+        if !std::mem::replace(&mut topic.waits.was_denied, is_denied) && is_denied {
+            self.due.insert(id);
+        }
         let mut causes = topic.evidence.lacking.iter().map(|(.., cause)| *cause);
         let is_lost = causes.clone().any(|cause| cause == Cause::Unreachable);
         let awaits_lost = is_lost && now_ms < topic.waits.lost_until_ms;

@@ -192,3 +192,41 @@ fn the_wait_of_a_request_for_a_later_generation_begins_when_the_owner_can_see_it
     let asked = world.call(OWNER, Node::questions).unwrap();
     assert_eq!(Vec::from_iter(asked.iter().map(|it| (it.id, it.approvals))), [(request.id(), 0)]);
 }
+
+#[test]
+fn a_late_closing_does_not_stand_in_for_one_whose_photo_is_on_its_way() {
+    let mut world = with_a_note();
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    world.set_online(PHONES + 1, false);
+    world.wake(&[2, 3, 4, 2, 3, 4]);
+    world.put(SECOND, "photo", &bytes(1, 5_000_000));
+    world.wake(&[SECOND, 2, 3, 4]);
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    world.set_online(PHONES + 1, true);
+    world.put(OWNER, "note", b"the thief's");
+    world.wake(&[OWNER, 5, 6]);
+    world.only(&[]);
+    world.set_online(PHONES, true);
+    // The late closings name the thief's write, and not the photo.
+    [5, 6].into_iter().for_each(|late| set_metered(&mut world, late));
+    world.wake(&GUARDIANS.repeat(2));
+    world.wake(&[NEW, 2, 3, 4].repeat(3));
+    assert!(world.done(NEW, recovery));
+    assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+}
+
+#[test]
+fn a_waiting_period_begins_only_when_the_request_is_passed_on() {
+    let mut world = with_a_note();
+    propose_holders(&mut world, &GUARDIANS, &[], &[], DAY_S);
+    agree(&mut world, &GUARDIANS);
+    world.only(&[]);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    for is_done in [false, true] {
+        world.pass(2 * DAY_S);
+        world.only(&[2, 3, 4, NEW]);
+        assert_eq!(world.done(NEW, recovery), is_done);
+        world.only(&[]);
+    }
+}

@@ -230,3 +230,32 @@ fn a_late_closing_that_a_take_over_needs_outlives_a_later_closing_and_the_data_f
     wipe(&mut world, 6);
     assert_recovers(&mut world, &[2, 3, 6]);
 }
+
+#[test]
+fn a_newcomer_that_has_resigned_does_not_leave_on_the_word_of_a_wiped_relay() {
+    let mut world = with_a_note();
+    propose_holders(&mut world, &[2, 3, 4, 5, NEWCOMER], &[NEWCOMER], &[], 0);
+    world.wake(&[OWNER, NEWCOMER]);
+    world.only(&[]);
+    resign(&mut world, NEWCOMER);
+    agree(&mut world, &GUARDIANS);
+    world.only(&[]);
+    world.pass(31 * DAY_S);
+    wipe(&mut world, PHONES + 1);
+    world.hold_frames(PHONES);
+    world.wake(&[NEWCOMER]);
+    world.release_frames();
+    world.run();
+    assert_eq!((world.status(NEWCOMER).phase, world.status(NEWCOMER).facts), (Phase::Active, 1));
+}
+
+#[test]
+fn a_founding_guardian_that_had_first_accepted_as_a_friend_resigns_with_notice() {
+    let mut world = World::unfounded(2, |_| {});
+    world.call(OWNER, Node::create_identity).unwrap();
+    world.enlist(OWNER, Role::Friend, &[6]);
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    resign(&mut world, 6);
+    world.wake(&[OWNER, 6, OWNER]);
+    assert!(world.status(OWNER).members.iter().any(|it| it.trouble == Some(Trouble::Resigned)));
+}
