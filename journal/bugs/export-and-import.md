@@ -5,6 +5,7 @@ Found by the testers of the command line, of earlier leads, and of the clients (
 | Case | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
 | export-overwrites-own-home | `export ~ --overwrite` replaced the phone's vault and store. | Only `import` knew the home. | The home and its two folders count as taken, by device and inode. | `the_phones_own_files_are_never_replaced` |
+| import-takes-linked-vault | `import` saved the vault, where that was a link into the folder. | It knew only the home. | Both use `own_folders`. | `import_leaves_out_links_and_the_phones_own_keys` |
 | export-never-syncs | Files replaced old ones before their bytes were on the disk. | No sync. | Each file is synced before it is named, and its folder after. | Only the case, which needs `strace`. |
 | export-across-mounts-keeps-old-files | Old files on a second mount were taken for this export's own. | An inode without its device. | Both. | Only the case, which needs two mounts. |
 | export-stops-at-name-the-disk-refuses | One colon ended an export to NTFS. | Every error ended it. | A refused name is set aside. | `a_name_that_the_disk_refuses_is_no_failure_and_leaves_nothing` |

@@ -20,7 +20,7 @@ use super::values::{self, Saves};
 use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::{Client, PIECE_BYTES};
-use crate::destination::{ASIDE, Destination, Why};
+use crate::destination::{ASIDE, Destination, Why, own_folders};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, word};
 use crate::source::{self, Steady};
@@ -213,9 +213,10 @@ pub fn fail_if_unreadable(globals: &Globals, report: Report, keys: &[String]) ->
 /// that no import could save.
 pub fn walk(dir: &Path, home: &Path) -> Result<Found> {
     let place = |found: &fs::Metadata| (found.dev(), found.ino());
-    let home_place = place(&home.metadata().at(home)?);
+    let own = own_folders(home);
     dir.read_dir().at(dir)?;
-    if dir.canonicalize()?.starts_with(home.canonicalize()?) {
+    if dir.canonicalize()?.ancestors().flat_map(Path::metadata).any(|it| own.contains(&place(&it)))
+    {
         return Err(Kind::Refused.because("this is the phone's own folder")).at(dir);
     }
     let mut all = Found::default();
@@ -244,7 +245,7 @@ pub fn walk(dir: &Path, home: &Path) -> Result<Found> {
             all.files.push(Source { path, name, bytes: found.len() });
         } else if !found.is_dir() {
             all.skipped.push(name);
-        } else if place(&found) == home_place || name.eq_ignore_ascii_case(ASIDE) {
+        } else if own.contains(&place(&found)) || name.eq_ignore_ascii_case(ASIDE) {
             entries.skip_current_dir();
             all.skipped.push(name);
         }

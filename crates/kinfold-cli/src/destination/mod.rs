@@ -55,6 +55,12 @@ pub enum Why {
     PathTaken,
 }
 
+/// A phone's home, and its two folders, which may be links to other disks.
+pub fn own_folders(home: &Path) -> HashSet<Inode> {
+    let own = [home, &home.join("data"), &home.join("vault")].map(Path::metadata);
+    own.iter().flatten().map(|it| (it.dev(), it.ino())).collect()
+}
+
 /// Writes one file, which appears only once it is whole, and survives a power loss after this returns.
 pub fn write_file(path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let whole = std::path::absolute(path).at(path)?;
@@ -77,9 +83,7 @@ impl Destination {
             std::fs::File::open(parent).and_then(|parent| parent.sync_all()).at(parent)?;
         }
         let root = Dir::open_ambient_dir(path, cap_std::ambient_authority()).at(path)?;
-        // Its two folders may be links to other disks.
-        let own = [home, &home.join("data"), &home.join("vault")].map(Path::metadata);
-        let taken = HashSet::from_iter(own.iter().flatten().map(|it| (it.dev(), it.ino())));
+        let taken = own_folders(home);
         let problem = match root.entries().at(path)?.next() {
             Some(_) if !overwrite => "the folder is not empty; name another, or pass --overwrite",
             Some(_) if taken.contains(&inode(&root.dir_metadata().at(path)?)) => {

@@ -217,6 +217,11 @@ fn import_leaves_out_links_and_the_phones_own_keys() {
     let imported = world.ok(OWNER, &["import", str(world.dir.path())]);
     assert_eq!((&imported["files"], &imported["skipped"]), (&json!(1), &json!([OWNER, "link"])));
     world.fails(Kind::Refused, OWNER, &["import", str(&world.home("ann/vault"))]);
+
+    fs::rename(world.home("ann/vault"), world.home("keys")).unwrap();
+    std::os::unix::fs::symlink(world.home("keys"), world.home("ann/vault")).unwrap();
+    let imported = world.ok(OWNER, &["import", str(world.dir.path())]);
+    assert_eq!(imported["skipped"], json!([OWNER, "keys", "link"]));
 }
 
 #[test]

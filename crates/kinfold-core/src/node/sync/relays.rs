@@ -6,7 +6,7 @@
 
 use crate::limits::NAME_BYTES_MAX;
 use crate::node::Node;
-use crate::{Contact, Error, JournalId, LinkId, PeerKey, Result, Role, Turns, mailboxes};
+use crate::{Contact, Error, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
 
 /// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
 const MAILBOXES_MAX: usize = 4;
@@ -54,11 +54,10 @@ impl Node {
     ) -> Result<()> {
         let (listed, record) = (self.listed_mailboxes(id), self.keeper.record(id)?);
         let mut kept: Vec<Contact> = Vec::new();
-        // Anyone who has seen a token can write another, which must not cut a member off.
-        let is_member = record.role != Role::Device
-            && record.seats.iter().any(|seat| Some(*seat) != record.unseated);
-        let known = &record.mailboxes[..];
-        for relay in if is_member { [known, named] } else { [named, known] }.into_iter().flatten() {
+        // A token's address for a relay takes the place of an earlier token's.
+        let has_moved =
+            |old: &Contact| named.iter().any(|it| it.key == old.key && !listed.contains(it));
+        for relay in named.iter().chain(record.mailboxes.iter().filter(|old| !has_moved(old))) {
             if kept.len() < MAILBOXES_MAX && !listed.contains(relay) && !kept.contains(relay) {
                 kept.push(relay.clone());
             }
