@@ -8,6 +8,7 @@
 mod contents_2;
 #[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 mod contents_3;
+mod eras;
 mod landmarks;
 pub(super) mod moving;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, Zeroizing};
 
+use self::eras::Reached;
 pub(super) use self::landmarks::Landmarks;
 pub(super) use self::moving::{Asking, Moving, Opened};
 use super::DAY_S;
@@ -49,6 +51,8 @@ pub(super) struct Keeper {
     changed: BTreeMap<JournalId, u64>,
     /// The stamp that the vault had when it was read.
     stamp_loaded: Stamp,
+    /// What the store and this opening have seen of other eras. Each change hands it on.
+    reached: Reached,
     own_changed: bool,
     /// The phone's own journal as of the last commit.
     own_named: Option<JournalId>,
@@ -122,6 +126,7 @@ struct Parts {
     own: Own,
     /// For each of those records, its version before the change.
     versions: Vec<u64>,
+    reached: Reached,
 }
 
 /// One change to [`Bound`], as the store has it.
@@ -153,7 +158,7 @@ impl Parts {
             it.version.saturating_sub(OLD_CHANGE_STATEMENTS).max(closed.saturating_sub(1))
         };
         let versions = records.iter().map(|(_, record)| before(record));
-        Self { versions: versions.collect(), records, own: own.into() }
+        Self { versions: versions.collect(), records, own: own.into(), reached: Reached::default() }
     }
 }
 
@@ -229,7 +234,9 @@ impl Keeper {
         let Some(Binding { before, after, parts: Some(parts) }) = self.read_binding(rows)? else {
             return Ok((Standing::StoreBehind, Doubts::new()));
         };
-        let Parts { records, own, versions } = parts;
+        let Parts { records, own, versions, reached } = parts;
+        self.reached.add(reached);
+        self.reached.note(after.count);
         if before == self.bound.stamp && before.count > 0 {
             self.bound.records.extend(records);
             self.encoded.clear();
@@ -243,7 +250,7 @@ impl Keeper {
         let doubts = records.into_iter().zip(versions).map(|((id, it), was)| (id, (it.seats, was)));
         Ok(match after == self.bound.stamp {
             true => (Standing::InStep, Doubts::new()),
-            false if after.count > self.bound.stamp.count => (Standing::VaultStale, Doubts::new()),
+            false if self.reached.is_past(self.bound.stamp.count) => (Standing::VaultStale, Doubts::new()),
             false if after == self.stamp_loaded => (Standing::StoreBehind, Doubts::new()),
             false => (Standing::StoreBehind, doubts.collect()),
         })
@@ -290,7 +297,8 @@ impl Keeper {
             let (records, versions): (Vec<_>, Vec<_>) = changed
                 .filter_map(|(id, version)| Some(((id, self.bound.records.get(&id)?), version)))
                 .unzip();
-            let parts = Erased(encode(&(records, &self.bound.own, versions)));
+            self.reached.forget(before.count);
+            let parts = Erased(encode(&(records, &self.bound.own, versions, &self.reached)));
             let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
             if std::mem::take(&mut self.has_old_binding) {
                 unbind(rows)?;
@@ -318,13 +326,11 @@ impl Keeper {
     }
 
     /// Stores a stale vault's records under a stamp that no store has, so that none is trusted to
-    /// match. It counts on from beyond its original's changes, or that one's data folders would prove
-    /// it stale again once it has new seats.
-    pub fn store_now(&mut self, rng: &mut Rng, wall_s: u64) -> Result<()> {
-        // Another copy may have leapt from the same count, and only the clock tells which came later.
-        let leapt = self.bound.stamp.count.saturating_add(1 << 24);
-        self.bound.stamp.count = leapt.max(wall_s.min(1 << 36) << 24);
-        self.bound.stamp.nonce = rng.u64();
+    /// match. It begins an era, so that neither it nor its original takes the other's changes for its own.
+    pub fn store_now(&mut self, rng: &mut Rng) -> Result<()> {
+        self.reached.note(self.bound.stamp.count);
+        let nonce = rng.u64();
+        self.bound.stamp = Stamp { count: eras::first_count(nonce), nonce };
         self.store_bound()
     }
 
@@ -469,6 +475,7 @@ impl Keeper {
             clock_stored: unbound.clock.unwrap_or_default(),
             own_named: bound.own.journal,
             stamp_loaded: bound.stamp,
+            reached: Reached::default(),
             vault,
             unbound,
             bound,

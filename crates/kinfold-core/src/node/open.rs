@@ -27,7 +27,7 @@ impl Node {
         if copied {
             // First, so that no later write can make a copied vault look current.
             node.lose_all_seats()?;
-            node.keeper.store_now(&mut node.rng, now.wall_s)?;
+            node.keeper.store_now(&mut node.rng)?;
         }
         if node.keeper.moving().is_frozen() {
             return node.open_frozen(repair).map(|()| node);
@@ -47,7 +47,7 @@ impl Node {
         if standing == Standing::VaultStale {
             node.keeper.begin_search();
             node.lose_all_seats()?;
-            node.keeper.store_now(&mut node.rng, now.wall_s)?;
+            node.keeper.store_now(&mut node.rng)?;
         }
         for id in node.journals() {
             let mut is_doubtful = standing != Standing::InStep;

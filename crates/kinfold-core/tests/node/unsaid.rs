@@ -207,3 +207,39 @@ fn a_backup_keeps_a_commit_whose_closing_the_vault_remembers() {
         assert_eq!(Some(beginnings as u64 - 1), epoch);
     }
 }
+
+#[test]
+fn a_folder_from_a_backup_that_was_opened_does_not_cost_the_original_its_seat() {
+    for later_saves in [0, 8] {
+        let mut world = World::new(1);
+        world.only(&[]);
+        let original = world.peers[SECOND].disk.snapshot();
+        world.peers[SECOND].disk.restore_everything(&original);
+        world.restart(SECOND);
+        let opened = world.peers[SECOND].disk.snapshot();
+        world.peers[SECOND].disk.restore_blocks(&original);
+        world.restart(SECOND);
+        for note in 0..later_saves {
+            world.put(SECOND, "note", &[note]);
+            world.only(&ROSTER);
+        }
+        put_back(&mut world, SECOND, &opened);
+        world.only(&ROSTER);
+        assert_eq!(world.status(SECOND).phase, Phase::Active);
+    }
+}
+
+#[test]
+fn a_folder_shows_the_same_old_vault_to_be_stale_twice() {
+    let mut world = World::new(1);
+    let old = world.peers[SECOND].disk.snapshot();
+    world.put(SECOND, "note", b"later");
+    world.run();
+    world.only(&[]);
+    for _ in 0..2 {
+        let folder = world.peers[SECOND].disk.snapshot();
+        world.peers[SECOND].disk.restore_blocks(&old);
+        put_back(&mut world, SECOND, &folder);
+        assert_eq!(world.status(SECOND).phase, Phase::SeatLost);
+    }
+}
