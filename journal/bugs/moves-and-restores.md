@@ -8,7 +8,7 @@ Found by the tester of upgrades, restores and moves (a model), unless another is
 | backup-amid-move-has-holes, backup-amid-move-hides-keys | A backup from amid `move in` had the summaries and not their rows. Put back, it gave receipts and showed no keys. Only the vault knew that it was partial. | A row marks the store from the first page to the last. A store that has it is repaired whole. A store of 0.6.0 is checked once for each journal's last rows. |
 | move-rot-elsewhere-loses-draft | Damage amid a move had every journal made again. | The store notes what was cut, and the new phone repairs just that. |
 | old-backup-costs-recovered-seat, late-restore-makes-move-lose-seats | Another vault's store had seen more changes, so this vault counted as stale. | A last change that does not decrypt says nothing. For 0.5.0's, the phone must be in one of the store's rosters. |
-| data-backup-costs-fresh-seats (the tester of the core protocol, a model) | The same, with a folder from before this very vault was put back. | A stale vault counts on from far beyond its original. |
+| data-backup-costs-fresh-seats (the tester of the core protocol, a model) | The same, with a folder from before this very vault was put back. | A stale vault begins an era: see [checked-backup-costs-seats.md](checked-backup-costs-seats.md). |
 | restored-old-backup-allows-create | The old vault's keys did not decrypt, which passed for damage, and the repair dropped the mark of the identity. | Such keys are parked when the phone asks for a seat, and a repair keeps them until then. |
 | restored-names-abandoned-identity (the tester of the library, a model) | The first journal with keys was taken for the phone's own. | A row names the own journal. |
 | move-forgets-relays, list-lost-in-move (L16) | The new phone dialled only its own app's relays. | The parcel names each journal's mailboxes, and carries the signed list. |

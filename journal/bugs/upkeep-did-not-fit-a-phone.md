@@ -14,3 +14,7 @@ sound because what was replaced stays replaced. A check fails or passes only by 
 **Test.** `a_long_survey_and_a_large_release_go_on_in_steps_through_restarts`.
 
 **Cost.** A disk sync for each step, and rows of about 10 bytes for each replaced write while a survey is under way. `space` and `compact` still read the index at once.
+
+**What the steps broke.** history-lists-half-dropped-value, found by the tester of relays and full journals (a model). Between two steps, history listed a value whose
+first chunks were gone, because it looked only at the last fact. It now looks at the first chunk too, which costs one chunk's read for each large value once anything
+was released. Test: `history_lists_no_value_that_a_release_has_half_dropped`.

@@ -250,7 +250,9 @@ impl Keeper {
         let doubts = records.into_iter().zip(versions).map(|((id, it), was)| (id, (it.seats, was)));
         Ok(match after == self.bound.stamp {
             true => (Standing::InStep, Doubts::new()),
-            false if self.reached.is_past(self.bound.stamp.count) => (Standing::VaultStale, Doubts::new()),
+            false if self.reached.is_past(self.bound.stamp.count) => {
+                (Standing::VaultStale, Doubts::new())
+            }
             false if after == self.stamp_loaded => (Standing::StoreBehind, Doubts::new()),
             false => (Standing::StoreBehind, doubts.collect()),
         })

@@ -346,3 +346,22 @@ fn scattered_edits_take_little_of_a_vault_and_all_go_in_time() {
     assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 0);
     assert!(world.status(2).epoch > Some(2), "it took more than one compaction");
 }
+
+#[test]
+fn history_lists_no_value_that_a_release_has_half_dropped() {
+    let mut world = World::new(1);
+    world.put(OWNER, "film", &bytes(1, 6_000_000));
+    world.put(OWNER, "film", b"short");
+    world.run();
+    pass_days(&mut world, 8, &ROSTER);
+    world.pass(UNASKED_WAIT_S);
+    pass_days(&mut world, 2, &[OWNER, 2, 3, 4]);
+    world.set_online(SECOND, true);
+    assert!((0..1_000).any(|_| {
+        world.run_frames(1);
+        world.status(SECOND).bytes < 6_000_000
+    }));
+    assert!(world.status(SECOND).bytes > 1_000_000, "the release is under way");
+    let versions = world.call(SECOND, |node| node.history(&"film".into(), None, 9)).unwrap();
+    assert_eq!(Vec::from_iter(versions.iter().map(|it| it.bytes)), [5]);
+}

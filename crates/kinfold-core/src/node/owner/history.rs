@@ -60,14 +60,25 @@ impl Node {
             let Some((_, write)) = fronts.pop() else { break };
             let before = Place { seq: write.place.seq - 1, ..write.place };
             fronts.extend(self.older(journal, key, before)?.map(|write| (None, write)));
-            if write.bytes.is_some()
-                && (!journal.has_released(&mut self.rows)?
-                    || self.plaintext(journal, write.place)?.is_some())
-            {
+            if write.bytes.is_some() && self.is_held_whole(journal, &write)? {
                 puts.push(write);
             }
         }
         Ok(puts)
+    }
+
+    /// Whether no release has dropped any of `write`. One goes in steps, from the first chunk on.
+    fn is_held_whole(&mut self, journal: &Journal, write: &Write) -> Result<bool> {
+        if !journal.has_released(&mut self.rows)? {
+            return Ok(true);
+        }
+        let first = write.chunks.first().and_then(|span| journal.below(write.place, span.first));
+        for place in first.into_iter().chain([write.place]) {
+            if self.plaintext(journal, place)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The last write of `key`, up to `place` in its branch, that a later one there replaced.
