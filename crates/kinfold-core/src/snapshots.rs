@@ -71,6 +71,7 @@ fn messages() {
             shelved: Some([7; 8]),
             lacks: vec![0],
             chunks: Chunks::All,
+            salt: [6; 4],
         }),
         Message::Denied { chain: 3 },
         Message::Busy { retry_ms: 300 },

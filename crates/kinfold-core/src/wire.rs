@@ -167,6 +167,8 @@ pub(crate) struct Done {
     pub lacks: Vec<u16>,
     /// The chunks that the sender would have asked for.
     pub chunks: Chunks,
+    /// The salt of the question that this answers.
+    pub salt: [u8; 4],
 }
 
 /// A seat in a roster, or in the guardian change that is proposed in an epoch.

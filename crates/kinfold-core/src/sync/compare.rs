@@ -78,6 +78,7 @@ pub(crate) fn answer(
     let transfer = Transfer::new(detail.chain, slots, facts, chunks).answering(Answer {
         lacks,
         chunks: wanted,
+        salt: detail.salt,
         tells,
         has_told: false,
     });

@@ -30,6 +30,7 @@ pub(crate) struct Transfer {
 pub(super) struct Answer {
     pub lacks: Vec<u16>,
     pub chunks: Chunks,
+    pub salt: [u8; 4],
     /// Whether the asker must be told the sender's heads, even if it is sent all that it lacks.
     pub tells: bool,
     pub has_told: bool,
@@ -123,6 +124,7 @@ impl Transfer {
                 shelved,
                 lacks,
                 chunks: answer.chunks,
+                salt: answer.salt,
             })
             .write(out);
         }

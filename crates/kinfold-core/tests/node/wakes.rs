@@ -227,3 +227,69 @@ fn a_metered_device_signs_the_base_of_its_removal() {
     assert_eq!(world.settled(OWNER, "photo"), [bytes(1, PHOTO_BYTES)]);
     assert_a_note_is_acknowledged(&mut world);
 }
+
+#[test]
+fn a_save_that_a_busy_relay_turns_away_does_not_put_the_answers_out_of_step() {
+    let mut world = World::new(1);
+    world.only(&[SECOND]);
+    world.put(SECOND, "photo", &bytes(1, 400_000));
+    world.run();
+    world.only(&[]);
+    world.peers[RELAY].config.limits.total_bytes_max = world.counters(RELAY).held_bytes;
+    world.restart(RELAY);
+    world.put(OWNER, "note", &bytes(2, 20_000));
+    world.weather.downlinks.insert(OWNER, (100_000, 0));
+    world.frames.clear();
+    assert_eq!(sync(&mut world, OWNER), [(Cause::Full, Some(RELAY))]);
+
+    // The second question is asked while the first answer is on its way, and needs its own.
+    let frames = Vec::from_iter(world.frames.iter().map(|(.., frame)| tap::describe(frame)));
+    let words = frames.iter().flat_map(|frame| frame.split(' '));
+    let steps = words.filter(|word| ["ask", "Busy", "done"].contains(word)).take(6);
+    assert_eq!(Vec::from_iter(steps), ["ask", "Busy", "ask", "done", "done", "ask"]);
+}
+
+#[test]
+fn a_fact_that_was_named_is_missed_however_many_logs_came_before_it() {
+    let mut world = World::new(2);
+    world.only(&[OWNER, 2, 3, 4]);
+    world.set_online(RELAY + 1, false);
+    // A device starts new logs after each lost data folder.
+    for round in 0..9 {
+        world.put(OWNER, &format!("note {round}"), b"hi");
+        world.put(OWNER, &format!("photo {round}"), &bytes(round, 70_000));
+        world.run();
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        world.run();
+    }
+    world.put(OWNER, "film", &bytes(9, 4 * PHOTO_BYTES));
+    world.run();
+    world.only(&[]);
+    begin(&mut world, SECOND);
+    while world.status(SECOND).bytes < PHOTO_BYTES as u64 {
+        world.run_frames(1);
+    }
+    world.set_online(RELAY, false);
+    world.set_online(RELAY + 1, true);
+    assert_eq!(end(&mut world, SECOND, 60_000), (false, vec![(Cause::Unreachable, Some(RELAY))]));
+}
+
+#[test]
+fn a_large_value_that_waits_on_a_metered_peer_is_not_called_missing() {
+    let mut world = World::new(0);
+    world.only(&[OWNER]);
+    meter(&mut world, &[OWNER], true);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    assert_eq!(sync(&mut world, 2), [(Cause::Metered, Some(OWNER))]);
+}
+
+#[test]
+fn a_phone_that_may_read_only_the_commits_holds_up_no_wake() {
+    let mut world = World::new(0);
+    world.recover(SPARE[0], &[2]);
+    world.only(&[OWNER, 2, 3, 4, SPARE[0]]);
+    for phone in [2, OWNER] {
+        assert_eq!(sync(&mut world, phone), []);
+    }
+}

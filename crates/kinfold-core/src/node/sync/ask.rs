@@ -7,7 +7,7 @@ use crate::node::timers::Timer;
 use crate::statement::Section;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, UNHURRIED_MS, describe, shelves_start};
 use crate::wire::{Ask, Awaits, Chunks, Digest, Done, Message};
-use crate::{Cause, Hash, LinkId, Result};
+use crate::{Cause, Hash, Lane, LinkId, Result};
 
 /// A journal's turn passes on once the peer that has it has done nothing useful for this long.
 const TURN_STALL_MS: u64 = 3_000;
@@ -63,10 +63,9 @@ impl Node {
     /// The peer holds `digest`, and has sent nothing else.
     pub(super) fn on_holds(&mut self, journal: &Journal, link: LinkId, digest: Digest) {
         let Some(asked) = self.end_question(journal.id, link) else { return };
-        let was_fetching = matches!(asked, State::Fetching(_));
+        let held_then = matches!(asked, State::Fetching(question) if question.holds == digest);
         let Some(channel) = self.net.channel(journal.id, link) else { return };
-        // It answers a whole question so only if it held what this phone did then.
-        let is_level = was_fetching || digest == journal.digest();
+        let is_level = held_then || digest == journal.digest();
         (channel.theirs, channel.trouble) = (Some(digest), None);
         if is_level {
             channel.effort = Default::default();
@@ -108,6 +107,14 @@ impl Node {
 
     pub(super) fn on_done(&mut self, journal: &Journal, link: LinkId, done: &Done) -> Result<()> {
         let id = journal.id;
+        // A `busy` that was meant for a push ends a question whose answer may still be on its way.
+        let Some(open) = self.net.channel(id, link).and_then(Channel::question) else {
+            return Ok(());
+        };
+        if open.salt != done.salt {
+            open.has = None;
+            return Ok(());
+        }
         let Some(State::Fetching(question)) = self.end_question(id, link) else { return Ok(()) };
         let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
         let mut lacking = journal.not_held(&mut self.rows, has)?;
@@ -115,10 +122,12 @@ impl Node {
         lacking.retain(|head| !question.is_full || question.leaves_out(head));
         let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
         self.note_lacking(id, link, lacking);
+        let is_peer_metered = !matches!(done.chunks, Chunks::All | Chunks::OnlyCommits);
         self.blame_lacking(id, link, |head| match question.chunks {
             // A small fact may follow from chunks.
             Chunks::None => Cause::Metered,
             _ if question.leaves_out(head) => Cause::Metered,
+            _ if is_peer_metered && head.log.lane == Lane::Bulk => Cause::Metered,
             _ => Cause::Missing,
         });
         self.mark_fetched(id, link);
@@ -214,6 +223,8 @@ impl Node {
             let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
             (detail, channel.effort.is_exact) = (Some(described), false);
             channel.state = State::Fetching(Box::new(Question {
+                salt,
+                holds: journal.digest(),
                 facts: journal.whole_cut(),
                 items,
                 shelves,

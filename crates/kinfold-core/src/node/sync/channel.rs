@@ -58,6 +58,9 @@ pub(super) struct Due {
 
 /// What this phone held when it asked, and what has come of that so far.
 pub(super) struct Question {
+    /// The end of its answer repeats this.
+    pub salt: [u8; 4],
+    pub holds: Digest,
     pub facts: Cut,
     pub items: Vec<Item>,
     pub shelves: Option<Section>,

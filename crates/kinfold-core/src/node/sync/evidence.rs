@@ -1,10 +1,11 @@
 //! What peers have shown since a wake began, and how that becomes [`Findings`].
 
+use std::collections::BTreeMap;
+
 use super::Topic;
 use super::channel::{Channel, State};
 use super::outcome::{Findings, Standing, judge};
 use crate::journal::Journal;
-use crate::limits::LACKING_HEADS_MAX;
 use crate::node::Node;
 use crate::sync::Access;
 use crate::{Cause, Contact, Head, JournalId, Lane, LinkId, Outcome, PeerKey, Result};
@@ -12,10 +13,11 @@ use crate::{Cause, Contact, Head, JournalId, Lane, LinkId, Outcome, PeerKey, Res
 /// What a wake has seen of one journal.
 #[derive(Default)]
 pub(super) struct TopicEvidence {
-    /// Heads that this phone is known to lack, with who holds each and why it waits.
+    /// Heads that this phone is known to lack, with who holds each and why it waits. None may be
+    /// left out. A peer names at most [`HEADS_MAX`](crate::limits::HEADS_MAX).
     pub lacking: Vec<(Head, PeerKey, Cause)>,
-    /// Heads that it lacks too, and that this mailbox has let go. Only other members can bring them.
-    forgotten: Option<(PeerKey, Vec<Head>)>,
+    /// Heads that it lacks too, and that each mailbox has let go. Only members can bring them.
+    forgotten: BTreeMap<PeerKey, Vec<Head>>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
@@ -85,7 +87,6 @@ impl Node {
             let (lacking, peer) = (&mut topic.evidence.lacking, state.session.peer);
             lacking.retain(|(_, holder, _)| *holder != peer);
             lacking.splice(..0, heads.into_iter().map(|head| (head, peer, Cause::OutOfTime)));
-            lacking.truncate(LACKING_HEADS_MAX);
         }
     }
 
@@ -112,7 +113,7 @@ impl Node {
         let heads = journal.not_held(&mut self.rows, heads)?;
         let mailbox = self.net.channel(journal.id, link).filter(|it| it.is_mailbox);
         if let Some(peer) = mailbox.map(|it| it.reader.peer).filter(|_| !heads.is_empty()) {
-            self.net.topics.entry(journal.id).or_default().evidence.forgotten = Some((peer, heads));
+            self.net.topics.entry(journal.id).or_default().evidence.forgotten.insert(peer, heads);
         }
         Ok(())
     }
@@ -122,7 +123,7 @@ impl Node {
             let heads = Vec::from_iter(topic.evidence.lacking.iter().map(|(head, ..)| *head));
             let heads = journal.not_held(&mut self.rows, &heads)?;
             topic.evidence.lacking.retain(|(head, ..)| heads.contains(head));
-            if let Some((_, heads)) = &mut topic.evidence.forgotten {
+            for heads in topic.evidence.forgotten.values_mut() {
                 *heads = journal.not_held(&mut self.rows, heads)?;
             }
         }
@@ -166,7 +167,10 @@ impl Node {
             peers.extend(self.standing(id, topic, channel).map(|it| (channel.reader.peer, it)));
         }
         for peer in &topic.wanted {
-            if peers.iter().all(|(met, _)| met != peer) {
+            // One that may read only the commits has no standing, and is not waited for either.
+            let mut readers = topic.channels.iter().map(|channel| &channel.reader);
+            let has_no_say = readers.any(|it| it.peer == *peer && it.access == Access::Commits);
+            if !has_no_say && peers.iter().all(|(met, _)| met != peer) {
                 peers.push((*peer, self.standing_unmet(*peer)));
             }
         }
