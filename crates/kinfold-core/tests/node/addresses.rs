@@ -75,3 +75,20 @@ fn known_issue_an_invitation_does_not_cut_a_guardian_off_from_the_mailboxes_that
     world.wake(&[OWNER, 2, 3, 4, OWNER]);
     assert!(world.acked(OWNER, save));
 }
+
+#[test]
+fn a_tokens_address_is_not_passed_on_once_the_listed_one_has_worked() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    mislead(&mut world, SECOND);
+    world.restart(SECOND);
+    world.enlist(SECOND, Role::Guardian, &[2]);
+    let has_wrong = |world: &mut World| {
+        let journal = world.journal;
+        let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
+        format!("{link:?}").contains(&format!("{:?}", cluster::address(SPARE[6])))
+    };
+    assert!(has_wrong(&mut world));
+    world.wake(&[2]);
+    assert!(!has_wrong(&mut world));
+}

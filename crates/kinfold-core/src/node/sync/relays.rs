@@ -70,6 +70,17 @@ impl Node {
         Ok(())
     }
 
+    /// This phone has a link to `relay`. If that is at the address in its own list, then those that
+    /// a token gave for it are not needed.
+    pub(super) fn forget_other_addresses(&mut self, id: JournalId, relay: PeerKey) -> Result<()> {
+        let is_named = self.keeper.record(id)?.mailboxes.iter().any(|it| it.key == relay);
+        let reached = || Contact { key: relay, address: self.address_of(relay) };
+        if is_named && self.listed_mailboxes(id).contains(&reached()) {
+            self.keeper.record_mut(id)?.mailboxes.retain(|it| it.key != relay);
+        }
+        Ok(())
+    }
+
     /// Other members write to `source`. If that is a mailbox of this phone's own list, then the
     /// relays that a token named and that no longer answer are not needed.
     pub(super) fn forget_dead_mailboxes(&mut self, id: JournalId, source: PeerKey) -> Result<()> {
