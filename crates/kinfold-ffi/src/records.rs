@@ -150,11 +150,16 @@ pub struct Status {
     pub pending_facts: u64,
     /// This device's facts that went with a lost data folder.
     pub lost_facts: u64,
+    /// The last of those in each log. They tell one loss from another.
+    pub lost_tips: Vec<SaveId>,
     /// The orphans that this device can read, up to 256. All its data is acknowledged only if this
     /// and `pending_facts` are both 0.
     pub orphaned_saves: u64,
     /// On a device: settled facts that none of its keys opens. Reads leave them out.
     pub unreadable_facts: u64,
+    /// On a device: settled facts wait for their data key. Until a sync brings it, reads may be
+    /// outdated and saves are busy.
+    pub keys_wait: bool,
     pub bytes: u64,
     pub members: Vec<Member>,
     /// On a device: other devices have saved large values that wait for an unmetered link.

@@ -23,8 +23,19 @@ use crate::source::Steady;
 /// How much of a fact's hash names a version in a table.
 pub const VERSION_DIGITS: usize = 12;
 
-pub const LARGE_VALUES_WAIT: &str =
-    "This may be outdated: large values wait for an unmetered link.";
+/// Why reads may lack some of the saves that this phone knows of, if they may.
+pub fn why_outdated(phone: &mut Client) -> Result<Option<&'static str>> {
+    let status = journal_of(phone, None)?;
+    let large = status.large_values_wait.then_some("large values wait for an unmetered link");
+    Ok(large.or(status.keys_wait.then_some("new saves wait for a sync to bring their keys")))
+}
+
+pub fn hint_if_outdated(phone: &mut Client, globals: &Globals) -> Result<()> {
+    if let Some(why) = why_outdated(phone)? {
+        globals.output.hint(&format!("This may be outdated: {why}."));
+    }
+    Ok(())
+}
 
 #[derive(clap::Args)]
 pub struct Context {
@@ -120,14 +131,14 @@ impl Put {
         let (mut phone, bytes, source) = match (self.value, self.file.as_deref()) {
             (Some(value), _) => (globals.phone()?, 0, Box::new(io::Cursor::new(value)) as _),
             (None, Some(path)) if path != Path::new("-") => {
-                open_for(File::open(path).and_then(Steady::new).at(path)?, &key, globals)?
+                open_for(File::open(path).and_then(Steady::new).at(path)?, globals)?
             }
             (None, None) if io::stdin().is_terminal() => {
                 return Err(Kind::Invalid.because("give a value, pass --file, or pipe one in"));
             }
             (None, _) => {
                 let input = Steady::new(io::stdin().as_fd().try_clone_to_owned()?.into())?;
-                open_for(input, &key, globals)?
+                open_for(input, globals)?
             }
         };
         let replaces = self.replacing.saves(&mut phone, &key)?.or(self.new.then(Vec::new));
@@ -201,7 +212,7 @@ impl Get {
             values::read(&mut phone, version, out)?;
         }
         if version.may_be_outdated {
-            globals.output.hint(LARGE_VALUES_WAIT);
+            hint_if_outdated(&mut phone, globals)?;
         }
         if count > 1 {
             globals.output.hint(&format!("The key has {count} values: see --nth."));
@@ -218,9 +229,10 @@ pub fn contexts(globals: &Globals) -> Result<Report> {
 
 pub fn wait(globals: &Globals) -> Result<Report> {
     let mut phone = globals.phone()?;
-    let (mut lost, mut orphans) = (0, 0);
+    let (mut lost, mut orphans, mut tips) = (0, 0, String::new());
     values::wait_for(&mut phone, globals.output, |_, status| {
         (lost, orphans) = (status.lost_facts, status.orphaned_saves);
+        tips = status.lost_tips.iter().map(|tip| format!(" {}", tip.fact)).collect();
         match status.phase {
             Phase::Draft | Phase::Active | Phase::Halted => Ok(status.pending_facts == 0),
             Phase::Invited | Phase::Recovering | Phase::CatchingUp => Ok(false),
@@ -241,7 +253,8 @@ pub fn wait(globals: &Globals) -> Result<Report> {
     let report = Report::new(json!({ "state": SaveState::Acknowledged, "lost_facts": lost }));
     let loss = format!("{} went with a lost data folder", counted(lost, "pending fact"));
     let journal = journal_of(&mut phone, None)?.journal;
-    let is_news = note_loss(&globals.home()?, (lost > 0).then(|| format!("{journal} {lost}\n")))?;
+    let is_news =
+        note_loss(&globals.home()?, (lost > 0).then(|| format!("{journal} {lost}{tips}\n")))?;
     match lost {
         0 => Ok(report.line("Everything is acknowledged.")),
         _ if is_news => Err(Kind::Failed.because(loss)),
@@ -262,10 +275,10 @@ fn note_loss(home: &Path, loss: Option<String>) -> Result<bool> {
 
 fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
     let versions = values::versions(phone, key, scope)?;
-    if versions.is_empty() && journal_of(phone, None)?.large_values_wait {
-        let why =
-            format!("no key is \"{}\" yet, but large values wait for an unmetered link", key.name);
-        return Err(Kind::Busy.because(why));
+    if versions.is_empty()
+        && let Some(why) = why_outdated(phone)?
+    {
+        return Err(Kind::Busy.because(format!("no key is \"{}\" yet, but {why}", key.name)));
     } else if versions.is_empty() {
         return Err(Kind::NotFound.because(format!("no key is \"{}\"", key.name)));
     }

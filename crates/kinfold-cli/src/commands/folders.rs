@@ -15,9 +15,9 @@ use serde_bytes::ByteBuf;
 use serde_json::json;
 use walkdir::WalkDir;
 
-use super::data::{Reading, Writing};
+use super::SYNC_HINT;
+use super::data::{Reading, Writing, why_outdated};
 use super::values::{self, Saves};
-use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
 use crate::control::{Client, PIECE_BYTES};
 use crate::destination::{ASIDE, Destination, Why, own_folders};
@@ -144,8 +144,9 @@ impl Export {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
         let prefix = self.reading.context.key(&self.prefix);
-        let may_be_outdated = journal_of(&mut phone, None)?.large_values_wait;
+        let outdated = why_outdated(&mut phone)?;
         let entries = values::entries(&mut phone, &prefix, self.reading.scope())?;
+        let outdated = outdated.or(why_outdated(&mut phone)?);
         let mut other_contexts = phone.contexts_within(self.reading.scope())?;
         other_contexts.retain(|context| *context != prefix.context);
 
@@ -179,7 +180,7 @@ impl Export {
             aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
         let report = Report::new(json!({
             "files": files, "bytes": bytes, "set_aside": aside, "other_contexts": other_contexts,
-            "may_be_outdated": may_be_outdated, "unreadable": unreadable,
+            "may_be_outdated": outdated.is_some(), "unreadable": unreadable,
         }));
         let report = report
             .lines(moved)
@@ -189,13 +190,9 @@ impl Export {
                 format!("Other contexts have keys too, so pass --context: {other_contexts:?}."),
             );
         let report = fail_if_unreadable(globals, report, &unreadable)?;
-        if !may_be_outdated {
-            return Ok(report);
-        }
+        let Some(why) = outdated else { return Ok(report) };
         globals.output.show(report)?;
-        Err(Kind::Busy.because(
-            "large values wait for an unmetered link, so some files may be old or missing",
-        ))
+        Err(Kind::Busy.because(format!("{why}, so some files may be old or missing")))
     }
 }
 

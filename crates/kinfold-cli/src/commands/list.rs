@@ -5,8 +5,7 @@ use std::io::{self, BufWriter, Seek, Write};
 use kinfold::{Entry, Key, SaveState, Scope, Version};
 use serde_json::json;
 
-use super::data::{LARGE_VALUES_WAIT, Reading, VERSION_DIGITS, saved_when, version_json};
-use super::journal_of;
+use super::data::{Reading, VERSION_DIGITS, hint_if_outdated, saved_when, version_json};
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
 use crate::control::Client;
@@ -61,8 +60,8 @@ impl List {
         let mut listing =
             Listing { out, is_json, is_long, keys: 0, rows: Vec::new(), has_header: false };
         self.list(&mut phone, &mut listing)?;
-        if !is_json && journal_of(&mut phone, None)?.large_values_wait {
-            globals.output.hint(LARGE_VALUES_WAIT);
+        if !is_json {
+            hint_if_outdated(&mut phone, globals)?;
         }
         // Whoever reads the listing may run commands that need the phone.
         drop(phone);

@@ -9,8 +9,6 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::time::{Duration, SystemTime};
 
-use kinfold::{Key, Scope};
-
 use super::values;
 use crate::arguments::Globals;
 use crate::control::Client;
@@ -34,12 +32,8 @@ pub fn note_failed_read(globals: &Globals, failure: &Failure) {
     }
 }
 
-/// Opens the phone to save `input` under `key`. Returns the input too, after its length or 0.
-pub fn open_for(
-    input: Steady,
-    key: &Key,
-    globals: &Globals,
-) -> Result<(Client, u64, Box<dyn Read>)> {
+/// Opens the phone to save `input`. Returns the input too, after its length or 0.
+pub fn open_for(input: Steady, globals: &Globals) -> Result<(Client, u64, Box<dyn Read>)> {
     if !input.is_stream() {
         return Ok((globals.phone()?, input.expected_bytes(), Box::new(input)));
     }
@@ -50,8 +44,12 @@ pub fn open_for(
         let marked = fs::metadata(home.join(MARK)).and_then(|mark| mark.modified());
         marked.is_ok_and(|marked| (since..SystemTime::now() + START_SPREAD).contains(&marked))
     };
-    let is_cut_off = input.fill_buf()?.is_empty() && has_failed();
-    let (mut phone, bytes, input): (_, _, Box<dyn Read>) = match served {
+    // Even if the phone shows no value: that may be why the `get` failed.
+    if input.fill_buf()?.is_empty() && has_failed() {
+        let why = "the input was empty, and a `kinfold get` has just failed, so nothing was saved";
+        return Err(Kind::Busy.because(why));
+    }
+    let (phone, bytes, input): (_, _, Box<dyn Read>) = match served {
         Some(phone) => (phone, 0, Box::new(input)),
         None => {
             let (bytes, spool) = spool(input, &home).at(&home)?;
@@ -59,10 +57,5 @@ pub fn open_for(
             (globals.phone()?, bytes, Box::new(spool))
         }
     };
-    if is_cut_off && phone.get(key.clone(), Scope::Latest)?.iter().any(|version| version.bytes > 0)
-    {
-        let why = "the input was empty, and a `kinfold get` has just failed, so nothing was saved";
-        return Err(Kind::Busy.because(why));
-    }
     Ok((phone, bytes, input))
 }

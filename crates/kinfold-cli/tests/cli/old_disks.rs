@@ -191,3 +191,40 @@ fn a_device_that_was_put_back_shows_nothing_but_exports_what_it_holds_as_stale()
         world.start(OWNER).unwrap();
     }
 }
+
+/// After a lost data folder, a `get` can fail because the value is still to come back.
+#[test]
+fn an_empty_pipe_after_a_failed_get_is_refused_even_where_no_value_shows() {
+    let world = World::draft();
+    world.ok(OWNER, &["list"]);
+    // `put` has started once it has made this folder again.
+    let run = world.home(OWNER).join("run");
+    fs::remove_dir_all(&run).unwrap();
+    let pipe = std::process::Stdio::piped();
+    let mut put = world.command(OWNER).args(["put", "note"]).stdin(pipe).spawn().unwrap();
+    while !run.exists() {
+        assert!(put.try_wait().unwrap().is_none());
+        std::thread::yield_now();
+    }
+    let input = put.stdin.take().unwrap();
+    assert!(!world.command(OWNER).args(["get", ""]).stdout(input).status().unwrap().success());
+    assert_eq!(put.wait().unwrap().code(), Some(5));
+    world.fails(Kind::NotFound, OWNER, &["get", "note"]);
+}
+
+#[test]
+fn wait_fails_for_a_second_loss_of_the_same_size_after_the_first_has_turned_up() {
+    let mut world = World::founded(1);
+    world.kill(OWNER).unwrap();
+    let (data, mislaid) = (world.home(OWNER).join("data"), world.home("mislaid"));
+    world.ok(OWNER, &["put", "first", "1"]);
+    fs::rename(&data, &mislaid).unwrap();
+    world.fails(Kind::Failed, OWNER, &["wait"]);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&mislaid, &data).unwrap();
+    world.ok(OWNER, &["sync"]);
+    world.ok(OWNER, &["put", "second", "2"]);
+    fs::remove_dir_all(&data).unwrap();
+    let why = world.fails(Kind::Failed, OWNER, &["wait"]);
+    assert!(why.contains("went with a lost data folder"), "{why}");
+}

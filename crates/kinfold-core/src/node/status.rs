@@ -28,13 +28,18 @@ impl Node {
             };
             let (carried, orphaned_saves) =
                 (node.carried_facts(journal)?, node.count_orphans(journal)?);
+            let keys_wait = matches!(phase, Phase::Active | Phase::Halted)
+                && node.device(journal).is_some()
+                && node.lacks_keys(journal)?;
             let unreadable_facts = node.count_unreadable(journal)?;
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
             let (mut missing, now_s) = (0, node.steady_s());
+            let mut lost_tips = Vec::new();
             for head in &record.device.written {
                 let known = journal.branches().map(|(_, b)| &b.tip).chain(&record.shown);
                 let last = known.filter(|known| known.log == head.log).map(|known| known.seq).max();
                 missing += head.seq.saturating_sub(last.unwrap_or(0));
+                lost_tips.extend((head.seq > last.unwrap_or(0)).then_some(*head));
             }
             // Until it has asked its peers, one of them may have these.
             let lost_facts = if record.device.unsure || record.behind { 0 } else { missing };
@@ -56,7 +61,9 @@ impl Node {
                 facts: journal.fact_count(),
                 pending_facts: unsettled.sum::<u64>() + carried + missing - lost_facts,
                 lost_facts,
+                lost_tips: if lost_facts > 0 { lost_tips } else { Vec::new() },
                 large_values_wait: !journal.root.local.waiting.is_empty(),
+                keys_wait,
                 orphaned_saves,
                 unreadable_facts,
                 bytes: journal.root.bytes,

@@ -167,3 +167,32 @@ fn known_issue_a_device_that_has_lost_32_data_folders_must_replace_its_key_to_sa
         world.only(&[OWNER, 2, 3, 4]);
     }
 }
+
+#[test]
+fn a_conditional_save_replaces_no_lost_save_that_turns_up() {
+    let mut world = World::new(1);
+    let shown = ["edited", "deleted"].map(|key| world.put(OWNER, key, b"shown"));
+    world.run();
+    world.only(&[]);
+    let backup = world.peers[OWNER].disk.snapshot();
+    for key in ["new", "edited", "deleted"] {
+        world.put(OWNER, key, b"lost");
+    }
+    world.wake(&[OWNER, 2]);
+    put_back(&mut world, OWNER, &backup);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.wake(&[OWNER]);
+    assert_eq!(world.status(OWNER).lost_facts, 3);
+    world.call(OWNER, |node| node.put_if(&"new".into(), b"mine", &[])).unwrap();
+    world.call(OWNER, |node| node.put_if(&"edited".into(), b"mine", &shown[..1])).unwrap();
+    world.call(OWNER, |node| node.delete_if(&"deleted".into(), &shown[1..])).unwrap();
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    for key in ["new", "edited"] {
+        let mut values = world.settled(OWNER, key);
+        values.sort();
+        assert_eq!(values, [b"lost", b"mine"]);
+    }
+    assert_eq!(world.settled(OWNER, "deleted"), [b"lost"]);
+}

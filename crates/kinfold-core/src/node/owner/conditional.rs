@@ -5,27 +5,30 @@
 
 use std::collections::BTreeSet;
 
+use super::body::Value;
+use super::write::{Lost, check_own_key};
 use crate::journal::Journal;
 use crate::node::Node;
-use crate::{Busy, Error, Head, Key, Result, Scope};
+use crate::{Busy, Error, Head, Key, Lane, Result, Scope};
 
 impl Node {
     /// Saves a value, unless the latest versions of `key` differ from the saves in `replaces`.
     /// None stands for a key that must have no value.
     pub fn put_if(&mut self, key: &Key, value: &[u8], replaces: &[Head]) -> Result<Head> {
-        self.check_unchanged(key, replaces)?;
-        self.put(key, value)
+        let upload = self.begin_put_if(key, replaces)?;
+        self.finish_put_with(upload, value)
     }
 
     /// Deletes `key`, unless its latest versions differ from the saves in `replaces`.
     pub fn delete_if(&mut self, key: &Key, replaces: &[Head]) -> Result<Head> {
         self.check_unchanged(key, replaces)?;
-        self.delete(key)
+        check_own_key(key)?;
+        self.mutate(key, Lane::Main, Value::Deleted, Lost::Keep)
     }
 
     /// Fails unless a write of `key` that came next would replace exactly the saves in `replaces`.
     pub(super) fn check_unchanged(&mut self, key: &Key, replaces: &[Head]) -> Result<()> {
-        // It would dismiss this phone's own large values, which are still to come back.
+        // The key may have a large value of this phone's own, which is still to come back.
         if self.keeper.record(self.own()?)?.device.awaits_large {
             return Err(Error::Busy(Busy::CatchingUp));
         }
@@ -34,6 +37,12 @@ impl Node {
             return Err(Error::Conflict);
         }
         self.reading(|node, journal| node.check_all_opened(journal))
+    }
+
+    /// Whether some settled facts wait for their data key, so that reads leave them out.
+    pub(in crate::node) fn lacks_keys(&mut self, journal: &mut Journal) -> Result<bool> {
+        self.index_waiting(journal)?;
+        Ok(!journal.root.local.indexed.covers(&journal.root.settled))
     }
 
     /// Fails while a write would replace some that wait for their data key, which no read shows yet.

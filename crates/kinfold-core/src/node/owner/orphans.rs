@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 
 use super::body::{Mutation, Value};
 use super::read::gone;
+use super::write::Lost;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::proposal::Span;
@@ -148,7 +149,7 @@ impl Node {
         let Some(Mutation { context, name, .. }) = Mutation::decode(&plain) else { return Ok(()) };
         let key = Key::new(context, name);
         if self.is_last_word(journal, &key, place, followed)? {
-            self.write_again(journal, &key, place)?;
+            self.write_again(journal, &key, place, Lost::Dismiss)?;
         }
         Ok(())
     }
@@ -159,11 +160,12 @@ impl Node {
         journal: &mut Journal,
         key: &Key,
         place: Place,
+        lost: Lost,
     ) -> Result<Head> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         let value = Mutation::decode(&plain).ok_or_else(gone)?.value;
         let Value::Chunks { bytes, .. } = value else {
-            return self.write_mutation(journal, key, Lane::Main, value);
+            return self.write_mutation(journal, key, Lane::Main, value, lost);
         };
         self.check_value_fits(journal, bytes)?;
         let (save, mut spans) = (journal.head_at(&mut self.rows, place)?, Vec::new());
@@ -173,7 +175,7 @@ impl Node {
             Span::extend(&mut spans, copy.seq);
             self.announce(journal, None)?;
         }
-        self.write_mutation(journal, key, Lane::Bulk, Value::Chunks { bytes, spans })
+        self.write_mutation(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost)
     }
 
     /// Whether `place` holds a write of `key` that replaces all others. Other seats' orphans

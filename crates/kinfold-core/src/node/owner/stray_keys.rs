@@ -7,6 +7,7 @@
 use super::body::{Envelope, Mutation};
 use super::index::check_key;
 use super::keys::key_row;
+use super::write::Lost;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
@@ -105,7 +106,7 @@ impl Node {
             && let key = Key::new(context, name)
             && self.newest(journal, &key)?.is_empty()
         {
-            self.write_again(journal, &key, place)?;
+            self.write_again(journal, &key, place, Lost::Dismiss)?;
             self.seal(journal)?;
             self.announce(journal, None)?;
         }

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 
 use super::body::{Mutation, Value};
 use super::index::{RESERVED, check_key};
+use super::write::Lost;
 use super::writes::Write;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
@@ -34,7 +35,7 @@ impl Node {
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
             let (_, write) = node.split_orphan(journal, orphan)?;
-            node.write_again(journal, &orphan.key, write.place)
+            node.write_again(journal, &orphan.key, write.place, Lost::Keep)
         })
     }
 
@@ -46,8 +47,14 @@ impl Node {
             let (mut current, _) = node.split_orphan(journal, orphan)?;
             current.retain(|write| write.bytes.is_some());
             match &current[..] {
-                [] => node.write_mutation(journal, &orphan.key, Lane::Main, Value::Deleted),
-                [only] => node.write_again(journal, &orphan.key, only.place),
+                [] => node.write_mutation(
+                    journal,
+                    &orphan.key,
+                    Lane::Main,
+                    Value::Deleted,
+                    Lost::Keep,
+                ),
+                [only] => node.write_again(journal, &orphan.key, only.place, Lost::Keep),
                 _ => Err(Error::Conflict),
             }
         })

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Weak};
 
 use super::body::Value;
-use super::write::check_own_key;
+use super::write::{Lost, check_own_key};
 use crate::crypto::DataKey;
 use crate::limits::CHUNK_BYTES;
 use crate::node::Node;
@@ -76,9 +76,10 @@ impl Node {
         if let Some(replaces) = &upload.replaces {
             self.check_unchanged(&upload.key, replaces)?;
         }
+        let lost = if upload.replaces.is_some() { Lost::Keep } else { Lost::Dismiss };
         if upload.bytes <= CHUNK_BYTES as u64 {
             upload.buffer.extend_from_slice(bytes);
-            return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer));
+            return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer), lost);
         }
         let mut spans = Vec::new();
         if let Some(Spool { id, key, chunks }) = &upload.spool {
@@ -94,7 +95,7 @@ impl Node {
         }
         cut_into_chunks(&mut upload.buffer, bytes, |chunk| self.write_chunk(&mut spans, chunk))?;
         self.write_chunk(&mut spans, &upload.buffer)?;
-        self.mutate(&upload.key, Lane::Bulk, Value::Chunks { bytes: upload.bytes, spans })
+        self.mutate(&upload.key, Lane::Bulk, Value::Chunks { bytes: upload.bytes, spans }, lost)
     }
 
     /// Deletes the spools whose uploads have been dropped.
@@ -125,7 +126,10 @@ impl Node {
         }
         upload.bytes += bytes.len() as u64;
         if upload.bytes > CHUNK_BYTES as u64 {
-            self.with_unsealed(self.own()?, |node, journal| node.writer(journal))?;
+            self.with_unsealed(self.own()?, |node, journal| {
+                node.writer(journal)?;
+                node.check_shows_replaced(journal)
+            })?;
             self.check_fits(upload.bytes)?;
         }
         Ok(())

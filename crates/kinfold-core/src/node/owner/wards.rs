@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::body::Value;
+use super::write::Lost;
 use super::writes::{Keys, Write, visit_older};
 use crate::crypto::Signature;
 use crate::ids::{decode, encode};
@@ -69,7 +70,7 @@ impl Node {
             let noted = note_digest(record);
             let key = Key::new(CONTEXT, format!("{id}/{}", self.card()?.contact.key));
             let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
-            match self.write_mutation(journal, &key, Lane::Main, value) {
+            match self.write_mutation(journal, &key, Lane::Main, value, Lost::Dismiss) {
                 Ok(_) => self.keeper.record_mut(id)?.noted = noted,
                 Err(error @ Error::Disk(_)) => return Err(error),
                 // It is tried again on the next wake.

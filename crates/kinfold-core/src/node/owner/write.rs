@@ -22,6 +22,15 @@ const CHUNK_OVERHEAD_BYTES: u64 = 2 * FACT_OVERHEAD_BYTES;
 /// More than the fact costs that gives chunks their key.
 const LAST_FACT_BYTES_MAX: u64 = 2 << 10;
 
+/// What a write does to this phone's own lost saves of its key, should they turn up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lost {
+    /// It came after them, and replaces them.
+    Dismiss,
+    /// It replaces only what was shown, so they stay beside it.
+    Keep,
+}
+
 /// The facts that wait for their signature.
 pub(in crate::node) struct Unsigned {
     seat: SeatKey,
@@ -37,7 +46,7 @@ impl Node {
     pub fn put(&mut self, key: &Key, value: &[u8]) -> Result<Head> {
         check_own_key(key)?;
         if value.len() <= CHUNK_BYTES {
-            return self.mutate(key, Lane::Main, Value::Whole(value));
+            return self.mutate(key, Lane::Main, Value::Whole(value), Lost::Dismiss);
         }
         let upload = self.begin_put(key)?;
         self.finish_put_with(upload, value)
@@ -62,7 +71,7 @@ impl Node {
     /// Deletes the values of `key` that this device holds. A concurrent put survives.
     pub fn delete(&mut self, key: &Key) -> Result<Head> {
         check_own_key(key)?;
-        self.mutate(key, Lane::Main, Value::Deleted)
+        self.mutate(key, Lane::Main, Value::Deleted, Lost::Dismiss)
     }
 
     /// Signs and stores the facts that wait for it.
@@ -92,6 +101,7 @@ impl Node {
         key: &Key,
         lane: Lane,
         value: Value<'_>,
+        lost: Lost,
     ) -> Result<Head> {
         if self.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
             self.seal(journal)?;
@@ -105,7 +115,7 @@ impl Node {
             && journal.epoch.removal == 0
             && journal.branches().all(|(_, branch)| branch.tip.log.device_stream() == 0);
         let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
-        let dismissed = self.dismissed(journal, &writes)?;
+        let dismissed = self.dismissed(journal, &writes, lost)?;
         parents.extend(self.replaced(journal, key, writes, &parents)?);
         let plain = Mutation::encode(key, value, self.now.wall_s, dismissed.as_ref());
         if must_fit
@@ -136,10 +146,33 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn mutate(&mut self, key: &Key, lane: Lane, value: Value<'_>) -> Result<Head> {
+    pub(super) fn mutate(
+        &mut self,
+        key: &Key,
+        lane: Lane,
+        value: Value<'_>,
+        lost: Lost,
+    ) -> Result<Head> {
         self.with_unsealed(self.own()?, |node, journal| {
-            node.write_mutation(journal, key, lane, value)
+            node.check_shows_replaced(journal)?;
+            node.write_mutation(journal, key, lane, value, lost)
         })
+    }
+
+    /// Fails unless this phone can show all that it holds and a save would replace.
+    pub(super) fn check_shows_replaced(&mut self, journal: &mut Journal) -> Result<()> {
+        self.index_waiting(journal)?;
+        // The log that it is writing is indexed as it is sealed.
+        let own = self.unsigned.as_ref().map(|unsigned| unsigned.run.log);
+        let indexed = &journal.root.local.indexed;
+        if journal.branches().all(|(tip, it)| indexed.has(tip) || Some(it.tip.log) == own) {
+            return Ok(());
+        }
+        self.writer(journal)?;
+        self.seal(journal)?;
+        self.gather_keys(journal)?;
+        self.index(journal)?;
+        self.check_all_opened(journal)
     }
 
     pub(in crate::node) fn write_fact(
@@ -273,10 +306,16 @@ impl Node {
     /// What a write dismisses, given its key's newest `writes`: those that it cannot name as parents,
     /// all that those dismissed, since a compaction may drop them, and this phone's own lost saves,
     /// which may yet turn up.
-    fn dismissed(&mut self, journal: &Journal, writes: &[Write]) -> Result<Option<Dismissed>> {
+    fn dismissed(
+        &mut self,
+        journal: &Journal,
+        writes: &[Write],
+        own: Lost,
+    ) -> Result<Option<Dismissed>> {
         let mut lost = Vec::new();
         for head in &self.keeper.record(journal.id)?.device.written {
-            if journal.highest(head.log) < head.seq
+            if own == Lost::Dismiss
+                && journal.highest(head.log) < head.seq
                 && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
             {
                 lost.push((head.log, head.seq));

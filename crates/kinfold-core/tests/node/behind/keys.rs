@@ -65,6 +65,12 @@ fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
         let pin = world.call(SECOND, |node| node.get(&"pin".into(), Scope::Settled)).unwrap();
         let lacks_keys = world.view(SECOND) == Err(Error::Busy(Busy::Keys));
         assert_eq!(pin[0].may_be_outdated, lacks_keys);
+        assert_eq!(world.status(SECOND).keys_wait, lacks_keys);
+        if lacks_keys {
+            let busy = Err(Error::Busy(Busy::Keys));
+            assert_eq!(world.call(SECOND, |node| node.delete(&"note 0".into())), busy);
+            assert_eq!(world.call(SECOND, |node| node.put(&"note 0".into(), b"mine")), busy);
+        }
         has_lacked_keys |= lacks_keys;
     }
     assert!(has_lacked_keys);

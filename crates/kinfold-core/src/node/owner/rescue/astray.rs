@@ -11,6 +11,7 @@ use crate::journal::{Journal, Place};
 use crate::node::Node;
 use crate::node::owner::body::{Envelope, Value};
 use crate::node::owner::read::gone;
+use crate::node::owner::write::Lost;
 use crate::proposal::Span;
 use crate::rows::{RowKey, Table};
 use crate::{JournalId, Key, Lane, Result};
@@ -70,7 +71,7 @@ impl Node {
             Value::Chunks { bytes, .. } => (Lane::Bulk, Value::Chunks { bytes, spans }),
             value => (Lane::Main, value),
         };
-        self.write_mutation(journal, &name, lane, value)?;
+        self.write_mutation(journal, &name, lane, value, Lost::Dismiss)?;
         self.seal(journal)
     }
 
