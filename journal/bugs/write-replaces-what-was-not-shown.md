@@ -1,0 +1,29 @@
+# A write replaced a value that its device could not show
+
+Cases: keyless-delete-drops-unseen-put, safe-edit-drops-own-save, failed-get-empties-value, second-loss-passes-wait. Found by the tester of lost
+saves, moves and the command line (a model), on ba00654. They came with 02b4778, c5b7a94 and 6b9d3ad.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After a short wake, a delete or a put replaced an edit that the device could not read. | Only conditional saves waited for the keys of their ancestors. | Every put and delete does (`check_shows_replaced`). |
+| `export` called old values current. | It looked only for large values that wait. | `status` has `keys_wait`. `export`, `list` and a missing key heed it. |
+| `put --new` and `--replaces` replaced a save that was given up for lost and turned up. | Every write dismissed the phone's lost logs. | A conditional write does not, nor does keeping or discarding an orphan. |
+| A pipeline emptied a value for which its `get` was busy. | The empty pipe was refused only if a value showed. | It is always refused after a failed `get`. |
+| `wait` passed a second loss of the same size. | It remembered only the count. | It also remembers `lost_tips`. |
+
+## The change to R5
+
+A `busy` save only removes behaviours. How a list of dismissals is read is unchanged, and some writes now list less. The arguments in
+[which-writes-are-live.md](which-writes-are-live.md) hold for any list, and a shorter one can only keep a value. Its model is unchanged, and has no lost saves.
+
+**Tests.** `a_wake_that_ends_before_the_keys_have_come_takes_no_value_away`, `a_conditional_save_replaces_no_lost_save_that_turns_up`, and the last two
+in the program's `old_disks.rs`.
+
+**Cost.** After such a wake a device cannot save until it has synced again. A stolen device that writes under a key which does not exist holds up
+the others' saves until it is removed. A lost save that turns up is a concurrent value beside a conditional one. No stored format changes.
+
+**Given up.** Naming only opened facts as parents: the device's own log may already descend from the others, through a base or a note.
+Answering `busy` to conditional saves after a loss: a loss can last for good.
+
+**Left.** A plain put or delete still replaces the phone's own earlier saves that it cannot show, or those would undo it when they turn up.
+A `get` that fails on its arguments leaves no mark for the `put` in its pipeline.
