@@ -39,12 +39,6 @@ impl Node {
         self.reading(|node, journal| node.check_all_opened(journal))
     }
 
-    /// Whether some settled facts wait for their data key, so that reads leave them out.
-    pub(in crate::node) fn lacks_keys(&mut self, journal: &mut Journal) -> Result<bool> {
-        self.index_waiting(journal)?;
-        Ok(!journal.root.local.indexed.covers(&journal.root.settled))
-    }
-
     /// Fails while a write would replace some that wait for their data key, which no read shows yet.
     pub(in crate::node) fn check_all_opened(&mut self, journal: &Journal) -> Result<()> {
         match journal.root.local.indexed.covers(&self.followed(journal)?) {

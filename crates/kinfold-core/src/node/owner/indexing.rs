@@ -43,6 +43,12 @@ impl Node {
         if self.index_waits { self.index(journal) } else { Ok(()) }
     }
 
+    /// Whether some settled facts wait for their data key, so that reads leave them out.
+    pub(in crate::node) fn lacks_keys(&self, journal: &Journal) -> bool {
+        let batch = self.indexing.as_ref().filter(|it| it.number == journal.root.number);
+        !batch.map_or(&journal.root.local.indexed, |it| &it.opened).covers(&journal.root.settled)
+    }
+
     /// Adds the new facts to the index.
     pub(super) fn index(&mut self, journal: &mut Journal) -> Result<()> {
         self.index_waits = false;
