@@ -1,0 +1,46 @@
+# Open bugs that have had no attempt yet
+
+Each has a case in `known-issues/cases/`. The causes are by reading. All were found by testers (models): on 6a26ea1, or on the fix
+that the row names.
+
+| Case | Cause | A cure to try |
+| --- | --- | --- |
+| wiped-relay-says-caught-up (K11) | An empty mailbox that this phone has just filled is level with it. | Remember that it had to be refilled, until the other mailbox answers. Name each mailbox that was not reached. |
+| killed-wakes-keep-no-commits, short-wakes-never-reach-old-epochs, slow-path-fetches-nothing | A fetch keeps no progress across wakes or stalled links. | Commit what has come, and keep the place among old epochs. |
+| note-waits-for-others-photos | A journal's small saves wait in line with its backlog. | Ask for every main lane first. |
+| k20-slow-relay-holds-sync | A link that drips keeps a journal's turn. | Take the turn from the slower link. |
+| many-friends-cut-own-link | A phone's own upload makes its link look stalled. | Count bytes that are confirmed as progress. |
+| metered-does-not-stop-transfer | A transfer that has begun is not asked again. | End it in `set_metered`. |
+| lifted-ban-not-noticed | Neither side has a reason to speak again. | Have the relay tell its listeners of a lift, or of new room. |
+| silent-relay-fails-short-wakes (L13) | A wake waits 5 s for a relay that drops packets, and votes now wait for it too. | Let a level mailbox excuse a dial that is still open. |
+| metered-wiped-guardian-holds-recovery | A guardian that is behind needs chunks that a metered link holds back. | Fetch what its receipts name, as for a closing. |
+| delete-waits-behind-put | The delete descends from a put that no holder has room for. | Make it again in the spare log once the journal is known to be full. |
+| pass-on-no-phone (K24) | Members get the pass only from a mailbox. | Let members hand it to each other. |
+| upgraded-journal-gets-no-pass | Spares are tried only if no mailbox can be dialled. | Try them after `Unadmitted` too. |
+| verify-accepts-altered-card-keys (L17) | A card that does not open is shown by its key, without a word. | Fail if a key is given and opens nothing. |
+| metered-guardian-jams-refill | A relay waits for a member to fetch chunks that it has said it does not want. | Leave such a member out, as `has_forgotten_beyond` does. |
+| hung-relay-disk-fails-every-sync | New with syncing before answers: the relay holds a link's frames for as long as its disk hangs. The old bug lost confirmed uploads, so the fix stays. | Answer `busy` while `/health` fails. |
+| kept-back-orphan-lost-unsaid | New with keeping large orphans on their phone: its tip has left `written`, so its loss is not counted. The old bug filled every phone's quota. | Keep the tip while the orphan stands. |
+| relay-told-of-old-ones-forgets-early | New with forgetting moved mailboxes: `relays` is taken for the list by which phones pick. A mailbox is only a cache. | Use only a signed list for that. |
+| unstarted-write-leaves-gap | The guard of a cancelled `write` is inside a coroutine that never ran. | Put it around the coroutine. |
+
+K23 has a test and only an argument: a device keeps at most 32 logs so that a thief cannot use them up, and `replace-key` is the way out. The cases
+late-receipt-settles-thiefs-write, uploaded-orphans-keep-their-room and sleeping-guardians-old-vault-opens-deal show what is left after the fixes in
+[closing-names-a-thiefs-write.md](closing-names-a-thiefs-write.md), [orphans-fill-the-quota.md](orphans-fill-the-quota.md) and
+[deal-opens-to-old-vaults.md](deal-opens-to-old-vaults.md).
+
+These have no case yet:
+
+- A journal that passed 11,800 epochs since its last deal under 0.6.0 cannot change its guardians.
+- A stolen device with altered software that writes under a key that does not exist may keep the others from saving until it is removed.
+- If a lost fact that no quorum held comes back, the saves that a repair made again are concurrent with their originals, and can undo a delete.
+- A `get` that is killed, or refused for its arguments, looks like a short or empty value to the `put` that it feeds.
+- A mailbox that moves to another relay while a deletion waits outlasts the end by up to 21 days.
+- `object CODE` after a deletion's commit only points to `--cancel`, and the rotation that just fills half of the chain's room waits until it is cancelled.
+- `export`, `import`, `space` and `compact` hold or read all keys at once.
+- K13: a peer names a fact and loses it to rot in the same wake, and the phone says "caught up".
+- K12, the rest: a mailbox names at most 16 forgotten heads, and a device keeps at most 16 logs of waiting values.
+- L11: `devices remove` ends the seats that the phone holds for others, and does not say so.
+- A load run (seed 881403) left a metered device with 3.2 MB against a quota of 2 MiB, and its saves pending. It has not been traced.
+- A removed device with an unused key never retires, so it may not revoke its own seats. Its owner's other devices still do.
+- A stolen phone's yes may count again at a guardian that loses its data folder while the relays are wiped, until the next delivery.

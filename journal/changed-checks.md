@@ -1,0 +1,42 @@
+# Tests and checkers that changed since 6a26ea1
+
+A model that wrote none of these changes read them, without running them, at commit b0eb3da.
+
+| Test or checker | Change | Verdict and reason |
+| --- | --- | --- |
+| `disk/depot_crash.rs`, and through it `tools/check_power_loss.py` | The writer reports a round after `tidy`, which is the old `sync`. | **Weaker without good reason.** A relay now confirms uploads after the new `sync` alone, and no kill or power loss is tried after that. In `write_round`, call `tidy` first and end with `sync`. |
+| `node/quiet.rs` | A new storm wipes a device and a guardian. It leaves that guardian out of the comparison if the owner sees `DataLost`. | As strict for the old storms, which cannot reach the exemption. The new storm takes the product's word: it does not check that a fact is really gone, so a false `DataLost` would pass. |
+| `hostile/check/words.rs` | A closing need not name what its guardian vouched for of a seat that ended before its epoch. It must now name, not just hold, what a quorum of the last epoch's closings name. | Weaker in the first part, rightly. Such a receipt acknowledges nothing from that epoch on, and naming it settled a thief's write (P63). The second part is stricter, and covers every fact that was acknowledged earlier. |
+| `hostile/moving.rs` | A new phone whose vault was put back may make another request. | Weaker, rightly. Repeating the old request cost every seat. No other fault is excused, and the first request's parcel must still open. |
+| `hostile/check/wakes.rs`, `hostile/trial.rs` | A relay's restart no longer excuses a false "caught up". | Stricter. |
+| `scale/storm.rs`, `benches/relay/` | No pause for a relay to sync before it is killed. | Stricter. |
+| `disk/vault.rs`, `store_in_format_1` | 60 ms pass between the file's birth and its write. | Weaker, rightly, though it is a change of timing. The old file cannot be told from a copy on the same inode, which must not sign (P26). A sound vault in that state now loses its seats, and no test shows that cost. |
+| `disk/vault.rs`, `damage_never_passes_an_older_blob_as_current` | It builds 0.6.0's layout by hand. The truncation has moved to a new test. | Stricter. The same flips give the same answers, and one damaged half must now cost nothing. |
+| `node/disks.rs`, an old copy of a device | The save before any sync must be `busy`, and is made after a wake. | Weaker, rightly. That save could undo an edit or use a removed phone's key. `a_cloned_device_forks_its_log_and_both_branches_survive` is unchanged, and checks P23 for a copy that can still write. |
+| `node/bounds.rs`, a wiped device | Its save must be `busy`, and then `full`. | Weaker, rightly: it demanded a save past the quota. `space/full.rs` checks that a wiped device catches up in an overfull journal. |
+| `scripts/old-disks.jsonl` and its expectations | The save at the restore, line 26, need not be done. The same save must be done later. | Weaker, rightly, for the same reason as `node/disks.rs`. The other lines are only renumbered. Line 26 is in neither list. |
+| `node/years.rs`, `node/life.rs` | Both quartiles of a wake's bytes take the place of the median. | Weaker at one point, rightly. Half of all wakes carry a large value, so the median jumps between two sizes. The bound, the workload and the mean stay, and each size now has a check. |
+| `fuzzing/story/compactions.rs`, chunks without a value | A removed device's chunks must stay, and the device's own are not counted as reclaimable. | Weaker on space, rightly. The old test demanded the dropping of chunks whose value could still settle. |
+| `fuzzing/story/compactions.rs`, a thief's compaction | Its steps have moved into functions. | As strict. |
+| `node/disks.rs` and `cli/old_disks.rs`, a guardian that is put back | With its own vault, the first recovery must commit and the rival be refused. | Stricter. The rival had only to wait. With a stale vault they expect what they did. |
+| `node/revocations.rs` | Delivery goes on once a day after the 30 days. | Stricter. The old end of delivery was a bug (P65), and each wake is now checked. |
+| `node/upkeep.rs` | The old prefix may stay until the repair has its missing fact. | As strict. The old assertion follows the sync. Before it, the old one demanded that sound rows be deleted. |
+| `models/survival`, `models/room.rs` | Closings name what production code names, with one more trap. The thief also fills spare logs. | Stricter. |
+| `disk/damage.rs` | Damage to one file of the log must give the newest state. | Stricter. The old allowance remains only for damage to both files. |
+| `disk/depot.rs`, `benches/depot.rs` | `sync` is now `tidy`. | As strict. It is the same code under a new name. |
+| `cli/local.rs` | A `put` that waits for input must block nobody. `down` goes through a link. | As strict. The check of the "busy" message has moved to the test of pipelines. |
+| `cli/changes.rs` | A cancel with nothing waiting must succeed, where it was `invalid`. | As strict. Refusing it lost real cancels (P81), and the later deletion must still begin. |
+| `cli/data.rs` | One more orphan, in another context. | Stricter. |
+| `kinfold-cli/src/input.rs` | The sample token has 64 characters, not 32. | Weaker, rightly. The old sample was shorter than any token. |
+| `relay/admission.rs` | A loopback relay with an operator needs passes. A bad line is named, and the others count. | Stricter. |
+| `sockets/relays.rs`, and the cases list-lost-in-move, moved-relay-new-app-ignored, moved-relays-strand-recovery and wrong-address-in-list-strands-phones | The relays set `admission = "open"`. | As strict. That was their default, and the assertions are the same. |
+| The case former-mailbox-outlives-deletion | The same setting, and the 33 days pass for the relays too. | Weaker, rightly: only the phones' clocks had moved. It does not try a list that changes while the deletion waits, where the mailbox outlasts the end. |
+| The case discarded-orphan-comes-back | Its set-up names both values in `--replaces`. | As strict. `get` now names only the value that it prints (P99), and the assertions are the same. |
+| `bindings/python/test_bindings.py` | The vault throws three more kinds of exception. | Stricter. |
+| `tools/planted_bugs.py` | Four edits follow code that has moved. | As strict. They plant the same bugs. |
+| `.ci/run` | `mypy` leaves out the new cases of known issues. `shellcheck` and those cases are added. | Stricter. No file that was checked is left out. |
+| The snapshot of messages | The protocol's version is 4. | As strict. No other byte differs. |
+| `cli/bounds.rs`, `destination/mod.rs`, `agreement/`, `node/deletion.rs`, `disk/import.rs`, `formats/nodes.rs`, `fuzzing/secrets.rs`, the fuzz target for settings, `benches/ten_years.rs`, `bindings/build`, `bindings/run` | New signatures, visibility and shared functions. | As strict. No input or assertion differs. |
+
+Since then, the writer in `depot_crash.rs` ends with a bare `sync`, as its row asks. The new storm of `quiet.rs` is as its row says.
+`fleet hostile` and the other checkers were not changed again.
