@@ -18,3 +18,7 @@ Found by the testers of the command line, of relays and of earlier leads (models
 **Cost.** A command that cannot listen does not say so.
 
 **Given up.** `allow_hyphen_values` for tokens: a token may be several words, so it would swallow the options after it.
+
+**The demo's own race.** One demo in 13 on a busy machine said "1 files came back, of 204". By reading, it exported from the laptop once one guardian's
+receipt covered what the laptop had fetched so far, which may be a part, and need not be settled. It now waits until the laptop has as many facts as
+the phone, and none pending. The failure was seen once, and was not reproduced.

@@ -102,7 +102,9 @@ impl Story {
                 before + 1
             ))?;
         }
-        self.cluster.until(LAPTOP, &["status", OWNER], |status| holds_all(status, "di"))?;
+        let facts = self.cluster.run(OWNER, &["status", OWNER])?["facts"].as_u64();
+        let has_settled = |now: &Value| now["facts"].as_u64() >= facts && now["pending_facts"] == 0;
+        self.cluster.until(LAPTOP, &["status", OWNER], has_settled)?;
         self.cluster.until(LAPTOP, &["list"], |_| true)?;
         self.compare(LAPTOP)?;
         self.say("Her laptop exports the same files, byte for byte.")
