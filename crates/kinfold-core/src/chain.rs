@@ -11,8 +11,8 @@ use crate::{Card, Error, Hash, IdentityId, JournalId, Result, SeatKey};
 
 /// The namespace in which guardians sign commits.
 pub(crate) const COMMIT_NAMESPACE: &[u8] = b"kinfold 1 commit";
-/// Version 1, which has only clear cards, is still read.
-const CHAIN_VERSION: u32 = 2;
+/// Earlier versions are still read. Version 1 has only clear cards, and 2 may have keys that open none.
+const CHAIN_VERSION: u32 = 3;
 
 /// An identity's whole commit chain, which anyone can check offline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +92,9 @@ impl Chain {
             let next = commit.verify(journal, &epoch);
             epoch = next.map_err(|why| Error::Invalid(format!("commit {number}: {why}")))?;
         }
+        if self.version >= 3 && !self.card_keys.iter().all(|key| opens_card(&epoch, key)) {
+            return Err(Error::Invalid("one of its card_keys opens no card of the roster".into()));
+        }
         let card = |seat: &Seat| {
             seat.card
                 .read(self.card_keys.iter().find(|(of, _)| *of == seat.key).map(|(_, key)| key))
@@ -119,8 +122,13 @@ impl Chain {
     ) -> Self {
         let card_keys =
             last.seats().filter_map(|(_, seat)| Some((seat.key, key?.for_seat(seat.key))));
-        Self { version: CHAIN_VERSION, genesis, commits, card_keys: card_keys.collect() }
+        let card_keys = card_keys.filter(|key| opens_card(last, key)).collect();
+        Self { version: CHAIN_VERSION, genesis, commits, card_keys }
     }
+}
+
+fn opens_card(epoch: &Epoch, (seat, key): &(SeatKey, SeatCardKey)) -> bool {
+    epoch.seat(*seat).is_some_and(|(_, seat)| seat.card.open(Some(key)).is_some())
 }
 
 impl Beginning {

@@ -100,6 +100,8 @@ pub(crate) enum Table {
     Yeses = 60,
     /// On a device: how far its survey of the index has come, and then what each step found.
     Survey = 61,
+    /// By hash: a fact that came without its body, though no release names it.
+    Stripped = 70,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

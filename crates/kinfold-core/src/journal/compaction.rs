@@ -6,6 +6,7 @@
 mod opposition;
 mod released;
 mod spans;
+mod stripped;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ use crate::limits::{COMPACTIONS_MAX, GRACE_S, UNASKED_WAIT_S};
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::rows::{Rows, missing};
 use crate::statement::Body;
-use crate::{Hash, Head, Result};
+use crate::{DiskError, FactId, Hash, Head, Result};
 
 /// The committed compactions whose bodies this replica still holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -153,10 +154,15 @@ impl Compaction {
 
 impl Journal {
     /// Drops the bodies of each compaction that has been released, and whose heads are settled here.
-    /// It stops once it has rewritten runs of about `bytes`, which it counts down.
-    pub fn compact_some(&mut self, rows: &mut Rows, bytes: &mut u64) -> Result<()> {
+    /// It stops once it has rewritten runs of about `bytes`, which it counts down. It also stops at
+    /// facts that a release shows to have been [stripped], and returns those.
+    pub fn drop_some(&mut self, rows: &mut Rows, bytes: &mut u64) -> Result<Vec<FactId>> {
         for epoch in self.root.compactions.released.clone() {
             let compaction = self.compaction(rows, epoch)?;
+            let stripped = self.stripped(rows, &compaction)?;
+            if !stripped.is_empty() {
+                return Ok(stripped);
+            }
             if self.has_settled_heads_of(rows, &compaction)? {
                 let mut stopped_at = self.root.compactions.stopped_at.filter(|it| it.0 == epoch);
                 for (head, spans) in compaction.named() {
@@ -166,7 +172,7 @@ impl Journal {
                         && let Some(seq) = self.drop_bodies(rows, top, &spans, from, bytes)?
                     {
                         self.root.compactions.stopped_at = Some((epoch, head, seq));
-                        return Ok(());
+                        return Ok(Vec::new());
                     }
                 }
                 self.root.compactions.released.retain(|other| *other != epoch);
@@ -176,7 +182,15 @@ impl Journal {
                 break;
             }
         }
-        Ok(())
+        Ok(Vec::new())
+    }
+
+    /// The same on a relay. Stripped facts are damage, so members fill the mailbox again.
+    pub fn compact_some(&mut self, rows: &mut Rows, bytes: &mut u64) -> Result<()> {
+        match self.drop_some(rows, bytes)?.is_empty() {
+            true => Ok(()),
+            false => Err(DiskError::Damaged("a fact lacks its body".into()).into()),
+        }
     }
 
     pub fn has_settled_heads_of(&self, rows: &mut Rows, compaction: &Compaction) -> Result<bool> {

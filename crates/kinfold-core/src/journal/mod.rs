@@ -3,6 +3,7 @@
 //! Phones and relays share all of this. Nothing here signs or decrypts. A journal in memory is
 //! one roster and one summary, which grows only by a tip for each log that a device has started.
 
+mod bases;
 mod commits;
 mod compaction;
 mod cut;

@@ -3,10 +3,9 @@
 use super::logs::{Lineage, SegmentIndex};
 use super::room::Offer;
 use super::{Admission, Branch, Journal, News, Place, Segment, Verdict};
-use crate::fact::{Base, Run};
+use crate::fact::Run;
 use crate::limits::STATEMENT_BYTES_MAX;
 use crate::rows::Rows;
-use crate::statement::Statement;
 use crate::{FactId, Head, Result};
 
 /// If the lineages in a summary could take more positions than this, only the branch that grew
@@ -65,7 +64,7 @@ impl Journal {
         };
         if run.weight_bytes() > STATEMENT_BYTES_MAX as u64
             || !run.signature.verify(&tenure.key.0, &last.digest(self.id))
-            || !self.may_lack_bodies(rows, &run)?
+            || !self.may_lack_bodies(rows, &run, &ids)?
         {
             return Ok(Verdict::Refused);
         }
@@ -152,23 +151,6 @@ impl Journal {
         Ok(last)
     }
 
-    /// The heads of `closings` that a base must name, given the bases among its ancestors (R11).
-    pub fn base_parents(
-        &self,
-        rows: &mut Rows,
-        closings: &[Statement],
-        based: u64,
-    ) -> Result<Vec<Head>> {
-        let mut parents = Vec::new();
-        for head in closings.iter().filter_map(Statement::closing).flat_map(|c| &c.heads) {
-            let left = self.tenure(rows, head.log.seat)?.and_then(|tenure| tenure.left);
-            if left.is_none_or(|left| left > based) && !parents.contains(head) {
-                parents.push(*head);
-            }
-        }
-        Ok(parents)
-    }
-
     /// The latest epoch that a fact of a current device is, or follows, a base for.
     pub fn based(&self) -> u64 {
         self.live_branches().map(|(_, branch)| branch.lineage.based).max().unwrap_or(0)
@@ -184,17 +166,6 @@ impl Journal {
         let Some(base) = &run.base else { return Ok(None) };
         let before = after.map(|after| self.closure(rows, after)).transpose()?;
         Ok((base.epoch > before.unwrap_or_default().based).then_some(base.epoch))
-    }
-
-    fn is_whole_base(&self, rows: &mut Rows, base: &Base, lineage: &Lineage) -> Result<bool> {
-        let Some(closed) = base.epoch.checked_sub(1) else { return Ok(false) };
-        let won = self.winner(rows, closed)?.id();
-        if !self.epoch_at(rows, closed)?.is_closed_by(self.id, won, &base.closings) {
-            return Ok(false);
-        }
-        let parents = self.base_parents(rows, &base.closings, lineage.based)?;
-        let needed = self.find_all(rows, &parents)?;
-        Ok(needed.is_some_and(|needed| lineage.ancestors.covers(&needed.ancestors)))
     }
 
     fn is_tip(&self, place: Option<Place>) -> bool {

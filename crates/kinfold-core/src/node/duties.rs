@@ -15,7 +15,7 @@ impl Node {
             return Ok(());
         }
         self.drop_released(journal)?;
-        if self.keeper.record(journal.id).is_err() {
+        if self.is_repairing(journal.id) || self.keeper.record(journal.id).is_err() {
             return Ok(());
         }
         if journal.epoch.has_ended() || self.keeper.record(journal.id)?.is_deleted() {

@@ -169,7 +169,9 @@ impl Node {
             return Ok(());
         }
         let is_foreign = self.keeper.record(journal.id).is_err();
-        for table in [Table::DataKey, Table::WrapKey, Table::Admitted, Table::Awaited] {
+        for table in
+            [Table::DataKey, Table::WrapKey, Table::Admitted, Table::Awaited, Table::Stripped]
+        {
             let (start, is_key) =
                 (RowKey::new(old, table), matches!(table, Table::DataKey | Table::WrapKey));
             let mut from = start.clone();

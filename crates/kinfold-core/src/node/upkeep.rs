@@ -6,7 +6,7 @@ use super::repair::STEP_WORK;
 use super::timers::Timer;
 use super::{DAY_S, HEARSAY_COMMIT_MS, Node};
 use crate::journal::Journal;
-use crate::{JournalId, Result};
+use crate::{FactId, JournalId, Result};
 
 /// A phone reads all of its store in this long. That leaves days to spare, of the 30 that it promises.
 const SCRUB_PASS_S: u64 = 25 * DAY_S;
@@ -84,13 +84,28 @@ impl Node {
     pub(super) fn drop_released(&mut self, journal: &mut Journal) -> Result<()> {
         let mut bytes = COMPACT_STEP_BYTES;
         if !self.upkeep.unfinished.contains(&journal.id) {
-            journal.compact_some(&mut self.rows, &mut bytes)?;
+            let stripped = journal.drop_some(&mut self.rows, &mut bytes)?;
+            if !stripped.is_empty() {
+                self.refetch(journal, &stripped)?;
+            }
         }
         if bytes < COMPACT_STEP_BYTES {
             self.reader = Default::default();
         }
         self.upkeep.unfinished.extend((bytes == 0).then_some(journal.id));
         Ok(())
+    }
+
+    /// Makes the journal again without `facts`, which a peer had stripped of their bodies. What
+    /// descends from them is parked until they are back.
+    fn refetch(&mut self, journal: &mut Journal, facts: &[FactId]) -> Result<()> {
+        journal.demand_bodies(&mut self.rows, facts)?;
+        if self.keeper.record(journal.id).is_ok() {
+            self.keeper.record_mut(journal.id)?.behind = true;
+        }
+        // Their transfers go by places, which the repair numbers anew.
+        self.close_links_of(journal.id);
+        self.make_again(journal)
     }
 
     pub(super) fn tidy(&mut self) -> Result<()> {

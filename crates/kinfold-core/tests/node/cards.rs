@@ -141,3 +141,20 @@ fn a_guardian_is_told_when_the_owner_was_active_and_not_when_it_fetched() {
     world.wake(&[2]);
     assert_eq!((active_s(&mut world) - founded_s) / DAY_S, 2);
 }
+
+#[test]
+fn a_chain_with_a_key_that_opens_no_card_does_not_verify() {
+    let mut world = World::new(1);
+    let (journal, identity) = (world.journal, world.status(OWNER).identity.unwrap());
+    let chain = world.call(OWNER, |node| node.export_chain(journal)).unwrap();
+    let mut json = serde_json::to_value(chain).unwrap();
+    let verify = |json: &serde_json::Value| {
+        serde_json::from_str::<Chain>(&json.to_string()).unwrap().verify(identity)
+    };
+    assert_eq!(verify(&json).unwrap().devices[0].name, "phone-0");
+    json["card_keys"][0][1] = json["card_keys"][1][1].clone();
+    assert!(matches!(verify(&json), Err(Error::Invalid(_))));
+    // 0.6.0 exported a key for each seat, even if the seat's card was made with another.
+    json["version"] = 2.into();
+    assert!(verify(&json).is_ok());
+}

@@ -6,14 +6,22 @@ use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::proposal::{Change, Compaction, Span};
 use crate::rows::{RowKey, Rows, Table, unreadable};
-use crate::{Head, LogId, Result};
+use crate::{FactId, Head, LogId, Result};
 
 impl Journal {
     /// Whether every body that `run` lacks has been released.
-    pub(in crate::journal) fn may_lack_bodies(&self, rows: &mut Rows, run: &Run) -> Result<bool> {
+    pub(in crate::journal) fn may_lack_bodies(
+        &self,
+        rows: &mut Rows,
+        run: &Run,
+        ids: &[FactId],
+    ) -> Result<bool> {
         let (mut released_to, mut last) = (0, None);
-        for (seq, body) in (run.first..).zip(&run.bodies) {
+        for ((seq, body), fact) in (run.first..).zip(&run.bodies).zip(ids) {
             if matches!(body, FactBody::Dropped(_)) {
+                if self.demands_body(rows, *fact)? {
+                    return Ok(false);
+                }
                 last = Some(seq);
                 if seq >= released_to {
                     let Some(span) = self.released_at(rows, run.log, seq)? else {

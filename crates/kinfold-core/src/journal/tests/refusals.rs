@@ -168,18 +168,24 @@ fn released_fork() -> (Replica, Run, Run) {
     let people = People::new(1);
     let (trunk, fork) = people.run(0, None, &[], &[1]);
     let [(released, head), (rival, _)] = [2, 3].map(|body| people.run(0, Some(fork), &[], &[body]));
-    let logs = vec![(head, vec![crate::proposal::Span { first: 2, count: 1 }])];
+    let mut replica = people.replica();
+    release(&people, &mut replica, head);
+    assert_eq!(replica.run(&trunk), Verdict::Stored);
+    (replica, released, rival)
+}
+
+/// Commits a compaction of the body of `head`, and its release.
+fn release(people: &People, replica: &mut Replica, head: Head) {
+    let logs = vec![(head, vec![crate::proposal::Span { first: head.seq, count: 1 }])];
     let compaction =
         crate::proposal::Compaction { terms: crate::proposal::Compaction::UNASKED, logs };
-    let mut replica = people.replica();
-    for change in [Change::Compact(compaction), Change::ReleaseAll(vec![1])] {
+    let begun = replica.journal.epoch.number + 1;
+    for change in [Change::Compact(compaction), Change::ReleaseAll(vec![begun])] {
         let epoch = replica.journal.epoch.clone();
         let (proposal, said) = people.propose(&epoch, change);
         replica.statement(&said);
         (0..3).for_each(|by| _ = replica.statement(&people.closing(by, &epoch, &proposal, &[])));
     }
-    assert_eq!(replica.run(&trunk), Verdict::Stored);
-    (replica, released, rival)
 }
 
 fn strip(run: &Run) -> Run {
@@ -196,14 +202,31 @@ fn only_the_released_side_of_a_fork_may_lack_its_body() {
 }
 
 #[test]
-#[should_panic = "it holds the rival without its body"]
-fn known_issue_a_replica_that_lacks_a_releases_head_takes_its_rival_without_a_body() {
+fn a_rival_without_its_body_is_found_out_once_the_releases_head_has_come() {
     let (mut replica, released, rival) = released_fork();
-    for run in [strip(&rival), strip(&released), rival.clone()] {
-        replica.run(&run);
+    let mut look = |run: &Run| {
+        assert_eq!(replica.run(run), Verdict::Stored);
+        let Replica { rows, journal, .. } = &mut replica;
+        (journal.has_unproven_gap(rows).unwrap(), journal.drop_some(rows, &mut 1).unwrap())
+    };
+    assert_eq!(look(&strip(&rival)), (true, Vec::new()));
+    assert_eq!(look(&strip(&released)), (true, rival.ids(People::new(1).id)));
+    assert!(replica.journal.compact(&mut replica.rows).is_err(), "a relay forgets the mailbox");
+
+    let mut sound = released_fork().0;
+    assert_eq!([rival, strip(&released)].map(|run| sound.run(&run)), [Verdict::Stored; 2]);
+    assert_eq!(sound.journal.has_unproven_gap(&mut sound.rows), Ok(false));
+    assert_eq!(sound.journal.compact(&mut sound.rows), Ok(()));
+}
+
+#[test]
+fn both_sides_of_a_fork_may_lack_their_bodies_if_each_has_its_release() {
+    let (mut replica, released, rival) = released_fork();
+    let people = People::new(1);
+    release(&people, &mut replica, Head { log: rival.log, seq: 2, fact: rival.ids(people.id)[0] });
+    for run in [rival, released] {
+        assert_eq!(replica.run(&strip(&run)), Verdict::Stored);
+        assert_eq!(replica.journal.compact(&mut replica.rows), Ok(()));
     }
-    let head = Head { log: rival.log, seq: 2, fact: rival.ids(replica.journal.id)[0] };
-    let place = replica.journal.find(&mut replica.rows, &head).unwrap().unwrap();
-    let body = replica.journal.body(&mut replica.rows, place).unwrap();
-    assert_eq!(body, rival.bodies[0], "it holds the rival without its body");
+    assert_eq!(replica.journal.has_unproven_gap(&mut replica.rows), Ok(false));
 }

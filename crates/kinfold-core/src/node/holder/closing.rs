@@ -57,6 +57,9 @@ impl Node {
                 epoch.number == journal.epoch.number || self.lacks_closings(journal)?;
             return if is_awaited { self.fetch_closed(journal) } else { Ok(()) };
         };
+        if journal.has_unproven_gap(&mut self.rows)? {
+            return self.fetch_closed(journal);
+        }
         let Some(heads) = journal.heads_to_close(&mut self.rows, epoch, &taken_over, &vouched)?
         else {
             return Ok(());

@@ -32,6 +32,10 @@ impl Node {
             {
                 continue;
             }
+            if journal.has_unproven_gap(&mut self.rows)? {
+                // What the last closings name includes the heads of each release.
+                return self.fetch_closed(journal);
+            }
             let heads: Vec<_> = tips().map(|(_, branch)| branch.tip).collect();
             let body = Body::Receipt { lane, heads: heads.clone() };
             let slot = Slot::new(number, Kind::Receipt, seat, lane as u64);

@@ -32,10 +32,8 @@ pub(super) use self::upload::Spools;
 pub use self::upload::Upload;
 pub(super) use self::write::Unsigned;
 use super::Node;
-use crate::fact::Base;
 use crate::journal::Journal;
 use crate::roster::Device;
-use crate::statement::Statement;
 use crate::{Error, JournalId, Result};
 
 impl Node {
@@ -106,11 +104,8 @@ impl Node {
         let Some(closings) = self.closings_to_take_over(journal, epoch)? else {
             return self.fetch_closed(journal);
         };
-        let named: Vec<_> =
-            closings.iter().filter_map(Statement::closing).flat_map(|c| c.heads.clone()).collect();
-        let based = journal.find_all(&mut self.rows, &named)?.unwrap_or_default().based;
-        let parents = journal.base_parents(&mut self.rows, &closings, based)?;
-        match self.write_base(journal, device, Base { epoch, closings }, parents) {
+        let (base, parents) = journal.plan_base(&mut self.rows, epoch, closings)?;
+        match self.write_base(journal, device, base, parents) {
             // It has no log left. Another device signs the base, or this one with a new key.
             Err(Error::Refused(_)) => Ok(()),
             written => written,

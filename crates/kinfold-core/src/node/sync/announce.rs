@@ -49,6 +49,11 @@ impl Node {
         Ok(())
     }
 
+    /// Ends each link on which the journal is open. Those to its mailboxes are dialled again.
+    pub(in crate::node) fn close_links_of(&mut self, id: JournalId) {
+        self.net.links_of(id).into_iter().for_each(|link| self.close_link(link));
+    }
+
     /// The other peers have usually heard from the same origin, and a mailbox says so by itself
     /// within a second. So this phone waits before it compares with them.
     fn expect_others(&mut self, id: JournalId, source: LinkId, news: &[News]) {

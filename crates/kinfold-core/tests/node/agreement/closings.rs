@@ -230,3 +230,26 @@ fn a_waiting_period_begins_only_when_the_request_is_passed_on() {
         world.only(&[]);
     }
 }
+
+#[test]
+fn a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost() {
+    let mut world = with_a_note();
+    world.put(SECOND, "photo", &bytes(1, 200_000));
+    world.wake(&[SECOND, 4]);
+    lose(&mut world, &[SECOND, 6]);
+    wipe_relays(&mut world);
+    // Its closing names the photo, which it gives to nobody.
+    set_metered(&mut world, 4);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    world.only(&[2, 3, 4]);
+    assert_eq!(world.status(2).epoch, Some(1));
+    lose(&mut world, &[4]);
+    wipe_relays(&mut world);
+    world.put(OWNER, "note", b"the thief's");
+    world.wake(&[OWNER, 5, OWNER, 5]);
+    assert_eq!((world.status(5).epoch, world.status(5).facts), (Some(0), 2));
+    lose(&mut world, &[OWNER]);
+    world.wake(&[2, 3, 5, NEW].repeat(5));
+    assert!(world.done(NEW, recovery));
+    assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+}

@@ -4,6 +4,7 @@
 //! commits follow a script. The ignored tests have wider bounds:
 //! `cargo test --release -p kinfold-core --lib models -- --include-ignored --nocapture`.
 
+mod bases;
 mod deletion;
 mod objections;
 mod room;

@@ -1,0 +1,77 @@
+//! Every choice of closings for a base, and of facts for its signer (R11).
+//!
+//! Two devices are removed by a recovery. Each guardian's closing names any part of their logs, of which
+//! one has forked. The journal says which ancestors are enough.
+
+use itertools::Itertools;
+
+use super::stage::{Operation, QUORUM, Stage};
+use crate::fact::Base;
+use crate::journal::tests::*;
+
+/// One bit for each fact: a trunk, its two rivals, and a fact of another device.
+type Facts = u8;
+const HOLDINGS: [Facts; 10] = [0, 1, 3, 5, 7, 8, 9, 11, 13, 15];
+
+struct Story {
+    stage: Stage,
+    facts: Vec<(Run, Head)>,
+}
+
+impl Story {
+    fn new() -> Self {
+        let stage = Stage::new(&[Operation::Recover]);
+        let log = |seat| LogId { seat, stream: 0, lane: Lane::Main };
+        let fact = |seat, previous, body| stage.fact(log(seat), previous, Vec::new(), vec![body]);
+        let trunk = fact(0, None, 0);
+        let after = Some(trunk.1);
+        let facts = vec![trunk, fact(0, after, 1), fact(0, after, 2), fact(1, None, 3)];
+        Self { stage, facts }
+    }
+
+    fn of(&self, facts: Facts) -> impl Iterator<Item = &(Run, Head)> {
+        self.facts.iter().enumerate().filter(move |(bit, _)| facts >> bit & 1 == 1).map(|it| it.1)
+    }
+
+    fn tips(&self, facts: Facts) -> Vec<Head> {
+        let is_tip = |head: &Head| self.of(facts).all(|(run, _)| run.previous != head.fact);
+        self.of(facts).map(|(_, head)| *head).filter(is_tip).collect()
+    }
+
+    fn holder(&self) -> Replica {
+        let mut replica = self.stage.replica(1);
+        self.facts.iter().for_each(|(run, _)| assert_eq!(replica.run(run), Verdict::Stored));
+        replica
+    }
+}
+
+/// The facts that may have been acknowledged, if the other guardian has vouched for them all.
+fn may_be_acknowledged(named: &[Facts]) -> Facts {
+    named.iter().combinations(QUORUM - 1).fold(0, |all, two| all | (two[0] & two[1]))
+}
+
+#[test]
+fn no_base_that_replicas_take_leaves_out_a_fact_that_may_be_acknowledged() {
+    let (story, mut beyond_a_quorum) = (Story::new(), 0);
+    let Replica { rows, journal, .. } = &mut story.holder();
+    for named in HOLDINGS.into_iter().combinations_with_replacement(QUORUM + 1) {
+        let closings = named.iter().enumerate();
+        let closings = closings.map(|(by, facts)| story.stage.closing(by, 0, story.tips(*facts)));
+        let base = Base { epoch: 1, closings: closings.collect() };
+        for below in HOLDINGS {
+            let lineage = journal.find_held(rows, &story.tips(below)).unwrap();
+            let heads = journal.heads_to_base(rows, &base, &lineage).unwrap();
+            let whole = named.iter().filter(|facts| *facts & !below == 0).count();
+            assert!(heads.is_some() || whole < QUORUM, "{named:?} {below}");
+            let Some(heads) = heads else { continue };
+            let cut = journal.find_held(rows, &heads).unwrap().ancestors;
+            assert!(lineage.ancestors.covers(&cut));
+            for (_, head) in story.of(may_be_acknowledged(&named)) {
+                let place = journal.find(rows, head).unwrap().unwrap();
+                assert!(cut.has(place), "{named:?} {below}");
+            }
+            beyond_a_quorum += usize::from(whole < QUORUM);
+        }
+    }
+    assert!(beyond_a_quorum > 0);
+}
