@@ -13,7 +13,7 @@ use crate::fact::FactBody;
 use crate::limits::LACKING_HEADS_MAX;
 use crate::rows::{RowKey, Rows, Table, missing};
 use crate::statement::Kind;
-use crate::{Head, Lane, LogId, PeerKey, Result};
+use crate::{Head, LogId, PeerKey, Result};
 
 /// Times are noted to within this, so that a member who only asks costs one write a day.
 const DAY_S: u64 = 24 * 3600;
@@ -157,11 +157,9 @@ impl Journal {
         spare
     }
 
-    /// Whether more is forgotten than a member can `spare`, in the main lane or with `bulk` in any.
-    pub fn has_forgotten_beyond(&self, spare: &Cut, bulk: bool) -> bool {
-        self.root.mailbox.pruned.places().any(|last| {
-            (bulk || self.root.branches[last.branch].tip.log.lane == Lane::Main) && !spare.has(last)
-        })
+    /// Whether more is forgotten than a member can `spare`.
+    pub fn has_forgotten_beyond(&self, spare: &Cut) -> bool {
+        !spare.covers(&self.root.mailbox.pruned)
     }
 
     /// Becomes a mailbox that has the commits and the open agreement, but no facts, so that members
@@ -280,7 +278,7 @@ impl Journal {
 
     /// The settled facts, and those that a quorum of guardians have said that they hold. Receipts
     /// name only the tips, so nothing is settled in a mailbox that has part of a journal.
-    fn held_by_a_quorum(&self) -> Cut {
+    pub fn held_by_a_quorum(&self) -> Cut {
         let (mut held, guardians) = (self.root.settled.clone(), &self.epoch.circle.guardians);
         let holds = Vec::from_iter(guardians.iter().filter_map(|it| self.holds_of(it.phone())));
         for (Place { branch, .. }, _) in self.branches() {

@@ -37,12 +37,13 @@ struct Body<'a>(u8, &'a [u8]);
 impl Journal {
     /// Appends runs that a peer holding `theirs` can store, main lane first, and adds them to
     /// `theirs`. Stops once `out` has `end` bytes, and says whether nothing is left to send.
-    /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set.
+    /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set. If
+    /// `is_small`, it stops before the first of those.
     pub fn write_runs(
         &self,
         rows: &mut Rows,
         theirs: &mut Cut,
-        chunks: Option<&Cut>,
+        (chunks, is_small): (Option<&Cut>, bool),
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
@@ -64,7 +65,10 @@ impl Journal {
             }
             // A spare log goes first, since it fits where the rest does not.
             lacking.sort_by_key(|(is_orphan, is_plain, lane, _)| (*is_orphan, *is_plain, *lane));
-            for (.., next) in &lacking {
+            for (.., lane, next) in &lacking {
+                if is_small && *lane == Lane::Bulk {
+                    return Ok(false);
+                }
                 if let Some(last) = self.write_run(rows, theirs, *next, out)? {
                     theirs.raise(last);
                     continue 'runs;

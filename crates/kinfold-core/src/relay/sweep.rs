@@ -4,14 +4,14 @@
 //! | --- | --- |
 //! | Any | A mailbox that no member has asked for in 90 days, or in 21 if the list gives it to other relays |
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
-//! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those |
+//! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back. |
 
 use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
 use crate::journal::{Cut, Journal, SILENT_S_CRAMPED};
 use crate::limits::GRACE_S;
 use crate::rows::{Rows, missing};
-use crate::sync::{Access, Reader};
+use crate::sync::{Access, Reader, chunks_to_send, unwanted};
 use crate::wire::{Ask, Chunks, Tips};
 use crate::{Config, Contact, DiskError, Error, Hash, JournalId, PeerKey, Result, Time, mailboxes};
 
@@ -79,13 +79,22 @@ impl Mailboxes {
                     Tips::Exact(holding) => holding.latest_base,
                 };
                 journal.add_retired(rows, &mut spare, latest_base)?;
-                if journal.has_forgotten_beyond(&spare, detail.chunks != Chunks::None) {
+                let mut unneeded = spare.clone();
+                if let Some(chunks) = chunks_to_send(journal, rows, &held, detail.chunks, false)? {
+                    unneeded.join(&unwanted(journal, &spare, &chunks));
+                }
+                if journal.has_forgotten_beyond(&unneeded) {
                     journal.start_again(rows, now.wall_s)?;
                     journal.note_member(member, Some(Cut::default()), now.wall_s);
                     // Each head of a closing now waits in a row. With no room for those, the
                     // mailbox goes as a damaged one does.
                     let fits = self.depot.held_bytes() <= self.limits.reserved_bytes_max();
                     return fits.then_some(true).ok_or_else(missing);
+                }
+                if self.is_cramped() {
+                    // Only what a quorum holds without it, since it is noted as holding that too.
+                    unneeded.meet(&journal.held_by_a_quorum());
+                    spare.join(&unneeded);
                 }
                 spare
             }

@@ -120,6 +120,11 @@ impl Visit {
         }
     }
 
+    /// Says that a frame is still arriving, and has `bytes` so far.
+    pub fn note_arriving(&mut self, bytes: usize, now: Time) {
+        self.session.note_arriving(bytes, now.monotonic_ms);
+    }
+
     /// Handles what has arrived, and sends what may leave. Returns false if it has to be called
     /// again with [`Blocking::Allowed`]. The link has its place until its frames are taken.
     pub fn work(&mut self, now: Time, blocking: Blocking) -> Result<bool> {

@@ -5,7 +5,7 @@
 //! among them. And a guardian closes an epoch only when it holds what the closings before it name
 //! (R10), which a device needs for its base too (R11).
 
-use crate::journal::{Cut, Journal};
+use crate::journal::{Cut, Journal, Place};
 use crate::rows::Rows;
 use crate::statement::{Kind, Section, Statement};
 use crate::wire::Chunks;
@@ -40,4 +40,23 @@ pub(crate) fn chunks_to_send(
                 && !journal.root.settled.has(place)
         });
     Ok(Some(if is_due { needed } else { Cut::default() }))
+}
+
+/// The branches that a peer which holds `theirs`, and is sent only these `chunks`, will not fetch to
+/// their ends: those of other chunks, and of the small facts that follow from them.
+pub(crate) fn unwanted(journal: &Journal, theirs: &Cut, chunks: &Cut) -> Cut {
+    let is_left_out = |place: Place| {
+        journal.root.branches[place.branch].tip.log.lane == Lane::Bulk
+            && !theirs.has(place)
+            && !chunks.has(place)
+    };
+    let mut unwanted = Cut::default();
+    for (tip, branch) in journal.branches() {
+        let is_unwanted = match branch.tip.log.lane {
+            Lane::Bulk => theirs.get(tip.branch) >= chunks.get(tip.branch),
+            Lane::Main => branch.lineage.ancestors.places().any(is_left_out),
+        };
+        is_unwanted.then(|| unwanted.raise(tip));
+    }
+    unwanted
 }

@@ -16,7 +16,7 @@ mod session;
 mod transfer;
 
 pub(crate) use self::access::{Access, Reader};
-pub(crate) use self::chunks::chunks_to_send;
+pub(crate) use self::chunks::{chunks_to_send, unwanted};
 pub(crate) use self::compare::{answer, describe, shelves_start};
 pub(crate) use self::gate::{Gate, TURN_MS};
 #[cfg(test)]

@@ -65,6 +65,7 @@ struct Sending {
 #[derive(Default)]
 struct Receiving {
     arrived: u64,
+    /// What may be confirmed. It passes `arrived` by the part that has come of a slow frame.
     handled: u64,
     confirm_ms: Option<u64>,
     credit_bytes: usize,
@@ -151,9 +152,19 @@ impl Session {
         Some(batches)
     }
 
+    /// Notes that the next frame is still arriving, and has `bytes` so far. Confirming those tells its
+    /// sender that the path is slow, and not stalled.
+    pub fn note_arriving(&mut self, bytes: usize, now_ms: u64) {
+        self.heard_ms = now_ms;
+        let Receiving { arrived, handled, confirm_ms, .. } = &mut self.receiving;
+        if (*arrived..*arrived + bytes as u64).contains(handled) {
+            (*handled, *confirm_ms) = (*arrived + bytes as u64, Some(now_ms));
+        }
+    }
+
     /// Notes that every frame so far has been handled, so that the next one out confirms them.
     pub fn note_handled(&mut self) {
-        self.receiving.handled = self.receiving.arrived;
+        self.receiving.handled = self.receiving.handled.max(self.receiving.arrived);
     }
 
     /// The frame to which to append whole messages about journal `id`.
@@ -208,7 +219,7 @@ impl Session {
     }
 
     /// Writes the first page of `transfer` with `write`, at once, and lines up the rest as backlog.
-    /// Returns whether that page was all.
+    /// On a crowded link all of it is backlog. Returns whether that page was all.
     pub fn start_transfer<E>(
         &mut self,
         id: JournalId,
@@ -216,7 +227,7 @@ impl Session {
         write: impl FnOnce(&mut Transfer, &mut Vec<u8>) -> Result<bool, E>,
     ) -> Result<bool, E> {
         self.line.retain(|it| it.id != id || it.transfer.is_answer() != transfer.is_answer());
-        let is_done = write(&mut transfer, self.writer(id))?;
+        let is_done = !self.is_crowded() && write(&mut transfer, self.writer(id))?;
         self.line.extend((!is_done).then_some(Waiting { id, transfer, pages: 0 }));
         Ok(is_done)
     }
@@ -278,6 +289,10 @@ impl Session {
         write: impl FnOnce(&mut Transfer, &mut Vec<u8>) -> Result<bool, E>,
     ) -> Result<Option<Transfer>, E> {
         let Some(mut waiting) = self.line.pop_front() else { return Ok(None) };
+        // A frame is of use only once it is whole, so small things do not share one with a page.
+        if self.sending.backlog <= self.sending.sent && self.sending.open.len() > Header::BYTES {
+            self.seal();
+        }
         let out = self.writer(waiting.id);
         // Room for a full frame and its last run, so that it never has to move.
         out.reserve_exact((FRAME_BYTES_FULL + RUN_BYTES_FULL).saturating_sub(out.len()));
@@ -412,7 +427,7 @@ impl Session {
         if awaits == Awaits::Now {
             sending.urged = sending.sent;
         }
-        receiving.confirm_ms.take_if(|_| receiving.handled == receiving.arrived);
+        receiving.confirm_ms.take_if(|_| receiving.handled >= receiving.arrived);
         sending.journal = None;
         sending.sealed.push(frame);
     }
@@ -457,5 +472,31 @@ impl Receiving {
         let most_bytes = if is_behind { FRAME_BYTES_FULL } else { self.credit_bytes_max };
         self.credit_bytes =
             self.credit_bytes.max(wanted_bytes).max(4 * FRAME_BYTES_FULL).min(most_bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_side_gives_up_on_a_frame_that_keeps_arriving() {
+        let (limits, counters) = (Limits::phone(), &mut Counters::default());
+        let gate = Arc::new(Gate::new(&limits));
+        let [mut sender, mut receiver] =
+            [0; 2].map(|_| Session::new(PeerKey([1; 32]), &gate, &limits, 0));
+        (0..100).for_each(|_| sender.send(JournalId::default(), &Message::Missed));
+        sender.await_confirmation(Awaits::Now, 0);
+        let frame = sender.take_frames(0, counters).remove(0);
+        for (bytes, now_ms) in (1..frame.len()).zip((0..).step_by(STALL_MS as usize / 2)) {
+            receiver.note_arriving(bytes, now_ms);
+            sender.receive(&receiver.take_frames(now_ms, counters)[0], now_ms).unwrap();
+            let stalls = [&sender, &receiver].map(|side| side.stall_ms(true));
+            assert!(stalls == [Some(now_ms + STALL_MS); 2] && !sender.is_confirmed());
+        }
+        receiver.receive(&frame, 0).unwrap();
+        receiver.note_handled();
+        sender.receive(&receiver.take_frames(0, counters)[0], 0).unwrap();
+        assert!(sender.is_confirmed());
     }
 }

@@ -58,7 +58,7 @@ impl Transfer {
         self.answer.is_some()
     }
 
-    /// Whether its facts are so few that they go with the statements, ahead of all backlog.
+    /// Whether its facts are so few that they all go with the statements, ahead of all backlog.
     pub fn is_small(&self, journal: &Journal) -> bool {
         self.lacking(journal, Lane::Main, None) <= SMALL_FACTS_MAX
             && self.lacking(journal, Lane::Bulk, self.chunks.as_ref()) == 0
@@ -93,10 +93,12 @@ impl Transfer {
         if out.len() >= end {
             return Ok(false);
         }
-        let is_backlog = is_first && !self.is_small(journal);
+        // A few facts of the main lane pass all backlog, whatever chunks are to follow them.
+        let is_backlog = is_first && self.lacking(journal, Lane::Main, None) > SMALL_FACTS_MAX;
+        let bulk = (self.chunks.as_ref(), is_first);
         let is_done = match &mut self.facts {
             Some(_) if is_backlog => false,
-            Some(theirs) => journal.write_runs(rows, theirs, self.chunks.as_ref(), out, end)?,
+            Some(theirs) => journal.write_runs(rows, theirs, bulk, out, end)?,
             None => true,
         };
         // What was sent may be short of what is held, also for want of an ancestor.

@@ -83,11 +83,11 @@ fn a_relay_with_no_room_for_the_end_drops_the_data_too() {
     for total_bytes_max in [1_000, 100_000] {
         let mut world = deleting(1);
         world.peers[RELAY].config.limits.total_bytes_max = total_bytes_max;
-        // It may not let the photo go for being held by all, since the friend lacks it.
+        // It may not let the photo go for being held by all, since the friend has no room for it.
         world.set_online(FRIEND, false);
         world.peers[FRIEND].disk.wipe();
+        world.peers[FRIEND].config.limits.total_bytes_max = 200_000;
         world.restart(FRIEND);
-        world.peers[FRIEND].node.as_mut().unwrap().set_metered(true);
         world.restart(RELAY);
         for _ in 0..5 {
             pass_days(&mut world, 5, &ROSTER);

@@ -194,3 +194,33 @@ fn a_relay_keeps_nothing_about_the_newcomer_of_a_change_that_lost() {
     relay.mailboxes().forget(world.journal, kinfold_core::Time::default()).unwrap();
     assert_eq!(world.counters(RELAY).held_bytes, 0);
 }
+
+#[test]
+fn a_metered_guardian_does_not_stop_the_forgetting_and_gets_the_photos_later() {
+    let mut world = small_relay();
+    world.peers[6].metered = true;
+    world.restart(6);
+    save_photos(&mut world, &ROSTER.repeat(2), &[]);
+    assert!(world.status(6).bytes < PHOTO_BYTES as u64);
+    world.peers[6].metered = false;
+    world.restart(6);
+    wake_in_rounds(&mut world, &ROSTER);
+    world.assert_equal(&ROSTER);
+}
+
+#[test]
+fn a_metered_guardian_that_has_lost_its_copy_does_not_stop_a_recovery() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    world.only(&[]);
+    world.peers[6].metered = true;
+    world.peers[6].disk.wipe();
+    world.restart(6);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    // It sleeps through the vote, so nothing waits for it to fetch.
+    world.wake(&[2, 3, 4].repeat(3));
+    wake_in_rounds(&mut world, &[2, 3, 4, 5, 6, NEW]);
+    assert!(world.done(NEW, recovery));
+    assert_whole(&mut world, NEW);
+    assert!(world.status(6).bytes < PHOTO_BYTES as u64);
+}

@@ -208,7 +208,7 @@ fn cut_off_from_a_photo() -> World {
     world.set_online(RELAY + 1, true);
     world.hold_frames(RELAY + 1);
     wake_until_it_asks(&mut world, 2);
-    while !world.frames.iter().any(|(.., frame)| tap::describe(frame).contains("has")) {
+    while !world.frames.iter().any(|(.., frame)| tap::describe(frame).contains("run")) {
         world.run_frames(1);
     }
     world.set_online(RELAY, false);

@@ -1,5 +1,7 @@
 //! Large copies: how much a link has in flight, and whose turn it is.
 
+mod progress;
+
 use kinfold_core::*;
 
 use crate::world::*;

@@ -35,7 +35,7 @@ pub struct Bodies {
 pub struct Body {
     pub bytes: Vec<u8>,
     lender: Option<Spares>,
-    _shares: [Option<OwnedSemaphorePermit>; 2],
+    shares: [Option<OwnedSemaphorePermit>; 2],
 }
 
 impl Default for Spares {
@@ -56,18 +56,25 @@ impl Bodies {
     /// Waits until the connection may read `bytes` more, and returns an empty body with room for them.
     pub async fn next(&self, bytes: usize) -> Body {
         let share = bytes.min(self.ahead_bytes_max / 2) as u32;
-        let mut _shares = [self.ahead.clone().acquire_many_owned(share).await.ok(), None];
+        let mut shares = [self.ahead.clone().acquire_many_owned(share).await.ok(), None];
         if let Some(arriving) = self.arriving.as_ref().filter(|_| bytes > SMALL_BYTES) {
-            _shares[1] = arriving.clone().acquire_many_owned(bytes as u32).await.ok();
+            shares[1] = arriving.clone().acquire_many_owned(bytes as u32).await.ok();
         }
         let is_large = (SMALL_BYTES + 1..=SPARE_BYTES).contains(&bytes);
         match is_large.then(|| self.spares.0.lock().pop()).flatten() {
             Some(mut spare) => {
                 spare.reserve_exact(SPARE_BYTES);
-                Body { bytes: spare, lender: Some(self.spares.clone()), _shares }
+                Body { bytes: spare, lender: Some(self.spares.clone()), shares }
             }
-            None => Body { bytes: Vec::with_capacity(bytes), lender: None, _shares },
+            None => Body { bytes: Vec::with_capacity(bytes), lender: None, shares },
         }
+    }
+}
+
+impl Body {
+    /// Whether it holds a part of the room that connections share, and that has run out.
+    pub fn keeps_others_waiting(&self) -> bool {
+        self.shares[1].as_ref().is_some_and(|share| share.semaphore().available_permits() == 0)
     }
 }
 

@@ -23,7 +23,8 @@ pub const PROXY_HEADER_BYTES_MAX: usize = 1024;
 /// One TLS record. A connection may always hold this much in each direction, so votes and
 /// receipts flow when the shared budgets are spent.
 pub const SMALL_BYTES: usize = 16 << 10;
-/// A larger frame must arrive at this rate after a start of [`SILENCE`], or its sender is dropped.
+/// While others wait for the room that a larger frame holds, it must arrive at this rate after a
+/// start of [`SILENCE`], or its sender is dropped.
 pub const FRAME_BYTES_PER_S_MIN: usize = 8 << 10;
 /// What a waiting frame or link costs beyond its bytes.
 pub const ITEM_BYTES: usize = 256;

@@ -43,6 +43,12 @@ impl Liveness {
         Self { side, heard: now, awaiting, owing: None, reading: false }
     }
 
+    /// Some bytes have come, but too few to be decrypted.
+    pub fn hear(&mut self, now: Instant) {
+        (self.heard, self.awaiting) = (now, self.awaiting.and(Some(now)));
+        self.owing = self.owing.or(Some(now));
+    }
+
     pub fn start_reading(&mut self, is_ping: bool, now: Instant) {
         self.reading = true;
         self.owing = self.owing.or((!is_ping).then_some(now));

@@ -38,6 +38,8 @@ pub enum Arrival {
     Up(LinkId, PeerKey, Arc<Connection>),
     DialFailed(PeerKey, Cause),
     Frame(LinkId, Body),
+    /// A frame is slow to arrive, and has this many bytes so far.
+    Arriving(LinkId, usize),
     Down(LinkId),
     /// A relay list, not yet checked.
     List(Box<RelayList>),
@@ -105,6 +107,7 @@ impl Network {
                 node.note_wait(delivery.since.elapsed().as_millis() as u64);
                 node.handle_frame(link, &frame)?;
             }
+            Arrival::Arriving(link, bytes) => node.note_arriving(link, bytes),
             Arrival::Down(link) if self.links.remove(&link).is_some() => node.link_down(link),
             Arrival::Down(_) | Arrival::Frame(..) | Arrival::List(_) => {}
         }
@@ -173,6 +176,7 @@ impl Post {
             loop {
                 let (bytes, arrival) = match reader.next().await? {
                     Received::Frame(frame) => (frame.len(), Arrival::Frame(link, frame)),
+                    Received::Arriving(bytes) => (0, Arrival::Arriving(link, bytes)),
                     Received::List(list) => (list.relays.len() * ITEM_BYTES, Arrival::List(list)),
                 };
                 self.admit(arrival, bytes).await;

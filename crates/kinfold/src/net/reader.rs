@@ -1,15 +1,18 @@
 //! The receiving side of a connection.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kinfold_core::{DialRank, PeerKey};
-use tokio::io::{AsyncRead, AsyncReadExt, ReadHalf};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::time::{Instant, timeout_at};
 
 use super::body::{Bodies, Body};
-use super::bounds::{FRAME_BYTES_PER_S_MIN, SILENCE};
+use super::bounds::{FRAME_BYTES_PER_S_MIN, PING, SILENCE};
 use super::connection::Connection;
 use super::host::Host;
 use super::liveness::{Liveness, Side};
@@ -25,14 +28,26 @@ pub struct Reader {
     pub connection: Arc<Connection>,
     side: Side,
     socket: ReadHalf<Box<Socket>>,
+    /// When the socket last brought bytes.
+    heard: Arc<Mutex<Instant>>,
     bodies: Bodies,
+    unfinished: Option<Box<Record>>,
     /// The relay list that the peer has, if it wants newer ones.
     list_version: Option<u64>,
+}
+
+/// A record whose body is arriving.
+struct Record {
+    header: Header,
+    body: Body,
+    start: Instant,
 }
 
 /// What a peer has for this side's node.
 pub enum Received {
     Frame(Body),
+    /// A frame is slow to arrive, and has this many bytes so far.
+    Arriving(usize),
     /// A relay list, not yet checked. Only the side that dialled gets any.
     List(Box<RelayList>),
 }
@@ -45,6 +60,7 @@ impl Reader {
         mut socket: Box<Socket>,
     ) -> Self {
         socket.get_mut().0.end_handshake(&host.meter);
+        let heard = socket.get_ref().0.heard.clone();
         let (socket, output) = tokio::io::split(socket);
         let connection = Connection::new(host, side, output);
         Self {
@@ -53,7 +69,9 @@ impl Reader {
             connection,
             side,
             socket,
+            heard,
             bodies: Bodies::new(host, side),
+            unfinished: None,
             list_version: None,
         }
     }
@@ -62,11 +80,19 @@ impl Reader {
     /// since it cannot be heard meanwhile.
     pub async fn next(&mut self) -> io::Result<Received> {
         loop {
-            self.connection.note(Liveness::finish_reading);
-            let Header { kind, bytes } = Header::read(&mut self.socket).await?;
-            self.connection.note(|liveness, now| liveness.start_reading(kind == Kind::Ping, now));
-            let mut body = self.bodies.next(bytes).await;
-            read_body(&mut self.socket, &mut body.bytes, bytes).await?;
+            let mut record = match self.unfinished.take() {
+                Some(record) => *record,
+                None => self.begin_record().await?,
+            };
+            let (is_whole, kind) = (self.read_body(&mut record).await?, record.header.kind);
+            if !is_whole {
+                let bytes = self.unfinished.insert(Box::new(record)).body.len();
+                if kind == Kind::Frame {
+                    return Ok(Received::Arriving(bytes));
+                }
+                continue;
+            }
+            let body = record.body;
             let received = match (kind, self.side) {
                 (Kind::Frame, _) => Some(Received::Frame(body)),
                 (Kind::Ping, _) => None,
@@ -91,6 +117,45 @@ impl Reader {
         }
     }
 
+    /// Waits for a header, and then for room for its body.
+    async fn begin_record(&mut self) -> io::Result<Record> {
+        self.connection.note(Liveness::finish_reading);
+        let (mut read, mut heard) = (pin!(Header::read(&mut self.socket)), *self.heard.lock());
+        let header = poll_fn(|context| {
+            let (poll, latest) = (read.as_mut().poll(context), *self.heard.lock());
+            if poll.is_pending() && std::mem::replace(&mut heard, latest) != latest {
+                self.connection.note(Liveness::hear);
+            }
+            poll
+        });
+        let header = header.await?;
+        let is_ping = header.kind == Kind::Ping;
+        self.connection.note(|liveness, now| liveness.start_reading(is_ping, now));
+        let body = self.bodies.next(header.bytes).await;
+        Ok(Record { header, body, start: Instant::now() })
+    }
+
+    /// Reads for up to [`PING`], and says whether the body is whole. A peer may be as slow as it
+    /// likes while that holds up nobody else, since a phone's links all share one path.
+    async fn read_body(&mut self, Record { header, body, start }: &mut Record) -> io::Result<bool> {
+        let silent = || (*self.heard.lock()).max(*start) + SILENCE;
+        let pause = Instant::now() + PING;
+        while body.len() < header.bytes {
+            let mut input = (&mut self.socket).take((header.bytes - body.len()) as u64);
+            let Ok(read) = timeout_at(pause.min(silent()), input.read_buf(&mut body.bytes)).await
+            else {
+                let earned = Duration::from_secs((body.len() / FRAME_BYTES_PER_S_MIN) as u64);
+                let is_too_slow = body.keeps_others_waiting() && start.elapsed() > earned + SILENCE;
+                let is_over = is_too_slow || silent() <= Instant::now();
+                return if is_over { Err(io::ErrorKind::TimedOut.into()) } else { Ok(false) };
+            };
+            if read? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(true)
+    }
+
     /// A live peer's probes make this run each minute.
     fn hand_over_list(&mut self) {
         let directory = &self.connection.host.directory;
@@ -99,21 +164,4 @@ impl Reader {
             self.connection.push(Kind::List, list.to_vec());
         }
     }
-}
-
-async fn read_body(
-    input: &mut (impl AsyncRead + Unpin),
-    body: &mut Vec<u8>,
-    bytes: usize,
-) -> io::Result<()> {
-    let mut input = input.take(bytes as u64);
-    let start = Instant::now();
-    while body.len() < bytes {
-        let earned = Duration::from_secs((body.len() / FRAME_BYTES_PER_S_MIN) as u64);
-        let deadline = (start + earned).min(Instant::now()) + SILENCE;
-        if timeout_at(deadline, input.read_buf(body)).await?? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
-    }
-    Ok(())
 }

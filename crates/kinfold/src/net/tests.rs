@@ -359,3 +359,29 @@ async fn a_peer_that_never_answers_is_given_up_on() {
     let paused = Contact { key: PeerKey([7; 32]), address };
     Peer::new(1).expect_dial_to_fail(paused, Cause::Unreachable).await;
 }
+
+#[tokio::test]
+async fn a_frame_may_be_slow_unless_others_wait_for_its_room() {
+    const BYTES: usize = 32 << 10;
+    let drip = async |arriving_bytes_max| {
+        let bounds = Bounds { arriving_bytes_max, ..Bounds::PHONE };
+        let (ann, mut bob) = (Peer::new(1), Peer::with(2, Entry::PHONE, bounds));
+        let mut socket = ann.connect(&bob.contact()).await.unwrap();
+        let mut bytes = record(Kind::Frame, &[7; BYTES]);
+        let rest = bytes.split_off(SILENCE.as_secs() as usize + 14);
+        socket.write_all(&bytes[..10]).await.unwrap();
+        let (link, _) = bob.expect_up(ann.key()).await;
+        for part in bytes[10..].chunks(1).chain([&rest[..]]) {
+            sleep(Duration::from_secs(1)).await;
+            socket.write_all(part).await.and(socket.flush().await).ok();
+        }
+        assert!(matches!(bob.next().await, Arrival::Arriving(on, 1..) if on == link));
+        loop {
+            match bob.next().await {
+                Arrival::Arriving(..) => {}
+                last => return matches!(last, Arrival::Frame(_, frame) if *frame == [7; BYTES]),
+            }
+        }
+    };
+    assert_eq!(tokio::join!(drip(2 * BYTES), drip(BYTES)), (true, false));
+}

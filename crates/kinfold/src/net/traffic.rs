@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use rustix::net::{SendFlags, sendmsg};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 /// A plain `writev` to a peer that has hung up would end any app that does not ignore `SIGPIPE`.
 #[cfg(not(target_vendor = "apple"))]
@@ -84,6 +86,8 @@ impl Meter {
 pub struct Metered {
     stream: TcpStream,
     meter: Arc<Meter>,
+    /// When bytes last came. On a slow path TLS shows nothing of them for a long time.
+    pub heard: Arc<Mutex<Instant>>,
     /// What was read ahead, and how much of it was taken. It has room only while bytes keep coming.
     ahead: Vec<u8>,
     taken_bytes: usize,
@@ -93,7 +97,8 @@ impl Metered {
     /// Counts on a meter of its own, since only the handshake tells whose connection it is.
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, meter: Arc::new(Meter::new()), ahead: Vec::new(), taken_bytes: 0 })
+        let (meter, heard) = (Arc::new(Meter::new()), Arc::new(Mutex::new(Instant::now())));
+        Ok(Self { stream, meter, heard, ahead: Vec::new(), taken_bytes: 0 })
     }
 
     /// Books the bytes so far as a handshake on `meter`, and counts there from now on.
@@ -103,6 +108,13 @@ impl Metered {
         meter.received_bytes.fetch_add(handshake.received_bytes, Relaxed);
         self.count(|meter| &meter.connections, 1);
         self.count(|meter| &meter.handshake_bytes, handshake.sent_bytes + handshake.received_bytes);
+    }
+
+    fn count_received(&self, bytes: usize) {
+        if bytes > 0 {
+            self.count(|meter| &meter.received_bytes, bytes as u64);
+            *self.heard.lock() = Instant::now();
+        }
     }
 
     fn count(&self, field: impl Fn(&Meter) -> &AtomicU64, amount: u64) {
@@ -122,7 +134,7 @@ impl AsyncRead for Metered {
             this.ahead.clear();
             this.taken_bytes = 0;
             let read = pin!(this.stream.read_buf(&mut this.ahead)).poll(context);
-            this.count(|meter| &meter.received_bytes, this.ahead.len() as u64);
+            this.count_received(this.ahead.len());
             if this.ahead.is_empty() {
                 this.ahead = Vec::new();
                 return read.map_ok(drop);
@@ -131,7 +143,7 @@ impl AsyncRead for Metered {
         if this.ahead.is_empty() {
             let before = buffer.filled().len();
             ready!(Pin::new(&mut this.stream).poll_read(context, buffer))?;
-            this.count(|meter| &meter.received_bytes, (buffer.filled().len() - before) as u64);
+            this.count_received(buffer.filled().len() - before);
             if buffer.remaining() == 0 {
                 this.ahead.reserve_exact(READ_AHEAD_BYTES);
             }

@@ -60,8 +60,14 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
             biased;
             (received, reader) = &mut next => {
                 next.set(read(reader));
-                let Received::Frame(frame) = received? else { continue };
-                Some(frame)
+                match received? {
+                    Received::Frame(frame) => Some(frame),
+                    Received::Arriving(bytes) => {
+                        guest.visit.note_arriving(bytes, service.clock.now());
+                        None
+                    }
+                    Received::List(_) => continue,
+                }
             }
             () = bell.0.notified() => None,
             () = &mut timer, if is_armed => {

@@ -8,23 +8,39 @@ use crate::wire::Chunks;
 use crate::{Cause, Head, Lane, Phase, Result, Role};
 
 impl Node {
-    /// A first copy of a journal would need nearly all of them, so it gets none.
-    pub(super) fn chunks_to_ask(&self, journal: &Journal) -> Result<Chunks> {
+    /// A first copy of a journal would need nearly all of them, so it gets none. Nor does a guardian
+    /// that has lost its copy, until an agreement waits for it.
+    pub(super) fn chunks_to_ask(&mut self, journal: &Journal) -> Result<Chunks> {
         Ok(match self.net.metered {
             _ if !self.has_part(journal.id) => Chunks::OnlyCommits,
             false => Chunks::All,
-            true if self.is_counted_on(journal)? => Chunks::Ancestors,
-            true => Chunks::None,
+            true => match self.is_counted_on(journal)? {
+                true => Chunks::Ancestors,
+                false if self.is_awaited_while_behind(journal)? => Chunks::All,
+                false => Chunks::None,
+            },
         })
     }
 
     /// Asks for what the last epoch's closings name, if either side's metered link has kept it back.
     /// Each peer is asked once in an epoch, and again when it has more.
     pub(in crate::node) fn fetch_closed(&mut self, journal: &Journal) -> Result<()> {
-        let is_counted_on = self.is_counted_on(journal)?;
-        let Some(topic) = self.net.topics.get_mut(&journal.id).filter(|_| is_counted_on) else {
-            return Ok(());
-        };
+        if self.is_counted_on(journal)? {
+            self.ask_for_chunks(journal, true);
+        }
+        Ok(())
+    }
+
+    /// The same for what a guardian has vouched for and lost, once an agreement waits for it.
+    pub(in crate::node) fn fetch_vouched(&mut self, journal: &Journal) -> Result<()> {
+        if self.net.metered && self.is_awaited_while_behind(journal)? {
+            self.ask_for_chunks(journal, false);
+        }
+        Ok(())
+    }
+
+    fn ask_for_chunks(&mut self, journal: &Journal, wants_closed: bool) {
+        let Some(topic) = self.net.topics.get_mut(&journal.id) else { return };
         for channel in
             topic.channels.iter_mut().filter(|it| !it.is_at_work() && it.theirs.is_some())
         {
@@ -34,12 +50,11 @@ impl Node {
                 *holder == channel.reader.peer && head.log.lane == Lane::Bulk
             }) && std::mem::replace(&mut channel.effort.closed, asked) != asked
             {
-                channel.effort.wants_closed = true;
+                channel.effort.wants_closed = wants_closed;
                 channel.expect(0, false);
                 self.net.stirred.insert(journal.id);
             }
         }
-        Ok(())
     }
 
     /// On a device: remembers which large values it has left unfetched, so that reads can say so

@@ -8,7 +8,7 @@ use crate::rows::Dirty;
 use crate::statement::Statement;
 use crate::sync::{Access, BEAT_MS, Intake, PhoneTerms, Quota, Transfer, Turn, answer, on_beat};
 use crate::wire::{Ask, Message};
-use crate::{Lane, LinkId, Result};
+use crate::{LinkId, Result};
 
 impl Node {
     /// A phone that is asked also learns from that whether it should ask in turn.
@@ -126,7 +126,8 @@ impl Node {
         if taken.has_stored_facts {
             self.drop_held_lacking(journal)?;
         }
-        self.delay_sync(journal, dirty);
+        let is_answer = self.net.channel(id, link).is_some_and(|it| it.is_fetching());
+        self.delay_sync(journal, dirty, is_answer && taken.has_stored);
         Ok(())
     }
 
@@ -168,12 +169,13 @@ impl Node {
     }
 
     /// What peers send binds nobody until a receipt or a view names it, and that syncs it. So it
-    /// waits, but only until the next beat while much more is on its way.
-    fn delay_sync(&mut self, journal: &Journal, before: Dirty) {
+    /// waits. What was fetched waits only until the next beat, or wakes that end in a kill would all
+    /// fetch the same.
+    fn delay_sync(&mut self, journal: &Journal, before: Dirty, was_fetched: bool) {
         if before < Dirty::Yes && self.rows.dirty > before && !journal.root.halted {
             self.rows.dirty = Dirty::Hearsay;
         }
-        if [Lane::Main, Lane::Bulk].iter().any(|lane| self.net.expects(journal, *lane)) {
+        if was_fetched {
             self.timers.arm(Timer::Commit, on_beat(self.now.monotonic_ms + BEAT_MS));
         }
     }

@@ -1,0 +1,125 @@
+//! Each wake keeps what it got, and what matters does not wait behind what does not.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+const RELAY: usize = PHONES;
+const NEW: usize = SPARE[0];
+const PHOTO_BYTES: usize = 300_000;
+
+/// Only the owner and three guardians are awake for these many rotations.
+fn rotate(world: &mut World, count: usize) {
+    world.only(&[OWNER, 2, 3, 4]);
+    for _ in 0..count {
+        let rotation = world.propose(OWNER, Operation::Rotate);
+        world.run();
+        assert!(world.done(OWNER, rotation));
+    }
+    world.only(&[]);
+}
+
+/// Guardian 4 has lost its data folder and is metered. A photo came before that.
+fn with_a_wiped_metered_guardian(relays: usize) -> World {
+    let mut world = World::new(relays);
+    world.put(OWNER, "note", b"precious");
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.run();
+    world.only(&[]);
+    world.peers[4].metered = true;
+    world.peers[4].disk.wipe();
+    world.restart(4);
+    world.only(&ROSTER);
+    assert!(world.status(4).bytes < 10_000, "it fetched with nothing waiting for it");
+    world
+}
+
+#[test]
+fn a_metered_guardian_fetches_its_lost_copy_for_a_recovery_that_needs_it() {
+    for relays in [0, 2] {
+        let mut world = with_a_wiped_metered_guardian(relays);
+        [OWNER, SECOND, 5, 6].into_iter().for_each(|phone| world.lose(phone));
+        let recovery = world.recover(NEW, &[2, 3, 4]);
+        world.only(&[2, 3, 4, NEW]);
+        world.run_for(20_000);
+        assert!(world.done(NEW, recovery), "{relays} relays");
+        assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+    }
+}
+
+#[test]
+fn a_metered_guardian_fetches_its_lost_copy_for_a_rotation_that_needs_it() {
+    let mut world = with_a_wiped_metered_guardian(2);
+    world.only(&[]);
+    let rotation = world.propose(OWNER, Operation::Rotate);
+    world.wake(&[OWNER, 2, 3, 4].repeat(5));
+    assert!(world.done(OWNER, rotation));
+}
+
+#[test]
+fn a_wake_that_is_killed_keeps_the_commits_that_it_fetched() {
+    let mut world = World::new(1);
+    rotate(&mut world, 3);
+    world.set_online(6, true);
+    // Only the answer's first frame arrives, so the guardian has no cause to sign anything.
+    world.weather.delay_ms = 1_000;
+    world.run_for(2_900);
+    world.restart(6);
+    assert_eq!(world.status(6).epoch, Some(3));
+}
+
+#[test]
+fn a_note_comes_in_the_first_frame_though_its_journal_has_a_photo_too() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, 2, 3]);
+    let save = world.put(OWNER, "note", b"small");
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.run();
+    world.peers[RELAY].config.limits.transfers_max = 0;
+    world.only(&[]);
+    world.restart(RELAY);
+    world.wake(&[4, OWNER]);
+    assert!(world.acked(OWNER, save));
+    assert!(world.status(4).bytes < 10_000);
+}
+
+#[test]
+fn small_answers_share_no_frame_with_a_backlog() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "note", b"small");
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.run();
+    world.frames.clear();
+    world.wake(&[2]);
+    let mut answers = world.frames.iter().filter(|(_, to, _)| *to == 2);
+    let (.., first) = answers.find(|(.., frame)| tap::describe(frame).contains("has")).unwrap();
+    assert!(first.len() < 10_000);
+}
+
+#[test]
+fn a_guardian_that_refills_many_journals_keeps_to_its_links_bound() {
+    let mut world = World::new(1);
+    for owner in SPARE {
+        world.found(owner, &[], &GUARDIANS, 0);
+        world.run();
+        (0..3).for_each(|n| _ = world.put(owner, &format!("{n}"), &bytes(n, 60_000)));
+        world.run();
+    }
+    world.only(&[]);
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    world.peers[2].config.limits.link_window_bytes = 1;
+    world.restart(2);
+    world.frames.clear();
+    world.weather.delay_ms = 100;
+    world.set_online(2, true);
+    let (mut burst_bytes_max, mut before) = (0, world.counters(2).bytes_sent);
+    for _ in 0..100 {
+        world.run_for(100);
+        let sent = world.counters(2).bytes_sent;
+        burst_bytes_max = burst_bytes_max.max(sent - std::mem::replace(&mut before, sent));
+    }
+    assert!(burst_bytes_max < 1_000_000, "{burst_bytes_max}");
+    assert!(world.counters(RELAY).held_bytes > 7 * 180_000);
+}

@@ -1,0 +1,15 @@
+# Killed wakes and slow paths fetched the same bytes for ever
+
+Cases: killed-wakes-keep-no-commits and slow-path-fetches-nothing. Found by the tester of overload and links (a model).
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Wakes of 8 s that ended in a kill kept none of 600 commits. | Only a fetch of facts was committed on the beat. All else waited for 10 s. | Whatever an answer stores is committed on the next beat. | `a_wake_that_is_killed_keeps_the_commits_that_it_fetched` |
+| At 256 kbit/s with eight relays, each link was cut amid its first frame. | Every frame had to arrive at 8 KiB/s, on each link. | That rate holds only while others wait for the room that the frame takes. Any byte on the socket ends a silence. | `a_frame_may_be_slow_unless_others_wait_for_its_room` |
+| Both ends would have cut it at 30 s anyway. | Only whole frames counted as progress. | Every 3 s the receiver counts and confirms the part that has come. Phones and relays both do, so uploads gain too. | `neither_side_gives_up_on_a_frame_that_keeps_arriving` |
+| Votes and receipts died with that frame. | The first page of backlog was appended to the small answers. | It starts a frame of its own. | `small_answers_share_no_frame_with_a_backlog` |
+
+The set-up of `what_a_lost_peer_offered_is_awaited_until_another_brings_it` and its twin cut the link "mid-pull" at the frame with the peer's heads. That frame no
+longer has chunks, so it now cuts at the first one that has.
+
+**Cost.** A phone that stays online syncs its disk once more after an answer that gives it nothing to sign. A peer that drips a frame keeps its own link.
