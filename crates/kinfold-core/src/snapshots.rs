@@ -90,6 +90,9 @@ fn messages() {
         )),
         Message::Unadmitted { is_banned: true },
         Message::Forgotten(vec![HEAD]),
+        Message::Outdated(vec![HEAD]),
+        Message::Refilling(true),
+        Message::Filled(crate::wire::Witness::Mailbox),
     ];
     insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
 }

@@ -10,7 +10,7 @@ use crate::chain::Beginning;
 use crate::fact::Run;
 use crate::ids::encode_into;
 use crate::journal::Holding;
-use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX, LACKING_HEADS_MAX};
+use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
 use crate::{Head, JournalId, LogId, Pass, Request, SeatKey, Turns};
@@ -96,6 +96,22 @@ pub(crate) enum Message {
     },
     /// Before an answer: acknowledged facts that the mailbox has let go, and now waits to get back.
     Forgotten(Vec<Head>),
+    /// To a mailbox, before a gift: it seems to lack these acknowledged facts, or the genesis of a
+    /// journal that is not new.
+    Outdated(Vec<Head>),
+    /// From a mailbox, before an answer and whenever it changes: whether it has yet to catch up.
+    Refilling(bool),
+    /// To a mailbox that is refilling: the sender has nothing more to give.
+    Filled(Witness),
+}
+
+/// Why it matters that a phone has nothing more to give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Witness {
+    /// It is a guardian that holds all that it has vouched for, or a device with all that it wrote.
+    Member,
+    /// It is level with another mailbox, which is not refilling.
+    Mailbox,
 }
 
 const _: () = assert!(size_of::<Message>() * FRAME_MESSAGES_MAX <= 4 << 20);
@@ -236,7 +252,7 @@ impl Message {
         match self {
             Self::Run(run) => run.is_well_formed(),
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
-            Self::Forgotten(heads) => heads.len() <= LACKING_HEADS_MAX,
+            Self::Forgotten(heads) | Self::Outdated(heads) => heads.len() <= HEADS_MAX,
             Self::Done(done) => done.lacks.len() <= ITEMS_MAX,
             Self::Ask(ask) => ask.detail.as_ref().is_none_or(|detail| {
                 detail.tags.len() <= ITEMS_MAX

@@ -12,6 +12,9 @@ pub struct SyncReport {
     pub caught_up: bool,
     /// Why not, with the causes that last longest first. It is empty exactly if `caught_up`.
     pub shortfalls: Vec<Shortfall>,
+    /// The mailboxes that it is not level with, where another peer made up for that. News that only
+    /// they hold has not arrived.
+    pub excused: Vec<Shortfall>,
     pub facts_stored: u64,
     pub traffic: Traffic,
     pub elapsed_ms: u64,
@@ -46,6 +49,8 @@ pub enum Cause {
     Denied,
     /// Large values wait for an unmetered link.
     Metered,
+    /// The mailbox has lost or missed acknowledged facts, and too few members have filled it since.
+    Refilling,
     /// The peer could not be reached, or its link was cut and could not be made again.
     Unreachable,
     /// The peer named facts that it could not hand over. With no peer, this phone once held facts

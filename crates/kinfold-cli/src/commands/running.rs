@@ -119,8 +119,11 @@ impl Sync {
         if wake.caught_up && wake.traffic.received_bytes == 0 {
             let line = "Nothing to sync: this phone has no seat in a founded identity.";
             return Ok(Report::new(json).line(line));
-        } else if wake.caught_up {
+        } else if wake.caught_up && wake.excused.is_empty() {
             return Ok(Report::new(json).line(format!("Synced: {done}.")));
+        } else if wake.caught_up {
+            let left = format!("Not with every relay: {}.", reasons(&wake.excused));
+            return Ok(Report::new(json).line(format!("Synced: {done}.")).line(left));
         }
         spinner.finish_and_clear();
         globals.output.show(Report::new(json).line(format!("Not caught up: {done}.")))?;

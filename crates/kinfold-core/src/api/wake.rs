@@ -54,6 +54,8 @@ pub enum Cause {
     Denied,
     /// Large values wait for an unmetered link.
     Metered,
+    /// The mailbox has lost or missed acknowledged facts, and too few members have filled it since.
+    Refilling,
     /// The peer could not be reached, or its link was cut and could not be made again.
     Unreachable,
     /// The peer named facts that it could not hand over. With no peer, this phone once held facts
@@ -88,6 +90,9 @@ impl fmt::Display for Shortfall {
             Cause::Denied => write!(f, "{peer} holds no such journal for this phone"),
             Cause::Metered => {
                 write!(f, "large values to or from {peer} wait for an unmetered link")
+            }
+            Cause::Refilling => {
+                write!(f, "{peer} is out of date until more of the journal's phones have synced")
             }
             Cause::Unreachable => write!(f, "{peer} is unreachable"),
             Cause::Missing => write!(f, "{peer} named facts that it cannot hand over yet"),

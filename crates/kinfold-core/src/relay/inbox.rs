@@ -42,6 +42,8 @@ struct State {
     /// What the phone is to do about each journal, and whether the visit has yet to hear of that.
     prompts: BTreeMap<JournalId, Prompt>,
     has_new_prompt: bool,
+    /// The mailboxes that have begun or ceased to refill.
+    refills: BTreeMap<JournalId, bool>,
     /// The sync that must end before the link's next frame leaves.
     awaited_sync: u64,
     idle_since_ms: Option<u64>,
@@ -109,6 +111,15 @@ impl Inbox {
         state.wake_if_sooner(before);
     }
 
+    /// Posts whether a mailbox is refilling, which leaves with the link's next frame.
+    pub fn note_refill(&self, id: JournalId, is_refilling: bool) {
+        let mut state = lock(&self.0);
+        let before = state.due_ms();
+        state.refills.insert(id, is_refilling);
+        state.has_new_prompt = true;
+        state.wake_if_sooner(before);
+    }
+
     pub fn await_sync(&self, number: u64) {
         let mut state = lock(&self.0);
         state.awaited_sync = state.awaited_sync.max(number);
@@ -130,6 +141,9 @@ impl Inbox {
     pub fn deliver(&self, session: &mut Session, now_ms: u64) {
         let mut state = lock(&self.0);
         state.has_new_prompt = false;
+        for (id, is_refilling) in std::mem::take(&mut state.refills) {
+            session.send(id, &Message::Refilling(is_refilling));
+        }
         // The peer's next confirmation makes room, and brings the visit back here.
         if session.is_crowded() {
             let later_ms = on_beat(now_ms + UNHURRIED_MS);

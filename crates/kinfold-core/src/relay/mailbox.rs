@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use super::cache::Cache;
 use super::inbox::Prompt;
-use super::{Bin, Inbox, Mailboxes, Waking};
+use super::{Bin, Inbox, Mailboxes, Waking, refill};
 use crate::journal::{Journal, News};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{
     Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones, on_beat,
     proposed_phones, seatings_of, unnamed_phones,
 };
-use crate::wire::{Ask, Chunks, Message};
-use crate::{Counters, DiskError, Error, JournalId, Pass, PeerKey, Result, Role, Time};
+use crate::wire::{Ask, Chunks, Message, Witness};
+use crate::{Counters, DiskError, Error, Head, JournalId, Pass, PeerKey, Result, Role, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
@@ -27,6 +27,8 @@ pub(super) struct Mailbox {
     is_in_line: bool,
     /// A good pass that a phone has shown, ahead of its genesis.
     pass: Option<Box<Pass>>,
+    /// A phone has said, ahead of its genesis, that the journal is not new.
+    is_old: bool,
     /// The sync that covers all that phones have given it.
     awaited_sync: u64,
 }
@@ -66,8 +68,8 @@ pub(super) struct Caller<'a> {
 
 impl Mailbox {
     pub fn new(id: JournalId) -> Self {
-        let (replica, listeners, is_in_line, pass, awaited_sync) = Default::default();
-        Self { id, replica, listeners, is_in_line, pass, awaited_sync }
+        let (replica, listeners, is_in_line, pass, is_old, awaited_sync) = Default::default();
+        Self { id, replica, listeners, is_in_line, pass, is_old, awaited_sync }
     }
 
     pub fn is_loaded(&self) -> bool {
@@ -124,6 +126,8 @@ impl Mailbox {
             while let Some(message) = messages.next() {
                 match message {
                     Message::Ask(ask) => mailbox.answer(replica, caller, &ask)?,
+                    Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
+                    Message::Filled(witness) => mailbox.on_filled(replica, caller, witness)?,
                     Message::Full { is_final: false } => {}
                     Message::Pass(pass) => {
                         if mailbox.lacks_pass(&replica.journal, caller.relay) {
@@ -264,6 +268,9 @@ impl Mailbox {
         {
             caller.session.send(self.id, &Message::Forgotten(heads));
         }
+        if access > Access::None && refill::is_refilling(rows, now)? {
+            caller.session.send(self.id, &Message::Refilling(true));
+        }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
             caller.counters.full_sent += 1;
@@ -276,6 +283,49 @@ impl Mailbox {
             caller.session,
             caller.counters,
         )
+    }
+
+    fn on_outdated(
+        &mut self,
+        Replica { journal, rows, .. }: &mut Replica,
+        caller: &mut Caller,
+        heads: &[Head],
+    ) -> Result<()> {
+        self.is_old = journal.root.chain == 0;
+        if self.listener(journal, rows, caller)?.reader.access == Access::Full
+            && refill::has_missed(journal, rows, heads)?
+        {
+            self.begin_refill(rows, caller.now)?;
+            self.await_sync(caller.relay);
+        }
+        Ok(())
+    }
+
+    fn begin_refill(&self, rows: &mut Rows, now: Time) -> Result<()> {
+        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, true));
+        refill::begin(rows, now)
+    }
+
+    fn on_filled(
+        &mut self,
+        Replica { journal, rows, .. }: &mut Replica,
+        caller: &mut Caller,
+        witness: Witness,
+    ) -> Result<()> {
+        if self.listener(journal, rows, caller)?.reader.access < Access::Full {
+            return Ok(());
+        }
+        if refill::note_filled((journal, rows), caller.session.peer, witness, caller.now)? {
+            self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, false));
+        }
+        self.await_sync(caller.relay);
+        Ok(())
+    }
+
+    /// Holds back its listeners' frames until what it has stored is on the disk.
+    fn await_sync(&mut self, relay: &Mailboxes) {
+        self.awaited_sync = relay.note_unsaved(self.id);
+        self.listeners.iter().for_each(|it| it.inbox.await_sync(self.awaited_sync));
     }
 
     fn take(
@@ -310,9 +360,11 @@ impl Mailbox {
         if let Some(pass) = self.pass.take_if(|_| journal.root.chain > 0) {
             relay.passes.keep(rows, &pass)?;
         }
+        if journal.root.chain > 0 && std::mem::take(&mut self.is_old) {
+            self.begin_refill(rows, now)?;
+        }
         if taken.has_stored || taken.has_stored_facts {
-            self.awaited_sync = relay.note_unsaved(self.id);
-            self.listeners.iter().for_each(|it| it.inbox.await_sync(self.awaited_sync));
+            self.await_sync(relay);
         }
         let mut may_have_room = false;
         if relay.is_cramped() {

@@ -12,6 +12,7 @@ mod mailbox;
 mod migrate;
 mod node;
 mod passes;
+mod refill;
 mod seats;
 mod sweep;
 mod syncs;

@@ -4,6 +4,9 @@ use kinfold_core::*;
 
 use crate::world::*;
 
+mod bad_relays;
+mod refills;
+
 const RELAY: usize = PHONES;
 const PHOTO_BYTES: usize = 2_000_000;
 
@@ -272,7 +275,8 @@ fn a_fact_that_was_named_is_missed_however_many_logs_came_before_it() {
     }
     world.set_online(RELAY, false);
     world.set_online(RELAY + 1, true);
-    assert_eq!(end(&mut world, SECOND, 60_000), (false, vec![(Cause::Unreachable, Some(RELAY))]));
+    let left = vec![(Cause::Refilling, Some(RELAY + 1)), (Cause::Unreachable, Some(RELAY))];
+    assert_eq!(end(&mut world, SECOND, 60_000), (false, left));
 }
 
 #[test]

@@ -30,6 +30,9 @@ pub struct SyncReport {
     pub caught_up: bool,
     /// Why not, with the causes that last longest first. It is empty exactly if `caught_up`.
     pub shortfalls: Vec<Shortfall>,
+    /// The mailboxes that it is not level with, where another peer made up for that. News that only
+    /// they hold has not arrived.
+    pub excused: Vec<Shortfall>,
     /// Facts that this phone stored meanwhile.
     pub facts_stored: u64,
     /// Bytes and connections.
@@ -216,6 +219,7 @@ impl Wake {
             idle,
             caught_up: shortfalls.is_empty(),
             shortfalls,
+            excused: live.map_or_else(Vec::new, |live| live.node.excused()),
             facts_stored: facts_stored.saturating_sub(self.facts_stored),
             traffic: meter.read().since(self.traffic),
             elapsed_ms: self.start.elapsed().as_millis() as u64,

@@ -141,9 +141,10 @@ async fn a_journal_from_before_passes_keeps_its_mailboxes_and_a_later_one_gets_n
     restart(&mut cluster, false).await;
     restart(&mut cluster, true).await;
     acknowledge(&ann, &guardians).await;
-    for (index, knows_first) in [(2, true), (3, false)] {
-        let _relay = move_to_new_relay(&cluster, index, &guardians[index], knows_first).await;
-        assert_eq!(causes(&guardians[index]).await.is_empty(), knows_first);
+    for (index, knows_first, cause) in [(2, true, Cause::Refilling), (3, false, Cause::NoPass)] {
+        let relay = move_to_new_relay(&cluster, index, &guardians[index], knows_first).await;
+        assert_eq!(causes(&guardians[index]).await, [cause]);
+        assert_eq!(held_bytes(&relay).await > 0, knows_first);
     }
     let stranger = cluster.phone("stranger").await;
     found(&stranger, &guardians).await;

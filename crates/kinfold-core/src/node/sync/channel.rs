@@ -1,5 +1,6 @@
 //! Where one journal stands with one peer.
 
+use super::refill::Refilling;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section};
 use crate::sync::Reader;
@@ -23,6 +24,10 @@ pub(super) struct Channel {
     pub theirs: Option<Digest>,
     /// Why the last comparison ended short of level.
     pub trouble: Option<Cause>,
+    /// Set while the peer is a mailbox that has yet to catch up itself.
+    pub refilling: Option<Refilling>,
+    /// The peer has shown that it may hold more than this phone, and has yet to say what.
+    pub may_have_more: bool,
     /// The peer cannot serve as a mailbox: it has no room, or forged a run.
     pub is_unfit: bool,
     /// The peer is a phone that has yet to be told of news from elsewhere.
@@ -95,6 +100,8 @@ pub(super) struct Effort {
     pub waited: Option<Hash>,
     /// How often in a row the peer has been busy.
     pub refusals: u32,
+    /// The peer is a mailbox that lacked settled facts when it last named its own.
+    pub lacks_settled: bool,
 }
 
 impl Question {
@@ -116,6 +123,8 @@ impl Channel {
             rests_until_ms: 0,
             theirs: None,
             trouble: None,
+            refilling: None,
+            may_have_more: false,
             is_unfit: false,
             owes_change: false,
             has_pushed: false,
@@ -139,7 +148,7 @@ impl Channel {
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        self.is_outdated = true;
+        (self.is_outdated, self.refilling) = (true, None);
         self.effort = Effort::default();
         self.doubt();
     }
@@ -148,8 +157,13 @@ impl Channel {
     pub fn note_own(&mut self, digest: Digest) {
         if self.theirs == Some(digest) && matches!(self.state, State::Idle) && !self.is_outdated {
             (self.due, self.trouble, self.rests_until_ms) = (None, None, 0);
-            self.effort = Effort::default();
+            (self.effort, self.may_have_more) = (Effort::default(), false);
         }
+    }
+
+    /// Whether it has answered in this wake, and since then each side has sent what the other lacked.
+    pub fn is_level(&self) -> bool {
+        matches!(self.state, State::Idle) && self.due.is_none() && self.trouble.is_none()
     }
 
     /// Whether it has the journal's turn. A journal moves to or from one peer at a time, so that

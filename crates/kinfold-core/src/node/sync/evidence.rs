@@ -6,18 +6,25 @@ use super::Topic;
 use super::channel::{Channel, State};
 use super::outcome::{Findings, Standing, judge};
 use crate::journal::Journal;
+use crate::limits::HEADS_MAX;
 use crate::node::Node;
 use crate::sync::Access;
-use crate::{Cause, Contact, Head, JournalId, Lane, LinkId, Outcome, PeerKey, Result};
+use crate::wire::Message;
+use crate::{
+    Cause, Contact, Head, JournalId, Lane, LinkId, LogId, Outcome, PeerKey, Result, Shortfall,
+};
 
 /// What a wake has seen of one journal.
 #[derive(Default)]
 pub(super) struct TopicEvidence {
     /// Heads that this phone is known to lack, with who holds each and why it waits. None may be
-    /// left out. A peer names at most [`HEADS_MAX`](crate::limits::HEADS_MAX).
+    /// left out. A peer names at most [`HEADS_MAX`].
     pub lacking: Vec<(Head, PeerKey, Cause)>,
     /// Heads that it lacks too, and that each mailbox has let go. Only members can bring them.
     forgotten: BTreeMap<PeerKey, Vec<Head>>,
+    /// Heads that it lacks too, and that each peer has named and then left out, as after damage to
+    /// its disk. They exist all the same. The last of each log is enough.
+    withdrawn: BTreeMap<(PeerKey, LogId), Head>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
@@ -33,7 +40,9 @@ impl TopicEvidence {
                 (*head, *mailbox, if waits { Cause::Metered } else { Cause::Missing })
             })
         });
-        self.lacking.iter().copied().chain(forgotten)
+        let withdrawn =
+            self.withdrawn.iter().map(|((peer, _), head)| (*head, *peer, Cause::Missing));
+        self.lacking.iter().copied().chain(forgotten).chain(withdrawn)
     }
 }
 
@@ -71,6 +80,16 @@ impl Node {
 
     /// What the present wake has come to. Ask after a flush.
     pub fn outcome(&self) -> Outcome {
+        self.judge_wake().0
+    }
+
+    /// The mailboxes that it is not level with, where another peer has made up for that. News that
+    /// only they hold has not arrived.
+    pub fn excused(&self) -> Vec<Shortfall> {
+        self.judge_wake().1
+    }
+
+    pub(super) fn judge_wake(&self) -> (Outcome, Vec<Shortfall>) {
         let followed = self.keeper.records().keys().filter(|id| self.has_part(**id));
         let contact = |key| Contact { key, address: self.address_of(key) };
         judge(followed.map(|id| (*id, self.findings(*id))), self.is_idle(), contact)
@@ -84,10 +103,51 @@ impl Node {
     /// Notes that of the heads that the peer on `link` holds, this phone lacks these.
     pub(super) fn note_lacking(&mut self, id: JournalId, link: LinkId, heads: Vec<Head>) {
         if let Some((state, topic)) = self.net.links.get(&link).zip(self.net.topics.get_mut(&id)) {
-            let (lacking, peer) = (&mut topic.evidence.lacking, state.session.peer);
-            lacking.retain(|(_, holder, _)| *holder != peer);
+            let TopicEvidence { lacking, withdrawn, is_full, .. } = &mut topic.evidence;
+            let peer = state.session.peer;
+            for (head, ..) in lacking.extract_if(.., |(_, holder, _)| *holder == peer) {
+                // A phone with no room has stopped counting what it lacks, and says that instead.
+                if !*is_full && withdrawn.len() < HEADS_MAX {
+                    let last = withdrawn.entry((peer, head.log)).or_insert(head);
+                    *last = if head.seq > last.seq { head } else { *last };
+                }
+            }
+            for head in &heads {
+                if withdrawn.get(&(peer, head.log)).is_some_and(|it| it.seq <= head.seq) {
+                    withdrawn.remove(&(peer, head.log));
+                }
+            }
             lacking.splice(..0, heads.into_iter().map(|head| (head, peer, Cause::OutOfTime)));
         }
+    }
+
+    /// Keeps the withdrawn heads that still matter. Nobody need name a log that a base has retired.
+    pub(super) fn review_withdrawn(&mut self, journal: &Journal) -> Result<()> {
+        if let Some(topic) = self.net.topics.get_mut(&journal.id) {
+            let withdrawn = &mut topic.evidence.withdrawn;
+            let heads = Vec::from_iter(withdrawn.values().copied());
+            let heads = journal.not_held(&mut self.rows, &heads)?;
+            withdrawn
+                .retain(|_, head| heads.contains(head) && !journal.has_base_for(head.log.seat));
+        }
+        Ok(())
+    }
+
+    /// Notes whether `message` shows that its sender may hold more than this phone, or says what.
+    pub(super) fn note_word(&mut self, journal: &Journal, link: LinkId, message: &Message) {
+        let Some(channel) = self.net.channel(journal.id, link) else { return };
+        let has_named = channel.question().is_some_and(|question| question.has.is_some());
+        channel.may_have_more = match message {
+            Message::Ask(ask) => ask.holds != journal.digest(),
+            Message::Holds(digest) | Message::Changed(digest) => *digest != journal.digest(),
+            // An answer's commits and statements come before its heads, which count as lacking.
+            Message::Has(_) => false,
+            Message::Done(done) => {
+                done.chain > journal.root.chain
+                    || done.shelved.is_some_and(|it| it != journal.root.shelved.to_le_bytes())
+            }
+            goods => channel.may_have_more || (goods.is_goods() && !has_named),
+        };
     }
 
     /// Notes why those heads are not coming for now. Returns whether there are any.
@@ -156,22 +216,28 @@ impl Node {
 
     fn findings(&self, id: JournalId) -> Findings {
         if self.is_repairing(id) {
-            return Findings { peers: Vec::new(), lacks: vec![(None, Cause::OutOfTime)] };
+            return Findings { lacks: vec![(None, Cause::OutOfTime)], ..Findings::default() };
         }
         let Some(topic) = self.net.topics.get(&id) else { return Findings::default() };
         let TopicEvidence { is_full, parted, .. } = &topic.evidence;
         let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));
         let lacks = topic.evidence.lacks(self.net.metered);
         let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
+        let has_waited = self.has_waited_for_all(id);
+        let lag = |standing, may_have_more: bool| match standing {
+            Standing::Working if has_waited && !may_have_more => Standing::Lagging,
+            standing => standing,
+        };
         for channel in &topic.channels {
-            peers.extend(self.standing(id, topic, channel).map(|it| (channel.reader.peer, it)));
+            let standing = self.standing(id, topic, channel);
+            peers.extend(standing.map(|it| (channel.reader.peer, lag(it, channel.may_have_more))));
         }
         for peer in &topic.wanted {
             // One that may read only the commits has no standing, and is not waited for either.
             let mut readers = topic.channels.iter().map(|channel| &channel.reader);
             let has_no_say = readers.any(|it| it.peer == *peer && it.access == Access::Commits);
             if !has_no_say && peers.iter().all(|(met, _)| met != peer) {
-                peers.push((*peer, self.standing_unmet(*peer)));
+                peers.push((*peer, lag(self.standing_unmet(*peer), false)));
             }
         }
         // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
@@ -187,7 +253,7 @@ impl Node {
         if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| *it == Standing::Level) {
             lacks.push((None, Cause::Missing));
         }
-        Findings { peers, lacks }
+        Findings { peers, lacks, mailboxes: topic.mailboxes.clone() }
     }
 
     /// `None` for a peer that may not write the journal, and so says nothing about it.
@@ -206,7 +272,9 @@ impl Node {
             _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
             _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied) if self.is_only_invited(id) => Standing::Level,
-            trouble => trouble.map_or(Standing::Level, Standing::Failed),
+            Some(cause) => Standing::Failed(cause),
+            None if channel.refilling.is_some() => Standing::Failed(Cause::Refilling),
+            None => Standing::Level,
         })
     }
 

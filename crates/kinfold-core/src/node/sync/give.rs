@@ -67,11 +67,13 @@ impl Node {
         {
             (effort.gave, effort.suspects_fork) = (None, true);
         }
+        effort.lacks_settled &= asked.has.is_some();
         let suspects_fork = effort.suspects_fork;
         let (mut theirs, mut chunks, mut lacking, mut is_withheld) =
             (None, None, Vec::new(), false);
         if let Some(has) = &asked.has {
             let mut held = journal.held_by(&mut self.rows, has, suspects_fork)?;
+            self.warn_if_outdated(journal, link, &held)?;
             held.join(&self.unshared_orphans(journal, &held)?);
             chunks = chunks_to_send(journal, &mut self.rows, &held, done.chunks, self.net.metered)?;
             for last in asked.facts.places().filter(|last| !held.has(*last)) {
@@ -160,6 +162,9 @@ impl Node {
             && channel.reader.access > Access::None
             && channel.effort.gave.replace(both) != Some(both)
         {
+            if chain == 0 {
+                self.warn_unfounded(journal.id, link);
+            }
             self.start_giving(journal, link, Transfer::new(chain, Vec::new(), None, None))?;
         }
         Ok(())

@@ -15,6 +15,7 @@ mod give;
 mod link;
 mod outcome;
 mod passes;
+mod refill;
 mod relays;
 mod search;
 mod serve;
@@ -31,7 +32,7 @@ use crate::journal::Journal;
 use crate::limits::LINK_CHANNELS_MAX;
 use crate::sync::{Access, Gate, Reader};
 use crate::wire::Message;
-use crate::{JournalId, LinkId, PeerKey, Result};
+use crate::{Cause, JournalId, LinkId, Outcome, PeerKey, Result};
 
 #[derive(Default)]
 pub(super) struct Net {
@@ -135,9 +136,12 @@ impl Node {
             && channels.all(|channel| channel.due.is_none())
     }
 
-    /// Whether the phone is online, and its [outcome](Self::outcome) has no shortfall.
+    /// Whether the phone is online, its [outcome](Self::outcome) has no shortfall, and no mailbox is
+    /// still at work.
     pub fn is_caught_up(&self) -> bool {
-        self.net.online && self.outcome().is_caught_up()
+        let (Outcome { shortfalls, .. }, excused) = self.judge_wake();
+        let is_at_work = excused.iter().any(|it| it.cause == Cause::OutOfTime);
+        self.net.online && shortfalls.is_empty() && !is_at_work
     }
 
     /// Whether the wake is over or about to end, after which the platform may kill the process.
@@ -151,6 +155,8 @@ impl Node {
             self.with(id, |node, journal| {
                 node.plan(journal)?;
                 node.ask_due(journal)?;
+                node.review_withdrawn(journal)?;
+                node.witness_refills(journal);
                 node.review_drained(id);
                 Ok(())
             })?;
@@ -220,6 +226,7 @@ impl Node {
         {
             state.used_ms = self.now.monotonic_ms;
         }
+        self.note_word(journal, link, &message);
         match message {
             Message::Ask(ask) => self.on_ask(journal, link, &ask)?,
             Message::Holds(digest) => self.on_holds(journal, link, digest),
@@ -229,6 +236,7 @@ impl Node {
             Message::Unadmitted { is_banned } => self.on_unadmitted(journal, link, is_banned)?,
             Message::Pass(pass) => self.on_pass(journal.id, link, pass)?,
             Message::Forgotten(heads) => self.on_forgotten(journal, link, &heads)?,
+            Message::Refilling(is_refilling) => self.on_refilling(journal.id, link, is_refilling),
             Message::Changed(digest) => self.on_changed(journal, link, digest),
             Message::Missed => {
                 self.net.channel(journal.id, link).into_iter().for_each(Channel::doubt)

@@ -14,6 +14,8 @@ pub(super) struct Findings {
     pub peers: Vec<(PeerKey, Standing)>,
     /// Why facts that are known to exist are not here, and who has them. No other peer excuses this.
     pub lacks: Vec<(Option<PeerKey>, Cause)>,
+    /// The peers that are named even if they are excused.
+    pub mailboxes: Vec<PeerKey>,
 }
 
 /// Where a journal stands with one peer.
@@ -23,6 +25,9 @@ pub(super) enum Standing {
     Level,
     /// A dial, comparison or transfer is under way.
     Working,
+    /// The same, but it has had its chance and shown no news. The wake goes on while it has time,
+    /// and after that a level peer excuses it.
+    Lagging,
     /// It is of no use for now, which a level peer excuses.
     Failed(Cause),
     /// The same, but the wake should go on dialling it if no peer excuses it.
@@ -30,49 +35,64 @@ pub(super) enum Standing {
 }
 
 /// `is_idle` says whether the node has nothing left to send or to wait for on the links that it has.
+/// Also returns the mailboxes that a level peer has excused.
 pub(super) fn judge(
     journals: impl Iterator<Item = (JournalId, Findings)>,
     is_idle: bool,
     contact: impl Fn(PeerKey) -> Contact,
-) -> Outcome {
-    let mut reasons: BTreeMap<(Cause, Option<PeerKey>), Vec<JournalId>> = BTreeMap::new();
+) -> (Outcome, Vec<Shortfall>) {
+    let (mut shortfalls, mut excused) = (Reasons::default(), Reasons::default());
     let mut is_over = is_idle;
-    for (id, Findings { peers, mut lacks }) in journals {
+    for (id, Findings { peers, lacks, mailboxes }) in journals {
         let is_level = peers.iter().any(|(_, standing)| *standing == Standing::Level);
         if peers.is_empty() && lacks.is_empty() {
-            lacks.push((None, Cause::Unreachable));
+            shortfalls.add(Cause::Unreachable, None, id);
         }
         for (peer, standing) in peers {
             let is_needed = !is_level || lacks.iter().any(|(holder, _)| *holder == Some(peer));
-            match standing {
-                Standing::Working => lacks.push((Some(peer), Cause::OutOfTime)),
-                Standing::Failed(cause) | Standing::Redialling(cause) if !is_level => {
-                    lacks.push((Some(peer), cause));
-                }
-                _ => {}
-            }
-            is_over &= match standing {
-                Standing::Working => false,
-                Standing::Redialling(_) => !is_needed,
-                Standing::Level | Standing::Failed(_) => true,
+            let (cause, goes_on) = match standing {
+                Standing::Level => continue,
+                Standing::Working | Standing::Lagging => (Cause::OutOfTime, true),
+                Standing::Redialling(cause) => (cause, is_needed),
+                Standing::Failed(cause) => (cause, false),
             };
+            is_over &= !goes_on;
+            if !is_level || standing == Standing::Working {
+                shortfalls.add(cause, Some(peer), id);
+            } else if mailboxes.contains(&peer) {
+                excused.add(cause, Some(peer), id);
+            }
         }
         for (peer, cause) in lacks {
-            let journals = reasons.entry((cause, peer)).or_default();
-            journals.extend((journals.last() != Some(&id)).then_some(id));
+            shortfalls.add(cause, peer, id);
         }
     }
-    let shortfalls = reasons.into_iter().map(|((cause, peer), journals)| Shortfall {
-        cause,
-        peer: peer.map(&contact),
-        journals,
-    });
-    Outcome { is_over, shortfalls: shortfalls.collect() }
+    (Outcome { is_over, shortfalls: shortfalls.list(&contact) }, excused.list(&contact))
+}
+
+/// The journals that each cause holds up with each peer.
+#[derive(Default)]
+struct Reasons(BTreeMap<(Cause, Option<PeerKey>), Vec<JournalId>>);
+
+impl Reasons {
+    fn add(&mut self, cause: Cause, peer: Option<PeerKey>, id: JournalId) {
+        let journals = self.0.entry((cause, peer)).or_default();
+        journals.extend((journals.last() != Some(&id)).then_some(id));
+    }
+
+    fn list(self, contact: impl Fn(PeerKey) -> Contact) -> Vec<Shortfall> {
+        let shortfall = |((cause, peer), journals): ((_, Option<_>), _)| Shortfall {
+            cause,
+            peer: peer.map(&contact),
+            journals,
+        };
+        self.0.into_iter().map(shortfall).collect()
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Standing::{Failed, Level, Redialling, Working};
+    use super::Standing::{Failed, Lagging, Level, Redialling, Working};
     use super::*;
     use crate::Cause::{Busy, Full, Metered, OutOfTime, Unreachable};
 
@@ -80,8 +100,8 @@ mod tests {
     fn judged(standings: &[Standing], lacks: Option<Cause>) -> (bool, Vec<Cause>) {
         let peers = (0..).zip(standings).map(|(index, it)| (PeerKey([index; 32]), *it)).collect();
         let lacks = Vec::from_iter(lacks.map(|cause| (Some(PeerKey([0; 32])), cause)));
-        let journals = [(JournalId::default(), Findings { peers, lacks })];
-        let outcome = judge(journals.into_iter(), true, |key| Contact { key, address: None });
+        let journals = [(JournalId::default(), Findings { peers, lacks, mailboxes: Vec::new() })];
+        let (outcome, _) = judge(journals.into_iter(), true, |key| Contact { key, address: None });
         (outcome.is_over, outcome.shortfalls.iter().map(|it| it.cause).collect())
     }
 
@@ -90,6 +110,12 @@ mod tests {
         assert_eq!(judged(&[Failed(Full), Level], None), (true, vec![]));
         assert_eq!(judged(&[Redialling(Unreachable), Level], None), (true, vec![]));
         assert_eq!(judged(&[Working, Level], None), (false, vec![OutOfTime]));
+    }
+
+    #[test]
+    fn one_that_lags_keeps_the_wake_going_but_fails_it_only_with_no_level_peer() {
+        assert_eq!(judged(&[Lagging, Level], None), (false, vec![]));
+        assert_eq!(judged(&[Lagging, Lagging], None), (false, vec![OutOfTime, OutOfTime]));
     }
 
     #[test]

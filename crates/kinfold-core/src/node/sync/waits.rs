@@ -1,7 +1,7 @@
 //! What a phone's duties wait for: a first answer, the end of a fetch, or a moment more.
 
-use super::Net;
 use super::channel::{Channel, State};
+use super::{Net, Topic};
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Node;
@@ -19,16 +19,19 @@ const CLOSING_PATIENCE_MS: u64 = 1_000;
 const RECEIPT_BEAT_MS: u64 = 2 * BEAT_MS;
 /// The longest that a vote waits for a second mailbox, so that a bad relay cannot put it off.
 const VOTE_PATIENCE_MS: u64 = 5_000;
+/// A wake that ends sooner than this after the first answer has not given the other peers a chance.
+const LAG_MS: u64 = 500;
 
 #[derive(Default)]
 pub(super) struct Waits {
     /// The mailboxes that have sent the statements that this phone lacked, in this wake.
     answered: Vec<PeerKey>,
-    /// Whether no mailbox is still to do so, and until when a vote waits for that.
+    /// Whether no mailbox is still to do so, and whether a vote has waited for that.
     has_heard_all: bool,
-    vote_ms: u64,
-    /// Whether a peer has sent the statements that this phone lacked, in this wake.
+    has_put_off_vote: bool,
+    /// Whether a peer has sent the statements that this phone lacked, in this wake, and when.
     has_fetched: bool,
+    fetched_ms: u64,
     has_drained: bool,
     was_denied: bool,
     /// Until when the facts of a peer that has gone are awaited.
@@ -36,6 +39,14 @@ pub(super) struct Waits {
     /// When a closing stops waiting for a fetch, and for each lane a receipt.
     closing_ms: Option<u64>,
     receipt_ms: [Option<u64>; 2],
+}
+
+impl Waits {
+    /// Until when a vote waits for a mailbox, if it does.
+    fn vote_ms(&self, now_ms: u64) -> Option<u64> {
+        let until_ms = self.fetched_ms + VOTE_PATIENCE_MS;
+        (self.has_fetched && !self.has_heard_all && now_ms < until_ms).then_some(until_ms)
+    }
 }
 
 impl Net {
@@ -144,12 +155,19 @@ impl Node {
     /// this phone has forgotten (R15).
     pub(in crate::node) fn awaits_mailbox(&mut self, id: JournalId) -> bool {
         self.review_mailboxes(id);
-        let Some(waits) = self.net.topics.get(&id).map(|topic| &topic.waits) else { return false };
-        let awaits = !waits.has_heard_all && self.now.monotonic_ms < waits.vote_ms;
-        if awaits {
-            self.timers.arm(Timer::Due(id), waits.vote_ms);
-        }
-        awaits
+        let Some(Topic { waits, .. }) = self.net.topics.get_mut(&id) else { return false };
+        let vote_ms = waits.vote_ms(self.now.monotonic_ms);
+        waits.has_put_off_vote |= vote_ms.is_some();
+        vote_ms.inspect(|at_ms| self.timers.arm(Timer::Due(id), *at_ms)).is_some()
+    }
+
+    /// Whether the slower peers have had their chance in this wake, and no vote waits for them.
+    pub(super) fn has_waited_for_all(&self, id: JournalId) -> bool {
+        let Some(Topic { waits, .. }) = self.net.topics.get(&id) else { return false };
+        let now_ms = self.now.monotonic_ms;
+        waits.has_fetched
+            && waits.fetched_ms.max(self.net.wake_began_ms.unwrap_or(0)) + LAG_MS <= now_ms
+            && !(waits.has_put_off_vote && waits.vote_ms(now_ms).is_some())
     }
 
     /// Notes when each mailbox has answered or failed. One with the digest of another has too.
@@ -185,7 +203,7 @@ impl Node {
             waits.answered.push(peer);
         }
         if !std::mem::replace(&mut waits.has_fetched, true) {
-            waits.vote_ms = self.now.monotonic_ms + VOTE_PATIENCE_MS;
+            waits.fetched_ms = self.now.monotonic_ms;
             self.due.insert(id);
         }
         self.review_mailboxes(id);

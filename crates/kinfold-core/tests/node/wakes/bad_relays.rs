@@ -1,0 +1,75 @@
+//! One relay that is down, silent or slow, beside a sound one.
+
+use super::*;
+
+fn excused(world: &mut World, phone: usize) -> Vec<(Cause, PeerKey)> {
+    let excused = node(world, phone).excused();
+    excused.into_iter().map(|it| (it.cause, it.peer.unwrap().key)).collect()
+}
+
+#[test]
+fn a_wake_that_has_caught_up_names_the_mailbox_that_it_did_not_reach() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.set_online(RELAY, false);
+    begin(&mut world, OWNER);
+    assert_eq!(end(&mut world, OWNER, 60_000), (true, vec![]));
+    assert_eq!(excused(&mut world, OWNER), [(Cause::Unreachable, world.peers[RELAY].key)]);
+}
+
+#[test]
+fn a_silent_mailbox_is_waited_for_but_fails_no_wake() {
+    for silent in [RELAY, RELAY + 1] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        world.put(OWNER, "note", b"hi");
+        world.hold_frames(silent);
+        begin(&mut world, OWNER);
+        assert_eq!(end(&mut world, OWNER, 100), (false, vec![(Cause::OutOfTime, Some(silent))]));
+        world.run_for(1_000);
+        world.stir(OWNER);
+        assert_eq!(end(&mut world, OWNER, 0), (false, vec![]));
+        assert_eq!(excused(&mut world, OWNER), [(Cause::OutOfTime, world.peers[silent].key)]);
+    }
+}
+
+#[test]
+fn a_wake_has_not_caught_up_while_its_vote_waits_for_a_silent_mailbox() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.propose(OWNER, Operation::Rotate);
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.hold_frames(RELAY + 1);
+    begin(&mut world, 2);
+    for left in [vec![(Cause::OutOfTime, Some(RELAY + 1))], vec![]] {
+        world.run_for(3_000);
+        world.stir(2);
+        assert_eq!(end(&mut world, 2, 0), (false, left));
+    }
+}
+
+#[test]
+fn a_mailbox_that_has_shown_news_and_then_falls_silent_is_not_excused() {
+    let mut unexcused = 0;
+    for only in [RELAY, RELAY + 1] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        let other = 2 * RELAY + 1 - only;
+        world.set_online(other, false);
+        world.put(OWNER, "note", b"hi");
+        assert_eq!(sync(&mut world, OWNER), []);
+        world.set_online(other, true);
+        world.frames.clear();
+        begin(&mut world, SECOND);
+        while world.frames.iter().all(|(from, ..)| *from != only) {
+            world.run_frames(1);
+        }
+        world.hold_frames(only);
+        let (_, left) = end(&mut world, SECOND, 10_000);
+        // The first mailbox is asked for everything, and the second only for its digest.
+        let has_note = !world.get(SECOND, "note", Scope::Latest).unwrap().is_empty();
+        assert!(has_note || left == [(Cause::OutOfTime, Some(only))], "{left:?}");
+        unexcused += usize::from(!has_note);
+    }
+    assert_eq!(unexcused, 1);
+}

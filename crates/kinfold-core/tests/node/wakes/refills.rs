@@ -1,0 +1,137 @@
+//! A mailbox that has lost or missed acknowledged facts is no evidence until it has caught up.
+
+use super::*;
+
+const REFILLING: [(Cause, Option<usize>); 2] =
+    [(Cause::Refilling, Some(RELAY)), (Cause::Unreachable, Some(RELAY + 1))];
+
+fn wipe(world: &mut World, relay: usize) {
+    world.peers[relay].disk.wipe();
+    world.restart(relay);
+}
+
+/// The second device and guardians 5 and 6 have slept through a save.
+fn with_sleepers() -> World {
+    let mut world = World::new(2);
+    world.put(OWNER, "note", b"old");
+    world.run();
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "note", b"new");
+    world.run();
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+    world
+}
+
+#[test]
+fn a_wiped_mailbox_is_no_evidence_until_a_quorum_has_filled_it() {
+    let mut world = with_sleepers();
+    world.set_online(RELAY + 1, false);
+    wipe(&mut world, RELAY);
+    for phone in [SECOND, SECOND, 5, 6, 5, SECOND] {
+        assert_eq!(sync(&mut world, phone), REFILLING, "{phone}");
+        world.restart(RELAY);
+    }
+    for phone in [2, SECOND] {
+        assert_eq!(sync(&mut world, phone), []);
+    }
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn all_devices_together_can_fill_it_too() {
+    let mut world = with_sleepers();
+    world.set_online(RELAY + 1, false);
+    wipe(&mut world, RELAY);
+    assert_eq!(sync(&mut world, SECOND), REFILLING);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(sync(&mut world, phone), []);
+    }
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_guardian_that_has_lost_its_data_is_not_one_of_that_quorum() {
+    let mut world = with_sleepers();
+    world.set_online(RELAY + 1, false);
+    wipe(&mut world, RELAY);
+    wipe(&mut world, 2);
+    for phone in [5, 6, 2, SECOND] {
+        assert!(sync(&mut world, phone).contains(&REFILLING[0]), "{phone}");
+    }
+}
+
+#[test]
+fn two_wiped_mailboxes_do_not_vouch_for_each_other() {
+    let mut world = with_sleepers();
+    [RELAY, RELAY + 1].into_iter().for_each(|relay| wipe(&mut world, relay));
+    let both = [RELAY, RELAY + 1].map(|relay| (Cause::Refilling, Some(relay)));
+    for _ in 0..2 {
+        assert_eq!(sync(&mut world, SECOND), both);
+    }
+    world.only(&ROSTER);
+    assert!(ROSTER.into_iter().all(|phone| node(&mut world, phone).is_caught_up()));
+}
+
+#[test]
+fn a_mailbox_that_was_put_back_is_no_evidence_once_a_phone_has_noticed() {
+    let mut world = World::new(2);
+    let old = world.peers[RELAY].disk.snapshot();
+    for (value, awake) in [(b"old", &ROSTER[..]), (b"new", &[OWNER, 2, 3, 4])] {
+        world.only(awake);
+        world.put(OWNER, "note", value);
+        world.run();
+    }
+    world.only(&[]);
+    world.set_online(RELAY + 1, false);
+    world.peers[RELAY].disk.restore_data(&old);
+    world.restart(RELAY);
+    for phone in [5, SECOND] {
+        assert_eq!(sync(&mut world, phone), REFILLING);
+    }
+}
+
+#[test]
+fn relays_can_be_wiped_in_turn_with_one_wake_between() {
+    let mut world = with_sleepers();
+    for relay in [RELAY, RELAY + 1] {
+        wipe(&mut world, relay);
+        assert_eq!(sync(&mut world, SECOND), []);
+    }
+    world.set_online(RELAY, false);
+    assert_eq!(sync(&mut world, 5), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_ward_with_no_quorum_left_fails_its_guardians_wakes_only_for_30_days() {
+    let mut world = with_sleepers();
+    world.set_online(RELAY + 1, false);
+    wipe(&mut world, RELAY);
+    for _ in 0..2 {
+        assert_eq!(sync(&mut world, 2), REFILLING);
+        world.pass(16 * 24 * 3600);
+    }
+    assert_eq!(sync(&mut world, 2), []);
+}
+
+#[test]
+fn a_fact_that_a_mailbox_named_and_then_lost_is_missed() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.set_online(RELAY + 1, false);
+    world.put(OWNER, "film", &bytes(1, 4 * PHOTO_BYTES));
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.set_online(RELAY + 1, true);
+    begin(&mut world, SECOND);
+    while world.status(SECOND).bytes < PHOTO_BYTES as u64 / 4 {
+        world.run_frames(1);
+    }
+    // As when it meets damage.
+    let (journal, now) = (world.journal, world.time(RELAY));
+    world.peers[RELAY].relay.as_ref().unwrap().mailboxes().forget(journal, now).unwrap();
+    world.stir(RELAY);
+    assert_eq!(end(&mut world, SECOND, 60_000), (true, vec![(Cause::Missing, Some(RELAY))]));
+    world.only(&[SECOND, OWNER]);
+    assert!(node(&mut world, SECOND).is_caught_up());
+}
