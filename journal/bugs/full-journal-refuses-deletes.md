@@ -29,3 +29,13 @@ In `journal/tests/models/room.rs` the thief now fills spare logs too. Every take
 in a spare log can be acknowledged before the device's earlier saves. The delete of a value that itself never fitted stays pending until other space has come back.
 
 **Given up.** Only an allowance for small facts: two imports of small files fill it, and a delete still queues behind them.
+
+## A delete that was already waiting
+
+Case delete-waits-behind-put, left over from the fix above. A device that had not heard of the full journal put its delete in the main log, behind a put that never fitted.
+
+Once it holds more than holders take, it now repeats each such delete in the spare log. The copy descends only from settled facts that the original descends from.
+If the spare log already follows a value of that key which the original never saw, no copy is made, and the owner can delete the key again.
+
+Tests: `a_delete_gets_past_a_put_that_does_not_fit_and_replaces_only_what_it_saw` and `a_repeated_delete_does_not_replace_a_put_that_the_spare_log_already_follows`.
+It costs a fact for each such delete. The original stays pending until space has come back.

@@ -14,6 +14,11 @@ or discard them. It still gives those that a guardian has vouched for or that an
 
 **Cost.** Such an orphan is on one phone only, and that phone's digest differs from its mailboxes', so each of its wakes compares heads.
 
+**That fix hid a loss** (kept-back-orphan-lost-unsaid, found by the tester of relays and full journals, a model). The orphan's log had left the vault's
+list of the phone's own, so when it went with the data folder, `wait` said that all was well. The vault now keeps the tip of each own log in which an orphan
+stands, and a missing one counts as lost. That takes 40 bytes a log, until its orphans are kept or discarded.
+Test: `an_orphan_that_goes_with_the_data_folder_is_reported_lost_unless_it_was_discarded`.
+
 **Left open.** An orphan still counts on the phones that hold it: its own device, and all replicas if it reached a mailbox before the removal.
 
 **Given up.** Freeing orphans. A compaction would have to name heads that are not settled, and that some replicas never get. Those could then neither check it nor apply it.

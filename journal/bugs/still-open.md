@@ -14,13 +14,11 @@ that the row names.
 | lifted-ban-not-noticed | Neither side has a reason to speak again. | Have the relay tell its listeners of a lift, or of new room. |
 | silent-relay-fails-short-wakes (L13) | A wake waits 5 s for a relay that drops packets, and votes now wait for it too. | Let a level mailbox excuse a dial that is still open. |
 | metered-wiped-guardian-holds-recovery | A guardian that is behind needs chunks that a metered link holds back. | Fetch what its receipts name, as for a closing. |
-| delete-waits-behind-put | The delete descends from a put that no holder has room for. | Make it again in the spare log once the journal is known to be full. |
 | pass-on-no-phone (K24) | Members get the pass only from a mailbox. | Let members hand it to each other. |
 | upgraded-journal-gets-no-pass | Spares are tried only if no mailbox can be dialled. | Try them after `Unadmitted` too. |
 | verify-accepts-altered-card-keys (L17) | A card that does not open is shown by its key, without a word. | Fail if a key is given and opens nothing. |
 | metered-guardian-jams-refill | A relay waits for a member to fetch chunks that it has said it does not want. | Leave such a member out, as `has_forgotten_beyond` does. |
 | hung-relay-disk-fails-every-sync | New with syncing before answers: the relay holds a link's frames for as long as its disk hangs. The old bug lost confirmed uploads, so the fix stays. | Answer `busy` while `/health` fails. |
-| kept-back-orphan-lost-unsaid | New with keeping large orphans on their phone: its tip has left `written`, so its loss is not counted. The old bug filled every phone's quota. | Keep the tip while the orphan stands. |
 | relay-told-of-old-ones-forgets-early | New with forgetting moved mailboxes: `relays` is taken for the list by which phones pick. A mailbox is only a cache. | Use only a signed list for that. |
 | unstarted-write-leaves-gap | The guard of a cancelled `write` is inside a coroutine that never ran. | Put it around the coroutine. |
 
@@ -41,6 +39,5 @@ These have no case yet:
 - K13: a peer names a fact and loses it to rot in the same wake, and the phone says "caught up".
 - K12, the rest: a mailbox names at most 16 forgotten heads, and a device keeps at most 16 logs of waiting values.
 - L11: `devices remove` ends the seats that the phone holds for others, and does not say so.
-- A load run (seed 881403) left a metered device with 3.2 MB against a quota of 2 MiB, and its saves pending. It has not been traced.
 - A removed device with an unused key never retires, so it may not revoke its own seats. Its owner's other devices still do.
 - A stolen phone's yes may count again at a guardian that loses its data folder while the relays are wiped, until the next delivery.

@@ -39,6 +39,16 @@ written again. A write that would list over 64 logs lists none.
 departed seat's settled writes: that drops an edit which nobody saw, and changes what old journals show. Answering `busy` until the other device's
 base arrives: that device may sleep for good.
 
-**Still open: old-discard-comes-back.** A write of 0.6.0 has no list, so an orphan that it hid and that settles later is a concurrent value, as it was
-in 0.6.0. The fact does not say whether its author held the orphan, and both guesses lose something. Saving such keys again after the upgrade would
-undo any edit or delete that another device makes at the same time.
+## Discards from before the upgrade
+
+Case old-discard-comes-back, found by the tester of reads, compaction and cancels (a model). A write of 0.6.0 has no list, so an orphan that it hid was a
+concurrent value once it settled.
+
+In its first full wake, an upgraded device now saves a delete for each such key. The delete lists the orphan, and is in a fresh log with no parents. So it
+replaces the orphan alone, every put survives it, and R5 itself is unchanged. Test: `an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes`.
+
+**Cost.** One log, and a fact for each such key, on a device that holds such orphans. The old write does not say whether its author held the orphan, so one that
+came after it and before the upgrade is replaced too. 0.6.0 never showed that one, and it stays in the history. An orphan that settles before
+any device that holds it is upgraded is a concurrent value, as it was in 0.6.0.
+
+**Given up.** Saving the key again: that undoes any edit or delete that another device makes at the same time.

@@ -30,6 +30,8 @@ pub const PARCEL_PAGE_BYTES_MAX: usize = 60 << 20;
 pub const VALUE_BYTES_MAX: u64 = 128 << 20;
 /// The longest key name, in UTF-8.
 pub const KEY_BYTES_MAX: usize = 1024;
+/// More than the body of a delete takes, with the longest key. Holders keep some room for such facts.
+pub const DELETE_BYTES_MAX: usize = 2 << 10;
 /// The longest context, display name or address, in UTF-8.
 pub const NAME_BYTES_MAX: usize = 128;
 /// The largest encrypted card, with a name, an address and the owner's name.

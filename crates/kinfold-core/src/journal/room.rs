@@ -8,11 +8,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Journal;
 use super::commits::Tenure;
+use super::{Journal, Place};
 use crate::fact::Run;
 use crate::limits::{
-    BRANCHES_MAX, JOURNAL_BRANCHES_MAX, SEAT_BRANCHES_MAX, SOURCES_MAX, STATEMENT_BYTES_MAX,
+    BRANCHES_MAX, DELETE_BYTES_MAX, JOURNAL_BRANCHES_MAX, Limits, SEAT_BRANCHES_MAX, SOURCES_MAX,
+    STATEMENT_BYTES_MAX,
 };
 use crate::roster::Epoch;
 use crate::rows::Rows;
@@ -22,8 +23,6 @@ use crate::{Lane, Result};
 const BRANCHES_KEPT: usize = 16;
 /// The logs that a device needs: a main one and a bulk one.
 const LANES: usize = 2;
-/// More than the body of a delete takes, with the longest key.
-const DELETE_BYTES_MAX: usize = 2 << 10;
 
 /// The terms on which a replica takes facts.
 #[derive(Clone, Copy)]
@@ -102,6 +101,12 @@ impl Room {
         *self = Self { recoveries: self.recoveries + 1, since: epoch, ..Self::default() };
     }
 
+    /// Counts at least `save_bytes` against a recovery's room, but leaves the deletes theirs.
+    fn with_saves(self, save_bytes: u64, recovery_bytes: u64) -> Self {
+        let most_bytes = if self.recoveries > 0 { recovery_bytes } else { 0 };
+        Self { save_bytes: self.save_bytes.max(save_bytes.min(most_bytes)), ..self }
+    }
+
     pub(super) fn refund(&mut self, bytes: u64) {
         self.save_bytes = self.save_bytes.saturating_sub(bytes);
     }
@@ -129,7 +134,10 @@ impl Journal {
             && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?)
             && (terms.owed || may_be_below_awaited || self.is_awaited(rows, run.log, run.first)?)
         {
-            return Ok(Some(room));
+            // Or a device would take the recovery's room for unused, and save what no holder takes.
+            let used_bytes = if offer.tenure.joined < room.since { 0 } else { weight_bytes };
+            let save_bytes = room.save_bytes.saturating_add(used_bytes);
+            return Ok(Some(room.with_saves(save_bytes, terms.recovery_bytes)));
         }
         if crowded || offer.tenure.joined < room.since || weight_bytes > terms.disk_bytes {
             return Ok(None);
@@ -162,6 +170,29 @@ impl Journal {
         let recovery_bytes = if room.recoveries > 0 { recovery_bytes } else { 0 };
         (save_bytes <= recovery_bytes.saturating_add(spare_bytes))
             .then_some(Room { save_bytes, ..room })
+    }
+
+    /// Counts again what the seats since the last recovery have saved beyond the quota. A repair
+    /// forgets that, and a replica that catches up may get those saves ahead of the older ones.
+    pub fn recount_room(&mut self, rows: &mut Rows, limits: &Limits) -> Result<()> {
+        let room = self.root.room;
+        let over_bytes = self.root.bytes.saturating_sub(limits.journal_bytes_max);
+        let (most_bytes, mut bytes) = (over_bytes.min(limits.recovery_bytes_max()), 0);
+        for (tip, branch) in self.branches().filter(|_| room.recoveries > 0) {
+            let tenure = self.tenure(rows, branch.tip.log.seat)?;
+            let mut seq = branch.start + 1;
+            while tenure.is_some_and(|it| it.joined >= room.since)
+                && seq <= tip.seq
+                && bytes < most_bytes
+            {
+                let run = self.segment(rows, Place { seq, ..tip })?.run;
+                // Bases have a room of their own.
+                bytes += if run.base.is_some() { 0 } else { run.weight_bytes() };
+                seq = run.last() + 1;
+            }
+        }
+        (self.root.room, self.dirty) = (room.with_saves(bytes, most_bytes), true);
+        Ok(())
     }
 
     /// Whether `seat` may start a branch. One that is still to come counts as a current one.

@@ -16,6 +16,7 @@ impl Node {
             self.review_missing(journal, was_behind)?;
             if has_caught_up {
                 self.doubt_index(journal)?;
+                journal.recount_room(&mut self.rows, &self.config.limits)?;
             }
         }
         if !has_caught_up {
@@ -75,7 +76,8 @@ impl Node {
             return Ok(());
         }
         let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
-        let mut missing = journal.not_held(&mut self.rows, &device.written)?;
+        let saves = Vec::from_iter(device.saves().copied());
+        let mut missing = journal.not_held(&mut self.rows, &saves)?;
         missing
             .retain(|it| !is_asked || waits(it) || self.net.was_cut_off_from(journal.id, it.log));
         let unsure = !is_draft && !missing.is_empty();

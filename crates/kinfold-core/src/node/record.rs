@@ -133,6 +133,10 @@ pub(super) struct DeviceRecord {
     pub stream: u32,
     /// The tips of its own logs.
     pub written: Vec<Head>,
+    /// The tips of those logs of its earlier seats in which an orphan stands.
+    pub orphaned: Vec<Head>,
+    /// It has been upgraded, and has yet to dismiss the orphans that old writes only hide.
+    pub has_old_discards: bool,
     /// Saves may be missing, and it has not yet asked a peer for them.
     pub unsure: bool,
     /// It has asked, and those that a peer has are large values that wait for an unmetered link.
@@ -331,6 +335,19 @@ impl Record {
         let skipped =
             |after: &u64| (1..=SKIPPED_VERSIONS).contains(&version.saturating_sub(*after));
         version <= self.version && !self.skips.iter().any(skipped)
+    }
+}
+
+impl DeviceRecord {
+    /// The last saves of its own that it must hold, or else report as lost.
+    pub fn saves(&self) -> impl Iterator<Item = &Head> {
+        self.written.iter().chain(&self.orphaned)
+    }
+
+    /// Moves to logs that follow nothing yet. Those in use follow all that the device has seen.
+    pub fn take_unused_stream(&mut self) {
+        let is_used = self.written.iter().any(|it| it.log.device_stream() == self.stream);
+        self.stream = self.stream.wrapping_add(is_used.into());
     }
 }
 

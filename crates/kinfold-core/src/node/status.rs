@@ -35,7 +35,7 @@ impl Node {
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
             let (mut missing, now_s) = (0, node.steady_s());
             let mut lost_tips = Vec::new();
-            for head in &record.device.written {
+            for head in record.device.saves() {
                 let known = journal.branches().map(|(_, b)| &b.tip).chain(&record.shown);
                 let last = known.filter(|known| known.log == head.log).map(|known| known.seq).max();
                 missing += head.seq.saturating_sub(last.unwrap_or(0));

@@ -53,9 +53,8 @@ impl<'a> Quota<'a> {
             let rows_left = row_bytes.saturating_sub(journal.size(rows).fact_bytes);
             weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
         };
-        // Holders allow a little more than devices write, so that saves made at the same time fit.
-        let [weight_bytes, recovery_bytes] = [quota_bytes, limits.recovery_bytes_max()]
-            .map(|bytes| bytes.saturating_add(quota_bytes / 8));
+        let [weight_bytes, recovery_bytes] =
+            [quota_bytes, limits.recovery_bytes_max()].map(|bytes| self.for_holders(bytes));
         // However small the quota, a base names each branch once, and again in each closing.
         let heads = (journal.root.branches.len() + 1) * (HOLDERS_MAX + 2);
         let base_bytes = quota_bytes.max(heads as u64 * FACT_OVERHEAD_BYTES);
@@ -88,12 +87,22 @@ impl<'a> Quota<'a> {
     /// The journal's room once this device has deleted beyond the quota. It stops before holders do,
     /// so that they take what several devices delete at once.
     pub fn room_after_delete(&self, journal: &Journal, weight_bytes: u64) -> Option<Room> {
-        let recovery_bytes = self.limits.recovery_bytes_max() + self.limits.journal_bytes_max / 8;
+        let recovery_bytes = self.for_holders(self.limits.recovery_bytes_max());
         journal.room_after_save(
             weight_bytes,
             recovery_bytes,
             self.limits.journal_bytes_max / 16 * 3,
         )
+    }
+
+    /// Whether the journal has more facts than a holder takes on a device's word.
+    pub fn is_overfilled(&self, journal: &Journal) -> bool {
+        journal.root.bytes > self.for_holders(self.limits.journal_bytes_max)
+    }
+
+    /// Holders allow a little more than devices write, so that saves made at the same time fit.
+    fn for_holders(&self, bytes: u64) -> u64 {
+        bytes.saturating_add(self.limits.journal_bytes_max / 8)
     }
 
     pub fn total_room_bytes(&self, rows: &Rows) -> u64 {

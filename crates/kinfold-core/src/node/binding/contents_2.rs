@@ -230,6 +230,7 @@ impl From<DeviceRecord> for record::DeviceRecord {
             needs_base: old.needs_base,
             stream: old.stream,
             written: old.written,
+            has_old_discards: old.ready,
             unsure: old.unsure,
             objections: old.objections,
             challenged: moment(old.challenged_s),

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod compactions;
 #[cfg(test)]
+mod discards;
+#[cfg(test)]
 mod stripped;
 #[cfg(test)]
 mod wraps;

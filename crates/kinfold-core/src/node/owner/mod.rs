@@ -74,7 +74,10 @@ impl Node {
                 if may_sign {
                     // Before a fetch its seat may be a removed one, whose notes revoke what they name.
                     self.note_wards(journal)?;
+                    self.repeat_stuck_deletes(journal, &device)?;
+                    self.dismiss_old_discards(journal, &device)?;
                     self.save_orphans(journal, &device)?;
+                    self.remember_orphans(journal)?;
                     self.challenge_when_due(journal)?;
                     self.reclaim_space(journal, &device)?;
                 }

@@ -30,6 +30,8 @@ pub(in crate::node) struct Reader {
     without_orphans: (u64, Cut),
     /// By branch: the first orphaned fact, as the app was last told.
     pub(super) orphaned: Option<BTreeMap<usize, u64>>,
+    /// The facts that have been searched for stuck deletes, and in which hour.
+    pub(super) deletes_looked_at: (u64, Cut),
     authors: Vec<(u32, (PeerKey, String))>,
 }
 

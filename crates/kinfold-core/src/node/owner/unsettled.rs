@@ -3,6 +3,8 @@
 //! No guardian will acknowledge an orphan, so a recovery would not restore it. It stays until its
 //! key is written again, and the owner chooses whether that keeps it or discards it.
 
+mod old_discards;
+
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -13,7 +15,8 @@ use super::writes::Write;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Node;
-use crate::{Error, Event, Head, Key, Lane, Orphan, Result, Scope};
+use crate::node::record::{DeviceRecord, advance};
+use crate::{Error, Event, Head, Key, Lane, Orphan, PeerKey, Result, Scope};
 
 impl Node {
     /// Up to `count` orphans. Fewer means the end. To go on, pass the last one's `save` as `after`.
@@ -102,6 +105,30 @@ impl Node {
         Ok(if self.device(journal).is_some() { facts.sum() } else { 0 })
     }
 
+    /// Has the vault remember each of this phone's own logs in which an orphan stands. No peer need
+    /// hold those, so their loss with the data folder would otherwise go unnoticed.
+    pub(super) fn remember_orphans(&mut self, journal: &Journal) -> Result<()> {
+        let DeviceRecord { written, orphaned, .. } = &self.keeper.record(journal.id)?.device;
+        let mut tips = journal.not_held(&mut self.rows, orphaned)?;
+        let known = Vec::from_iter(written.iter().chain(&tips).map(|head| head.log));
+        let phone = PeerKey(self.keeper.phone().public());
+        for (branch, seqs) in self.orphaned_facts(journal)? {
+            let tip = journal.root.branches[branch].tip;
+            if !known.contains(&tip.log)
+                && self.author(journal, tip.log.seat)?.0 == phone
+                && (journal.root.local.indexed.get(branch) < tip.seq
+                    || !self.orphans_in(journal, (branch, seqs), 0, 1)?.is_empty())
+            {
+                advance(&mut tips, &[tip]);
+            }
+        }
+        tips.sort_unstable();
+        if tips != self.keeper.record(journal.id)?.device.orphaned {
+            self.keeper.record_mut(journal.id)?.device.orphaned = tips;
+        }
+        Ok(())
+    }
+
     /// How many orphans this phone holds, up to [`ORPHANS_COUNTED_MAX`]. A fact that it cannot open
     /// yet may be one, so it counts.
     pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
@@ -147,25 +174,37 @@ impl Node {
     ) -> Result<Vec<(Key, Write)>> {
         let mut found = Vec::new();
         for (branch, seqs) in self.orphaned_facts(journal)? {
-            let passed = self.without_orphans(journal).get(branch);
             let first = match after {
                 Some(after) if after.branch > branch => continue,
                 Some(after) if after.branch == branch => after.seq + 1,
                 _ => 0,
             };
-            let mut is_clear = first == 0;
-            for seq in first.max(passed + 1).max(*seqs.start())..=*seqs.end() {
-                let place = Place { branch, seq };
-                if found.len() >= count || !journal.root.local.indexed.has(place) {
-                    break;
-                }
-                let orphan = self.orphan_at(journal, place)?;
-                is_clear &= orphan.is_none();
-                if is_clear {
-                    self.without_orphans(journal).raise(place);
-                }
-                found.extend(orphan);
+            found.extend(self.orphans_in(journal, (branch, seqs), first, count - found.len())?);
+        }
+        Ok(found)
+    }
+
+    /// Up to `count` orphans among the orphaned facts of one branch, from position `first` on.
+    fn orphans_in(
+        &mut self,
+        journal: &Journal,
+        (branch, seqs): (usize, RangeInclusive<u64>),
+        first: u64,
+        count: usize,
+    ) -> Result<Vec<(Key, Write)>> {
+        let passed = self.without_orphans(journal).get(branch);
+        let (mut found, mut is_clear) = (Vec::new(), first == 0);
+        for seq in first.max(passed + 1).max(*seqs.start())..=*seqs.end() {
+            let place = Place { branch, seq };
+            if found.len() >= count || !journal.root.local.indexed.has(place) {
+                break;
             }
+            let orphan = self.orphan_at(journal, place)?;
+            is_clear &= orphan.is_none();
+            if is_clear {
+                self.without_orphans(journal).raise(place);
+            }
+            found.extend(orphan);
         }
         Ok(found)
     }

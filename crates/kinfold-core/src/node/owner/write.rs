@@ -1,6 +1,7 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
 mod spare;
+mod stuck;
 
 use std::collections::BTreeMap;
 

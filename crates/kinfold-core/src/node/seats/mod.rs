@@ -137,10 +137,12 @@ impl Node {
         if std::mem::take(&mut record.retired) {
             record.role = role;
             // Its saves count as unsafe until they are settled, dismissed or known to be lost.
-            let DeviceRecord { needs_base, written, unsure, .. } =
+            let DeviceRecord { needs_base, written, orphaned, unsure, .. } =
                 std::mem::take(&mut record.device);
-            let written = if role == Role::Device { written } else { Vec::new() };
-            record.device = DeviceRecord { needs_base, written, unsure, ..DeviceRecord::default() };
+            let (written, orphaned) =
+                if role == Role::Device { (written, orphaned) } else { Default::default() };
+            record.device =
+                DeviceRecord { needs_base, written, orphaned, unsure, ..DeviceRecord::default() };
         }
         (record.unseated, record.invited) = (Some(seat), None);
         record.guardian.resigned_until_s = None;

@@ -132,3 +132,115 @@ fn a_large_orphan_stays_on_its_phone_and_fills_no_other() {
         assert!(shortfalls.is_empty(), "{phone}: {shortfalls:?}");
     }
 }
+
+#[test]
+fn an_orphan_that_goes_with_the_data_folder_is_reported_lost_unless_it_was_discarded() {
+    for is_discarded in [false, true] {
+        let mut world = with_orphan(500_000, 10);
+        if is_discarded {
+            let orphan = world.call(SECOND, |node| node.orphans(None, 1)).unwrap().remove(0);
+            world.call(SECOND, |node| node.discard_orphan(&orphan)).unwrap();
+            world.run();
+        }
+        world.peers[SECOND].disk.wipe();
+        world.restart(SECOND);
+        pass_days(&mut world, 0, &ROSTER);
+        let status = world.status(SECOND);
+        assert_eq!((status.phase, status.pending_facts), (Phase::Active, 0));
+        assert_eq!(status.lost_facts == 0, is_discarded);
+    }
+}
+
+/// The second device has made `deletes` behind a film that does not fit, before it heard that the
+/// journal was full and that the first device had put one key at the same time.
+fn with_stuck_deletes(deletes: &[&str]) -> World {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    world.put(OWNER, "album", &bytes(1, 500_000));
+    world.put(OWNER, "note", b"old");
+    world.run();
+    world.only(&[SECOND, 2, 3, 4, 5, 6]);
+    world.put(SECOND, "both", b"old");
+    world.put(OWNER, "both", b"new");
+    world.run();
+    world.only(&[OWNER, 2, 3, 4, 5, 6]);
+    world.put(OWNER, "other", &bytes(2, 450_000));
+    world.run();
+    world.put(SECOND, "film", &bytes(3, 450_000));
+    world.put(SECOND, "film", b"see the album");
+    for &key in deletes {
+        world.call(SECOND, |node| node.delete(&key.into())).unwrap();
+    }
+    world
+}
+
+#[test]
+fn a_delete_gets_past_a_put_that_does_not_fit_and_replaces_only_what_it_saw() {
+    let mut world = with_stuck_deletes(&["album", "both", "note"]);
+    world.put(SECOND, "note", b"later");
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(world.settled(OWNER, "album").is_empty());
+    let facts = world.status(SECOND).facts;
+    world.restart(SECOND);
+    pass_days(&mut world, 1, &ROSTER);
+    assert_eq!(world.status(SECOND).facts, facts, "each is repeated once");
+    [8, 91, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    assert_eq!(world.status(SECOND).pending_facts, 0);
+    assert_eq!(world.settled(OWNER, "both"), [b"new"]);
+    assert_eq!(world.settled(OWNER, "note"), [b"later"]);
+    assert_eq!(world.settled(OWNER, "film"), [b"see the album"]);
+}
+
+#[test]
+fn a_repeated_delete_does_not_replace_a_put_that_the_spare_log_already_follows() {
+    let mut world = with_stuck_deletes(&["both"]);
+    // With room in its own eyes, it repeats nothing yet.
+    world.peers[SECOND].config.limits.journal_bytes_max = QUOTA_BYTES * 5 / 4;
+    world.restart(SECOND);
+    world.put(OWNER, "last", b"");
+    pass_days(&mut world, 0, &ROSTER);
+    world.call(SECOND, |node| node.delete(&"last".into())).unwrap();
+    world.peers[SECOND].config.limits.journal_bytes_max = QUOTA_BYTES;
+    world.restart(SECOND);
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(world.settled(OWNER, "last").is_empty());
+    assert!(world.settled(OWNER, "both").contains(&b"new".to_vec()));
+}
+
+#[test]
+fn a_device_takes_no_second_helping_of_a_recoverys_room() {
+    const NEW: usize = SPARE[0];
+    let fill = |world: &mut World, device, name: &str| {
+        let put = |n| {
+            world
+                .call(device, |it| it.put(&format!("{name}{n}").as_str().into(), &bytes(1, 20_000)))
+        };
+        (0..).map(put).take_while(Result::is_ok).count()
+    };
+    for fault in ["wipe", "rot", "another device"] {
+        let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+        fill(&mut world, OWNER, "old");
+        world.run();
+        world.only(&[NEW, 2, 3, 4, 5, 6]);
+        world.recover(NEW, &[2, 3, 4]);
+        let phones = [NEW, SPARE[1], 2, 3, 4, 5, 6];
+        pass_days(&mut world, 0, &phones);
+        let phone = world.enlist(NEW, Role::Device, &[SPARE[1]])[0];
+        world.propose(NEW, Operation::AddDevice(phone));
+        pass_days(&mut world, 0, &phones);
+        world.only(&[NEW, 2, 3, 4, 5, 6]);
+        assert!(fill(&mut world, NEW, "new") > 10);
+        world.run();
+        match fault {
+            "wipe" => world.peers[NEW].disk.wipe(),
+            "rot" => _ = world.peers[NEW].disk.rot(11).unwrap(),
+            _ => {}
+        }
+        world.restart(NEW);
+        world.scrub(NEW);
+        pass_days(&mut world, 0, &phones);
+        let device = if fault == "another device" { SPARE[1] } else { NEW };
+        fill(&mut world, device, "more");
+        pass_days(&mut world, 0, &phones);
+        assert_eq!(world.status(device).pending_facts, 0, "{fault}");
+    }
+}

@@ -193,10 +193,7 @@ impl Node {
         parents.extend(plan.seen.get(&log).into_iter().flat_map(BTreeMap::values));
         parents.extend(journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log));
         if !std::mem::replace(&mut plan.has_stream, true) {
-            // The logs in use follow all that the device has seen since.
-            let device = &mut self.keeper.record_mut(journal.id)?.device;
-            let is_used = device.written.iter().any(|it| it.log.device_stream() == device.stream);
-            device.stream = device.stream.wrapping_add(is_used.into());
+            self.keeper.record_mut(journal.id)?.device.take_unused_stream();
         }
         let (slack_bytes, mut spans) = (self.slack_bytes(), Vec::new());
         for seq in chunks_of(&write.value) {

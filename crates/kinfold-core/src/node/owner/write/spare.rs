@@ -5,8 +5,9 @@
 //! only from what is settled.
 
 use super::weight_bytes;
-use crate::journal::{Journal, Place, Room, Starter};
+use crate::journal::{Cut, Journal, Place, Room, Starter};
 use crate::node::Node;
+use crate::node::owner::writes::Write;
 use crate::{Error, Head, Key, Lane, LogId, Result};
 
 impl Node {
@@ -39,7 +40,7 @@ impl Node {
         self.write_in(journal, main, room, false, plain, parents)
     }
 
-    fn spare_room(&self, journal: &Journal, weight_bytes: u64) -> Result<Room> {
+    pub(super) fn spare_room(&self, journal: &Journal, weight_bytes: u64) -> Result<Room> {
         let (used_bytes, quota_bytes) =
             (self.used_bytes(journal), self.config.limits.journal_bytes_max);
         let room = self.quota().room_after_delete(journal, weight_bytes);
@@ -47,7 +48,7 @@ impl Node {
     }
 
     /// A seat's first fact must name what the phone wrote from the seat before, and a spare log cannot.
-    fn may_write_in(&mut self, journal: &Journal, spare: LogId) -> Result<bool> {
+    pub(super) fn may_write_in(&mut self, journal: &Journal, spare: LogId) -> Result<bool> {
         let is_first = journal.branches().all(|(_, branch)| branch.tip.log.seat != spare.seat);
         Ok(journal.highest(spare) > 0
             || (journal.has_room_for_branch(&mut self.rows, spare.seat, Starter::Here)?
@@ -66,12 +67,21 @@ impl Node {
             has_pending |=
                 !journal.root.settled.has(newest.place) && newest.head(journal).log != spare;
             let Some(write) = self.settled_write(journal, key, &newest)? else { continue };
-            // With the whole of a main lane named, the next deletes can share this one's run.
-            let Place { branch, seq } = write.place;
-            let is_main = write.head(journal).log.lane == Lane::Main;
-            let seq = if is_main { journal.root.settled.get(branch) } else { seq };
-            heads.push(journal.head_at(&mut self.rows, Place { branch, seq })?);
+            heads.push(self.head_above(journal, &write, &journal.root.settled)?);
         }
         Ok((heads, has_pending))
+    }
+
+    /// A head in `cut` that is above `write`. With the whole of a main lane named, the next deletes
+    /// can share this one's run.
+    pub(super) fn head_above(
+        &mut self,
+        journal: &Journal,
+        write: &Write,
+        cut: &Cut,
+    ) -> Result<Head> {
+        let Place { branch, seq } = write.place;
+        let seq = if write.head(journal).log.lane == Lane::Main { cut.get(branch) } else { seq };
+        journal.head_at(&mut self.rows, Place { branch, seq })
     }
 }

@@ -1,0 +1,82 @@
+//! Orphans behind writes of 0.6.0, which no call of today's device makes (R5).
+
+use super::*;
+use crate::ids::encode;
+use crate::journal::{Admission, Verdict};
+use crate::{Lane, Scope};
+
+const KEYS: [&str; 2] = ["discarded", "edited"];
+
+impl Stage {
+    /// A third device has been removed with a pending value of each key. The owner holds those, and so
+    /// does the tablet, which has not heard of the removal.
+    fn with_orphans() -> Result<Self> {
+        let mut stage = Self::new();
+        stage.found()?;
+        stage.seat(NEWCOMER, Role::Device)?;
+        let (id, stolen) = (stage.story.journal, stage.key(NEWCOMER));
+        stage.node(OWNER).propose(Operation::AddDevice(stolen))?;
+        stage.finish_operations(OWNER)?;
+        stage.rounds(2)?;
+        stage.node(OWNER).propose(Operation::RemoveDevice(stolen))?;
+        stage.wake_all_but_the_tablet()?;
+        for key in KEYS {
+            let save = stage.node(NEWCOMER).put(&key.into(), b"thief")?;
+            let run = stage.node(NEWCOMER).with(id, |node, journal| {
+                let place = journal.find(&mut node.rows, &save)?.expect("it was just saved");
+                Ok(journal.run_from(&mut node.rows, place)?.run)
+            })?;
+            for device in [OWNER, TABLET] {
+                stage.node(device).with(id, |node, journal| {
+                    let terms = Admission::UNLIMITED;
+                    let verdict =
+                        journal.offer_run(&mut node.rows, run.clone(), run.ids(id), terms)?;
+                    assert_eq!(verdict, Verdict::Stored);
+                    node.due.insert(id);
+                    Ok(())
+                })?;
+                stage.wake(&[device])?;
+            }
+        }
+        Ok(stage)
+    }
+
+    fn wake_all_but_the_tablet(&mut self) -> Result<()> {
+        (0..4).try_for_each(|_| self.wake(&[&[OWNER, RELAY][..], &GUARDIANS].concat()))
+    }
+
+    fn values(&mut self, device: usize, key: &str) -> Result<Vec<Vec<u8>>> {
+        let node = self.node(device);
+        let versions = node.get(&key.into(), Scope::Settled)?;
+        let mut values = versions.iter().map(|it| node.read(it)).collect::<Result<Vec<_>>>()?;
+        values.sort();
+        Ok(values)
+    }
+}
+
+#[test]
+fn an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes() -> Result<()> {
+    let mut stage = Stage::with_orphans()?;
+    let id = stage.story.journal;
+    assert_eq!(stage.node(OWNER).orphans(None, 9)?.len(), KEYS.len());
+    stage.node(OWNER).with(id, |node, journal| {
+        for key in KEYS {
+            // A context, a name, a whole value and a clock, but no list.
+            let plain = encode(&("", key, 1u8, &b"mine"[..], 0u8));
+            node.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
+        }
+        node.keeper.record_mut(id)?.device.has_old_discards = true;
+        Ok(())
+    })?;
+    stage.wake_all_but_the_tablet()?;
+
+    // This settles both orphans.
+    stage.node(TABLET).put(&"edited".into(), b"tablet")?;
+    stage.rounds(3)?;
+    for device in [OWNER, TABLET] {
+        assert_eq!(stage.node(device).get(&"discarded".into(), Scope::History)?.len(), 2);
+        assert_eq!(stage.values(device, "discarded")?, [b"mine"]);
+        assert_eq!(stage.values(device, "edited")?, [&b"mine"[..], b"tablet"]);
+    }
+    Ok(())
+}
