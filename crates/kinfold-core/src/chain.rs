@@ -109,6 +109,12 @@ impl Chain {
         })
     }
 
+    /// The id and the short code of each question that has led to a commit, latest first.
+    pub fn answered(&self) -> impl Iterator<Item = (Hash, String)> {
+        let ids = self.commits.iter().rev().filter_map(|commit| commit.proposal.question());
+        ids.map(|id| (id, crate::text::short_code(&id)))
+    }
+
     /// The threshold that the identity was founded with.
     pub fn first_threshold(&self) -> u8 {
         self.genesis.circle.threshold

@@ -102,6 +102,8 @@ pub(crate) enum Table {
     Survey = 61,
     /// By hash: a fact that came without its body, though no release names it.
     Stripped = 70,
+    /// On a device: a digest of the handovers with which it last made its older keys again.
+    Handovers = 71,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

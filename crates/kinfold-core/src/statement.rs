@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::Vote;
-use crate::crypto::threshold::Partial;
+use crate::crypto::threshold::{Locked, Partial};
 use crate::crypto::{SealKey, Sealed, Signature, SigningSecret};
 use crate::proposal::{Proposal, ProposalId};
 use crate::{Hash, Head, JournalId, Lane, Request, SeatKey};
@@ -61,6 +61,8 @@ pub(crate) enum Body {
     CardKey(Vec<(SeatKey, Sealed)>),
     /// Standing: a guardian's answer to the challenge of one device, with a new seal key.
     Proof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial, seal: SealKey },
+    /// A guardian's share, for the devices that the guardian change which ends the epoch gives keys to.
+    Handover(Locked),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +104,7 @@ pub(crate) enum Kind {
     Waits,
     Card,
     CardKey,
+    Handover,
 }
 
 /// The standing statements, or those of one epoch.
@@ -170,6 +173,10 @@ impl Slot {
         let tag = Hash::of("kinfold 1 slot", &(author, detail)).short().to_le_bytes();
         Self { section, kind, tag }
     }
+
+    pub fn of_proof(guardian: SeatKey, device: SeatKey) -> Self {
+        Self::new(0, Kind::Proof, guardian, Hash(device.0).short())
+    }
 }
 
 impl Statement {
@@ -210,6 +217,7 @@ impl Statement {
             Body::Revoked => (Kind::Revoked, 0),
             Body::Card(_) => (Kind::Card, 0),
             Body::CardKey(_) => (Kind::CardKey, 0),
+            Body::Handover(_) => (Kind::Handover, 0),
         };
         Slot::new(self.epoch, kind, self.author, detail)
     }

@@ -1,6 +1,6 @@
 //! The questions that need a guardian's own yes, and the owner's objections.
 
-use kinfold::{Answer, Holder, Question, Subject};
+use kinfold::{Answer, Hash, Holder, Question, Subject};
 use serde_json::json;
 
 use super::SYNC_HINT;
@@ -60,24 +60,39 @@ impl Chosen {
 
     pub fn object(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
-        let asked = self.find(&mut phone).map_err(|failure| match failure.kind {
-            Kind::NotFound => Kind::NotFound.because(format!(
-                "{}; if it was for a deletion or compaction, `kinfold delete-account --cancel` \
-                 stops that even after the yeses",
-                failure.message
-            )),
-            _ => failure,
-        })?;
+        let asked = match self.find(&mut phone) {
+            Err(failure) if failure.kind == Kind::NotFound => {
+                return self.object_to_wait(&mut phone)?.ok_or(failure);
+            }
+            asked => asked?,
+        };
         phone.object(asked.id)?;
         Ok(Report::new(json!({ "id": asked.id, "code": asked.code }))
             .line("Objected. Your guardians will see it, but it is no veto: call them too.")
             .hint_if(phone.is_alone(), SYNC_HINT))
     }
 
+    /// Objects to the deletion or compaction that has had its yeses under this code, if one has.
+    fn object_to_wait(&self, phone: &mut Client) -> Result<Option<Report>> {
+        let (given, Some(journal)) = (self.code.join(" "), phone.own_journal()?) else {
+            return Ok(None);
+        };
+        let chain = phone.export_chain(journal)?;
+        let mut answered = chain.answered();
+        let found = answered.find(|(id, code)| is_named(&given, *id, code));
+        let Some((id, code)) = found else { return Ok(None) };
+        phone.object(id)?;
+        Ok(Some(
+            Report::new(json!({ "id": id, "code": code }))
+                .line("Objected. It has had its yeses, so your devices now cancel all that waits.")
+                .hint_if(phone.is_alone(), SYNC_HINT),
+        ))
+    }
+
     fn find(&self, phone: &mut Client) -> Result<Question> {
         let code = self.code.join(" ");
         let mut found = phone.questions()?;
-        found.retain(|q| input::same_code(&code, &q.code) || code.parse() == Ok(q.id));
+        found.retain(|q| is_named(&code, q.id, &q.code));
         match found.len() {
             1 => Ok(found.remove(0)),
             0 => Err(Kind::NotFound.because(format!("no open request has the code {code}"))),
@@ -86,6 +101,11 @@ impl Chosen {
             ))),
         }
     }
+}
+
+/// Whether what a person has typed is a question's code or its id.
+fn is_named(given: &str, id: Hash, code: &str) -> bool {
+    input::same_code(given, code) || given.parse() == Ok(id)
 }
 
 fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String> {

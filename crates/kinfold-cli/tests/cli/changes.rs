@@ -158,3 +158,15 @@ fn a_deletion_needs_yeses_shows_while_it_waits_and_can_be_cancelled() {
     world.until("bob", &["status", OWNER], |now| now["deleting_s"].is_null()).unwrap();
     world.ok(OWNER, &["put", "note", "still here", "--wait"]);
 }
+
+#[test]
+fn objecting_by_its_code_stops_a_deletion_that_has_had_its_yeses() {
+    let world = World::founded(2);
+    let id = world.ok(OWNER, &["delete-account"])["operation"].to_string();
+    let asked = world.until("bob", &["requests"], |now| now["requests"][0].is_object()).unwrap();
+    approve_open(&world, &GUARDIANS[..3]);
+    world.ok(OWNER, &["operations", "wait", &id]);
+    world.until("bob", &["status", OWNER], |now| now["deleting_s"].is_u64()).unwrap();
+    world.ok(OWNER, &["object", &text(&asked["requests"][0]["code"])]);
+    world.until("bob", &["status", OWNER], |now| now["deleting_s"].is_null()).unwrap();
+}

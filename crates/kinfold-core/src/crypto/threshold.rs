@@ -7,15 +7,15 @@
 use std::fmt;
 use std::sync::LazyLock;
 
-use blstrs::{Bls12, G1Affine, G1Projective, G2Affine, G2Prepared, G2Projective, Scalar};
+use blstrs::{Bls12, Compress, G1Affine, G1Projective, G2Affine, G2Prepared, G2Projective, Scalar};
 use ff::Field;
 use group::Group as _;
 use pairing::{MillerLoopResult, MultiMillerLoop};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use super::Rng;
 use super::bytes::{Public, Secret};
+use super::{DataKey, Rng};
 use crate::ids::{Hash, encode};
 use crate::limits::HOLDERS_MAX;
 
@@ -42,6 +42,15 @@ pub struct Partial(Point);
 /// The group's signature. Some are data keys, so all are hidden from `Debug` and erased.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSignature(Point);
+
+/// Bytes that only a group's signature on one message opens. This is the identity-based encryption
+/// of Boneh and Franklin, with that message as the identity.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Locked {
+    ephemeral: Public<96>,
+    #[serde(with = "serde_bytes")]
+    cipher: Vec<u8>,
+}
 
 /// Deals `count` shares, of which any `threshold` can sign. Share `i` is for guardian `i`.
 ///
@@ -131,6 +140,20 @@ impl Group {
         point.map(GroupSignature)
     }
 
+    /// Encrypts `plain` to whoever gets this group's signature on `message`, unless its key is bad.
+    pub fn lock(
+        &self,
+        rng: &mut Rng,
+        (namespace, message): (&[u8], &[u8]),
+        context: &[u8],
+        plain: &[u8],
+    ) -> Option<Locked> {
+        let secret = Zeroizing::new(Scalar::random(&mut rng.0));
+        let ephemeral = Public((G2Projective::generator() * *secret).to_compressed());
+        let key = lock_key(&(hash(namespace, message) * *secret).into(), &self.key()?, &ephemeral)?;
+        Some(Locked { ephemeral, cipher: key.encrypt(context, plain) })
+    }
+
     /// The first partials from a quorum of distinct guardians.
     fn quorum<'a>(
         &self,
@@ -174,6 +197,13 @@ impl GroupSignature {
     /// A compressed point of G1. A valid signature has only one encoding.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0.0.0
+    }
+
+    /// What was [locked](Group::lock) to this signature.
+    pub fn unlock(&self, context: &[u8], locked: &Locked) -> Option<Zeroizing<Vec<u8>>> {
+        let Locked { ephemeral, cipher } = locked;
+        let key = lock_key(&self.0.checked()?, &commitment(ephemeral)?, ephemeral)?;
+        key.decrypt(context, cipher).map(Zeroizing::new)
     }
 }
 
@@ -233,6 +263,14 @@ fn commitment(bytes: &Public<96>) -> Option<G2Affine> {
 fn hash(namespace: &[u8], message: &[u8]) -> G1Affine {
     let prefix = encode(serde_bytes::Bytes::new(namespace));
     G1Projective::hash_to_curve(message, CIPHERSUITE.as_bytes(), &prefix).into()
+}
+
+/// The key that both sides of a lock come to. Neither point is zero, so their pairing is not one.
+fn lock_key(left: &G1Affine, right: &G2Affine, ephemeral: &Public<96>) -> Option<DataKey> {
+    let mut material = Zeroizing::new(Vec::with_capacity(96 + 288));
+    material.extend_from_slice(&ephemeral.0);
+    blstrs::pairing(left, right).write_compressed(&mut *material).ok()?;
+    Some(DataKey::derive("kinfold 1 lock key", &material))
 }
 
 /// The public key of guardian `index`'s share.
@@ -401,5 +439,19 @@ mod tests {
         let (_, secret, shares) = dealt(5, 3);
         let shown = format!("{:?}", (&secret, &shares[0], secret.sign(b"", b"")));
         assert_eq!(shown, "(GroupSecret(<secret>), Share(<secret>), GroupSignature(<secret>))");
+    }
+
+    #[test]
+    fn only_the_groups_signature_on_the_same_message_opens_a_lock() {
+        let mut rng = Rng::new([7; 32]);
+        let ((group, secret, _), (_, other, _)) = (deal(&mut rng, 5, 3), deal(&mut rng, 5, 3));
+        let locked = group.lock(&mut rng, (b"space", b"message"), b"context", b"plain").unwrap();
+        let opens = |secret: &GroupSecret, message: &[u8], context: &[u8]| {
+            secret.sign(b"space", message).unlock(context, &locked).map(|plain| plain.to_vec())
+        };
+        assert_eq!(opens(&secret, b"message", b"context"), Some(b"plain".to_vec()));
+        assert_eq!(opens(&secret, b"another", b"context"), None);
+        assert_eq!(opens(&secret, b"message", b"another"), None);
+        assert_eq!(opens(&other, b"message", b"context"), None);
     }
 }

@@ -13,6 +13,7 @@ mod liars;
 mod logs;
 mod mailbox;
 mod poll;
+mod proofs;
 mod rebuild;
 mod retired;
 mod room;

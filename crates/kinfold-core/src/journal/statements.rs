@@ -93,6 +93,7 @@ impl Journal {
             self.root.shelved =
                 shelf.iter().fold(self.root.shelved, |sum, i| sum.wrapping_add(i.id));
         }
+        self.drop_spent_proofs(rows)?;
         early.iter().try_for_each(|statement| self.count_statement(rows, statement))
     }
 
@@ -118,6 +119,7 @@ impl Journal {
         if replaced == Some(item)
             || (older && !vouches)
             || (slot.kind.is_passing() && statement.epoch < current)
+            || (slot.kind == Kind::Proof && self.is_spent_proof(rows, statement.author, item)?)
         {
             return Ok(Verdict::Known);
         }
@@ -186,6 +188,11 @@ impl Journal {
             (None, Body::Objections(_)) => {
                 self.former_device(rows, statement.author)?.map(|device| device.seat.key.0)
             }
+            (None, Body::Proof { device, .. })
+                if epoch.circle.guardian(statement.author).is_some() =>
+            {
+                self.was_seated(rows, *device)?.then_some(statement.author.0)
+            }
             (key, _) => key,
         })
     }
@@ -239,6 +246,7 @@ impl Journal {
             Body::Card(cipher) => cipher.len() <= CARD_BYTES_MAX,
             Body::CardKey(_) => encode(&statement.body).len() <= 128 * HOLDERS_MAX,
             Body::Behind(needs) => needs.iter().flatten().count() <= 2 * HEADS_MAX,
+            Body::Handover(_) => encode(&statement.body).len() <= 256,
             Body::SeatLost
             | Body::Revoked
             | Body::Unready(_)
@@ -276,6 +284,7 @@ impl Journal {
                 self.judge_closings(rows, epoch)?;
                 self.credit_closing(rows, epoch, author, &closing.heads)
             }
+            Body::Proof { .. } | Body::OldProof { .. } => self.drop_spent_proofs(rows),
             Body::Stance(_) if !self.root.leavers_free => {
                 self.root.leavers_free = self.taken_over_count(rows)? == self.root.covers.len();
                 Ok(())

@@ -253,5 +253,5 @@ fn has_failed(guardian: &GuardianHealth, wall_s: u64) -> bool {
 }
 
 pub(super) fn proof_slot(guardian: SeatKey, device: SeatKey) -> Slot {
-    Slot::new(0, Kind::Proof, guardian, Hash(device.0).short())
+    Slot::of_proof(guardian, device)
 }

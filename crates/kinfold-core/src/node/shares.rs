@@ -52,6 +52,11 @@ pub(super) fn key_shares_context(journal: JournalId, guardian: SeatKey, epoch: u
     encode(&("kinfold 1 key shares", journal, guardian, epoch))
 }
 
+/// What a guardian's handover is locked under.
+pub(super) fn handover_context(journal: JournalId, guardian: SeatKey) -> Vec<u8> {
+    encode(&("kinfold 1 handover", journal, guardian))
+}
+
 impl Node {
     /// What the group signs for `label`: the epoch's state hash, or the deal's prior.
     pub(super) fn key_message(&mut self, journal: &Journal, label: Label) -> Result<[u8; 32]> {

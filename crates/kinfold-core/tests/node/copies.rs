@@ -173,3 +173,33 @@ fn a_share_outlives_any_number_of_challenges_and_the_vault_does_not_grow() {
     // A guardian also remembers each yes, in 33 bytes.
     assert!(sizes[3] <= sizes[1] + 2 * 40, "{sizes:?}");
 }
+
+#[test]
+fn a_deal_shuts_out_the_old_vault_of_a_guardian_that_has_slept_since_the_device_got_its_seat() {
+    let mut world = World::new(1);
+    let old = world.peers[6].disk.snapshot();
+    challenge(&mut world, OWNER);
+    world.set_online(6, false);
+    for operation in [Operation::ReplaceKey, Operation::RemoveDevice(world.peers[SECOND].key)] {
+        let id = world.propose(OWNER, operation);
+        world.run();
+        assert!(world.done(OWNER, id));
+    }
+    world.set_online(OWNER, false);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    // The device proposes on what it has just fetched, and the guardian answers its challenge first.
+    world.only(&[]);
+    world.set_online(OWNER, true);
+    while world.operation(OWNER, change) == OperationState::Queued {
+        world.run_frames(1);
+    }
+    world.hold_frames(OWNER);
+    world.only(&[OWNER, 6]);
+    world.release_frames();
+    world.only(&ROSTER);
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.done(OWNER, change));
+    assert!(!opens_a_share(&mut world, &old));
+    assert_all_have_their_shares(&mut world);
+}

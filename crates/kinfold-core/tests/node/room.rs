@@ -138,3 +138,21 @@ fn a_recovery_leaves_a_relay_room_for_the_next() {
     assert_eq!(spin(&mut world, SPARE[0], 50), 50, "the phones go round the relay");
     assert!((120_000..125_000 + OVERSHOOT_BYTES).contains(&stored_bytes(&mut world, RELAY)));
 }
+
+#[test]
+fn every_rotation_near_the_end_of_the_chains_room_is_done_or_refused() {
+    for chain_bytes_max in (0..4).map(|step| CHAIN_BYTES_MAX + step * 3_000) {
+        let mut world = World::with_limits(1, |limits| limits.chain_bytes_max = chain_bytes_max);
+        let rotate = |node: &mut Node| node.propose(Operation::Rotate);
+        // The later ones of each batch are queued while there is still room.
+        while world.call(OWNER, rotate).is_ok() {
+            (0..3).for_each(|_| _ = world.call(OWNER, rotate));
+            world.run_for(20_000);
+            for (_, state) in world.call(OWNER, |node| Ok(node.operations())).unwrap() {
+                let has_ended =
+                    matches!(state, OperationState::Done(_) | OperationState::Refused(_));
+                assert!(has_ended, "{chain_bytes_max}: {state:?}");
+            }
+        }
+    }
+}

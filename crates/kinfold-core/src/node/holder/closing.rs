@@ -66,6 +66,7 @@ impl Node {
         };
         let deal = self.deal_at(journal, epoch.dealt)?;
         let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(()) };
+        self.hand_over(journal, epoch, proposal, (me.1, &share))?;
         let share = share.sign(COMMIT_NAMESPACE, &epoch.commit_message(proposal));
         let closing = Closing { proposal, share, heads: heads.clone() };
         let statement = self.say(journal, me.1, epoch.number, Body::Closing(closing))?;

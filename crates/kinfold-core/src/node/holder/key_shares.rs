@@ -2,14 +2,16 @@
 
 use zeroize::Zeroizing;
 
-use crate::Result;
+use crate::crypto::threshold::Share;
 use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::KEY_SHARES_PAGE_MAX;
 use crate::node::Node;
-use crate::node::shares::{Label, key_shares_context};
+use crate::node::shares::{Label, handover_context, key_shares_context};
+use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::Epoch;
 use crate::statement::{Body, Kind, Slot};
+use crate::{Result, SeatKey};
 
 impl Node {
     /// Gives the key shares of every epoch so far, and of the one that is decided.
@@ -29,6 +31,31 @@ impl Node {
             Some(next) if next.dealt < next.number => self.share_epoch(journal, next),
             _ => Ok(()),
         }
+    }
+
+    /// If `won` is a deal, locks this guardian's share of `epoch` to the signature that opens the
+    /// deal's wrap. The dealer can open it too, but the old group has no later key to give.
+    pub(super) fn hand_over(
+        &mut self,
+        journal: &mut Journal,
+        epoch: &Epoch,
+        won: ProposalId,
+        (seat, share): (SeatKey, &Share),
+    ) -> Result<()> {
+        let proposal = match epoch.number < journal.epoch.number {
+            true => Some(journal.winner(&mut self.rows, epoch.number)?),
+            false => journal.poll(&mut self.rows)?.proposals.remove(&won),
+        };
+        let Some(Change::Deal { deal, .. }) = proposal.as_ref().and_then(Proposal::change) else {
+            return Ok(());
+        };
+        let label = Label::Wrap(epoch.number + 1);
+        let to = (label.namespace(), &self.key_message(journal, label)?[..]);
+        let (context, plain) = (handover_context(journal.id, seat), Zeroizing::new(encode(share)));
+        if let Some(locked) = deal.group.lock(&mut self.rng, to, &context, &plain) {
+            self.say(journal, seat, epoch.number, Body::Handover(locked))?;
+        }
+        Ok(())
     }
 
     fn share_epoch(&mut self, journal: &mut Journal, epoch: &Epoch) -> Result<()> {

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use zeroize::Zeroizing;
 
 use crate::crypto::DataKey;
-use crate::crypto::threshold::{self, GroupSecret, Partial};
+use crate::crypto::threshold::{self, GroupSecret, GroupSignature, Partial};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::shares::{Label, Wrapped, derive_key, key_shares_context, share_context};
-use crate::roster::{Circle, Deal};
+use crate::roster::{Circle, Deal, Device};
 use crate::rows::{RowKey, Table, missing};
 use crate::statement::{Body, Kind, Section};
 use crate::{Error, Result, SeatKey};
@@ -24,6 +24,7 @@ impl Node {
             return Ok(());
         }
         self.make_keys(journal)?;
+        self.mend_keys(journal)?;
         while self.check_keys(journal)? {
             self.make_keys(journal)?;
         }
@@ -34,16 +35,18 @@ impl Node {
         if journal.root.local.keys > journal.root.chain {
             return Ok(());
         }
-        let record = self.keeper.record(journal.id)?;
-        // A lost seat still opens its key shares, so that its data can be read out (R15).
-        let mut seats = record.seats.iter().chain(&record.lost);
-        let Some(device) = seats.find_map(|seat| journal.epoch.device(*seat)).cloned() else {
-            return Ok(());
-        };
+        let Some(device) = self.keyed_device(journal)? else { return Ok(()) };
         for number in
             device.joined.max(journal.root.local.keys.saturating_sub(1))..journal.root.chain
         {
-            self.combine_shares(journal, device.seat.key, number)?;
+            let is_new = |node: &mut Self, label| {
+                Ok(node.stored_key(journal, &key_row(journal, label))?.is_none())
+            };
+            for (label, signature) in
+                self.combine_shares(journal, device.seat.key, number, is_new)?
+            {
+                self.keep_key(journal, label, &derive_key(&signature))?;
+            }
         }
         let mut dealt = journal.epoch.dealt;
         while journal.root.local.keys <= dealt
@@ -56,7 +59,10 @@ impl Node {
             }
             let Some((earlier, before)) = earlier.zip(dealt.checked_sub(1)) else { break };
             dealt = journal.epoch_at(&mut self.rows, before)?.dealt;
-            self.keep_key(journal, Label::Wrap(dealt), &earlier)?;
+            // One that is held may be from the handovers, and this one false.
+            if self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?.is_none() {
+                self.keep_key(journal, Label::Wrap(dealt), &earlier)?;
+            }
         }
         Ok(())
     }
@@ -129,7 +135,7 @@ impl Node {
             } else {
                 encode(share)
             });
-            let mut keys = self.newest_seal_key(journal, seat)?.into_iter().chain([seat.seal]);
+            let mut keys = self.seal_key_to_use(journal, seat)?.into_iter().chain([seat.seal]);
             let sealed = keys.find_map(|key| key.seal(&mut self.rng, &context, &share));
             sealed.ok_or_else(|| {
                 Error::Invalid(format!(
@@ -142,17 +148,40 @@ impl Node {
         Ok(Some((Deal { group, shares, wrapped }, secret)))
     }
 
-    /// Makes the keys whose shares the guardians of epoch `number` sealed to `seat`.
-    fn combine_shares(&mut self, journal: &mut Journal, seat: SeatKey, number: u64) -> Result<()> {
+    /// The signature that opens the last deal's wrap, if a quorum has given this device its shares.
+    pub(super) fn wrap_signature(&mut self, journal: &Journal) -> Result<Option<GroupSignature>> {
+        let Some(device) = self.keyed_device(journal)? else { return Ok(None) };
+        let (dealt, seat) = (journal.epoch.dealt, device.seat.key);
+        let is_wanted = |_: &mut Self, label| Ok(label == Label::Wrap(dealt));
+        let made = self.combine_shares(journal, seat, dealt.max(device.joined), is_wanted)?;
+        Ok(made.into_iter().next().map(|(_, signature)| signature))
+    }
+
+    /// This phone's seat. A lost one still opens its key shares, so that its data can be read out (R15).
+    fn keyed_device(&self, journal: &Journal) -> Result<Option<Device>> {
+        let record = self.keeper.record(journal.id)?;
+        let mut seats = record.seats.iter().chain(&record.lost);
+        Ok(seats.find_map(|seat| journal.epoch.device(*seat)).cloned())
+    }
+
+    /// The wanted signatures whose shares the guardians of epoch `number` sealed to `seat`.
+    fn combine_shares(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+        number: u64,
+        is_wanted: impl Fn(&mut Self, Label) -> Result<bool>,
+    ) -> Result<Vec<(Label, GroupSignature)>> {
+        let mut made = Vec::new();
         let statements =
             journal.statements(&mut self.rows, Section::of(number), Kind::KeyShares)?;
         if statements.is_empty() {
-            return Ok(());
+            return Ok(made);
         }
         let epoch = journal.epoch_at(&mut self.rows, number)?;
         let Some(group) = epoch.group.as_ref().filter(|_| statements.len() >= epoch.quorum())
         else {
-            return Ok(());
+            return Ok(made);
         };
         let mut shares: BTreeMap<Label, Vec<(usize, Partial)>> = BTreeMap::new();
         for statement in statements {
@@ -175,14 +204,14 @@ impl Node {
                 Label::Wrap(of) => of == epoch.dealt,
             };
             if of_this_group
-                && self.stored_key(journal, &key_row(journal, label))?.is_none()
+                && is_wanted(self, label)?
                 && let Some(signature) =
                     group.combine(label.namespace(), &self.key_message(journal, label)?, &shares)
             {
-                self.keep_key(journal, label, &derive_key(&signature))?;
+                made.push((label, signature));
             }
         }
-        Ok(())
+        Ok(made)
     }
 
     pub(super) fn stored_key(

@@ -11,10 +11,16 @@ use crate::node::seats::check_not_holder;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Device;
 use crate::statement::{Body, Kind, Section};
+use crate::sync::Quota;
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Request, Result, Role,
     SeatKey,
 };
+
+const NO_ROOM: &str = "the identity's commits have used their room: a guardian change, even to the \
+                       same guardians, allows a few more operations";
+/// A device counts on this much less room for the chain than guardians do, or a 64th if that is more.
+const SLACK_BYTES_MIN: u64 = 32 << 10;
 
 impl Node {
     /// Queues an operation behind this device's earlier ones, but the removal of another device
@@ -41,11 +47,9 @@ impl Node {
                 operation,
                 Operation::Compact | Operation::SetHolders(_) | Operation::Delete
             ) && !cancels
-                && !node.quota().may_approve_unasked(journal, &node.rows)
+                && !node.may_propose_unasked(journal)
             {
-                let why = "the identity's commits have used their room: a guardian change, even to \
-                           the same guardians, allows a few more operations";
-                return Err(Error::Refused(why.into()));
+                return Err(Error::Refused(NO_ROOM.into()));
             }
             let intent = match operation {
                 Operation::Rotate => Intent::Rotate,
@@ -324,10 +328,17 @@ impl Node {
         }
         if matches!(intent, Intent::CancelCompactions) {
             self.object_to_destruction(journal)?;
-            if !self.has_room_for(journal, &Change::CancelCompactions) {
+            if journal.root.compactions.waiting.is_empty() && !self.may_propose_unasked(journal) {
                 let why = "nothing is waiting, and this device objects to all that is proposed";
                 return self.refuse_change(journal, operation, why.into());
             }
+        }
+        // Others may have used the room since it was queued. One that is out already may still win.
+        if matches!(intent, Intent::Rotate | Intent::SeatDevice(..) | Intent::RemoveDevice(_))
+            && operation.proposed.is_none_or(|(number, _)| number < journal.epoch.number)
+            && !self.may_propose_unasked(journal)
+        {
+            return self.refuse_change(journal, operation, NO_ROOM.into());
         }
         // The epoch's last proposal must not wait for people, or no removal could follow it. A
         // rotation ends the epoch, and the operation is proposed in the next.
@@ -372,6 +383,15 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Whether guardians will approve by themselves what this device proposes now. It stops before
+    /// they do, since the proposal and its votes take room too.
+    fn may_propose_unasked(&self, journal: &Journal) -> bool {
+        let mut limits = self.config.limits.clone();
+        let slack_bytes = (limits.chain_bytes_max / 64).max(SLACK_BYTES_MIN);
+        limits.chain_bytes_max -= slack_bytes.min(limits.chain_bytes_max / 4);
+        Quota::of_phone(&limits, self.totals.bytes).may_approve_unasked(journal, &self.rows)
     }
 
     fn refuse_change(

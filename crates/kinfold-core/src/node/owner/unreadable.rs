@@ -37,6 +37,8 @@ impl Node {
         if new.is_empty() {
             return Ok(());
         }
+        // Its keys may be false ones, which it then makes again.
+        self.due.insert(journal.id);
         let mut all = self.unreadable(journal)?;
         for (branch, (seq, count)) in new {
             add(&mut all, Place { branch, seq }, count);

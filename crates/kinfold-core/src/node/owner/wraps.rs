@@ -3,6 +3,8 @@
 //! No guardian can check a wrap without learning the keys. So each device checks the earlier ones
 //! against its own keys, and its next deal mends what a thief's left out or falsified.
 
+mod handovers;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use zeroize::Zeroizing;
@@ -35,7 +37,7 @@ impl Node {
                  export the data to a new identity"
             )));
         }
-        let mut differences = self.differences(journal)?;
+        let mut differences = self.differences(journal, dealt)?;
         let true_keys = self.true_keys(journal, &differences)?;
         let mends = !true_keys.is_empty() && chain < WRAPPED_KEYS_MAX;
         let (first_number, mut keys) =
@@ -53,7 +55,7 @@ impl Node {
         if wrap.is_none() || journal.root.local.keys <= journal.epoch.dealt {
             return Ok(false);
         }
-        let differences = self.differences(journal)?;
+        let differences = self.differences(journal, journal.epoch.dealt)?;
         Ok(!self.true_keys(journal, &differences)?.is_empty())
     }
 
@@ -68,12 +70,12 @@ impl Node {
         Ok(plain.and_then(|plain| decode(&Zeroizing::new(plain))))
     }
 
-    /// Opens the wraps as a new device does, from the last to the first.
-    fn differences(&mut self, journal: &Journal) -> Result<Differences> {
+    /// Opens the wraps as a new device does, from that of epoch `dealt` to the first.
+    fn differences(&mut self, journal: &Journal, mut dealt: u64) -> Result<Differences> {
         if journal.root.chain == 0 {
             return Ok(Differences::new());
         }
-        let (mut dealt, mut differences) = (journal.epoch.dealt, Differences::new());
+        let mut differences = Differences::new();
         let mut lacking = BTreeSet::from_iter(0..=dealt);
         let mut wrap_key = self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?;
         while let Some(key) = wrap_key.filter(|_| !lacking.is_empty())

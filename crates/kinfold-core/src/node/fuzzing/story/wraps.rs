@@ -5,7 +5,10 @@ use crate::Scope;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
+use crate::node::shares::{Label, Wrapped, derive_key};
+use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Table;
+use crate::statement::Body;
 
 impl Stage {
     fn with_a_false_wrap() -> Result<Self> {
@@ -80,8 +83,40 @@ fn guardians_stop_approving_by_themselves_while_the_keys_still_fit_a_deal() -> R
 }
 
 #[test]
-#[should_panic = "the diary is lost"]
-fn known_issue_a_false_wrap_that_no_device_has_mended_loses_the_older_data() {
-    let diary = Stage::with_a_false_wrap().unwrap().recovered_diary();
-    assert!(diary.is_ok_and(|diary| diary == [b"mine"]), "the diary is lost");
+fn a_false_wrap_that_no_device_has_mended_loses_nothing() -> Result<()> {
+    assert_eq!(Stage::with_a_false_wrap()?.recovered_diary()?, [b"mine"]);
+    Ok(())
+}
+
+#[test]
+fn deals_that_falsify_every_key_or_wrap_none_lose_nothing() -> Result<()> {
+    let mut stage = Stage::new();
+    stage.found()?;
+    stage.node(OWNER).put(&"diary".into(), b"mine")?;
+    stage.rounds(3)?;
+    let id = stage.story.journal;
+    for opens in [true, false] {
+        stage.node(TABLET).with(id, |node, journal| {
+            let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
+            let (mut deal, secret) = node.deal(journal, &circle)?.expect("it has the keys");
+            let mut junk = || DataKey::generate(&mut node.rng);
+            let keys = Vec::from_iter((0..=journal.root.chain).map(|_| junk()));
+            let wrapped = encode(&Wrapped { first_number: 0, keys, earlier: Some(junk()) });
+            let key = derive_key(&secret.sign(Label::Wrap(1).namespace(), &prior.0));
+            deal.wrapped = if opens { key.encrypt(&id.0, &wrapped) } else { Vec::new() };
+            let change = Change::Deal { circle, deal, heads: Vec::new() };
+            let proposer = node.device(journal).expect("it is a device").seat.key;
+            let motion = Motion::Change { proposer, nonce: 0, change };
+            let body = Body::Proposal(Box::new(Proposal { prior, motion }));
+            node.say(journal, proposer, journal.epoch.number, body).map(drop)
+        })?;
+        (0..6).try_for_each(|_| stage.finish_operations(TABLET))?;
+    }
+    assert_eq!(stage.node(OWNER).with(id, |_, journal| Ok(journal.epoch.dealt))?, 2);
+    assert_eq!(stage.recovered_diary()?, [b"mine"]);
+    let phone = stage.node(NEW_PHONE);
+    // The names are under the founder's first key, which only the genesis wraps.
+    assert!(phone.status(id)?.members.iter().all(|member| member.name.starts_with("phone ")));
+    assert_eq!(phone.status(id)?.unreadable_facts, 0);
+    Ok(())
 }

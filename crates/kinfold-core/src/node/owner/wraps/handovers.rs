@@ -1,0 +1,130 @@
+//! Making the older data keys from the shares that earlier guardians have handed over.
+//!
+//! A thief's deal may wrap false keys, or none. So each guardian that closes the epoch of a deal also
+//! encrypts its old share to the new group. A device opens those with the signature that opens the
+//! wrap, and a quorum of them gives every key of the old group and the way to the deal before.
+
+use std::collections::BTreeMap;
+
+use zeroize::Zeroizing;
+
+use super::super::keys::key_row;
+use crate::crypto::DataKey;
+use crate::crypto::threshold::{GroupSignature, Share};
+use crate::ids::{decode, encode};
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::node::shares::{Label, derive_key, handover_context};
+use crate::roster::Epoch;
+use crate::rows::Table;
+use crate::statement::{Body, Kind, Section};
+use crate::{Hash, Result};
+
+impl Node {
+    /// Puts the true keys in the place of those that the wraps gave, if a key is missing or a fact
+    /// does not open. It tries once for each set of handovers.
+    pub(in crate::node::owner) fn mend_keys(&mut self, journal: &mut Journal) -> Result<()> {
+        let (mut dealt, row) = (journal.epoch.dealt, journal.key(Table::Handovers));
+        if dealt == 0
+            || (journal.root.local.keys > dealt && self.unreadable(journal)?.is_empty())
+            || self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?.is_none()
+        {
+            return Ok(());
+        }
+        let held = self.handovers_held(journal)?;
+        if self.rows.get(&row)? == Some(held) {
+            return Ok(());
+        }
+        let Some(mut signature) = self.wrap_signature(journal)? else { return Ok(()) };
+        let mut has_changed = false;
+        while let Some(closed) = dealt.checked_sub(1)
+            && let old = journal.epoch_at(&mut self.rows, closed)?
+            && let shares = self.handed_shares(journal, &old, &signature)?
+            && let Some(earlier) = self.sign_as(journal, &old, &shares, Label::Wrap(old.dealt))?
+        {
+            for number in old.dealt..=closed {
+                if let Some(made) = self.sign_as(journal, &old, &shares, Label::Data(number))? {
+                    has_changed |= self.replace_key(journal, number + 1, &derive_key(&made))?;
+                }
+            }
+            self.keep_key(journal, Label::Wrap(old.dealt), &derive_key(&earlier))?;
+            (dealt, signature) = (old.dealt, earlier);
+        }
+        if dealt < journal.epoch.dealt {
+            has_changed |= self.take_wrapped(journal, dealt)?;
+        }
+        self.rows.put(&row, &held)?;
+        if has_changed { self.forget_index(journal) } else { Ok(()) }
+    }
+
+    /// A digest of the handovers of every deal.
+    fn handovers_held(&mut self, journal: &Journal) -> Result<Hash> {
+        let (mut dealt, mut items) = (journal.epoch.dealt, Vec::new());
+        while let Some(closed) = dealt.checked_sub(1) {
+            let all = journal.items(&mut self.rows, Section::of(closed))?;
+            items.extend(all.into_iter().filter(|item| item.slot.kind == Kind::Handover));
+            dealt = journal.epoch_at(&mut self.rows, closed)?.dealt;
+        }
+        Ok(Hash::of("kinfold 1 handovers", &(journal.epoch.dealt, items)))
+    }
+
+    /// The shares of the guardians of `old` that `signature` opens.
+    fn handed_shares(
+        &mut self,
+        journal: &Journal,
+        old: &Epoch,
+        signature: &GroupSignature,
+    ) -> Result<Vec<(usize, Share)>> {
+        let said = journal.statements(&mut self.rows, Section::of(old.number), Kind::Handover)?;
+        let shares = said.into_iter().filter_map(|said| {
+            let Body::Handover(locked) = &said.body else { return None };
+            let plain = signature.unlock(&handover_context(journal.id, said.author), locked)?;
+            let (index, share) = (old.circle.guardian(said.author)?, decode(&plain)?);
+            old.group.as_ref()?.check_share(index, &share).then_some((index, share))
+        });
+        Ok(shares.take(old.quorum()).collect())
+    }
+
+    /// The signature of the group of `old` for `label`, if `shares` are a quorum.
+    fn sign_as(
+        &mut self,
+        journal: &Journal,
+        old: &Epoch,
+        shares: &[(usize, Share)],
+        label: Label,
+    ) -> Result<Option<GroupSignature>> {
+        let (namespace, message) = (label.namespace(), self.key_message(journal, label)?);
+        let parts = shares.iter().map(|(index, share)| (*index, share.sign(namespace, &message)));
+        let parts = Vec::from_iter(parts);
+        Ok(old.group.as_ref().and_then(|group| group.combine(namespace, &message, &parts)))
+    }
+
+    /// Takes the keys from the wrap of `dealt`, a genesis or a deal with too few handovers. Such a
+    /// deal's may be false too, so they replace no key that opens a fact.
+    fn take_wrapped(&mut self, journal: &mut Journal, dealt: u64) -> Result<bool> {
+        // The founder has the first key from no wrap, and checks it by itself.
+        if dealt == 0 && self.device(journal).is_none_or(|device| device.joined == 0) {
+            return Ok(false);
+        }
+        let differences = self.differences(journal, dealt)?;
+        let own =
+            if dealt == 0 { Default::default() } else { self.true_keys(journal, &differences)? };
+        let wrapped = differences.into_iter().filter(|(number, _)| !own.contains(number));
+        let wrapped = BTreeMap::from_iter(wrapped.filter_map(|(number, key)| Some((number, key?))));
+        for (number, key) in &wrapped {
+            self.replace_key(journal, *number, key)?;
+        }
+        Ok(!wrapped.is_empty())
+    }
+
+    /// Returns whether it held another key of that number, or none.
+    fn replace_key(&mut self, journal: &mut Journal, number: u64, key: &DataKey) -> Result<bool> {
+        let bytes = |key: &DataKey| Zeroizing::new(encode(key));
+        if self.data_key(journal, number)?.as_ref().map(bytes) == Some(bytes(key)) {
+            return Ok(false);
+        }
+        self.rows.delete(&journal.key(Table::DataKey).number(number))?;
+        self.reader(journal).keys.clear();
+        self.keep_data_key(journal, number, key).map(|()| true)
+    }
+}
