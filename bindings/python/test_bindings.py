@@ -137,7 +137,7 @@ class Data(OnePhone):
 
     async def test_a_cancelled_write_ends_its_upload_whenever_it_is_cancelled(self) -> None:
         # The first is more than a phone gathers, so the second has to wait for it.
-        for steps, before in itertools.product(range(1, 4), (b"", bytes(9 << 20))):
+        for steps, before in itertools.product(range(4), (b"", bytes(9 << 20))):
             upload = await self.owner.begin_put(PHOTO)
             first, second = (asyncio.create_task(upload.write(it)) for it in (before, b"piece"))
             for _ in range(steps):

@@ -1,12 +1,12 @@
 # A cancelled call hid what it had done
 
 **Cases:** cancelled-write-is-kept, watcher-timeout-loses-event, kotlin-cancelled-open-keeps-home, kotlin-collector-closes-phone,
-forked-child-ignores-time-limit. **Found by** the testers of the bindings, of the clients and of the operator's tools (models).
+forked-child-ignores-time-limit, unstarted-write-leaves-gap. **Found by** the testers of the bindings, of the clients and of the operator's tools (models).
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A timeout lost an event, or a retried `write` doubled a piece. In Kotlin, a cancelled `openPhone` kept the home for good. | The call was done in Rust, and the cancellation was noticed before its result was taken. | A call that is done returns its result. Python lets other tasks run before the first poll and not after the last. Kotlin ignores a cancellation once a poll has said "ready". |
-| A `write` that was cancelled before it began, or while it waited for another, left a gap. | Only a `write` that had the upload's lock ended it. | Any cancelled `write` calls the new `Upload.cancel`. |
+| A `write` that was cancelled before it began, or while it waited for another, left a gap. | Only a `write` that had the upload's lock ended it. | Any cancelled `write` calls the new `Upload.cancel`. In Python that guard is around the coroutine: at first it was inside, where a task that is cancelled at once never gets. |
 | Kotlin's collector closed a phone that the app still watched. | A `Watcher` did not keep its phone. | It does. |
 | In a forked child, a call hung. | The phone's thread does not exist there. | The call answers `Closed`. |
 

@@ -1,6 +1,7 @@
 # These take the place of UniFFI's helpers of the same names. See journal/bindings.md.
 
 import atexit
+import functools
 
 
 class _UniffiRustBufferBuilder(_UniffiRustBufferBuilder):
@@ -125,3 +126,49 @@ async def _uniffi_rust_call_async(
                 return lift(_uniffi_rust_call_with_error(error_converter, complete, rust_future))
     finally:
         free(rust_future)
+
+
+_UniffiPending: typing.TypeAlias = typing.Coroutine[typing.Any, typing.Any, None]
+_UniffiArguments = typing.ParamSpec("_UniffiArguments")
+
+
+class _UniffiWrite(_UniffiPending):
+    """A `write` that ends its upload unless it succeeds.
+
+    A `try` inside it would not do: the body of a task that is cancelled at once never runs.
+    """
+
+    def __init__(self, write: _UniffiPending, cancel: typing.Callable[[], None]) -> None:
+        self.write, self.cancel = write, cancel
+
+    def _step(self, step: typing.Callable[..., object], *arguments: object) -> typing.Any:
+        try:
+            return step(*arguments)
+        except StopIteration:
+            raise
+        except BaseException:
+            self.cancel()
+            raise
+
+    def send(self, value: object = None) -> typing.Any:
+        return self._step(self.write.send, value)
+
+    def throw(self, *error: typing.Any) -> typing.Any:
+        return self._step(self.write.throw, *error)
+
+    __next__ = send
+
+    def __await__(self) -> typing.Any:
+        return self
+
+
+def _uniffi_ends_upload(
+    write: typing.Callable[typing.Concatenate[Upload, _UniffiArguments], _UniffiPending],
+) -> typing.Callable[typing.Concatenate[Upload, _UniffiArguments], _UniffiPending]:
+    @functools.wraps(write)
+    def guarded(
+        upload: Upload, /, *values: _UniffiArguments.args, **named: _UniffiArguments.kwargs
+    ) -> _UniffiPending:
+        return _UniffiWrite(write(upload, *values, **named), upload.cancel)
+
+    return guarded

@@ -11,13 +11,11 @@ pub fn amend(code: &str) -> String {
 
 /// Rust never hears of a `write` that is cancelled before its first poll.
 fn end_cancelled_uploads(code: &str) -> String {
-    let call = r"(?ms)^        return await _uniffi_rust_call_async\(\n[^\n]*_upload_write\(.*?^        \)$";
-    let call = pattern(call).find(code).expect("UniFFI's Python has changed").as_str();
-    let guarded = format!(
-        "        try:\n    {}\n        except BaseException:\n            self.cancel()\n            raise",
-        call.replace('\n', "\n    ")
-    );
-    code.replace(call, &guarded)
+    let write = "    async def write(";
+    let (before, upload) = code.split_once("class Upload(").expect("UniFFI's Python has changed");
+    assert!(upload.contains(write), "UniFFI's Python has changed");
+    let guarded = upload.replacen(write, &format!("    @_uniffi_ends_upload\n{write}"), 1);
+    format!("{before}class Upload({guarded}")
 }
 
 /// Puts quicker helpers after UniFFI's own, and before the first code that uses them.
