@@ -16,7 +16,7 @@ pub enum Operation {
     ReplaceKey,
     /// Seat a phone whose acceptance was admitted.
     AddDevice { phone: PeerKey },
-    /// Remove a device.
+    /// Remove a device. That also ends the seats that its phone holds as a guardian.
     RemoveDevice { phone: PeerKey },
     /// Change the holders and deal fresh shares. Guardians are asked.
     SetHolders { holders: Holders },

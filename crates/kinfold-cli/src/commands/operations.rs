@@ -68,7 +68,7 @@ enum DeviceChange {
         #[command(flatten)]
         waiting: Waiting,
     },
-    /// Remove a device, which also changes the data key
+    /// Remove a device, which also changes the data key and ends its seats as a guardian
     Remove {
         /// Its name or phone id
         device: String,
@@ -87,8 +87,16 @@ impl Devices {
             }
             Some(DeviceChange::Remove { device, waiting }) => {
                 let phone = &mut globals.phone()?;
-                let device = choose_member(phone, "device", &device, |r| r == Role::Device)?;
-                waiting.propose(phone, globals, Operation::RemoveDevice(device.phone))
+                let device = match choose_member(phone, "device", &device, |r| r == Role::Device) {
+                    // This phone may have yet to hear of that one.
+                    Err(unknown) if unknown.kind == Kind::NotFound => {
+                        device.trim().parse().map_err(|_| unknown)?
+                    }
+                    chosen => chosen?.phone,
+                };
+                Ok(waiting.propose(phone, globals, Operation::RemoveDevice(device))?.hint(
+                    "If that phone guards anyone, those seats end too, and their owners must seat it or another phone again: see `kinfold wards`.",
+                ))
             }
         }
     }

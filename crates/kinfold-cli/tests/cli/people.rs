@@ -70,3 +70,19 @@ fn a_recovery_revokes_the_seats_of_the_old_phone() {
     world.ok(OWNER, &["sync"]);
     assert_eq!(world.ok(OWNER, &["status", "zoe"])["phase"], "removed");
 }
+
+#[test]
+fn a_device_that_this_one_has_not_heard_of_is_removed_by_its_id_and_its_wards_are_mentioned() {
+    let mut world = World::empty();
+    world.found(1, &["laptop"]).unwrap();
+    world.kill("laptop").unwrap();
+    world.add_phone("tablet").unwrap();
+    let (acceptance, code) = world.accept(OWNER, "tablet", "device").unwrap();
+    world.ok(OWNER, &["devices", "add", &acceptance, "--code", &code, "--wait"]);
+    let id = text(&member(&world.ok(OWNER, &["devices"]), "tablet")["phone"]);
+
+    let removal = world.plain("laptop", &["devices", "remove", &id, "--wait"], b"");
+    assert!(removal.status.success(), "{removal:?}");
+    assert!(String::from_utf8_lossy(&removal.stderr).contains("kinfold wards"), "{removal:?}");
+    assert!(member(&world.ok("laptop", &["devices"]), "tablet").is_null());
+}

@@ -42,7 +42,7 @@ pub enum Operation {
     ReplaceKey,
     /// Seat a phone whose acceptance was admitted. It replaces any seat that the phone had.
     AddDevice(PeerKey),
-    /// Remove a device.
+    /// Remove a device. That also ends the seats that its phone holds as a guardian.
     RemoveDevice(PeerKey),
     /// Change the holders and deal fresh shares. With the same holders, only deal.
     SetHolders(Holders),
