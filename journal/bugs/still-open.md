@@ -20,7 +20,6 @@ that the row names.
 | metered-guardian-jams-refill | A relay waits for a member to fetch chunks that it has said it does not want. | Leave such a member out, as `has_forgotten_beyond` does. |
 | hung-relay-disk-fails-every-sync | New with syncing before answers: the relay holds a link's frames for as long as its disk hangs. The old bug lost confirmed uploads, so the fix stays. | Answer `busy` while `/health` fails. |
 | relay-told-of-old-ones-forgets-early | New with forgetting moved mailboxes: `relays` is taken for the list by which phones pick. A mailbox is only a cache. | Use only a signed list for that. |
-| unstarted-write-leaves-gap | The guard of a cancelled `write` is inside a coroutine that never ran. | Put it around the coroutine. |
 
 K23 has a test and only an argument: a device keeps at most 32 logs so that a thief cannot use them up, and `replace-key` is the way out. The cases
 late-receipt-settles-thiefs-write, uploaded-orphans-keep-their-room and sleeping-guardians-old-vault-opens-deal show what is left after the fixes in
@@ -32,12 +31,10 @@ These have no case yet:
 - A journal that passed 11,800 epochs since its last deal under 0.6.0 cannot change its guardians.
 - A stolen device with altered software that writes under a key that does not exist may keep the others from saving until it is removed.
 - If a lost fact that no quorum held comes back, the saves that a repair made again are concurrent with their originals, and can undo a delete.
-- A `get` that is killed, or refused for its arguments, looks like a short or empty value to the `put` that it feeds.
 - A mailbox that moves to another relay while a deletion waits outlasts the end by up to 21 days.
 - `object CODE` after a deletion's commit only points to `--cancel`, and the rotation that just fills half of the chain's room waits until it is cancelled.
 - `export`, `import`, `space` and `compact` hold or read all keys at once.
 - K13: a peer names a fact and loses it to rot in the same wake, and the phone says "caught up".
 - K12, the rest: a mailbox names at most 16 forgotten heads, and a device keeps at most 16 logs of waiting values.
-- L11: `devices remove` ends the seats that the phone holds for others, and does not say so.
 - A removed device with an unused key never retires, so it may not revoke its own seats. Its owner's other devices still do.
 - A stolen phone's yes may count again at a guardian that loses its data folder while the relays are wiped, until the next delivery.

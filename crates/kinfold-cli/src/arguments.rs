@@ -59,6 +59,13 @@ impl Arguments {
             Self::try_parse_from(words).ok().filter(|it| it.command.takes_token()).ok_or(error)
         })
     }
+
+    /// If arguments that could not be parsed are those of a `get`, its options before the mistake.
+    pub fn of_mistyped_get() -> Option<Globals> {
+        let matches = Self::command().ignore_errors(true).try_get_matches().ok()?;
+        let home = matches.subcommand_matches("get")?.get_one("home").cloned();
+        Some(Globals { home, timeout: None, output: Output { json: false, quiet: false } })
+    }
 }
 
 impl Globals {

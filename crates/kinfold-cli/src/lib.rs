@@ -25,12 +25,21 @@ use crate::output::Output;
 pub fn main() -> ExitCode {
     let Arguments { globals, command } = match Arguments::read() {
         Ok(arguments) => arguments,
-        Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
-            return fail(Output { json: true, quiet: false }, &Kind::Invalid.because(error));
-        }
-        Err(error) => error.exit(),
+        Err(error) if error.use_stderr() => return refuse(&error),
+        Err(help) => help.exit(),
     };
     command.run(&globals).unwrap_or_else(|failure| fail(globals.output, &failure))
+}
+
+fn refuse(error: &clap::Error) -> ExitCode {
+    let failure = Kind::Invalid.because(error);
+    if let Some(globals) = Arguments::of_mistyped_get() {
+        let _ = commands::pipes::marked(&globals, || Err(failure.clone()));
+    }
+    if !std::env::args_os().any(|word| word == "--json") {
+        error.exit();
+    }
+    fail(Output { json: true, quiet: false }, &failure)
 }
 
 fn fail(output: Output, failure: &Failure) -> ExitCode {

@@ -40,6 +40,10 @@ impl Steady {
         self.began.is_none()
     }
 
+    pub fn metadata(&self) -> io::Result<Metadata> {
+        self.file.metadata()
+    }
+
     /// The file, for a reading that need not be steady.
     pub fn into_file(self) -> File {
         self.file

@@ -10,7 +10,7 @@ use base64::write::EncoderWriter;
 use kinfold::{Head, Key, Phase, SaveState, Scope, Version};
 use serde_json::{Value, json};
 
-use super::pipes::{note_failed_read, open_for};
+use super::pipes::{marked, open_for};
 use super::values::{self, Saves};
 use super::{SYNC_HINT, journal_of};
 use crate::arguments::Globals;
@@ -180,7 +180,7 @@ pub struct Get {
 
 impl Get {
     pub fn run(self, globals: &Globals) -> Result<()> {
-        self.print(globals).inspect_err(|failure| note_failed_read(globals, failure))
+        marked(globals, || self.print(globals))
     }
 
     fn print(self, globals: &Globals) -> Result<()> {

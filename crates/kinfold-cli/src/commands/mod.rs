@@ -10,7 +10,7 @@ pub mod operations;
 pub mod orphans;
 pub mod passes;
 pub mod people;
-mod pipes;
+pub mod pipes;
 pub mod recovery;
 pub mod relay;
 pub mod requests;

@@ -1,34 +1,116 @@
 //! Pipelines on one home, such as `get note | sed ... | put note`, which save their edit or nothing.
 //!
 //! `put` takes the phone only once its pipe has ended, since the commands that feed it may need the
-//! phone. And a pipe ends the same way if they fail, so a `get` that fails leaves a mark.
+//! phone. And a pipe ends the same way if they fail. So a `get` into a pipe keeps a locked mark in
+//! `run/` while it works, and takes it away if all goes well. A mark with no lock is a failure.
 
-use std::fs::{self, File};
-use std::io::{self, BufRead, Read};
+use std::fs::{self, File, Metadata};
+use std::io::{self, Read};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use super::values;
 use crate::arguments::Globals;
-use crate::control::Client;
+use crate::control::{Client, run_folder};
 use crate::failure::{About, Failure, Kind, Result};
 use crate::source::{Steady, spool};
 
-/// In the home. Its time of change is when a `get` into a pipe last failed.
-const MARK: &str = "run/failed-read";
+/// A mark's name goes on with its pipe's inode, a dash and some random letters.
+const MARK: &str = "read-";
 /// The commands of one pipeline start within this time of each other.
 const START_SPREAD: Duration = Duration::from_secs(1);
 
-/// Leaves the mark, unless the `get` fed no pipe or there was nothing to read.
-pub fn note_failed_read(globals: &Globals, failure: &Failure) {
-    let output = io::stdout().as_fd().try_clone_to_owned().and_then(|it| File::from(it).metadata());
-    if !matches!(failure.kind, Kind::NotFound | Kind::OutputClosed)
-        && output.is_ok_and(|output| output.file_type().is_fifo())
-        && let Ok(home) = globals.home()
-    {
-        // Another user may have made the last one. The failure to report is the `get`'s own.
-        let _ = (fs::remove_file(home.join(MARK)), File::create(home.join(MARK)));
+/// Does a read that prints to standard output, so that a `put` can tell if it failed or was killed.
+pub fn marked(globals: &Globals, read: impl FnOnce() -> Result<()>) -> Result<()> {
+    // Reading must go on where nothing can be written.
+    let Some((mark, path)) = make_mark(globals) else { return read() };
+    let result = read();
+    match result {
+        Ok(()) | Err(Failure { kind: Kind::NotFound | Kind::OutputClosed, .. }) => {
+            let _ = fs::remove_file(path);
+        }
+        Err(_) => {
+            let _ = mark.set_modified(SystemTime::now());
+            // This one stops each `put` that the others would.
+            for (earlier, _) in path.parent().into_iter().flat_map(failures) {
+                let _ = fs::remove_file(earlier);
+            }
+        }
+    }
+    result
+}
+
+fn make_mark(globals: &Globals) -> Option<(File, PathBuf)> {
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned().ok()?).metadata().ok()?;
+    let pipe = output.file_type().is_fifo().then(|| prefix(&output))?;
+    let folder = run_folder(&globals.home().ok()?).ok()?;
+    // It gets its name only once it is locked.
+    let mark = tempfile::Builder::new().prefix("new").tempfile_in(&folder).ok()?;
+    mark.as_file().lock().ok()?;
+    let path = folder.join(pipe + mark.path().file_name()?.to_str()?);
+    Some((mark.persist(&path).ok()?, path))
+}
+
+fn prefix(pipe: &Metadata) -> String {
+    format!("{MARK}{}-", pipe.ino())
+}
+
+fn is_named(path: &Path, prefix: &str) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(prefix.as_bytes()))
+}
+
+/// The marks of reads that have failed, each with its time.
+fn failures(folder: &Path) -> Vec<(PathBuf, SystemTime)> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let failed = |path: PathBuf| {
+        let mark = File::open(&path).ok().filter(|mark| mark.try_lock_shared().is_ok())?;
+        // A read that ended well has taken its mark's name away before its lock.
+        let found = mark.metadata().ok().filter(|found| found.nlink() > 0)?;
+        Some((path, found.modified().ok()?))
+    };
+    paths.filter(|path| is_named(path, MARK)).filter_map(failed).collect()
+}
+
+/// A pipe that fails in place of its end if a failed `get` may have fed it.
+struct Fed {
+    pipe: Steady,
+    folder: PathBuf,
+    /// How the marks of reads straight into this pipe begin.
+    prefix: String,
+    began: SystemTime,
+    earlier: Vec<(PathBuf, SystemTime)>,
+    is_empty: bool,
+}
+
+impl Fed {
+    fn new(pipe: Steady, home: &Path) -> Result<Self> {
+        let (folder, prefix) = (run_folder(home)?, prefix(&pipe.metadata()?));
+        let (began, earlier) = (SystemTime::now(), failures(&folder));
+        Ok(Self { pipe, folder, prefix, began, earlier, is_empty: true })
+    }
+
+    fn may_be_cut(&self) -> bool {
+        let just_before = self.began - START_SPREAD..self.began + START_SPREAD;
+        failures(&self.folder).iter().any(|failure| {
+            !self.earlier.contains(failure)
+                || is_named(&failure.0, &self.prefix)
+                || (self.is_empty && just_before.contains(&failure.1))
+        })
+    }
+}
+
+impl Read for Fed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.pipe.read(buffer)?;
+        self.is_empty &= bytes == 0;
+        if bytes == 0 && !buffer.is_empty() && self.may_be_cut() {
+            let why =
+                "a `kinfold get` that may have fed this input has failed, so nothing was saved";
+            return Err(io::Error::other(Kind::Busy.because(why)));
+        }
+        Ok(bytes)
     }
 }
 
@@ -37,25 +119,12 @@ pub fn open_for(input: Steady, globals: &Globals) -> Result<(Client, u64, Box<dy
     if !input.is_stream() {
         return Ok((globals.phone()?, input.expected_bytes(), Box::new(input)));
     }
-    let since = SystemTime::now() - START_SPREAD;
-    let (home, mut input) = (globals.home()?, io::BufReader::new(input));
-    let served = Client::open_served(&home, globals.timeout)?;
-    let has_failed = || {
-        let marked = fs::metadata(home.join(MARK)).and_then(|mark| mark.modified());
-        marked.is_ok_and(|marked| (since..SystemTime::now() + START_SPREAD).contains(&marked))
-    };
-    // Even if the phone shows no value: that may be why the `get` failed.
-    if input.fill_buf()?.is_empty() && has_failed() {
-        let why = "the input was empty, and a `kinfold get` has just failed, so nothing was saved";
-        return Err(Kind::Busy.because(why));
+    let home = globals.home()?;
+    let input = Fed::new(input, &home)?;
+    if let Some(phone) = Client::open_served(&home, globals.timeout)? {
+        return Ok((phone, 0, Box::new(input)));
     }
-    let (phone, bytes, input): (_, _, Box<dyn Read>) = match served {
-        Some(phone) => (phone, 0, Box::new(input)),
-        None => {
-            let (bytes, spool) = spool(input, &home).at(&home)?;
-            values::check_length(bytes)?;
-            (globals.phone()?, bytes, Box::new(spool))
-        }
-    };
-    Ok((phone, bytes, input))
+    let (bytes, spool) = spool(input, &home).at(&home)?;
+    values::check_length(bytes)?;
+    Ok((globals.phone()?, bytes, Box::new(spool)))
 }

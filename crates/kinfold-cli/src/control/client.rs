@@ -45,7 +45,6 @@ impl Client {
 
     /// The same if another process shares the phone already, so that this one keeps no command out.
     pub fn open_served(home: &Path, timeout: Option<Duration>) -> Result<Option<Self>> {
-        Settings::load(home)?;
         door::served(home)?.map(|stream| Self::greet(stream, None, timeout)).transpose()
     }
 

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use crate::failure::{About, Kind, Result};
+use crate::settings::Settings;
 
 const SOCKET: &str = "serve.sock";
 /// A server locks this file while it waits.
@@ -53,7 +54,7 @@ pub fn enter(
     patience: Duration,
     mut pause: impl FnMut() -> Duration,
 ) -> Result<Entry> {
-    let path = home.join("run");
+    let path = run_folder(home)?;
     let (folder, socket) = open_folder(&path)?;
     let next = path.join(NEXT);
     // A lock needs no right to write, and another user's server may have made the file.
@@ -88,14 +89,21 @@ pub fn enter(
 
 /// Connects to the process that serves `home`, if one does. It takes no lock.
 pub fn served(home: &Path) -> Result<Option<UnixStream>> {
-    let path = home.join("run");
+    let path = run_folder(home)?;
     let (_folder, socket) = open_folder(&path)?;
     connect(&socket).at(&path)
 }
 
+/// Makes the folder, in a home that exists.
+pub fn run_folder(home: &Path) -> Result<PathBuf> {
+    Settings::load(home)?;
+    let path = home.join("run");
+    DirBuilder::new().recursive(true).mode(0o700).create(&path).at(&path)?;
+    Ok(path)
+}
+
 /// The folder, and a path to its socket that holds while the folder is open.
 fn open_folder(path: &Path) -> Result<(File, PathBuf)> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)?;
     let folder = File::open(path).at(path)?;
     let mut socket = path.join(SOCKET);
     if SocketAddr::from_pathname(&socket).is_err() {

@@ -11,6 +11,7 @@ mod host;
 
 pub use calls::{Part, Scrubbed};
 pub use client::Client;
+pub use door::run_folder;
 pub use host::Host;
 
 /// How much of a large value goes in one call. It fits in a socket's buffer, so a command that is

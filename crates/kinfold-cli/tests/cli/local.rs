@@ -69,53 +69,6 @@ fn a_command_that_waits_for_its_token_keeps_no_other_out() {
 }
 
 #[test]
-fn a_pipeline_on_one_home_saves_its_edit_or_nothing() {
-    let world = World::draft();
-    let note = vec![b'a'; 3 << 20];
-    assert!(world.plain(OWNER, &["put", "note"], &note).status.success());
-    let spawn = |arguments: [&str; 2]| {
-        let mut command = world.command(OWNER);
-        command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
-    };
-    let mut put = spawn(["put", "note"]);
-    let mut input = put.stdin.take().unwrap();
-    input.write_all(&note).unwrap();
-
-    let mut get = spawn(["get", "note"]);
-    let mut output = std::io::BufReader::new(get.stdout.take().unwrap());
-    assert!(!std::io::BufRead::fill_buf(&mut output).unwrap().is_empty());
-    let why = world.fails(Kind::Busy, OWNER, &["list", "--timeout", "100ms"]);
-    assert!(why.contains("another kinfold command"), "{why}");
-    std::io::copy(&mut output, &mut input).unwrap();
-    drop(input);
-    assert!(get.wait().unwrap().success() && put.wait().unwrap().success());
-    assert!(world.value(OWNER, "note") == note.repeat(2));
-
-    assert!(world.plain(OWNER, &["put", "note"], b"").status.success());
-    assert_eq!(world.value(OWNER, "note"), b"");
-
-    world.ok(OWNER, &["put", "note", "kept"]);
-    assert!(world.plain(OWNER, &["put", "large"], &note).status.success());
-    // `put` has started once it has made this folder again.
-    let run = world.home(OWNER).join("run");
-    std::fs::remove_dir_all(&run).unwrap();
-    let mut put = spawn(["put", "note"]);
-    while !run.exists() {
-        assert!(put.try_wait().unwrap().is_none());
-        std::thread::yield_now();
-    }
-    let mut holder = spawn(["get", "large"]);
-    std::io::Read::read_exact(holder.stdout.as_mut().unwrap(), &mut [0]).unwrap();
-    let mut get = world.command(OWNER);
-    get.args(["get", "note", "--timeout", "100ms"]).stdout(put.stdin.take().unwrap());
-    assert_eq!(get.status().unwrap().code(), Some(5));
-    drop((get, holder.stdout.take()));
-    holder.wait().unwrap();
-    assert_eq!(put.wait().unwrap().code(), Some(5));
-    assert_eq!(world.value(OWNER, "note"), b"kept");
-}
-
-#[test]
 fn values_round_trip_in_their_contexts() {
     let world = World::draft();
     for bytes in [0, 1, 65_536, 1 << 20, (2 << 20) + 1] {

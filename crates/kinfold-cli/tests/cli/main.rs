@@ -14,6 +14,7 @@ mod moving;
 mod old_disks;
 mod passes;
 mod people;
+mod pipes;
 mod recovering;
 mod saving;
 mod stuck;
