@@ -69,6 +69,7 @@ fn messages() {
             chain: 3,
             holds: [4; 8],
             shelved: Some([7; 8]),
+            pages: vec![[8; 8]],
             lacks: vec![0],
             chunks: Chunks::All,
             salt: [6; 4],

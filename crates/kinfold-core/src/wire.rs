@@ -18,6 +18,9 @@ use crate::{Head, JournalId, LogId, Pass, Request, SeatKey, Turns};
 /// The version of this format. It starts every frame.
 pub const WIRE_VERSION: u8 = 4;
 
+/// The most sums of pages of shelves in one answer.
+pub(crate) const PAGE_SUMS_MAX: usize = 256;
+
 /// The start of a frame. Messages follow it to the frame's end.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Header {
@@ -179,6 +182,9 @@ pub(crate) struct Done {
     pub holds: Digest,
     /// The sum of its shelves, unless the asker may read only the commits.
     pub shelved: Option<[u8; 8]>,
+    /// If the question's page of shelves is the same on both sides: the sums of the older pages,
+    /// newest first.
+    pub pages: Vec<[u8; 8]>,
     /// The places in the asker's tags of the statements that the sender lacks.
     pub lacks: Vec<u16>,
     /// The chunks that the sender would have asked for.
@@ -253,7 +259,7 @@ impl Message {
             Self::Run(run) => run.is_well_formed(),
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
             Self::Forgotten(heads) | Self::Outdated(heads) => heads.len() <= HEADS_MAX,
-            Self::Done(done) => done.lacks.len() <= ITEMS_MAX,
+            Self::Done(done) => done.lacks.len() <= ITEMS_MAX && done.pages.len() <= PAGE_SUMS_MAX,
             Self::Ask(ask) => ask.detail.as_ref().is_none_or(|detail| {
                 detail.tags.len() <= ITEMS_MAX
                     && match &detail.tips {

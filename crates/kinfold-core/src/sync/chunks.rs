@@ -3,7 +3,8 @@
 //! A large value waits only while nothing else waits for it. Two things can. A small fact is stored
 //! only with its ancestors (R1), and a base, or a write that replaces a large value, has chunks
 //! among them. And a guardian closes an epoch only when it holds what the closings before it name
-//! (R10), which a device needs for its base too (R11).
+//! (R10), which a device needs for its base too (R11). So a metered phone also gives what a recovery
+//! has to restore.
 
 use crate::journal::{Cut, Journal, Place};
 use crate::rows::Rows;
@@ -25,21 +26,33 @@ pub(crate) fn chunks_to_send(
         Chunks::All if !is_metered => return Ok(None),
         Chunks::All | Chunks::Ancestors | Chunks::Closed => {}
     }
+    let is_awaited = asked == Chunks::All && is_recovering(journal, rows)?;
     let mut heads: Vec<Head> = journal.tips();
     heads.retain(|tip| tip.log.lane == Lane::Main);
-    if let Some(closed) = journal.epoch.number.checked_sub(1).filter(|_| asked == Chunks::Closed) {
+    if let Some(closed) =
+        journal.epoch.number.checked_sub(1).filter(|_| asked == Chunks::Closed || is_awaited)
+    {
         let closings = journal.statements(rows, Section::of(closed), Kind::Closing)?;
         heads.extend(closings.iter().filter_map(Statement::closing).flat_map(|c| &c.heads));
     }
-    let needed = journal.find_held(rows, &heads)?.ancestors;
+    let mut needed = journal.find_held(rows, &heads)?.ancestors;
+    is_awaited.then(|| needed.join(&journal.root.settled));
     // A quorum holds what is settled, so a metered phone need not be the one to fill a mailbox.
     let is_due = asked != Chunks::All
+        || is_awaited
         || needed.places().any(|place| {
             journal.root.branches[place.branch].tip.log.lane == Lane::Bulk
                 && !theirs.has(place)
                 && !journal.root.settled.has(place)
         });
     Ok(Some(if is_due { needed } else { Cut::default() }))
+}
+
+/// Whether a guardian has approved a recovery, or the phone that has won one has yet to sign its base.
+fn is_recovering(journal: &Journal, rows: &mut Rows) -> Result<bool> {
+    let epoch = &journal.epoch;
+    Ok(epoch.generation > epoch.dealt.max(journal.based())
+        || journal.poll(rows)?.approvers.iter().any(|(id, _)| id.recovery))
 }
 
 /// The branches that a peer which holds `theirs`, and is sent only these `chunks`, will not fetch to

@@ -1,16 +1,14 @@
 //! Saying what a replica holds, and working out from that what it lacks.
 
+use super::shelves::{older_sums, page};
 use super::transfer::Answer;
 use super::{Access, Session, Transfer, chunks_to_send};
 use crate::journal::{Cut, Holding, Journal, Place};
-use crate::limits::{ITEMS_MAX, SMALL_FACTS_MAX};
+use crate::limits::SMALL_FACTS_MAX;
 use crate::rows::Rows;
 use crate::statement::{Item, Section};
 use crate::wire::{Ask, Chunks, Detail, Mark, Message, Tag, Tips};
 use crate::{Counters, Head, Lane, Result};
-
-/// How many older epochs are compared in one round trip.
-const SHELVES_AT_ONCE: u64 = 64;
 
 /// What this replica holds, for a question, and the statements that its tags stand for.
 pub(crate) fn describe(
@@ -64,10 +62,14 @@ pub(crate) fn answer(
     let mut their_tags = detail.tags.clone();
     their_tags.sort_unstable();
     let new = ours.iter().zip(&our_tags).filter(|(_, tag)| their_tags.binary_search(tag).is_err());
-    let slots = new.map(|(item, _)| item.slot).collect();
+    let slots: Vec<_> = new.map(|(item, _)| item.slot).collect();
     our_tags.sort_unstable();
     let unknown = (0..).zip(&detail.tags).filter(|(_, tag)| our_tags.binary_search(tag).is_err());
-    let lacks = unknown.map(|(index, _)| index).filter(|_| is_member).collect();
+    let lacks: Vec<_> = unknown.map(|(index, _)| index).filter(|_| is_member).collect();
+    let pages = match detail.shelves.filter(|_| is_member && slots.is_empty() && lacks.is_empty()) {
+        Some(before) => older_sums(journal, rows, before)?,
+        None => Vec::new(),
+    };
 
     let (mut facts, mut chunks, mut tells) = (None, None, false);
     if is_member {
@@ -77,17 +79,13 @@ pub(crate) fn answer(
     }
     let transfer = Transfer::new(detail.chain, slots, facts, chunks).answering(Answer {
         lacks,
+        pages,
         chunks: wanted,
         salt: detail.salt,
         tells,
         has_told: false,
     });
     session.start_transfer(id, transfer, |it, out| it.write_page(journal, rows, out)).map(drop)
-}
-
-/// The first section of the page of shelves that ends before `before`.
-pub(crate) fn shelves_start(before: Section) -> Section {
-    Section(before.0.saturating_sub(SHELVES_AT_ONCE)).max(Section::of(0))
 }
 
 impl Detail {
@@ -132,13 +130,7 @@ impl Detail {
 
 /// The recent statements, or those of the page of shelves before `shelves`.
 fn items(journal: &Journal, rows: &mut Rows, shelves: Option<Section>) -> Result<Vec<Item>> {
-    let Some(before) = shelves else { return Ok(journal.root.recent.clone()) };
-    let mut items = Vec::new();
-    for section in shelves_start(before).0..before.min(journal.first_recent()).0 {
-        items.extend(journal.items(rows, Section(section))?);
-    }
-    items.truncate(ITEMS_MAX);
-    Ok(items)
+    shelves.map_or_else(|| Ok(journal.root.recent.clone()), |before| page(journal, rows, before))
 }
 
 /// Multiply-shift hashing: two ids share a tag for about one salt in two billion.

@@ -13,11 +13,12 @@ mod push;
 mod quota;
 mod seatings;
 mod session;
+mod shelves;
 mod transfer;
 
 pub(crate) use self::access::{Access, Reader};
 pub(crate) use self::chunks::{chunks_to_send, unwanted};
-pub(crate) use self::compare::{answer, describe, shelves_start};
+pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
 #[cfg(test)]
 pub(crate) use self::intake::is_source;
@@ -29,6 +30,7 @@ pub(crate) use self::seatings::{
     seatings_of, unnamed_phones,
 };
 pub(crate) use self::session::{Batch, Session, Turn};
+pub(crate) use self::shelves::next_page;
 pub(crate) use self::transfer::Transfer;
 
 /// Work that is in no hurry is done on a beat of this length, so that it shares a wake-up.

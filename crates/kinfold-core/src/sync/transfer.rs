@@ -29,6 +29,7 @@ pub(crate) struct Transfer {
 /// What an answer says besides what the asker lacks.
 pub(super) struct Answer {
     pub lacks: Vec<u16>,
+    pub pages: Vec<[u8; 8]>,
     pub chunks: Chunks,
     pub salt: [u8; 4],
     /// Whether the asker must be told the sender's heads, even if it is sent all that it lacks.
@@ -124,6 +125,7 @@ impl Transfer {
                 chain: root.chain,
                 holds: journal.digest(),
                 shelved,
+                pages: std::mem::take(&mut answer.pages),
                 lacks,
                 chunks: answer.chunks,
                 salt: answer.salt,

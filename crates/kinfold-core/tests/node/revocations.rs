@@ -365,3 +365,28 @@ fn a_phone_that_is_removed_before_it_has_noted_a_seat_gives_that_up_when_it_hear
     world.wake(&[STOLEN, STOLEN, OWNER]);
     assert!(is_revoked(&mut world, OWNER));
 }
+
+#[test]
+fn members_and_a_revoked_phone_that_stays_online_come_to_rest_without_a_relay() {
+    for (rotations, is_ahead) in [(0, false), (0, true), (3, false), (3, true)] {
+        let (mut world, _) = world_with_bob(0, &[BOBS_OTHER]);
+        world.only(&[OWNER, STOLEN]);
+        // The stolen phone holds facts and receipts that the others will no longer take from it.
+        world.put(OWNER, "photo", &bytes(1, if is_ahead { 200_000 } else { 1 }));
+        world.run();
+        remove(&mut world);
+        world.only(&[&[BOBS_OTHER, SECOND][..], &OTHERS].concat());
+        assert!(is_revoked(&mut world, SECOND));
+        for _ in 0..rotations {
+            world.propose(SECOND, Operation::Rotate);
+            world.run();
+        }
+        world.only(&[&[STOLEN, SECOND][..], &OTHERS].concat());
+        world.run_for(20_000);
+        world.frames.clear();
+        world.run_for(20_000);
+        assert_eq!(world.frames.len(), 0, "{rotations} rotations, {is_ahead}");
+        let outcome = world.peers[SECOND].node.as_ref().unwrap().outcome();
+        assert!(outcome.is_over, "{outcome:?}");
+    }
+}

@@ -102,6 +102,10 @@ impl Connection {
         self.release();
     }
 
+    pub(super) fn is_closing(&self) -> bool {
+        self.state.lock().closing.is_some()
+    }
+
     /// Queues a record that no bound refuses.
     pub(super) fn push(&self, kind: Kind, body: Vec<u8>) {
         let mut state = self.state.lock();

@@ -176,6 +176,8 @@ impl Post {
             loop {
                 let (bytes, arrival) = match reader.next().await? {
                     Received::Frame(frame) => (frame.len(), Arrival::Frame(link, frame)),
+                    // Nobody wants the rest, and it would take a slow path from the other links.
+                    Received::Arriving(_) if connection.is_closing() => return Ok(()),
                     Received::Arriving(bytes) => (0, Arrival::Arriving(link, bytes)),
                     Received::List(list) => (list.relays.len() * ITEM_BYTES, Arrival::List(list)),
                 };

@@ -5,7 +5,7 @@ use crate::journal::{Holding, Journal};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::statement::Section;
-use crate::sync::{Access, BEAT_MS, BUSY_MS, UNHURRIED_MS, describe, shelves_start};
+use crate::sync::{Access, BEAT_MS, BUSY_MS, UNHURRIED_MS, describe, next_page};
 use crate::wire::{Ask, Awaits, Chunks, Digest, Done, Message};
 use crate::{Cause, Hash, Lane, LinkId, Result};
 
@@ -28,7 +28,7 @@ impl Node {
         let (digest, follows) = (journal.digest(), self.follows(id));
         self.timers.cancel(Timer::Ask(id));
         for link in self.net.links_of(id) {
-            let turn_ms = self.turn_free_ms(id);
+            let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(link));
             let Some((channel, state)) = self.net.ends(id, link) else { continue };
             if std::mem::take(&mut channel.owes_change) {
                 state.session.send(id, &Message::Changed(digest));
@@ -44,6 +44,7 @@ impl Node {
             let at_ms = [
                 if due.is_lazy && hurry { 0 } else { due.at_ms },
                 channel.rests_until_ms,
+                path_ms,
                 if state.session.is_crowded() { now_ms + SOON_MS } else { 0 },
                 if is_new { 0 } else { turn_ms },
             ];
@@ -146,7 +147,7 @@ impl Node {
             return Ok(());
         }
         if !self.give(journal, link, &question, done)? || question.shelves.is_some() {
-            self.turn_to_shelves(journal, link, &question, done);
+            self.turn_to_shelves(journal, link, &question, done)?;
         }
         // A question about shelves leaves out the recent statements, and may have taken the place of
         // one that was due for those.
@@ -274,8 +275,14 @@ impl Node {
     }
 
     /// Goes through the older epochs' statements, newest first, until the sums agree.
-    fn turn_to_shelves(&mut self, journal: &Journal, link: LinkId, asked: &Question, done: &Done) {
-        let Some(channel) = self.net.channel(journal.id, link) else { return };
+    fn turn_to_shelves(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        asked: &Question,
+        done: &Done,
+    ) -> Result<()> {
+        let Some(channel) = self.net.channel(journal.id, link) else { return Ok(()) };
         let (ours, effort) = (journal.root.shelved.to_le_bytes(), &mut channel.effort);
         let both = Hash::of("kinfold 1 shelves", &(ours, done.shelved, journal.tips()));
         if done.shelved.is_none_or(|theirs| theirs == ours)
@@ -283,14 +290,17 @@ impl Node {
             || channel.reader.access < Access::Full
             || effort.shelved == Some(both)
         {
-            return;
+            return Ok(());
         }
-        let before = asked.shelves.map_or(journal.first_recent(), shelves_start);
-        if before > Section::of(0) {
-            effort.shelves = Some(before);
+        effort.shelves = match asked.shelves {
+            Some(asked) => next_page(journal, &mut self.rows, asked, &done.pages)?,
+            None => Some(journal.first_recent()).filter(|before| *before > Section::of(0)),
+        };
+        if effort.shelves.is_some() {
             channel.expect(0, false);
         } else {
             effort.shelved = Some(both);
         }
+        Ok(())
     }
 }

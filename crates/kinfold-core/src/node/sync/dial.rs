@@ -254,6 +254,17 @@ impl Node {
         self.net.stirred.extend(wanting);
     }
 
+    /// Ends a link, which alone stops what its peer has queued, and dials again at once. The peer
+    /// has not failed.
+    pub(super) fn reconnect(&mut self, link: LinkId) {
+        let Some(peer) = self.net.links.get(&link).map(|link| link.session.peer) else { return };
+        self.close_link(link);
+        if let Some(state) = self.net.peers.get_mut(&peer) {
+            (state.failures, state.evidence.failures) = (0, 0);
+            self.arm(Timer::Dial(peer), 0);
+        }
+    }
+
     /// Ends a link whose peer said `busy`, and dials again no sooner than it asked.
     pub(super) fn back_off(&mut self, link: LinkId, retry_ms: u64) {
         let Some(peer) = self.net.links.get(&link).map(|link| link.session.peer) else { return };

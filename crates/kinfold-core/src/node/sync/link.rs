@@ -96,13 +96,6 @@ impl Node {
         Ok(())
     }
 
-    /// Says that a frame is still arriving on `link`, and has `bytes` so far.
-    pub fn note_arriving(&mut self, link: LinkId, bytes: usize) {
-        if let Some(state) = self.net.links.get_mut(&link) {
-            state.session.note_arriving(bytes, self.now.monotonic_ms);
-        }
-    }
-
     /// Says how long the next frame has waited for this phone since it arrived. While all frames
     /// wait, backlogs are answered `busy`.
     pub fn note_wait(&mut self, waited_ms: u64) {

@@ -15,6 +15,7 @@ mod give;
 mod link;
 mod outcome;
 mod passes;
+mod path;
 mod refill;
 mod relays;
 mod search;
@@ -38,6 +39,7 @@ use crate::{Cause, JournalId, LinkId, Outcome, PeerKey, Result};
 pub(super) struct Net {
     online: bool,
     metered: bool,
+    alone: Option<path::Alone>,
     hurry: bool,
     /// Whether this device has saves that are not acknowledged.
     has_pending: bool,
@@ -104,16 +106,6 @@ impl Net {
 }
 
 impl Node {
-    /// While the link is metered, values in chunks wait, unless a small save or an agreement waits
-    /// for them.
-    pub fn set_metered(&mut self, metered: bool) {
-        if std::mem::replace(&mut self.net.metered, metered) != metered {
-            Vec::from_iter(self.net.topics.keys().copied())
-                .into_iter()
-                .for_each(|id| self.net.doubt_all(id));
-        }
-    }
-
     /// Whether the link is [metered](Self::set_metered).
     pub fn is_metered(&self) -> bool {
         self.net.metered

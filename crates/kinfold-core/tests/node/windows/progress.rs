@@ -123,3 +123,85 @@ fn a_guardian_that_refills_many_journals_keeps_to_its_links_bound() {
     assert!(burst_bytes_max < 1_000_000, "{burst_bytes_max}");
     assert!(world.counters(RELAY).held_bytes > 7 * 180_000);
 }
+
+#[test]
+fn metered_guardians_fill_empty_mailboxes_for_a_recovery() {
+    let mut world = with_a_wiped_metered_guardian(2);
+    world.only(&[]);
+    [OWNER, SECOND, 5, 6].into_iter().for_each(|phone| world.lose(phone));
+    [2, 3].into_iter().for_each(|guardian| world.peers[guardian].metered = true);
+    [RELAY, RELAY + 1].into_iter().for_each(|relay| world.peers[relay].disk.wipe());
+    [2, 3, RELAY, RELAY + 1].into_iter().for_each(|peer| world.restart(peer));
+    world.wake(&[2, 3]);
+    assert!(world.counters(RELAY).held_bytes < PHOTO_BYTES as u64);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    world.wake(&[2, 3, 4, NEW].repeat(8));
+    assert!(world.done(NEW, recovery));
+    assert!(world.settled(NEW, "photo") == [bytes(1, PHOTO_BYTES)]);
+}
+
+#[test]
+fn wakes_of_three_round_trips_reach_the_oldest_epochs() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"old");
+    rotate(&mut world, 200);
+    world.weather.delay_ms = 500;
+    for _ in 0..12 {
+        world.set_online(SECOND, true);
+        world.run_for(3_200);
+        world.set_online(SECOND, false);
+    }
+    world.assert_equal(&[OWNER, SECOND]);
+}
+
+#[test]
+fn a_transfer_stops_when_the_link_becomes_metered() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "film", &bytes(1, 12_000_000));
+    for (phone, receiver) in [(OWNER, RELAY), (SECOND, SECOND)] {
+        world.set_online(phone, true);
+        while world.counters(receiver).held_bytes < 1_000_000 {
+            world.run_frames(1);
+        }
+        for metered in [true, false] {
+            world.peers[phone].node.as_mut().unwrap().set_metered(metered);
+            world.stir(phone);
+            world.run_for(10_000);
+            let held_bytes = world.counters(receiver).held_bytes;
+            assert!(if metered { held_bytes < 6_000_000 } else { held_bytes > 12_000_000 });
+        }
+    }
+}
+
+#[test]
+fn of_two_links_that_crawl_one_gives_way_until_the_other_is_done() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.wake(&[OWNER]);
+    world.weather.delay_ms = 4_000;
+    world.set_online(2, true);
+    world.run_for(100);
+    let is_own = |link: &LinkId| [Some(RELAY), Some(RELAY + 1)].contains(&world.peer(2, *link));
+    let mut links = Vec::from_iter((0..1_000).map(LinkId).filter(is_own));
+    links.drain(..links.len() - 2);
+    let waiting = world.peer(2, links[1]).unwrap();
+    for link in links {
+        world.peers[2].node.as_mut().unwrap().note_arriving(link, 100);
+    }
+    world.stir(2);
+    let asked = |world: &World| {
+        let sent = world.frames.iter().filter(|(from, to, _)| (*from, *to) == (2, waiting));
+        sent.filter(|(.., frame)| {
+            ["ask", "check"].iter().any(|it| tap::describe(frame).contains(it))
+        })
+        .count()
+    };
+    world.run_for(3_950);
+    world.frames.clear();
+    world.run_for(7_000);
+    assert_eq!(asked(&world), 0);
+    world.run_for(60_000);
+    assert!(asked(&world) > 0 && world.status(2).bytes > PHOTO_BYTES as u64);
+}
