@@ -311,3 +311,27 @@ fn a_repair_that_is_killed_at_any_sync_and_meets_damage_again_reports_the_lost_s
         assert_eq!(world.settled(OWNER, "note"), [b"kept"]);
     }
 }
+
+#[test]
+fn an_original_that_comes_back_is_replaced_by_its_copy_and_undoes_no_delete() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "hit", b"old");
+    world.put(OWNER, "shrunk", &bytes(1, 100_000));
+    for key in ["shrunk", "deleted", "kept"] {
+        world.put(OWNER, key, b"old");
+    }
+    world.wake(&[OWNER, 6]);
+    world.only(&[]);
+    wipe_relay(&mut world);
+    hit(&mut world, OWNER, RUNS, 0);
+    world.only(&ROSTER[..6]);
+    for key in ["shrunk", "deleted"] {
+        assert_eq!(world.settled(SECOND, key), [b"old"]);
+        world.call(SECOND, |node| node.delete(&key.into())).unwrap();
+    }
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    let shown = ["hit", "kept", "shrunk", "deleted"].map(|key| world.settled(SECOND, key).len());
+    assert_eq!(shown, [1, 1, 0, 0]);
+}

@@ -107,7 +107,8 @@ impl Node {
         let Some(closings) = self.closings_to_take_over(journal, epoch)? else {
             return self.fetch_closed(journal);
         };
-        let (base, parents) = journal.plan_base(&mut self.rows, epoch, closings)?;
+        let (base, mut parents) = journal.plan_base(&mut self.rows, epoch, closings)?;
+        parents.extend(self.seen(journal)?);
         match self.write_base(journal, device, base, parents) {
             // It has no log left. Another device signs the base, or this one with a new key.
             Err(Error::Refused(_)) => Ok(()),

@@ -88,9 +88,8 @@ impl Node {
         journal: &mut Journal,
         device: &Device,
         base: Base,
-        mut parents: Vec<Head>,
+        parents: Vec<Head>,
     ) -> Result<()> {
-        parents.extend(self.seen(journal)?);
         let log = self.own_log(journal, device, Lane::Main)?;
         self.append(journal, device, log, parents, Some(base), |_, _| Vec::new())?;
         self.seal(journal)

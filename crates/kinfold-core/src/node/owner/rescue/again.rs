@@ -1,9 +1,10 @@
 //! Saving again the writes that are parked for good.
 //!
-//! A copy is a new fact, so a write that has replaced the original would not replace it. The device
-//! therefore makes sure first that no original was acknowledged: it saves a *marker* in each lane, and
-//! waits until those are. A receipt is stored only with all the facts that its guardian holds, so by
-//! then the device has everything that a quorum had. A draft has no peers, and needs no marker.
+//! A copy dismisses its original, which a peer may yet bring back. But it is a new fact, so a write
+//! that has replaced the original would not replace it. The device therefore makes sure first that
+//! no original was acknowledged: it saves a *marker* in each lane, and waits until those are. A
+//! receipt is stored only with all the facts that its guardian holds, so by then the device has
+//! everything that a quorum had. A draft has no peers, and needs no marker.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,7 @@ use crate::fact::Run;
 use crate::journal::{Journal, Segment};
 use crate::limits::SEAT_BRANCHES_MAX;
 use crate::node::Node;
-use crate::node::owner::body::{Mutation, Value};
+use crate::node::owner::body::{DISMISSED_MAX, Mutation, Value};
 use crate::node::owner::read::gone;
 use crate::node::parked::STEP;
 use crate::proposal::Span;
@@ -34,6 +35,8 @@ struct Plan {
     last: BTreeMap<Hash, (LogId, u64)>,
     /// What the runs so far have named and is held, by their log and then the log that they name.
     seen: BTreeMap<LogId, BTreeMap<LogId, Head>>,
+    /// The same for the seat's own facts that are not held: the last position in each log.
+    lacked: BTreeMap<LogId, BTreeMap<LogId, u64>>,
     /// Whether the device is in the stream that takes the copies.
     has_stream: bool,
 }
@@ -159,6 +162,8 @@ impl Node {
         let lacking = journal.not_held(&mut self.rows, &run.parents)?;
         let held = run.parents.iter().filter(|head| !lacking.contains(head));
         plan.seen.entry(run.log).or_default().extend(held.map(|head| (head.log, *head)));
+        let own = lacking.iter().filter(|head| head.log.seat == plan.seat);
+        plan.lacked.entry(run.log).or_default().extend(own.map(|head| (head.log, head.seq)));
         for seq in (run.first..=run.last()).filter(|seq| is_write(run, *seq)) {
             let plain = self.open_parked(journal, run, seq)?.unwrap_or_default();
             let Some(write) = well_formed(&plain) else { continue };
@@ -166,7 +171,7 @@ impl Node {
             let chunks = chunks_of(&write.value).filter(|seq| *seq > journal.highest(run.log));
             let facts = 1 + chunks.count() as u64;
             let is_whole = self.has_chunks(journal, run.log, &write.value)?;
-            if is_whole && (last != (run.log, seq) || self.copy(journal, run.log, write, plan)?) {
+            if is_whole && (last != (run.log, seq) || self.copy(journal, last, write, plan)?) {
                 self.count_as_rescued(journal, run.log, facts)?;
             }
         }
@@ -178,7 +183,7 @@ impl Node {
     fn copy(
         &mut self,
         journal: &mut Journal,
-        log: LogId,
+        (log, position): (LogId, u64),
         write: Mutation<'_>,
         plan: &mut Plan,
     ) -> Result<bool> {
@@ -208,7 +213,12 @@ impl Node {
             value => value,
         };
         let saved_s = write.saved_s.unwrap_or(self.now.wall_s);
-        let plain = Mutation::encode(&key, value, saved_s, write.dismissed.as_ref());
+        let mut logs = plan.lacked.get(&log).cloned().unwrap_or_default();
+        for (log, seq) in write.dismissed.into_iter().flatten().chain([(log, position)]) {
+            logs.entry(log).and_modify(|last| *last = seq.max(*last)).or_insert(seq);
+        }
+        let dismissed = (logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect());
+        let plain = Mutation::encode(&key, value, saved_s, dismissed.as_ref());
         self.write_fact(journal, log.lane, false, &plain, parents, slack_bytes).map(|_| true)
     }
 
