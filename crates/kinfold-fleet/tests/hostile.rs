@@ -1,5 +1,7 @@
 //! A quick, fixed set of the hostile simulator's seeds.
 
+use std::ops::Range;
+
 use kinfold_fleet::hostile::{self, Kind};
 
 #[test]
@@ -20,12 +22,13 @@ fn they_hold_on_the_other_kinds_of_seed() {
         (Kind::Moves, &["moved_in", "move_interrupted", "move_put_back", "copy_online"]),
         (Kind::Deletes, &["deleted"]),
     ] {
-        let summary = hostile::run(kind, 0..30, |_, _| {});
-        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-        for reached in moves {
-            assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");
-        }
+        hold(kind, 0..30, moves);
     }
+}
+
+#[test]
+fn users_see_what_the_model_does() {
+    hold(Kind::Edits, 0..12, &["edit_if", "edit_conflict", "keep_orphan", "discard_orphan"]);
 }
 
 #[test]
@@ -53,4 +56,12 @@ fn a_seed_repeats_exactly() {
     };
     assert_eq!(trace(7), trace(7));
     assert_ne!(trace(7), trace(8));
+}
+
+fn hold(kind: Kind, seeds: Range<u64>, moves: &[&str]) {
+    let summary = hostile::run(kind, seeds, |_, _| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for reached in moves {
+        assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");
+    }
 }

@@ -1,5 +1,6 @@
 //! Phones that stay online come to hold the same, with no new wake to make them compare again.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kinfold_core::crypto::Rng;
@@ -18,6 +19,8 @@ struct Storm {
     frail: &'static [usize],
     /// Those that were wiped since the last calm.
     wiped: Vec<usize>,
+    /// The facts that a guardian held when it was wiped.
+    vouched: BTreeSet<FactId>,
 }
 
 impl Storm {
@@ -36,12 +39,12 @@ impl Storm {
         }
         world.weather.disorder = Some(Rng::new(rng.bytes()));
         let frail = pick(&mut rng, &[&[SECOND][..], &[5, 6]]);
-        Self { world, rng, other, frail, wiped: Vec::new() }
+        Self { world, rng, other, frail, wiped: Vec::new(), vouched: BTreeSet::new() }
     }
 
     /// A save, a rotation or a fault, and then some frames.
     fn strike(&mut self) {
-        let Self { world, rng, frail, wiped, .. } = self;
+        let Self { world, rng, frail, wiped, vouched, .. } = self;
         let (device, phone) = (pick(rng, &[OWNER, SECOND, OTHER_OWNER]), pick(rng, &ROSTER));
         match rng.below(15) {
             0..4 => {
@@ -53,6 +56,10 @@ impl Storm {
                 for node in [pick(rng, frail)].into_iter().chain(PHONES..world.peers.len()) {
                     if rng.below(3) > 0 {
                         wiped.extend((node < PHONES).then_some(node));
+                        if GUARDIANS.contains(&node) {
+                            let store = world.peers[node].disk.snapshot().to_disk().store();
+                            vouched.extend(tap::stored(store, world.journal, 0).unwrap().0);
+                        }
                         world.peers[node].disk.wipe();
                         world.restart(node);
                     }
@@ -81,7 +88,12 @@ impl Storm {
         let &[SECOND, guardian] = self.frail else { return None };
         let (key, members) = (self.world.peers[guardian].key, self.world.status(OWNER).members);
         let trouble = members.iter().find(|it| it.phone == key)?.trouble;
-        (trouble == Some(Trouble::DataLost)).then_some(guardian)
+        if trouble != Some(Trouble::DataLost) {
+            return None;
+        }
+        let held = BTreeSet::from_iter(ROSTER.into_iter().flat_map(|it| self.world.fact_ids(it)));
+        assert!(!self.vouched.is_subset(&held), "a guardian is given up, though no fact is gone");
+        Some(guardian)
     }
 
     /// Wakes all that sleep, waits, and asserts that each journal's phones hold the same.

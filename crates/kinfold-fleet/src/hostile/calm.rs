@@ -4,7 +4,7 @@
 //! phone has to recover all that was ever acknowledged or shown.
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{Phase, Role};
+use kinfold_core::{FactId, Phase, Role};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome, PROBE};
@@ -211,6 +211,14 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
     for phone in live(trial) {
         sights.push((phone, trial.look(phone)?));
     }
+    for device in trial.devices.clone() {
+        if !trial.plan.small_quota
+            && !is_gone(trial, device)
+            && let Some(edit) = super::edits::unfinished(trial, device)?
+        {
+            return Ok(Some(edit));
+        }
+    }
     let failed = trial.failed_holders();
     let sound = |phone| !failed.contains(&phone) && !is_gone(trial, phone);
     let mut statuses: Vec<_> = live(trial).into_iter().filter_map(|p| trial.status(p)).collect();
@@ -257,16 +265,13 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
         let may_wait = match call {
             // A save is an orphan if its device was removed first, and waits if guardians are full.
             Call::Put { .. } | Call::Delete { .. } => {
-                let name = trial.name(*phone);
-                let seats = |other: &&Entry| match &other.call {
-                    Call::AddDevice { device } => *device == name,
-                    call => other.phone == *phone && matches!(call, Call::Recover { .. }),
-                };
-                let seatings = trial.ledger.0.values().filter(seats).count()
-                    + usize::from(trial.plan.devices.contains(phone));
+                let seatings = trial.ledger.seatings(*phone, &trial.plan);
                 let was_removed =
                     !is_active_device(trial, *phone) || (!entry.is_probe() && seatings > 1);
-                *harmed || trial.plan.small_quota || was_removed || entry.saved_again
+                (*harmed && !entry.fact.is_some_and(|fact| has_sound_copy(trial, fact)))
+                    || trial.plan.small_quota
+                    || was_removed
+                    || entry.saved_again
             }
             _ if blocked.contains(phone) => true,
             // Whoever accepted a seat in this change has to confirm it, also a present guardian.
@@ -286,6 +291,16 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
         }
     }
     None
+}
+
+/// Whether a phone that acts in the journal has `fact`, and no rot.
+fn has_sound_copy(trial: &Trial<'_>, fact: FactId) -> bool {
+    let is_sound = |phone: &HostId| trial.failed.get(phone) < Some(&Harm::Rotten);
+    let is_active = |phone| trial.status(phone).is_some_and(|it| it.phase == Phase::Active);
+    live(trial)
+        .into_iter()
+        .filter(is_sound)
+        .any(|it| trial.durable.holds(it, fact) && is_active(it))
 }
 
 fn is_gone(trial: &Trial<'_>, phone: HostId) -> bool {

@@ -105,16 +105,13 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     blow(trial, moves)?;
 
     // A wait starts again after a lost data folder, and those who know of the end rest for a month.
-    // A sleep that ends in a reboot does not count, so a guardian may need more of them.
-    calm::rest(trial, ROUNDS)?;
-    for month in 0..8 {
-        let waits = |phone| trial.status(phone).is_some_and(|it| it.deleting_s.is_some());
-        if month >= 3 && !phones(trial).into_iter().any(waits) {
-            break;
-        }
-        sleep_for(trial, 31)?;
+    // No phone is switched off any more, since a sleep that ends so counts for no wait.
+    trial.life.reboot_percent = 0;
+    for _ in 0..3 {
         calm::rest(trial, ROUNDS)?;
+        sleep_for(trial, 31)?;
     }
+    calm::rest(trial, ROUNDS)?;
     judge(trial)
 }
 

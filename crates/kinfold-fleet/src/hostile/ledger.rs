@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use kinfold_core::FactId;
 
+use super::plan::Plan;
 use crate::history;
 use crate::script::{Call, Line};
 use crate::sim::HostId;
@@ -82,6 +83,15 @@ impl Ledger {
         let acknowledged =
             |entry: &Entry| entry.fact.is_some() && entry.outcome == Some(Outcome::Done);
         self.0.iter().map(|(line, entry)| (*line, entry)).filter(move |found| acknowledged(found.1))
+    }
+
+    /// How many seats as a device `phone` has had or been asked to take.
+    pub(super) fn seatings(&self, phone: HostId, plan: &Plan) -> usize {
+        let seats = |entry: &&Entry| match &entry.call {
+            Call::AddDevice { device } => *device == plan.names[phone],
+            call => entry.phone == phone && matches!(call, Call::Recover { .. }),
+        };
+        self.0.values().filter(seats).count() + usize::from(plan.devices.contains(&phone))
     }
 
     /// The put behind a value that a view shows, if anyone made it.

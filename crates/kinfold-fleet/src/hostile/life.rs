@@ -25,6 +25,8 @@ pub(super) struct Life {
     vanishes: bool,
     /// How long guardians hold back a yes to a recovery.
     pub(super) recovery_wait_s: u64,
+    /// The chance that a phone is switched off while days pass.
+    pub(super) reboot_percent: u64,
     /// The phones that have ever been switched off, and those whose clock has ever been set.
     pub(super) rebooted: BTreeSet<HostId>,
     pub(super) clock_set: BTreeSet<HostId>,
@@ -60,7 +62,7 @@ impl Life {
         let recovery_wait_s = dice.pick(&[0, 0, 10, 60]) * u64::from(is_eventful);
         let (vanishes, (rebooted, clock_set)) =
             (Dice::new("vanish", seed).percent(4), Default::default());
-        Self { dice, turns, vanishes, recovery_wait_s, rebooted, clock_set }
+        Self { dice, turns, vanishes, recovery_wait_s, reboot_percent: 20, rebooted, clock_set }
     }
 }
 
@@ -191,7 +193,7 @@ pub(super) fn sleep_for(trial: &mut Trial<'_>, days: u64) -> Result<()> {
     trial.run_for(days * DAY_US, 0)?;
     trial.world.set_relays(RelayState::Up, None);
     for phone in phones(trial) {
-        if trial.life.dice.percent(20) {
+        if trial.life.dice.percent(trial.life.reboot_percent) {
             trial.record("reboot", phone, format_args!(""));
             trial.life.rebooted.insert(phone);
             trial.world.reboot(phone);

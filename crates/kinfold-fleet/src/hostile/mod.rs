@@ -8,6 +8,7 @@ mod check;
 mod command;
 mod deletion;
 mod dice;
+mod edits;
 mod ledger;
 mod lies;
 mod life;
@@ -45,6 +46,8 @@ pub enum Kind {
     Deletes,
     /// Every fault, while people move to new phones
     Moves,
+    /// Every fault, while users edit the same keys and devices lose their seats
+    Edits,
 }
 
 /// What a range of seeds did.

@@ -223,6 +223,7 @@ impl Change {
             }
             14 if permit(trial, person, Harm::Rotten) => {
                 disk.rot(trial.dice.any());
+                trial.edits.seen.harmed(person, |_| true);
                 "move_rot"
             }
             15..=17 if self.request.is_some() && permit(trial, person, Harm::Unseated) => {

@@ -142,6 +142,11 @@ impl Plan {
                     self.names.push(format!("spare-{index}"));
                 }
             }
+            Kind::Edits => {
+                self.add_devices(dice.pick(&[2, 3, 3]));
+                self.moves.extend(vec![Move::Unseat; self.moves.len().div_ceil(12)]);
+                (self.move_count, self.spins) = (self.move_count.div_ceil(2), false);
+            }
             Kind::Liars => {
                 let (thief, guardian) = (Role::Device, Role::Guardian);
                 self.turns = dice.pick(&[vec![thief], vec![guardian], vec![thief, guardian]]);
@@ -177,6 +182,13 @@ impl Plan {
                 }
                 (self.narrow, self.cramped) = (Some([phone, relay]), true);
             }
+        }
+    }
+
+    fn add_devices(&mut self, count: usize) {
+        for index in self.devices.len()..count {
+            self.devices.push(self.names.len());
+            self.names.push(format!("device-{index}"));
         }
     }
 

@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use kinfold_core::memory::{self, Point};
-use kinfold_core::{DiskError, Node, Operation};
+use kinfold_core::{DiskError, Lane, Node, Operation};
 
 use super::plan::{NEIGHBOUR, OWNER};
 use super::trial::{Harm, Trial};
+use super::truth;
 use crate::script::{Call, Fault, RelayState};
 use crate::sim::{HostId, MILLISECOND_US};
 
@@ -43,6 +44,7 @@ pub(super) enum Move {
     Relapse,
     NewPhone,
     Haunt,
+    Unseat,
 }
 
 impl Move {
@@ -104,6 +106,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
                 super::moving::run(trial, phone)?;
             }
             Move::Haunt => super::moving::haunt(trial)?,
+            Move::Unseat => super::edits::unseat(trial)?,
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -112,6 +115,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
         let gap_us = trial.dice.within(0..=longest_ms * MILLISECOND_US);
         trial.run_for(gap_us, trial.plan.pounce_percent)?;
         super::life::step(trial)?;
+        super::edits::step(trial)?;
     }
     Ok(())
 }
@@ -333,7 +337,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let on = trial.dice.percent(50);
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
-        Move::NewPhone | Move::Haunt => {}
+        Move::NewPhone | Move::Haunt | Move::Unseat => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);
@@ -386,9 +390,8 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
             trial.world.set_relays(state, index);
         }
         Move::Rot if trial.permit(host, Harm::Rotten) => {
-            trial.put_back.insert(host);
-            let key = trial.world.disk(host).rot(trial.dice.any());
-            trial.record("rot", host, format_args!("{}", hex::encode(key.unwrap_or_default())));
+            let pick = trial.dice.any();
+            rot(trial, host, pick);
         }
         Move::Wipe if trial.permit(host, Harm::Behind) => befall(trial, "wipe", host, Fault::Wipe),
         Move::RollBack | Move::CopyBack | Move::BlocksBack if on => {
@@ -428,6 +431,20 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
         }
         Move::Rot | Move::Wipe | Move::RollBack | Move::CopyBack | Move::Resign => {}
     }
+}
+
+/// Damages the row of `host` that `pick` chooses. That may cost the saves in this row, and no other.
+pub(super) fn rot(trial: &mut Trial<'_>, host: HostId, pick: u64) {
+    trial.put_back.insert(host);
+    trial.rotted.insert(host);
+    let key = trial.world.disk(host).rot(pick).unwrap_or_default();
+    trial.record("rot", host, format_args!("{}", hex::encode(&key)));
+    let row = truth::row(trial.world.disk(host), &key);
+    // A large value has rows that do not name it.
+    trial
+        .edits
+        .seen
+        .harmed(host, |act| act.save.log.lane == Lane::Bulk || truth::names(&row, act.save.fact));
 }
 
 /// Destroys `phone`, if the promises allow for that.

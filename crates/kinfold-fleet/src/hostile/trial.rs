@@ -13,6 +13,7 @@ use super::check::{
 };
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
+use super::edits::{self, Edits};
 use super::ledger::{Ledger, Outcome, Values};
 use super::lies::Turned;
 use super::life::Life;
@@ -36,6 +37,7 @@ pub(super) struct Trial<'a> {
     pub(super) plan: Plan,
     pub(super) dice: Dice,
     pub(super) life: Life,
+    pub(super) edits: Edits,
     pub(super) journal: JournalId,
     pub(super) ledger: Ledger,
     /// Every phone that is, was or asked to be one of the owner's devices.
@@ -47,6 +49,8 @@ pub(super) struct Trial<'a> {
     pub(super) resigned: BTreeMap<HostId, u64>,
     /// Hosts whose disk has ever been wiped, damaged or put back.
     pub(super) put_back: BTreeSet<HostId>,
+    /// Those in which a row has ever rotted.
+    pub(super) rotted: BTreeSet<HostId>,
     pub(super) has_asked_to_compact: bool,
     pub(super) deletion: Option<Deletion>,
     /// The moves to new phones so far.
@@ -114,11 +118,13 @@ impl<'a> Trial<'a> {
             plan,
             dice,
             life,
+            edits: Edits::draw(kind, seed),
             ledger: Ledger::default(),
             failed: BTreeMap::new(),
             turned: Vec::new(),
             resigned: BTreeMap::new(),
             put_back: BTreeSet::new(),
+            rotted: BTreeSet::new(),
             has_asked_to_compact: false,
             deletion: None,
             changes: Vec::new(),
@@ -223,6 +229,7 @@ impl<'a> Trial<'a> {
             return deletion::look(self, phone).map(|()| None).with_context(|| self.name(phone));
         }
         self.ask_around(phone).with_context(|| self.name(phone))?;
+        edits::look(self, phone).with_context(|| self.name(phone))?;
         let journal = self.journal;
         let sight = self.world.call(phone, |node| {
             let view = node.view(journal)?;
@@ -257,6 +264,9 @@ impl<'a> Trial<'a> {
         *worst = harm.max(*worst);
         let calls = self.ledger.0.values_mut().filter(|entry| entry.phone == host);
         calls.for_each(|entry| entry.harmed = true);
+        self.edits.seen.harmed(host, |_| harm != Harm::Rotten);
+        self.rotted.extend((harm == Harm::Rotten).then_some(host));
+        self.world.weather.deeds.push((host, Deed::Harmed));
         true
     }
 
@@ -302,6 +312,7 @@ impl<'a> Trial<'a> {
                 Deed::Synced(snapshot) => {
                     self.synced(host, snapshot.to_disk()).with_context(|| self.name(host))?
                 }
+                Deed::Harmed => self.durable.harmed(host),
                 Deed::Sent(to, frame) => {
                     self.sent(host, to, &frame).with_context(|| self.name(host))?
                 }
@@ -344,9 +355,10 @@ impl<'a> Trial<'a> {
         });
         self.check()?;
         // The call itself may have made the end durable.
-        let Some(Ok((shown, questions, health))) = answers.filter(|_| !self.is_deleted()) else {
+        let Some(answers) = answers.filter(|_| !self.is_deleted()) else {
             return Ok(());
         };
+        let (shown, questions, health) = answers.context("it lists a value that it cannot read")?;
         self.record("shown", phone, format_args!("{shown:?}"));
         if let Some(status) = &shown.status {
             self.durable.note_roster(status, self.world.now_us());
@@ -380,7 +392,7 @@ impl<'a> Trial<'a> {
         self.presence.claimed(&health, &suspects, knows_ages.then_some(self.world.now_us()))
     }
 
-    fn is_deleted(&self) -> bool {
+    pub(super) fn is_deleted(&self) -> bool {
         self.deletion.as_ref().is_some_and(Deletion::has_ended)
     }
 
@@ -412,7 +424,14 @@ impl<'a> Trial<'a> {
         if self.plan.spares.contains(&phone) {
             return self.one_signer.synced(phone, &disk, self.journal, &self.durable);
         }
-        if self.durable.synced(phone, disk.clone(), self.journal)
+        let gone = self.durable.synced(phone, disk.clone(), self.journal);
+        let has_dropped_all = !gone.is_empty() && self.durable.held(phone).now.is_empty();
+        let may_repair = self.rotted.contains(&phone);
+        ensure!(
+            gone.is_empty() || has_dropped_all || may_repair,
+            "promise 1: with no fault, it lost {gone:?}"
+        );
+        if has_dropped_all
             && self.turned.is_empty()
             && !self.put_back.contains(&phone)
             && let Some(status) = truth::status(&disk, self.journal)

@@ -40,6 +40,8 @@ pub(super) struct Foul {
 pub(super) enum Deed {
     /// It is a phone, and this became durable.
     Synced(Snapshot),
+    /// A fault is about to strike its disk.
+    Harmed,
     /// It sent a frame to that host.
     Sent(HostId, Vec<u8>),
     /// It is in a `sync`, and took a frame from that host.

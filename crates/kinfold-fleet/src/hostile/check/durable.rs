@@ -22,8 +22,8 @@ pub(in crate::hostile) struct Durable {
 pub(in crate::hostile) struct Held {
     /// The facts of every sync, since a statement may leave after its facts have been dropped.
     pub(in crate::hostile) facts: BTreeSet<FactId>,
-    /// Whether the last sync left any.
-    has_facts: bool,
+    /// Those of the last sync, unless a fault has struck since.
+    pub(in crate::hostile) now: BTreeSet<FactId>,
     /// A copy of its disk after the last sync.
     pub(in crate::hostile) disk: MemoryDisk,
 }
@@ -38,18 +38,27 @@ pub(in crate::hostile) struct Roster {
 }
 
 impl Durable {
-    /// Returns whether this sync dropped all the facts.
+    /// Returns the facts that this sync took away.
     pub(in crate::hostile) fn synced(
         &mut self,
         phone: HostId,
         disk: MemoryDisk,
         id: JournalId,
-    ) -> bool {
+    ) -> Vec<FactId> {
         let (held, facts) = (self.phones.entry(phone).or_default(), truth::facts(&disk, id));
-        let had_facts = std::mem::replace(&mut held.has_facts, !facts.is_empty());
-        held.facts.extend(facts);
-        held.disk = disk;
-        had_facts && !held.has_facts
+        let gone = held.now.difference(&facts).copied().collect();
+        held.facts.extend(&facts);
+        (held.now, held.disk) = (facts, disk);
+        gone
+    }
+
+    /// A fault may take facts whose receipts are out already, and nobody who counts those can know.
+    pub(in crate::hostile) fn harmed(&mut self, phone: HostId) {
+        self.phones.entry(phone).or_default().now.clear();
+    }
+
+    pub(in crate::hostile) fn holds(&self, phone: HostId, fact: FactId) -> bool {
+        self.phones.get(&phone).is_some_and(|held| held.now.contains(&fact))
     }
 
     pub(in crate::hostile) fn has_held(&self, phone: HostId, fact: FactId) -> bool {

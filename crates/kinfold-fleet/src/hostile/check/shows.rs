@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use kinfold_core::{DiskError, FactId, JournalId, Node, Phase, Role, SaveState, Scope, Status};
+use kinfold_core::{
+    DiskError, Error, FactId, JournalId, Node, Phase, Role, SaveState, Scope, Status,
+};
 
 use crate::actor::{self, tolerate};
 use crate::hostile::ledger::{Ledger, Values};
@@ -35,14 +37,17 @@ pub(in crate::hostile) struct Shows {
 }
 
 impl Shown {
-    pub(in crate::hostile) fn read(node: &mut Node, journal: JournalId) -> Result<Self, DiskError> {
+    /// Each call may refuse, but a value that is listed must read whole.
+    pub(in crate::hostile) fn read(node: &mut Node, journal: JournalId) -> Result<Self, Error> {
         // Verifying it would cost more than all the rest.
         let chain = tolerate(node.export_chain(journal))?.map(|chain| serde_json::json!(chain));
         let commits = chain.and_then(|chain| Some(chain["commits"].as_array()?.len()));
         let mut shown =
             Self { status: tolerate(node.status(journal))?, commits, ..Self::default() };
         if node.own_journal() == Some(journal) {
-            shown.values = tolerate(actor::values(node))?;
+            if tolerate(node.list("", "", None, 1, Scope::Settled))?.is_some() {
+                shown.values = Some(actor::values(node)?);
+            }
             let mut versions = |scope| {
                 let entries = tolerate(node.list("", "", None, usize::MAX, scope))?;
                 Ok::<_, DiskError>(
