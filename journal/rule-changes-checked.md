@@ -37,6 +37,18 @@ They are in `crates/kinfold-core/tests/agreement`. Run them with
 | Want every body after a recovery | the recovery never ends |
 | Three wrong clocks | a body goes early |
 
+## The changes of 0.7.0 to R5, R12, R14, R15 and R19
+
+The first four run real nodes through every case within their bounds, in `crates/kinfold-core/tests/node`.
+
+| Rule | Model | Cases | Holds in each |
+| --- | --- | --- | --- |
+| R5 | `live/losses.rs` | 24 orders of a lost save turning up, a wake and two devices' writes, for 4 kinds of write | Only a write without a condition replaces a save that it was not shown, and only its own device's. |
+| R12 | `agreement/orders.rs` | 60 orders of a yes, the change that sets a wait, two wakes and a day | A yes counts only after the owner could see the request for the whole wait, and then it does. |
+| R14 | `repairs/model.rs` | 27 histories of three pending writes, with each one damaged | Only the damaged write is lost, and none if a mailbox had it. |
+| R15 | `agreement/orders.rs` | 27 ways in which one mailbox has missed a vote, is slow or is down | A snapshot is noticed exactly if a mailbox that answers has its vote. |
+| R19 | `tests/agreement/moves.rs` | A phone that was put back may now make a new request. | One signer, who remembers all. |
+
 ## What they do not show
 
 - The first runs the production `Closings` and `Vote::step`. The other two restate their rules, so

@@ -18,8 +18,20 @@ One of those guardians is among the t, and names it. A fact that was acknowledge
 
 **Cost.** An honest device's save that only a late guardian had, without a receipt, stays an orphan. No format changes.
 
-**What remains.** A guardian that has not heard of the commit may receipt such a write. Its closing must then name it, since it cannot tell that write from an acknowledged one. A base uses that closing only if
-the guardian makes the commit itself, or a closing inside the commit names a fact that is lost.
+**A late receipt** (late-receipt-settles-thiefs-write). A guardian that has not heard of the commit may receipt such a write. Its closing must then name it, since it
+cannot tell that write from an acknowledged one. If a closing inside the commit named a fact that was lost, the base used the late closing in its place, whole.
+
+But the commit's closing still shows what its guardian held in every other log. So a base now carries both, and goes by a quorum of its own in each log of the devices that the commit
+removed (`journal/bases.rs`). This changes R11.
+
+- **Argument.** An acknowledged fact is named by one of any t closings, and that closing has a head at or above it in the fact's own log. So the t may differ from
+  log to log. The exception is a closing that leaves a log out because it names a base. An earlier base may be in any log, so no log is set apart unless the new base
+  descends from one that covers the last removal. A later base is in the log of a device that stays, and a closing counts only if all such heads are below the new base.
+- **Model.** `journal/tests/models/bases.rs` tries every four closings over a forked log and another, with every set of ancestors. What the journal accepts always
+  has each fact that may be acknowledged, and it accepts all that it did before. The test is `a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost`.
+- **Cost.** Such a base has more than t closings. Earlier bases mean the same.
+- **What remains.** The write still settles if the lost fact is in the same log on another fork, which takes altered software, or is of a device that stays. So it does if the late
+  guardian makes the commit itself, or a second removal comes before the guardians have the base. On a fork, no rule can do better: a head that nobody holds may be above the write.
 
 **A checker changed.** `hostile/check/words.rs` required a closing to name all that its guardian had ever vouched for. For a seat that ended before the closing's epoch it no longer does. In its place, each closing
 must now name all that a quorum of the last epoch's closings name, where it had only to hold that.

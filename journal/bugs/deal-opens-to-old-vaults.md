@@ -14,4 +14,8 @@ A device that is not of the genesis holds back its deal until it has the seal ke
 **Cost.** A guardian change straight after an only device's `replace-key` stays queued for one more wake of a quorum. If both mailboxes hide a guardian's last four answers from an added device, that guardian gets a share
 that it cannot open, and reports it.
 
-**What remains.** A guardian that has not woken since an only device got its seat still gets a share that its old copies open. Waiting for all of them would let one sleeper hold up every change after a recovery.
+**A sleeping guardian** (sleeping-guardians-old-vault-opens-deal) still got a share that its old copies opened, since its last proof went with the seat that it was for. Replicas now keep a
+guardian's last proof even if its device has left, until the guardian gives another (`journal/proofs.rs`). The deal uses that seal key, and the guardian keeps its secret. It costs one
+proof and 40 bytes of vault for each guardian. The test is `a_deal_shuts_out_the_old_vault_of_a_guardian_that_has_slept_since_the_device_got_its_seat`.
+
+**Given up.** Waiting for every guardian, which lets one sleeper hold up each change after a recovery. A statement of its own for the last seal key, which every journal would pay for daily.

@@ -11,10 +11,12 @@ find them though its app had the new addresses. One signed list with wrong addre
 **Fix.** A dial tries each address that the list, the app and the tokens give for the key, and fails only when all have. A token's mailbox is kept
 if its address is new, until the address in the list has given a link.
 
-**Open: a part of L7.** Edited invitations push out the mailboxes that a seated guardian has from its first, if its app has other relays. Letting a
+**A part of L7.** Edited invitations pushed out the mailboxes that a seated guardian had from its first, if its app had other relays. Letting a
 member keep what it had was tried, and undone: the tester of relays (a model) showed that dead addresses then fill its places for good, in plain
-use (guardian-ignores-third-invitation, move-drops-relays-new-addresses, silent-old-address-eats-wakes). A cure must know which addresses have
-worked. A token's relay may also be given the journal's ciphertext, as a bad relay is, which the promises allow for.
+use (guardian-ignores-third-invitation, move-drops-relays-new-addresses, silent-old-address-eats-wakes).
+
+The vault now notes up to four of a token's mailboxes that have given a link. They are kept beside the four newest, and after them, so they fill no place. One goes when its relay answers
+at another address, or when it has failed and a fifth works. A token's relay may still be given the journal's ciphertext, as a bad relay is, which the promises allow for.
 
 **Tests.** `tests/node/addresses.rs`.
 

@@ -20,3 +20,13 @@ seated and removed, each with a note, can still crowd out all but the first note
 
 **Missed at first.** A device looked only at removals since it had joined (later-device-never-revokes, found by the tester of seats, a model). It now
 looks at all (`a_device_that_is_added_after_a_removal_delivers_its_revocations_too`).
+
+## Two more, found by reading
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A stolen phone counted again at a guardian that had lost its data folder, if the mailboxes were wiped too. | Only the store had the revocation. | Each member's vault keeps it until the seat has left, and puts it back. | `a_revocation_outlives_a_guardians_data_folder_and_the_mailboxes` |
+| A removed phone that had accepted another seat as a device did not revoke its own seats as a holder. | Only retiring did that, and it must keep the unused key. | Hearing of the removal is enough. | `a_removed_phone_gives_up_its_seats_though_it_has_accepted_another_as_a_device` |
+
+The first costs about 100 bytes of vault for each revoked holder. In the second, a journal whose invitation the phone accepted after the unused key, and has not noted, is left alone:
+that seat may be meant for the time after it is added again.

@@ -25,8 +25,18 @@ which demanded the bug.
 **Cost.** Chunks whose value never comes are never freed: at most one value for each lost device, and what 0.5.0's interrupted saves left.
 A release takes one more reading of the index.
 
-**Left open.** A replica that is still fetching the released side can be given the stripped rival first. That takes a bad relay, a forked log and a guardian that is catching up, all at once.
-Hashes prove only backward from the head, so it cannot tell as the facts arrive, and a branch cannot be taken out again. The test is
-`known_issue_a_replica_that_lacks_a_releases_head_takes_its_rival_without_a_body`.
+**The rest of the stripped fork (L3).** A replica that was still fetching the released side could be given the stripped rival first, and a guardian then
+vouched for it. Hashes prove only backward from the head, so it cannot tell as the facts arrive. Two rules in `journal/compaction/stripped.rs` cure that:
+
+- A guardian gives no receipt or closing while it holds a fact without a body that is neither settled nor below a release's head. So the first quorum
+  that settles a fact has its body.
+- Once the head has come, a fact without a body that no release names is found out. A phone notes its hash, refuses it without its body from then on, and
+  makes the journal again, which parks what descends from it. A relay forgets the mailbox.
+
+The tests are `a_guardian_vouches_for_no_stripped_rival_and_fetches_its_body`, `a_rival_without_its_body_is_found_out_once_the_releases_head_has_come`
+and `both_sides_of_a_fork_may_lack_their_bodies_if_each_has_its_release`. The second replaces the expected failure, which asked that the body be filled in
+in place. That was given up: no peer offers a fact that a replica names as held, and a thief's fork may have no body anywhere.
+It costs one repair for each stripped run. A guardian that refetches a compacted journal gives its receipts only once it has the releases' heads, which it fetches even on a
+metered link. It adds a table of rows.
 
 **Given up.** Waiting for a base before freeing such chunks: a device that had not heard of the removal can still make the value settle.

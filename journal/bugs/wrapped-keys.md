@@ -14,7 +14,27 @@ A device opens the wraps as a new device would, and compares them with its own k
 
 **Cost.** `health` and a deal read one commit for each earlier deal, and all facts if a key differs.
 
-**What remains.** A journal that 0.6.0 let pass 11,800 epochs since its last deal cannot change guardians. The change is now refused with that reason. Wrapping in parts, over two deals, would leave some keys
-with nobody but the devices in between. No guardian can check a wrap without learning the keys, so a false one is still fatal if every device with the true keys is lost before it deals again.
+## Handovers
+
+That left two faults. A false wrap was fatal if every device with the true keys was lost before it dealt again. And a journal that 0.6.0 had let pass 11,800 epochs since its
+last deal could not change guardians.
+
+**Fix.** The old keys no longer depend on the dealer. Each guardian that closes the epoch of a deal signs a **handover**: its old share, encrypted so that only the new
+group's signature for the wrap opens it. That is Boneh and Franklin's identity-based encryption, so it needs no key that the dealer could choose badly: the new guardians have checked their
+shares against the same public key. A device that lacks a key, or holds a fact that does not open, makes the old group's keys from a quorum of handovers. Those give it the signature for the
+deal before, and so on to the genesis (`node/owner/wraps/handovers.rs`).
+
+A deal with too many keys wraps the last 11,800. Guardians of such a journal take a deal over only once they hold a quorum of its handovers, so leavers stay until then, and give theirs again if it is lost.
+
+**Argument.** The signature that opens a handover also opens the wrap, so the same phones can read both. They learn the old group's secret besides. A handover is signed only
+once the deal has won, after which that group has no further data key. It cannot sign a commit either, since that needs the closings of a quorum's seats.
+
+**Tests.** `a_false_wrap_that_no_device_has_mended_loses_nothing`, which was the expected failure, and `deals_that_falsify_every_key_or_wrap_none_lose_nothing`. A chain of 12,000 epochs takes
+minutes to make, so the suite has only `a_deal_wraps_as_many_keys_as_fit`. On the real programs, a journal that 0.6.0 had rotated 12,000 times was upgraded, recovered, given a new guardian
+and recovered again, and its oldest value was read.
+
+**Cost.** A new kind of statement, about 300 bytes for each guardian and deal, and a table of rows. Making a key again takes a few milliseconds.
+
+**What remains.** A deal of 0.6.0 has no handovers, so its false wrap still needs a device with the true keys. `health` stays false after a false wrap until the next deal, though a recovery would work.
 
 **Given up.** Wrapping all keys in every deal. Each deal, and each guardian's vault during its vote, would grow with the identity's age.

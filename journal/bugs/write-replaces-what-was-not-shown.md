@@ -14,13 +14,17 @@ saves, moves and the command line (a model), on ba00654. They came with 02b4778,
 ## The change to R5
 
 A `busy` save only removes behaviours. How a list of dismissals is read is unchanged, and some writes now list less. The arguments in
-[which-writes-are-live.md](which-writes-are-live.md) hold for any list, and a shorter one can only keep a value. Its model is unchanged, and has no lost saves.
+[which-writes-are-live.md](which-writes-are-live.md) hold for any list, and a shorter one can only keep a value. `tests/node/live/losses.rs` checks it for lost saves.
 
 **Tests.** `a_wake_that_ends_before_the_keys_have_come_takes_no_value_away`, `a_conditional_save_replaces_no_lost_save_that_turns_up`, and the last two
 in the program's `old_disks.rs`.
 
-**Cost.** After such a wake a device cannot save until it has synced again. A stolen device that writes under a key which does not exist holds up
-the others' saves until it is removed. A lost save that turns up is a concurrent value beside a conditional one. No stored format changes.
+**Cost.** After such a wake a device cannot save until it has synced again.
+A lost save that turns up is a concurrent value beside a conditional one. No stored format changes.
+
+**A thief could use that.** A fact under a key that does not exist held up the other devices' saves until its author was removed. A device now waits only for the keys of epochs that it knows
+of. Its writes do not descend from a fact under any later key, so they stay concurrent with it if that key comes. The test is
+`a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving`. Until the removal, reads still say that keys wait, and a device that is added is not ready.
 
 **Given up.** Naming only opened facts as parents: the device's own log may already descend from the others, through a base or a note.
 Answering `busy` to conditional saves after a loss: a loss can last for good.

@@ -28,6 +28,8 @@ pub(super) struct Record {
     pub contacts: Vec<Contact>,
     /// The mailboxes that a token named, and that this phone would not dial otherwise.
     pub mailboxes: Vec<Contact>,
+    /// Those of them that have given it a link. No token pushes them out.
+    pub reached: Vec<Contact>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
     /// A digest of the cards, its own too, that this record is in line with.
@@ -66,6 +68,8 @@ pub(super) struct Record {
     pub shown: Vec<Head>,
     /// The data folder holds less than this record says (R14).
     pub behind: bool,
+    /// The revocations of holders that have not left, which no lost data folder may undo.
+    pub revoked: Vec<Statement>,
 
     pub guardian: GuardianRecord,
     pub device: DeviceRecord,
@@ -234,6 +238,7 @@ impl Record {
             identity: None,
             contacts: Vec::new(),
             mailboxes: Vec::new(),
+            reached: Vec::new(),
             card_key: None,
             cards: 0,
             seats: Vec::new(),
@@ -253,6 +258,7 @@ impl Record {
             chain: 0,
             shown: Vec::new(),
             behind: false,
+            revoked: Vec::new(),
             guardian: GuardianRecord::default(),
             device: DeviceRecord::default(),
         }
@@ -310,7 +316,7 @@ impl Record {
 
     /// Notes that it is out of the roster, and has no more to do with the journal.
     pub fn retire(&mut self) {
-        (self.retired, self.seats) = (true, Vec::new());
+        (self.retired, self.seats, self.revoked) = (true, Vec::new(), Vec::new());
         if self.is_stale() {
             self.recall = Recall::StaleAndLeft;
         }

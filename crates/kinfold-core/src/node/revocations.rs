@@ -12,8 +12,8 @@ use super::{DAY_S, Node};
 use crate::journal::Journal;
 use crate::limits::{REVOKING_DAYS, WARD_NOTES_MAX};
 use crate::proposal::Change;
-use crate::statement::{Body, Statement};
-use crate::{Result, Role};
+use crate::statement::{Body, Kind, Section, Statement};
+use crate::{JournalId, Result, Role};
 
 /// A device that stays online delivers the revocations again this often.
 const ROUND_S: u64 = 10 * 60;
@@ -38,7 +38,7 @@ impl Node {
         if is_due
             && self.net.errands.round != Some(round)
             && self.net.has_drained(journal.id)
-            && journal.root.local.indexed.covers(&journal.root.settled)
+            && self.has_opened(journal, &journal.root.settled)?
         {
             if self.send_revocations(journal, round)? {
                 self.arm(Timer::Due(journal.id), ROUND_S * 1000);
@@ -56,23 +56,88 @@ impl Node {
     /// On a holder: gives up its seats if it has heard of its own removal, in case that left no
     /// revocations behind. Once its seat is revoked, it leaves as if it had resigned.
     pub(super) fn heed_removal(&mut self, journal: &mut Journal) -> Result<()> {
-        let own = self.own_journal().map(|own| self.keeper.record(own)).transpose()?;
+        if self.own_journal() == Some(journal.id) {
+            self.revoke_if_removed(journal)?;
+        }
+        self.keep_revocations(journal)?;
         let record = self.keeper.record(journal.id)?;
         if record.role == Role::Device || journal.root.chain < record.chain.max(1) {
             return Ok(());
         }
-        // A removed phone writes no notes, so the seats that it takes from now on are left alone.
-        if own.is_some_and(|own| own.retired && !own.is_deleted()) && record.noted.is_some() {
-            for seat in record.seats.clone() {
-                let revocation = self.revocation(journal.id, seat)?;
-                journal.keep_statement(&mut self.rows, &revocation)?;
-            }
-            self.keeper.record_mut(journal.id)?.noted = None;
+        let own = self.own_journal().map(|own| self.keeper.record(own)).transpose()?;
+        if own.is_some_and(|own| own.retired && !own.is_deleted()) {
+            self.revoke_own_seats(journal.id)?;
+            self.keep_revocations(journal)?;
         }
         let record = self.keeper.record(journal.id)?;
         let stays = record.unseated.is_some() || record.guardian.resigned_until_s.is_some();
         if !stays && record.role == Role::Guardian && self.is_revoked_in(journal)? {
             self.resign(journal.id)?;
+        }
+        Ok(())
+    }
+
+    /// A removed device does not retire while it has accepted a seat that it may still get. It gives up
+    /// its seats as a holder all the same, but not one that it may have accepted for the time after.
+    fn revoke_if_removed(&mut self, own: &Journal) -> Result<()> {
+        let record = self.keeper.record(own.id)?;
+        if record.unseated.is_none()
+            || record.seat_in(&own.epoch).is_some()
+            || own.root.chain < record.chain
+        {
+            return Ok(());
+        }
+        let mut is_removed = false;
+        for seat in &record.seats {
+            is_removed |= own.was_seated(&mut self.rows, *seat)?;
+        }
+        for id in self.journals().into_iter().filter(|_| is_removed) {
+            let record = self.keeper.record(id)?;
+            if record.role != Role::Device && (record.invited.is_none() || record.is_noted()) {
+                self.revoke_own_seats(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A removed phone writes no notes, so the seats that it takes from now on are left alone.
+    fn revoke_own_seats(&mut self, id: JournalId) -> Result<()> {
+        let record = self.keeper.record(id)?;
+        if record.noted.is_some() {
+            let signed = record.seats.iter().map(|seat| self.revocation(id, *seat));
+            let signed = signed.collect::<Result<Vec<_>>>()?;
+            let record = self.keeper.record_mut(id)?;
+            record.revoked.extend(signed);
+            record.noted = None;
+            self.due.insert(id);
+        }
+        Ok(())
+    }
+
+    /// Keeps the journal's revocations in the vault, and puts them back in a store that has lost them.
+    /// A stolen phone's yes would otherwise count again, until they are next delivered.
+    fn keep_revocations(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        if record.retired || journal.root.chain == 0 {
+            return Ok(());
+        }
+        let mut kept = Vec::new();
+        for revocation in &record.revoked {
+            if !journal.is_revoked(revocation.author) {
+                journal.keep_statement(&mut self.rows, revocation)?;
+            }
+            // A commit that is still to come may seat it.
+            if journal.is_revoked(revocation.author)
+                || !journal.was_seated(&mut self.rows, revocation.author)?
+            {
+                kept.push(revocation.clone());
+            }
+        }
+        for said in journal.statements(&mut self.rows, Section::STANDING, Kind::Revoked)? {
+            kept.extend(kept.iter().all(|it| it.author != said.author).then_some(said));
+        }
+        if kept != record.revoked {
+            self.keeper.record_mut(journal.id)?.revoked = kept;
         }
         Ok(())
     }

@@ -145,9 +145,13 @@ impl Node {
         Ok(self.keeper.record(id)?.keys().copied().any(opens))
     }
 
-    /// Each deal from that of the first closing that this guardian owes, with its index in each.
+    /// Each deal from that of the first closing or handover that this guardian may owe, with its index
+    /// in each.
     fn deals_in_use(&mut self, journal: &Journal) -> Result<Vec<(Deal, usize)>> {
-        let owed = self.keeper.record(journal.id)?.guardian.next_closing;
+        let mut owed = self.keeper.record(journal.id)?.guardian.next_closing;
+        if self.lacks_handovers(journal)? {
+            owed = owed.min(journal.epoch.dealt - 1);
+        }
         let (mut epoch, mut deals) = (journal.epoch.clone(), Vec::new());
         loop {
             if let Some((index, _)) = self.keeper.record(journal.id)?.guardian_in(&epoch.circle) {

@@ -7,8 +7,10 @@ use crate::crypto::threshold::{GroupSignature, Share};
 use crate::crypto::{DataKey, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
+use crate::limits::WRAPPED_KEYS_MAX;
 use crate::roster::Deal;
 use crate::rows::missing;
+use crate::statement::{Kind, Section};
 use crate::{JournalId, Result, SeatKey};
 
 /// A key that is derived from a signature of the group, which is therefore a secret.
@@ -38,6 +40,12 @@ impl Label {
     }
 }
 
+/// The first key that the deal of epoch `dealt` wraps, if the one before it was that of `before`.
+/// Only 0.6.0 let so many epochs pass between two that the keys do not all fit.
+pub(super) fn first_wrapped(before: u64, dealt: u64) -> u64 {
+    before.max(dealt.saturating_sub(WRAPPED_KEYS_MAX)) + 1
+}
+
 pub(super) fn derive_key(signature: &GroupSignature) -> DataKey {
     DataKey::derive("kinfold 1 key from group signature", signature.as_bytes())
 }
@@ -65,6 +73,21 @@ impl Node {
             Label::Wrap(dealt) => journal.epoch_at(&mut self.rows, dealt - 1)?.state.0,
             Label::Data(epoch) => journal.epoch_at(&mut self.rows, epoch)?.state.0,
         })
+    }
+
+    /// Whether some keys are in no wrap, and too few of the handovers that lead to them are held.
+    pub(super) fn lacks_handovers(&mut self, journal: &Journal) -> Result<bool> {
+        let (mut dealt, mut has_all) = (journal.epoch.dealt, true);
+        while dealt > WRAPPED_KEYS_MAX {
+            let old = journal.epoch_at(&mut self.rows, dealt - 1)?;
+            let items = journal.items(&mut self.rows, Section::of(old.number))?.into_iter();
+            has_all &= items.filter(|it| it.slot.kind == Kind::Handover).count() >= old.quorum();
+            if !has_all && first_wrapped(old.dealt, dealt) > old.dealt + 1 {
+                return Ok(true);
+            }
+            dealt = old.dealt;
+        }
+        Ok(false)
     }
 
     pub(super) fn deal_at(&mut self, journal: &Journal, dealt: u64) -> Result<Deal> {

@@ -224,8 +224,10 @@ impl Model for Moves {
             }
             Step::Fetch if phone.seat().is_some() => phone.disk.rows = Some(state.words),
             Step::Ask if phone.seat().is_none() && state.requests < self.requests_max => {
-                let is_again =
-                    phone.disk.moving.secret().is_some() && self.has(Trap::FreshRequests);
+                let is_again = match phone.disk.moving {
+                    Moving::Asked(secret) if secret.is_copy => true,
+                    moving => moving.secret().is_some() && self.has(Trap::FreshRequests),
+                };
                 (phone.disk.moving == Moving::No || is_again).then_some(())?;
                 let secret = Secret { request: state.requests, is_copy: false };
                 (phone.disk.moving, next.requests) = (Moving::Asked(secret), state.requests + 1);

@@ -56,8 +56,7 @@ fn a_guardian_with_other_relays_follows_those_of_its_ward_however_often_they_mov
 }
 
 #[test]
-#[should_panic(expected = "world.acked")]
-fn known_issue_an_invitation_does_not_cut_a_guardian_off_from_the_mailboxes_that_it_has() {
+fn an_invitation_does_not_cut_a_guardian_off_from_the_mailboxes_that_it_has() {
     let mut world = World::unfounded(2, |_| {});
     world.peers[2].config.relays.clear();
     world.peers[2].config.direct = Direct::Never;

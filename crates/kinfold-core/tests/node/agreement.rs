@@ -3,6 +3,7 @@
 mod changes;
 mod closings;
 mod leavers;
+mod orders;
 
 use kinfold_core::*;
 

@@ -1,5 +1,6 @@
 //! Reads and writes agree on which writes are live, when seats end (R5).
 
+mod losses;
 mod model;
 
 use kinfold_core::*;

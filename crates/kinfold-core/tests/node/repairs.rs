@@ -1,5 +1,7 @@
 //! A repair deletes no sound row, and works in small steps (R14).
 
+mod model;
+
 use std::collections::BTreeSet;
 
 use kinfold_core::memory::{Fault, Point, Snapshot};

@@ -390,3 +390,41 @@ fn members_and_a_revoked_phone_that_stays_online_come_to_rest_without_a_relay() 
         assert!(outcome.is_over, "{outcome:?}");
     }
 }
+
+#[test]
+fn a_revocation_outlives_a_guardians_data_folder_and_the_mailboxes() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    remove(&mut world);
+    world.wake(&[3]);
+    world.only(&[]);
+    for host in [3, PHONES, PHONES + 1] {
+        world.peers[host].disk.wipe();
+        world.restart(host);
+    }
+    // Only phones that have not heard of it are left to refill them.
+    world.only(&[STOLEN, 3, 4]);
+    assert!(is_revoked(&mut world, 3) && is_revoked(&mut world, 4));
+}
+
+#[test]
+fn a_removed_phone_gives_up_its_seats_though_it_has_accepted_another_as_a_device() {
+    for accepts_afresh in [false, true] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        world.found(BOBS_OTHER, &[STOLEN], &BOBS_GUARDIANS, 0);
+        bobs_side(&mut world);
+        world.wake(&[STOLEN]);
+        world.only(&[]);
+        for relay in PHONES..PHONES + 2 {
+            world.peers[relay].disk.wipe();
+            world.restart(relay);
+        }
+        world.enlist(BOBS_OTHER, Role::Device, &[STOLEN]);
+        remove(&mut world);
+        if accepts_afresh {
+            world.enlist(OWNER, Role::Guardian, &[STOLEN]);
+        }
+        world.wake(&[OWNER, STOLEN, OWNER]);
+        assert_eq!(is_revoked(&mut world, OWNER), !accepts_afresh);
+    }
+}

@@ -42,6 +42,10 @@ impl Node {
         won: ProposalId,
         (seat, share): (SeatKey, &Share),
     ) -> Result<()> {
+        if journal.item(&mut self.rows, Slot::new(epoch.number, Kind::Handover, seat, 0))?.is_some()
+        {
+            return Ok(());
+        }
         let proposal = match epoch.number < journal.epoch.number {
             true => Some(journal.winner(&mut self.rows, epoch.number)?),
             false => journal.poll(&mut self.rows)?.proposals.remove(&won),
@@ -54,6 +58,22 @@ impl Node {
         let (context, plain) = (handover_context(journal.id, seat), Zeroizing::new(encode(share)));
         if let Some(locked) = deal.group.lock(&mut self.rng, to, &context, &plain) {
             self.say(journal, seat, epoch.number, Body::Handover(locked))?;
+        }
+        Ok(())
+    }
+
+    /// Gives its handover for the last deal, if that was lost while the new guardians take over.
+    pub(super) fn hand_over_again(&mut self, journal: &mut Journal) -> Result<()> {
+        let closed = journal.epoch.dealt.checked_sub(1).filter(|_| !journal.root.leavers_free);
+        let Some(closed) = closed else { return Ok(()) };
+        let old = journal.epoch_at(&mut self.rows, closed)?;
+        if let Some(me) = self.keeper.record(journal.id)?.guardian_in(&old.circle)
+            && journal.item(&mut self.rows, Slot::new(closed, Kind::Handover, me.1, 0))?.is_none()
+            && let deal = self.deal_at(journal, old.dealt)?
+            && let Some(share) = self.open_share(journal.id, &deal, me)
+        {
+            let won = journal.winner(&mut self.rows, closed)?.id();
+            self.hand_over(journal, &old, won, (me.1, &share))?;
         }
         Ok(())
     }

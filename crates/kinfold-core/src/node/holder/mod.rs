@@ -25,6 +25,7 @@ impl Node {
         loop {
             let chain = journal.root.chain;
             self.close_past_epochs(journal)?;
+            self.hand_over_again(journal)?;
             self.publish_stance(journal)?;
             self.publish_waits(journal)?;
             self.confirm_deals(journal)?;

@@ -23,7 +23,7 @@ impl Node {
             journal.root.local.checked = Some((dealt, good));
             journal.dirty = true;
         }
-        if self.keeper.record(id)?.guardian.taken_over < dealt {
+        if self.keeper.record(id)?.guardian.taken_over < dealt && !self.lacks_handovers(journal)? {
             self.take_over_deal(journal)?;
         }
 

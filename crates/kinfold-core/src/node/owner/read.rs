@@ -118,7 +118,8 @@ impl Node {
         let row = journal.key(Table::IndexShown);
         if !self.reader(journal).has_all_shown {
             if self.rows.get::<()>(&row)?.is_none() {
-                if !journal.root.local.indexed.covers(&journal.root.settled) {
+                // It has shown nothing from an epoch whose commit it lacks, or it would be behind.
+                if !self.has_opened(journal, &journal.root.settled)? {
                     return Ok(false);
                 }
                 self.rows.put(&row, &())?;

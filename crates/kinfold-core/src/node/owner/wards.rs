@@ -59,7 +59,7 @@ impl Node {
     /// notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
     pub(super) fn note_wards(&mut self, journal: &mut Journal) -> Result<()> {
         let records = self.keeper.records().iter().filter(|_| journal.root.chain > 0);
-        let changed = records.filter(|(_, record)| record.noted != note_digest(record));
+        let changed = records.filter(|(_, record)| !record.is_noted());
         for id in changed.map(|(id, _)| *id).collect::<Vec<JournalId>>() {
             let record = self.keeper.record(id)?;
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
@@ -141,6 +141,13 @@ impl Note {
         let old =
             || Some(Self { invitation: token::from_version_1(bytes)?, revocations: Vec::new() });
         decode(bytes).or_else(old)
+    }
+}
+
+impl Record {
+    /// Whether the owner's own journal has a note of this record as it is now.
+    pub(in crate::node) fn is_noted(&self) -> bool {
+        self.noted == note_digest(self)
     }
 }
 

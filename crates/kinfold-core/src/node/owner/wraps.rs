@@ -11,14 +11,14 @@ use zeroize::Zeroizing;
 
 use super::body::Envelope;
 use super::keys::key_row;
+use crate::Result;
 use crate::crypto::DataKey;
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Place};
 use crate::limits::WRAPPED_KEYS_MAX;
 use crate::node::Node;
-use crate::node::shares::{Label, Wrapped};
+use crate::node::shares::{Label, Wrapped, first_wrapped};
 use crate::rows::missing;
-use crate::{Error, Result};
 
 /// What the wraps give a new device in place of this device's keys, by number.
 type Differences = BTreeMap<u64, Option<DataKey>>;
@@ -31,17 +31,11 @@ impl Node {
         if journal.root.local.keys <= chain || (chain > 0 && earlier.is_none()) {
             return Ok(None);
         }
-        if chain - dealt > WRAPPED_KEYS_MAX {
-            return Err(Error::Invalid(format!(
-                "the keys of more than {WRAPPED_KEYS_MAX} commits do not fit a guardian change: \
-                 export the data to a new identity"
-            )));
-        }
         let mut differences = self.differences(journal, dealt)?;
         let true_keys = self.true_keys(journal, &differences)?;
         let mends = !true_keys.is_empty() && chain < WRAPPED_KEYS_MAX;
         let (first_number, mut keys) =
-            (if chain == 0 || mends { 0 } else { dealt + 1 }, Vec::new());
+            (if chain == 0 || mends { 0 } else { first_wrapped(dealt, chain) }, Vec::new());
         for number in first_number..=chain {
             let wrapped = differences.remove(&number).filter(|_| !true_keys.contains(&number));
             keys.push(wrapped.flatten().or(self.data_key(journal, number)?).ok_or_else(missing)?);
@@ -90,7 +84,11 @@ impl Node {
                 }
             }
             wrap_key = wrapped.earlier.filter(|_| dealt > 0);
-            dealt = journal.epoch_at(&mut self.rows, dealt.saturating_sub(1))?.dealt;
+            let before = journal.epoch_at(&mut self.rows, dealt.saturating_sub(1))?.dealt;
+            // No wrap has room for these, and a new device makes them from the handovers.
+            (before + 1..first_wrapped(before, dealt))
+                .for_each(|number| _ = lacking.remove(&number));
+            dealt = before;
         }
         differences.extend(lacking.into_iter().map(|number| (number, None)));
         Ok(differences)

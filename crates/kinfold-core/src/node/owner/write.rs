@@ -273,8 +273,10 @@ impl Node {
     /// The heads that every write names: the main lanes of the current devices, and what this phone
     /// wrote from an earlier seat.
     pub(super) fn seen(&mut self, journal: &Journal) -> Result<Vec<Head>> {
-        let main = journal.live_branches().map(|(_, branch)| branch.tip);
-        let mut heads: Vec<Head> = main.filter(|tip| tip.log.lane == Lane::Main).collect();
+        let mut heads = Vec::new();
+        for (tip, _) in journal.live_branches().filter(|(_, it)| it.tip.log.lane == Lane::Main) {
+            heads.extend(self.last_to_follow(journal, tip)?);
+        }
         heads.extend(self.adopted(journal)?);
         Ok(heads)
     }

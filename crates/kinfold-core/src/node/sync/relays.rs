@@ -62,6 +62,10 @@ impl Node {
                 kept.push(relay.clone());
             }
         }
+        // Anyone can write a token, so none may cut this phone off from a mailbox that has worked.
+        for relay in record.reached.iter().filter(|it| record.mailboxes.contains(it)) {
+            kept.extend((!kept.contains(relay)).then(|| relay.clone()));
+        }
         if kept != record.mailboxes {
             self.keeper.record_mut(id)?.mailboxes = kept;
             self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.mailboxes.clear());
@@ -77,6 +81,27 @@ impl Node {
         let reached = || Contact { key: relay, address: self.address_of(relay) };
         if is_named && self.listed_mailboxes(id).contains(&reached()) {
             self.keeper.record_mut(id)?.mailboxes.retain(|it| it.key != relay);
+        } else if is_named {
+            self.note_reached(id, reached())?;
+        }
+        Ok(())
+    }
+
+    /// Notes that a token's mailbox has given a link. It takes the place of its own earlier address,
+    /// or if need be of a relay that has failed, but never of one that may still work.
+    fn note_reached(&mut self, id: JournalId, relay: Contact) -> Result<()> {
+        let record = self.keeper.record(id)?;
+        if record.reached.contains(&relay) || !record.mailboxes.contains(&relay) {
+            return Ok(());
+        }
+        let mut reached = record.reached.clone();
+        reached.retain(|old| old.key != relay.key && record.mailboxes.contains(old));
+        if reached.len() >= MAILBOXES_MAX {
+            reached.retain(|old| !self.has_failed(old.key));
+        }
+        if reached.len() < MAILBOXES_MAX {
+            reached.push(relay);
+            self.keeper.record_mut(id)?.reached = reached;
         }
         Ok(())
     }

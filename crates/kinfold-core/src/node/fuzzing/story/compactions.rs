@@ -173,3 +173,28 @@ fn a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back() -> R
     assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.rows, &photo))?);
     Ok(())
 }
+
+#[test]
+fn a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving() -> Result<()> {
+    let (mut stage, _) = Stage::with_photo()?;
+    let id = stage.story.journal;
+    stage.node(TABLET).put(&"note".into(), b"older")?;
+    stage.node(TABLET).with(id, |node, journal| {
+        let key = crate::crypto::DataKey::generate(&mut node.rng);
+        node.keep_data_key(journal, 1_000, &key)
+    })?;
+    let junk = stage.node(TABLET).put(&"note".into(), b"under no key")?;
+    stage.rounds(3)?;
+    let owner = stage.node(OWNER);
+    let older = Vec::from_iter(owner.get(&"note".into(), Scope::Latest)?.iter().map(|it| it.save));
+    owner.put(&"other".into(), b"mine")?;
+    let save = owner.put_if(&"note".into(), b"mine", &older)?;
+    let latest = owner.get(&"note".into(), Scope::Latest)?;
+    assert_eq!(Vec::from_iter(latest.iter().map(|it| it.save)), [save]);
+    // Should the key ever come, the save has replaced nothing that it could not show.
+    owner.with(id, |node, journal| {
+        let below = journal.find_held(&mut node.rows, &[save])?.ancestors;
+        assert!(!below.has(journal.find(&mut node.rows, &junk)?.expect("it is held")));
+        Ok(())
+    })
+}

@@ -5,7 +5,7 @@ use crate::Scope;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
-use crate::node::shares::{Label, Wrapped, derive_key};
+use crate::node::shares::{Label, Wrapped, derive_key, first_wrapped};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Table;
 use crate::statement::Body;
@@ -119,4 +119,11 @@ fn deals_that_falsify_every_key_or_wrap_none_lose_nothing() -> Result<()> {
     assert!(phone.status(id)?.members.iter().all(|member| member.name.starts_with("phone ")));
     assert_eq!(phone.status(id)?.unreadable_facts, 0);
     Ok(())
+}
+
+#[test]
+fn a_deal_wraps_as_many_keys_as_fit() {
+    let most = WRAPPED_KEYS_MAX;
+    let firsts = [(0, 1), (7, 7 + most), (7, 8 + most)].map(|(old, new)| first_wrapped(old, new));
+    assert_eq!(firsts, [1, 8, 9]);
 }

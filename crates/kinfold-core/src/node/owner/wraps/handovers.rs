@@ -25,13 +25,14 @@ impl Node {
     /// does not open. It tries once for each set of handovers.
     pub(in crate::node::owner) fn mend_keys(&mut self, journal: &mut Journal) -> Result<()> {
         let (mut dealt, row) = (journal.epoch.dealt, journal.key(Table::Handovers));
+        let doubts_all = dealt > 0 && !self.unreadable(journal)?.is_empty();
         if dealt == 0
-            || (journal.root.local.keys > dealt && self.unreadable(journal)?.is_empty())
+            || (journal.root.local.keys > dealt && !doubts_all)
             || self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?.is_none()
         {
             return Ok(());
         }
-        let held = self.handovers_held(journal)?;
+        let held = (self.handovers_held(journal)?, doubts_all);
         if self.rows.get(&row)? == Some(held) {
             return Ok(());
         }
@@ -43,7 +44,9 @@ impl Node {
             && let Some(earlier) = self.sign_as(journal, &old, &shares, Label::Wrap(old.dealt))?
         {
             for number in old.dealt..=closed {
-                if let Some(made) = self.sign_as(journal, &old, &shares, Label::Data(number))? {
+                if (doubts_all || self.data_key(journal, number + 1)?.is_none())
+                    && let Some(made) = self.sign_as(journal, &old, &shares, Label::Data(number))?
+                {
                     has_changed |= self.replace_key(journal, number + 1, &derive_key(&made))?;
                 }
             }
