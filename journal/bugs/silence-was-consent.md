@@ -26,7 +26,7 @@ A device makes no cancellation of its own while a deletion waits: its doubt is e
 A cancellation with nothing waiting is now admitted, and acts as a rotation. A seat ends in three ways. A removal or recovery cancels a deletion and prolongs a compaction, as before.
 After a new key the same vault has the objections, and guardians go by the old key's until it speaks. After another's `SeatDevice` they wait for good.
 
-**Model check.** `journal/tests/models/objections.rs` takes a production replica through every order of four steps, out of objecting in both ways, cancelling, a new key, speaking,
+**Model check.** `journal/tests/models/objections.rs` takes a production replica through every order of five steps, out of the start of a wait, objecting in both ways, cancelling, a new key, speaking,
 a thief's `SeatDevice` and a rotation. An objection is never lost, and a wait that nobody opposes is not held. The model of deletion passes with the new admission.
 
 **Tests.** `tests/node/cancels.rs`, and `a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back`.
@@ -39,6 +39,20 @@ epoch, so through a wiped relay it missed a later deletion (cancel-misses-later-
 A device that was catching up on a metered link doubted for good, and never fetched (metered-catch-up-blocks-release).
 The hostile simulator found a fourth (`deletes`, seeds 81000024 and 81000254): a cancel beat another device's open `Delete`, which that device then proposed again.
 Such an operation is now refused if a cancel of the owner's has won since it was queued.
+
+**What was still wrong.** The tester of clients (a model) then found these on 679b7ad. Each has a test in `cancels.rs` that failed before its fix, and the model,
+which had never replaced a key before the wait began, fails on the old rule for the first.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| new-key-sheds-cancel, cancel-by-old-key-ignored | An old key's word counted only if it was replaced during the wait. | A silent device is followed back to the last key that spoke, however long ago. A new key speaks once anyone has. |
+| readded-phone-drops-cancel | A cancel ended with the removed seat in which it was queued. | It stays, as a rotation does. A thief's can cost the owner one more request. |
+| rotation-sheds-objection | An objection names a question, and any commit lets the proposer ask under a new code. | `object` to a deletion or compaction queues a cancel too. That costs a commit, and restarts the waits of compactions. |
+| done-cancel-cancels-again | A phone looked for its cancel only in the epoch in which it had proposed it. | `Journal::cancelled_in` is the one test, from the epoch in which the cancel was made. |
+| own-cancel-shields-deletion | A phone's own cancel hid every earlier one from the requests behind it. | It hides only itself. |
+
+upgrade-refuses-queued-deletion is left as it is. 0.6.0 did not record what a phone knew when it queued a deletion, so any cancel may have come later, and in doubt nothing is
+destroyed. The refusal is shown, the request can be made again, and the changelog lists it among the upgrade steps.
 
 **Given up.** Letting `SeatDevice` cancel in the chain: a new
 replica would then skip releases that 0.6.0 made.

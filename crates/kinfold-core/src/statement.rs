@@ -63,6 +63,8 @@ pub(crate) enum Body {
     Proof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial, seal: SealKey },
     /// A guardian's share, for the devices that the guardian change which ends the epoch gives keys to.
     Handover(Locked),
+    /// Standing: the wall time at which each of a guardian's waits ends, as of `epoch`. It is only shown.
+    Dates { epoch: u64, ends_s: Vec<(u64, u64)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -213,6 +215,7 @@ impl Statement {
             }
             Body::Behind(_) => (Kind::Behind, 0),
             Body::Waits { .. } => (Kind::Waits, 0),
+            Body::Dates { .. } => (Kind::Waits, 1),
             Body::Unready(proposal) => (Kind::Unready, proposal.hash.short()),
             Body::Revoked => (Kind::Revoked, 0),
             Body::Card(_) => (Kind::Card, 0),

@@ -182,7 +182,7 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
         }
         Some(Event::DeletionWaits) => {
             let line =
-                "this identity will be DELETED in 30 days: see `kinfold delete-account --cancel`";
+                "this identity is to be DELETED: `kinfold status` says when, and how to keep it";
             return Ok(Report::new(json!({ "event": "deletion_waits" })).line(line));
         }
         Some(Event::Deleted(journal)) => ("deleted", journal, "the identity has been deleted"),

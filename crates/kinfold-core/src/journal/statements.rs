@@ -241,7 +241,9 @@ impl Journal {
                     && requests.all(|r| r.journal() == self.id && r.is_genuine())
             }
             Body::Objections(requests) => requests.len() <= REQUESTS_MAX,
-            Body::Waits { left_s, .. } => left_s.len() <= COMPACTIONS_MAX,
+            Body::Waits { left_s: times, .. } | Body::Dates { ends_s: times, .. } => {
+                times.len() <= COMPACTIONS_MAX
+            }
             Body::Challenge { facts, .. } => facts.len() <= CHALLENGE_FACTS_MAX,
             Body::Card(cipher) => cipher.len() <= CARD_BYTES_MAX,
             Body::CardKey(_) => encode(&statement.body).len() <= 128 * HOLDERS_MAX,

@@ -4,6 +4,7 @@ mod behind;
 mod binding;
 mod cards;
 mod clock;
+mod dates;
 mod deletion;
 mod duties;
 #[cfg(any(test, feature = "fuzzing"))]

@@ -93,11 +93,11 @@ impl Node {
     /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
         self.with(self.own()?, |node, journal| {
-            // Its yeses may have come in since the person read it.
-            if node.asked(journal)?.iter().all(|(p, _)| p.question() != Some(question))
-                && !journal.names_of_waits(&mut node.rows)?.contains(&question)
-            {
-                return Err(unknown(question));
+            match node.asked(journal)?.iter().find(|(it, _)| it.question() == Some(question)) {
+                Some((proposal, _)) => node.cancel_if_destructive(journal, proposal)?,
+                // Its yeses may have come in since the person read it.
+                None if journal.names_of_waits(&mut node.rows)?.contains(&question) => {}
+                None => return Err(unknown(question)),
             }
             node.add_objection(journal, question)
         })

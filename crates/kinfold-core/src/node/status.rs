@@ -33,7 +33,7 @@ impl Node {
                 && node.lacks_keys(journal);
             let unreadable_facts = node.count_unreadable(journal)?;
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
-            let (mut missing, now_s) = (0, node.steady_s());
+            let mut missing = 0;
             let mut lost_tips = Vec::new();
             for head in record.device.saves() {
                 let known = journal.branches().map(|(_, b)| &b.tip).chain(&record.shown);
@@ -69,10 +69,12 @@ impl Node {
                 bytes: journal.root.bytes,
                 members,
                 space_low: node.device(journal).is_some() && node.is_space_low(journal),
-                deleting_s: journal
-                    .deletion()
-                    .filter(|_| !matches!(phase, Phase::Deleted | Phase::Removed))
-                    .map(|it| node.wall_of(now_s + it.left_s(now_s))),
+                deleting_s: node.first_date(
+                    journal,
+                    journal
+                        .deletion()
+                        .filter(|_| !matches!(phase, Phase::Deleted | Phase::Removed)),
+                )?,
             })
         })
     }

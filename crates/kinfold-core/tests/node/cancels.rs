@@ -283,3 +283,96 @@ fn a_cancel_ends_another_devices_request_for_a_deletion_but_not_its_own_later_on
         assert!(matches!(world.operation(SECOND, later), OperationState::Proposed(_)));
     }
 }
+
+#[test]
+fn a_cancel_holds_though_its_phones_new_key_has_won_unheard_before_the_deletion() {
+    let (mut world, others) = (World::new(1), [OWNER, 2, 3, 4, 5, 6]);
+    world.only(&[]);
+    world.propose(SECOND, Operation::ReplaceKey);
+    world.wake(&[SECOND]);
+    pass_days(&mut world, 0, &others);
+    world.propose(OWNER, Operation::Delete);
+    world.run();
+    world.approve_all(&YES);
+    world.run_for(60_000);
+    pass_days(&mut world, 28, &[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.propose(SECOND, Operation::CancelDeletion);
+    world.wake(&[SECOND]);
+    assert!(!ends(&mut world, &GUARDIANS));
+}
+
+#[test]
+fn a_cancel_that_another_device_has_carried_out_spares_a_later_deletion() {
+    let (mut world, others) = (World::new(1), [OWNER, 2, 3, 4, 5, 6]);
+    approved(&mut world, OWNER, Operation::Delete);
+    // The deletion wins the epoch in which the cancel is proposed.
+    pass_days(&mut world, 0, &GUARDIANS);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.only(&[]);
+    let cancel = world.propose(SECOND, Operation::CancelDeletion);
+    world.wake(&[SECOND]);
+    pass_days(&mut world, 0, &others);
+    assert_eq!(world.status(2).deleting_s, None);
+    world.propose(OWNER, Operation::Delete);
+    world.run();
+    world.approve_all(&YES);
+    pass_days(&mut world, 0, &others);
+    pass_days(&mut world, 5, &ROSTER);
+    assert!(world.done(SECOND, cancel) && ends(&mut world, &ROSTER));
+}
+
+#[test]
+fn a_devices_own_cancel_shields_its_request_from_no_other() {
+    let mut world = World::new(1);
+    world.set_online(SECOND, false);
+    world.propose(SECOND, Operation::CancelCompactions);
+    let deletion = world.propose(SECOND, Operation::Delete);
+    world.propose(OWNER, Operation::CancelDeletion);
+    world.run();
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(matches!(world.operation(SECOND, deletion), OperationState::Refused(_)));
+}
+
+#[test]
+fn an_objection_to_a_deletion_outlasts_its_epoch() {
+    let mut world = World::new(1);
+    let deletion = world.propose(OWNER, Operation::Delete);
+    world.run();
+    let question = world.call(SECOND, Node::questions).unwrap().remove(0);
+    world.call(SECOND, |node| node.object(question.id)).unwrap();
+    world.propose(SECOND, Operation::Rotate);
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(matches!(world.operation(OWNER, deletion), OperationState::Refused(_)));
+    assert!(world.call(2, Node::questions).unwrap().is_empty());
+}
+
+#[test]
+fn a_cancel_holds_on_a_phone_that_was_added_again_unheard() {
+    let (mut world, others) = (World::new(1), [OWNER, 2, 3, 4, 5, 6]);
+    world.only(&others);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    for operation in [Operation::AddDevice(phone), Operation::Delete] {
+        world.propose(OWNER, operation);
+        world.run();
+    }
+    world.approve_all(&YES);
+    pass_days(&mut world, 0, &others);
+    assert!(world.status(2).deleting_s.is_some());
+    let cancel = world.propose(SECOND, Operation::CancelDeletion);
+    assert!(!ends(&mut world, &ROSTER) && world.done(SECOND, cancel));
+}
+
+#[test]
+fn a_device_that_hears_late_of_a_deletion_shows_the_guardians_date() {
+    let mut world = World::new(1);
+    approved(&mut world, OWNER, Operation::Delete);
+    pass_days(&mut world, 0, &GUARDIANS);
+    let date_s = world.status(2).deleting_s.unwrap();
+    pass_days(&mut world, 28, &[SECOND]);
+    assert!(world.status(SECOND).deleting_s.unwrap().abs_diff(date_s) < 3600);
+}

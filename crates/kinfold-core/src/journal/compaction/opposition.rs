@@ -7,8 +7,8 @@
 use super::Waiting;
 use crate::journal::Journal;
 use crate::limits::GENERATION_BRANCHES_MAX;
-use crate::proposal::{Change, Motion};
-use crate::roster::Device;
+use crate::proposal::{Change, Motion, Proposal};
+use crate::roster::{Device, Epoch};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Section};
 use crate::{Hash, Result, SeatKey};
@@ -46,7 +46,7 @@ impl Cancel {
 }
 
 impl Opposition {
-    /// What a device in `epoch` names among its objections while its cancel with `nonce` is open.
+    /// What a device names among its objections while its cancel with `nonce`, made in `epoch`, is open.
     pub fn name_of_cancel(epoch: u64, nonce: u64) -> Hash {
         let mut name = [0; 32];
         name.copy_from_slice(
@@ -73,33 +73,42 @@ impl Journal {
     pub fn opposition(&self, rows: &mut Rows) -> Result<Opposition> {
         let (mut found, waiting) = (Opposition::default(), &self.root.compactions.waiting);
         let said = self.statements(rows, Section::STANDING, Kind::Objections)?;
-        let mut speakers = Vec::from_iter(self.epoch.devices.iter().map(|device| device.seat.key));
         let first = waiting.iter().map(|it| it.epoch).min().unwrap_or(u64::MAX);
         let mut number = self.epoch.removal;
         while number > first.max(found.unseated_in) {
             let before = self.epoch_at(rows, number - 1)?;
-            if let Motion::Change { proposer, change: Change::SeatDevice(seat, _), .. } =
-                self.winner(rows, number - 1)?.motion
+            let winner = self.winner(rows, number - 1)?;
+            if matches!(winner.change(), Some(Change::SeatDevice(..)))
+                && renewer(&before, &winner).is_none()
             {
-                if before.device(proposer).is_none_or(|it| it.seat.phone() != seat.phone()) {
-                    found.unseated_in = number;
-                } else if speakers.contains(&seat.key)
-                    && said.iter().all(|it| it.author != seat.key)
-                {
-                    match self.former_device(rows, proposer)? {
-                        Some(_) => speakers.push(proposer),
-                        None => found.unheard_since = found.unheard_since.max(number),
-                    }
-                }
+                found.unseated_in = number;
             }
             number = before.removal;
+        }
+        if said.is_empty() && waiting.is_empty() {
+            return Ok(found);
+        }
+        let mut speakers = Vec::new();
+        for mut device in self.epoch.devices.iter().cloned() {
+            // It may not have heard of its new key, however long ago that won.
+            while device.joined > 0 && said.iter().all(|it| it.author != device.seat.key) {
+                let before = self.epoch_at(rows, device.joined - 1)?;
+                let winner = self.winner(rows, device.joined - 1)?;
+                let Some(former) = renewer(&before, &winner) else { break };
+                if self.former_device(rows, former.seat.key)?.is_none() {
+                    found.unheard_since = found.unheard_since.max(device.joined);
+                    break;
+                }
+                device = former.clone();
+            }
+            speakers.push(device.seat.key);
         }
         let mut named = Vec::new();
         for said in said.into_iter().filter(|said| speakers.contains(&said.author)) {
             if let Body::Objections(to) = said.body {
                 // An honest device names one, and each may take the whole chain to be read.
                 if let Some(cancel) = to.iter().find_map(Cancel::read)
-                    && !self.has_carried_out(rows, &cancel)?
+                    && self.cancelled_in(rows, cancel.epoch, cancel.nonce)?.is_none()
                 {
                     found.cancel = Some(cancel.nonce);
                 }
@@ -115,16 +124,18 @@ impl Journal {
         Ok(found)
     }
 
-    fn has_carried_out(&self, rows: &mut Rows, cancel: &Cancel) -> Result<bool> {
-        for number in cancel.epoch..self.epoch.number {
-            if let Motion::Change { nonce, change: Change::CancelCompactions, .. } =
+    /// The epoch, `first` or a later one, that ended with the cancel that has `nonce`. Any device
+    /// may have proposed it.
+    pub fn cancelled_in(&self, rows: &mut Rows, first: u64, nonce: u64) -> Result<Option<u64>> {
+        for number in first..self.epoch.number {
+            if let Motion::Change { nonce: its, change: Change::CancelCompactions, .. } =
                 self.winner(rows, number)?.motion
-                && nonce == cancel.nonce
+                && its == nonce
             {
-                return Ok(true);
+                return Ok(Some(number));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// The device that had the seat `key` in this generation, and has left. A thief can make seats
@@ -154,4 +165,13 @@ impl Journal {
         }
         Ok(names)
     }
+}
+
+/// The device of `epoch` that replaced its own key with `winner`, if one did.
+fn renewer<'a>(epoch: &'a Epoch, winner: &Proposal) -> Option<&'a Device> {
+    let Motion::Change { proposer, change: Change::SeatDevice(seat, _), .. } = &winner.motion
+    else {
+        return None;
+    };
+    epoch.device(*proposer).filter(|device| device.seat.phone() == seat.phone())
 }

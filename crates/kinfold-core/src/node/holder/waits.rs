@@ -61,6 +61,7 @@ impl Node {
             said_in < waiting.since.max(dealt) || was_over != (waiting.left_s(now_s) == 0)
         };
         let Some((_, seat)) = me else { return Ok(()) };
+        self.publish_dates(journal, seat)?;
         if !journal.root.compactions.waiting.iter().any(is_news)
             && !self.must_hand_on(journal, seat)?
         {

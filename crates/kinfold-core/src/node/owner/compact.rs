@@ -29,14 +29,13 @@ impl Node {
             let (survey, named) = (node.survey(journal)?, node.named_by_waiting(journal, false)?);
             let reclaimable_bytes: u64 = survey.pieces_bytes(journal, &Default::default()).sum();
             let unnamed_bytes: u64 = survey.pieces_bytes(journal, &named).sum();
-            let (waiting, now_s) = (&journal.root.compactions.waiting, node.steady_s());
-            let left_s = waiting.iter().filter(|it| !it.deletes).map(|it| it.left_s(now_s)).min();
+            let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
             Ok(Space {
                 used_bytes: journal.root.bytes,
                 quota_bytes: node.config.limits.journal_bytes_max,
                 reclaimable_bytes,
                 waiting_bytes: reclaimable_bytes - unnamed_bytes,
-                release_s: left_s.map(|left_s| node.wall_of(now_s.saturating_add(left_s))),
+                release_s: node.first_date(journal, waiting)?,
             })
         })
     }

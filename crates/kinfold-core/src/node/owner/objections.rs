@@ -32,19 +32,30 @@ impl Node {
         Ok(self.queue(Intent::CancelCompactions))
     }
 
-    /// The nonce of the owner's last cancel, unless that has won.
-    pub(super) fn open_cancel(&self) -> Option<u64> {
+    /// The owner's last cancel, unless that has won.
+    pub(super) fn open_cancel(&self) -> Option<&OpenOperation> {
         let mut open = self.keeper.own().open.iter();
         open.rfind(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
-            .map(|it| it.nonce)
+    }
+
+    /// The owner objects to `proposal`. Any commit lets its proposer ask again under a new code, so
+    /// only a cancel is sure to stop a deletion or a compaction.
+    pub(in crate::node) fn cancel_if_destructive(
+        &mut self,
+        journal: &Journal,
+        proposal: &Proposal,
+    ) -> Result<()> {
+        if destroys(proposal) && self.device(journal).is_some() {
+            self.queue_cancel(journal)?;
+        }
+        Ok(())
     }
 
     /// Objects to each deletion and compaction that guardians are being asked about.
     pub(super) fn object_to_destruction(&mut self, journal: &Journal) -> Result<()> {
         let poll = journal.poll(&mut self.rows)?;
-        let destroys =
-            |it: &&Proposal| matches!(it.change(), Some(Change::Delete | Change::Compact(_)));
-        for question in poll.proposals.values().filter(destroys).filter_map(Proposal::question) {
+        let destroying = poll.proposals.values().filter(|it| destroys(it));
+        for question in destroying.filter_map(Proposal::question) {
             self.add_objection(journal, question)?;
         }
         Ok(())
@@ -120,17 +131,18 @@ impl Node {
         let Some(device) = self.device(journal) else { return Ok(()) };
         let (record, waiting) =
             (self.keeper.record(journal.id)?, &journal.root.compactions.waiting);
-        let epoch = journal.epoch.number;
-        let mut named = Vec::from_iter(
-            self.open_cancel().map(|nonce| Opposition::name_of_cancel(epoch, nonce)),
-        );
+        let name = |it: &OpenOperation| Opposition::name_of_cancel(it.first_epoch(), it.nonce);
+        let mut named = Vec::from_iter(self.open_cancel().map(name));
         if record.device.ready {
             named.extend(waiting.iter().find(|it| self.doubts(journal, it)).map(Waiting::doubt));
         }
         named.extend(&record.device.objections);
         named.truncate(REQUESTS_MAX);
         // Until a new key has spoken, guardians go by what the old one said.
-        let is_due = !named.is_empty() || waiting.iter().any(|it| it.epoch < device.joined);
+        let any_said = journal.root.recent.iter().any(|item| item.slot.kind == Kind::Objections);
+        let is_due = !named.is_empty()
+            || waiting.iter().any(|it| it.epoch < device.joined)
+            || (device.joined > 0 && any_said);
         let (body, seat) = (Body::Objections(named), device.seat.key);
         let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Objections, seat, 0))?;
         if said.map_or(is_due, |said| said.body != body) {
@@ -138,6 +150,10 @@ impl Node {
         }
         Ok(())
     }
+}
+
+fn destroys(proposal: &Proposal) -> bool {
+    matches!(proposal.change(), Some(Change::Delete | Change::Compact(_)))
 }
 
 fn has_won(operation: &OpenOperation) -> bool {

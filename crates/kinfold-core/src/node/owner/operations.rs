@@ -264,32 +264,27 @@ impl Node {
         may_sign: bool,
     ) -> Result<()> {
         let id = operation.id;
-        if let Some((number, seat)) =
-            operation.proposed.filter(|(number, _)| *number < journal.epoch.number)
-        {
-            let winner = journal.winner(&mut self.rows, number)?;
-            // A cancel's objection makes each of the owner's devices propose the same.
-            let cancels = matches!(operation.intent, Intent::CancelCompactions)
-                && winner.change() == Some(&Change::CancelCompactions);
-            if matches!(winner.motion, Motion::Change { proposer, nonce, .. } if nonce == operation.nonce && (proposer == seat || cancels))
-            {
-                self.set_state(id, OperationState::Committed(winner.prior));
-                let done = match operation.intent {
-                    Intent::Deal(_) | Intent::Withdraw(_) => {
-                        journal.epoch.number > number + 1
-                            || journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
-                    }
-                    _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
-                };
-                if done && cancels {
-                    self.note_own_cancel(number);
+        if let Some(number) = self.won_in(journal, operation)? {
+            let prior = journal.winner(&mut self.rows, number)?.prior;
+            self.set_state(id, OperationState::Committed(prior));
+            let done = match operation.intent {
+                Intent::Deal(_) | Intent::Withdraw(_) => {
+                    journal.epoch.number > number + 1
+                        || journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
                 }
-                if done {
-                    self.erase_old_seats(journal)?;
-                    self.set_state(id, OperationState::Done(winner.prior));
-                }
-                return Ok(());
+                _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
+            };
+            if done && matches!(operation.intent, Intent::CancelCompactions) {
+                self.note_own_cancel(journal, number)?;
             }
+            if done {
+                self.erase_old_seats(journal)?;
+                self.set_state(id, OperationState::Done(prior));
+            }
+            return Ok(());
+        }
+        if let Some((number, _)) = operation.proposed.filter(|it| it.0 < journal.epoch.number) {
+            let winner = journal.winner(&mut self.rows, number)?;
             if let Intent::Withdraw(why) = &operation.intent {
                 self.set_state(id, OperationState::Refused(why.clone()));
                 return Ok(());
@@ -383,6 +378,20 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// The epoch that ended with `operation`, if one has.
+    fn won_in(&mut self, journal: &Journal, operation: &OpenOperation) -> Result<Option<u64>> {
+        if matches!(operation.intent, Intent::CancelCompactions) {
+            // Its objection makes each of the owner's devices propose the same, in any epoch.
+            return journal.cancelled_in(&mut self.rows, operation.first_epoch(), operation.nonce);
+        }
+        let ended = operation.proposed.filter(|(number, _)| *number < journal.epoch.number);
+        let Some((number, seat)) = ended else { return Ok(None) };
+        let motion = journal.winner(&mut self.rows, number)?.motion;
+        let is_it = |proposer, nonce| proposer == seat && nonce == operation.nonce;
+        Ok(matches!(motion, Motion::Change { proposer, nonce, .. } if is_it(proposer, nonce))
+            .then_some(number))
     }
 
     /// Whether guardians will approve by themselves what this device proposes now. It stops before

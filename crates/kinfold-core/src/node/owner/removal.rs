@@ -26,10 +26,12 @@ impl Node {
         if removed.is_empty() {
             return Ok(());
         }
-        // They end as if the phone had no seat. A rotation harms nobody.
+        // They end as if the phone had no seat. A rotation or a cancel harms nobody.
         for operation in self.keeper.own().open.clone() {
-            if !matches!(operation.intent, Intent::Recover { .. } | Intent::Rotate)
-                && operation.proposed.is_none_or(|(_, seat)| removed.contains(&seat))
+            if !matches!(
+                operation.intent,
+                Intent::Recover { .. } | Intent::Rotate | Intent::CancelCompactions
+            ) && operation.proposed.is_none_or(|(_, seat)| removed.contains(&seat))
             {
                 self.advance_change(journal, &operation, None, false)?;
             }

@@ -1,7 +1,7 @@
 //! An objection against all that can end its seat (R17, R18), on a production replica.
 //!
-//! The owner has one device, and a thief has another. After a deletion or a compaction has begun to
-//! wait, every order of four steps is tried.
+//! The owner has one device, and a thief has another. Every order of five steps is tried, of
+//! which one begins the wait of a deletion or a compaction.
 
 use super::super::{People, Replica, seat};
 use super::{Broken, Model, require, search};
@@ -13,10 +13,11 @@ use crate::roster::Seat;
 use crate::statement::{Body, Statement};
 use crate::{Hash, SeatKey};
 
-const STEPS_MAX: usize = 4;
+const STEPS_MAX: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
+    Begin,
     /// The owner objects to the wait,
     Object,
     /// or to the question that began it.
@@ -62,13 +63,16 @@ impl Objections {
 
     fn play(&self, steps: &[Step]) -> Play {
         let [thief, owner] = [0, 1].map(|device| &self.people.genesis.devices[device]);
-        let mut replica = self.people.replica();
-        let question = self.commit(&mut replica, thief.key, self.wait.clone());
+        let (replica, mut names) = (self.people.replica(), [Hash([0; 32]); 2]);
         let mut play = Play { replica, key: owner.key, objections: Vec::new() };
         for (version, step) in (1..).zip(steps) {
             match step {
-                Step::Object => play.objections = vec![Waiting::id_in(1)],
-                Step::ObjectToQuestion => play.objections = vec![question],
+                Step::Begin => {
+                    let question = self.commit(&mut play.replica, thief.key, self.wait.clone());
+                    names = [Waiting::id_in(play.replica.journal.epoch.number), question];
+                }
+                Step::Object => play.objections = vec![names[0]],
+                Step::ObjectToQuestion => play.objections = vec![names[1]],
                 Step::Cancel => play.objections = vec![Opposition::name_of_cancel(0, 0)],
                 Step::Speak => {}
                 Step::Rotate => drop(self.commit(&mut play.replica, thief.key, Change::Rotate)),
@@ -84,7 +88,7 @@ impl Objections {
                     );
                 }
             }
-            if !matches!(step, Step::Rotate | Step::NewKey) {
+            if !matches!(step, Step::Begin | Step::Rotate | Step::NewKey) {
                 let is_hers = !steps[..version as usize].contains(&Step::Unseat);
                 let body =
                     Body::Objections(if is_hers { play.objections.clone() } else { Vec::new() });
@@ -107,6 +111,13 @@ impl Model for Objections {
 
     fn visit(&mut self, steps: &Vec<Step>) -> Result<Vec<Vec<Step>>, Broken> {
         use Step::*;
+        let then = |next: &[Step]| {
+            let next = next.iter().filter(|_| steps.len() < STEPS_MAX);
+            Ok(next.map(|step| [steps, &[*step][..]].concat()).collect())
+        };
+        if !steps.contains(&Begin) {
+            return then(&[Begin, Cancel, NewKey, Speak, Rotate]);
+        }
         let Play { replica: Replica { mut rows, journal, .. }, objections, .. } = self.play(steps);
         let waiting =
             journal.root.compactions.waiting.first().ok_or("the chain cancels no more")?;
@@ -116,9 +127,7 @@ impl Model for Objections {
         require(is_held || !is_unseated, "nothing ends once she can no longer object")?;
         let has_cause = !objections.is_empty() || is_unseated;
         require(has_cause || !is_held, "a wait that nobody opposes ends")?;
-        let next = [Object, ObjectToQuestion, Cancel, NewKey, Speak, Unseat, Rotate];
-        let next = next.into_iter().filter(|_| steps.len() < STEPS_MAX);
-        Ok(next.map(|step| [steps, &[step][..]].concat()).collect())
+        then(&[Object, ObjectToQuestion, Cancel, NewKey, Speak, Unseat, Rotate])
     }
 }
 

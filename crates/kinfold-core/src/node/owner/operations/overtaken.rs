@@ -11,6 +11,13 @@ use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Epoch;
 
+impl OpenOperation {
+    /// The last epoch that its phone knew of when it was queued.
+    pub(in crate::node) fn first_epoch(&self) -> u64 {
+        self.chain.saturating_sub(1)
+    }
+}
+
 impl Node {
     /// The commit that `operation` would undo, if its caller could not have known of it.
     pub(super) fn overtaken_by(
@@ -21,7 +28,10 @@ impl Node {
         let (last, added): (fn(&Epoch) -> u64, _) = match &operation.intent {
             Intent::Deal(_) => (|epoch| epoch.dealt, None),
             Intent::SeatDevice(seat, _) => (|epoch| epoch.removal, Some(seat.phone())),
-            Intent::Delete | Intent::Compact => return self.cancel_since(journal, operation.chain),
+            Intent::Delete | Intent::Compact => {
+                let cancel = self.cancel_since(journal, operation.first_epoch())?;
+                return cancel.map(|number| journal.winner(&mut self.rows, number)).transpose();
+            }
             _ => return Ok(None),
         };
         let mut number = last(&journal.epoch);
@@ -43,25 +53,28 @@ impl Node {
         Ok(None)
     }
 
-    /// A cancel of the owner's that has won since the chain had this length. A device's own have no nonce.
-    fn cancel_since(&mut self, journal: &Journal, chain: u64) -> Result<Option<Proposal>> {
-        for number in chain.saturating_sub(1)..journal.epoch.number {
-            let winner = journal.winner(&mut self.rows, number)?;
+    /// The first epoch from `first` on that ended with a cancel of the owner's. A device's own have no nonce.
+    fn cancel_since(&mut self, journal: &Journal, first: u64) -> Result<Option<u64>> {
+        for number in first..journal.epoch.number {
             if let Motion::Change { nonce: 1.., change: Change::CancelCompactions, .. } =
-                winner.motion
+                journal.winner(&mut self.rows, number)?.motion
             {
-                return Ok(Some(winner));
+                return Ok(Some(number));
             }
         }
         Ok(None)
     }
 
-    /// Notes that this phone's own cancel has ended `epoch`. What is queued behind it was asked for later.
-    pub(super) fn note_own_cancel(&mut self, epoch: u64) {
-        for open in &mut self.keeper.own_mut().open {
-            if matches!(open.intent, Intent::Delete | Intent::Compact) {
-                open.chain = open.chain.max(epoch + 2);
+    /// Notes that this phone's own cancel has ended `epoch`. What is queued behind it was asked for later,
+    /// but stays overtaken by any other cancel that won first.
+    pub(super) fn note_own_cancel(&mut self, journal: &Journal, epoch: u64) -> Result<()> {
+        for (index, open) in self.keeper.own().open.clone().iter().enumerate() {
+            if matches!(open.intent, Intent::Delete | Intent::Compact)
+                && self.cancel_since(journal, open.first_epoch())? == Some(epoch)
+            {
+                self.keeper.own_mut().open[index].chain = epoch + 2;
             }
         }
+        Ok(())
     }
 }
