@@ -94,6 +94,7 @@ fn messages() {
         Message::Outdated(vec![HEAD]),
         Message::Refilling(true),
         Message::Filled(crate::wire::Witness::Mailbox),
+        Message::DiskFull,
     ];
     insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
 }

@@ -106,6 +106,8 @@ pub(crate) enum Message {
     Refilling(bool),
     /// To a mailbox that is refilling: the sender has nothing more to give.
     Filled(Witness),
+    /// From a relay, before `Full`: no limit is the cause.
+    DiskFull,
 }
 
 /// Why it matters that a phone has nothing more to give.

@@ -16,6 +16,7 @@ mod passes;
 mod people;
 mod pipes;
 mod recovering;
+mod relays;
 mod saving;
 mod stuck;
 mod support;

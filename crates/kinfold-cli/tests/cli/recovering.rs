@@ -30,7 +30,10 @@ fn restores(set: [&str; 3], first_pair: [&str; 2]) {
     world.start("new").unwrap();
     first_pair.iter().for_each(|guardian| drop(world.approve(guardian, &request).unwrap()));
     world.until("new", &["recover"], |now| now["progress"]["approvals"] == 2).unwrap();
-    set.iter().chain(&["new"]).for_each(|name| drop(world.ok(name, &["sync"])));
+    // No wake has caught up until all three have filled the wiped relays.
+    for name in set.iter().chain(&["new"]) {
+        world.until(name, &["sync"], |_| true).unwrap();
+    }
     let out = world.home("out");
     for read in [&["list"][..], &["get", "notes/1.txt"], &["export", str(&out)]] {
         let why = world.fails(Kind::Busy, "new", read);

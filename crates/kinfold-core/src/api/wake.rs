@@ -50,6 +50,8 @@ pub enum Cause {
     Banned,
     /// The peer has no room for the journal. With no peer, this phone has none.
     Full,
+    /// The relay's disk is full, whatever its limits allow.
+    DiskFull,
     /// The peer does not hold the journal, or does not know this phone's seat in it.
     Denied,
     /// Large values wait for an unmetered link.
@@ -87,6 +89,7 @@ impl fmt::Display for Shortfall {
             }
             Cause::Banned => write!(f, "the operator of {peer} has banned this journal"),
             Cause::Full => write!(f, "{peer} is full"),
+            Cause::DiskFull => write!(f, "the disk of {peer} is full"),
             Cause::Denied => write!(f, "{peer} holds no such journal for this phone"),
             Cause::Metered => {
                 write!(f, "large values to or from {peer} wait for an unmetered link")

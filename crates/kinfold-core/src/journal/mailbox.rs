@@ -10,7 +10,7 @@ use super::rebuild::Work;
 use super::retired::Gone;
 use super::{Cut, Journal, Kept, Place, Verdict};
 use crate::fact::FactBody;
-use crate::limits::LACKING_HEADS_MAX;
+use crate::limits::HEADS_MAX;
 use crate::rows::{RowKey, Rows, Table, missing};
 use crate::statement::Kind;
 use crate::{Head, LogId, PeerKey, Result};
@@ -176,7 +176,7 @@ impl Journal {
                 forgotten.push(head);
             }
         }
-        forgotten.truncate(LACKING_HEADS_MAX);
+        forgotten.truncate(HEADS_MAX);
         rows.put(&RowKey::new(0, Table::Forgotten), &forgotten)?;
         for number in 0..self.root.chain {
             let beginning = self.beginning(rows, number)?;

@@ -66,6 +66,16 @@ pub(super) struct Caller<'a> {
     pub takes_backlog: bool,
 }
 
+impl Caller<'_> {
+    fn send_full(&mut self, id: JournalId, is_final: bool) {
+        self.counters.full_sent += 1;
+        if self.relay.is_disk_full() {
+            self.session.send(id, &Message::DiskFull);
+        }
+        self.session.send(id, &Message::Full { is_final });
+    }
+}
+
 impl Mailbox {
     pub fn new(id: JournalId) -> Self {
         let (replica, listeners, is_in_line, pass, is_old, awaited_sync) = Default::default();
@@ -192,6 +202,11 @@ impl Mailbox {
         }
     }
 
+    /// Has every listener try again to give what it holds.
+    pub fn call_all(&self) {
+        self.listeners.iter().for_each(|it| it.inbox.prompt(self.id, Prompt::Give));
+    }
+
     /// Commits what has changed. A mailbox that turns out to be damaged is forgotten.
     pub fn save_or_forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
         match self.save(relay) {
@@ -273,8 +288,7 @@ impl Mailbox {
         }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
-            caller.counters.full_sent += 1;
-            caller.session.send(self.id, &Message::Full { is_final: false });
+            caller.send_full(self.id, false);
         }
         answer(
             (journal, rows),
@@ -378,8 +392,7 @@ impl Mailbox {
         if taken.is_short_of_room && may_have_room || taken.is_full && relay.may_find_room(now) {
             caller.session.send_busy(self.id, caller.counters);
         } else if taken.is_short_of_room {
-            caller.counters.full_sent += 1;
-            caller.session.send(self.id, &Message::Full { is_final: taken.is_full });
+            caller.send_full(self.id, taken.is_full);
             self.listener(journal, rows, caller)?.refused_at_bytes = Some(relay.used_bytes());
         } else if taken.has_missed || caller.session.parked.iter().any(|(id, _)| *id == self.id) {
             caller.session.send(self.id, &Message::Missed);

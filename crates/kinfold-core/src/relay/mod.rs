@@ -128,9 +128,10 @@ impl Mailboxes {
         self.syncs.is_needed() || lock(&self.sweep).is_wanted
     }
 
-    /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd.
+    /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd
+    /// or the disk hangs.
     pub fn takes_dial(&self, rank: DialRank, now: Time) -> bool {
-        self.line.takes_dial(rank, now.monotonic_ms)
+        !self.is_disk_hung(now) && self.line.takes_dial(rank, now.monotonic_ms)
     }
 
     /// Counts since the relay was opened.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
-use super::Mailboxes;
+use super::{Mailboxes, lock};
 use crate::crypto::SigningSecret;
 use crate::rows::{RowKey, Rows, Table};
 use crate::{JournalId, Pass, PeerKey, Result, Time};
@@ -42,10 +42,19 @@ impl Mailboxes {
             BTreeSet::from_iter(relays);
     }
 
-    /// Refuses exactly these journals, with or without a pass, and forgets their mailboxes.
+    /// Refuses exactly these journals, with or without a pass, and forgets their mailboxes. The
+    /// phones that listen for any other that it has refused try again.
     pub fn ban(&self, journals: BTreeSet<JournalId>, now: Time) -> Result<()> {
-        let new = Vec::from_iter(journals.difference(&read(&self.passes.banned)).copied());
-        *self.passes.banned.write().unwrap_or_else(PoisonError::into_inner) = journals;
+        let mut banned = self.passes.banned.write().unwrap_or_else(PoisonError::into_inner);
+        let new = Vec::from_iter(journals.difference(&banned).copied());
+        let lifted = Vec::from_iter(banned.difference(&journals).copied());
+        *banned = journals;
+        drop(banned);
+        for id in lifted {
+            let mailbox = self.cache.mailbox(id);
+            lock(&mailbox).call_all();
+            self.cache.release(id, mailbox);
+        }
         new.into_iter().try_for_each(|id| {
             // Only a mailbox that is loaded knows the phones whose lists name it.
             self.look_into(id, now, |_, _| Ok(()))?;

@@ -2,7 +2,7 @@
 //!
 //! | The disk is | It forgets |
 //! | --- | --- |
-//! | Any | A mailbox that no member has asked for in 90 days, or in 21 if the list gives it to other relays |
+//! | Any | A mailbox that no member has asked for in 90 days, or in 21 if the list gives it to other relays, or in 2 if its deletion waits too |
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
 //! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back. |
 
@@ -19,6 +19,8 @@ const DAY_S: u64 = 24 * 3600;
 const UNASKED_S_MAX: u64 = 90 * DAY_S;
 /// Nobody tells a former mailbox of a deletion, so it goes in less time than a deletion takes.
 const UNASKED_S_MOVED: u64 = 21 * DAY_S;
+/// The same if that wait has begun. It is noted only to within a day when a member last asked.
+const UNASKED_S_DELETING: u64 = 2 * DAY_S;
 /// How many mailboxes one tending looks at, and how many when the disk is nearly full.
 const MAILBOXES: usize = 8;
 const CRAMPED_MAILBOXES: usize = 1024;
@@ -160,24 +162,26 @@ impl Mailboxes {
     }
 
     fn sweep_one(&self, id: JournalId, now: Time) -> Result<()> {
-        let unasked_s_max = match self.is_cramped() {
-            true => SILENT_S_CRAMPED,
-            false if self.has_moved(id) => UNASKED_S_MOVED,
-            false => UNASKED_S_MAX,
-        };
+        let (has_moved, is_cramped) = (self.has_moved(id), self.is_cramped());
         let is_unasked = self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
             self.trim(journal, rows, now)?;
             if self.is_over(4) {
                 mailbox.ask_listeners(journal);
             }
             mailbox.call_refused(self);
+            let unasked_s_max = match has_moved {
+                true if journal.deletion().is_some() => UNASKED_S_DELETING,
+                _ if is_cramped => SILENT_S_CRAMPED,
+                true => UNASKED_S_MOVED,
+                false => UNASKED_S_MAX,
+            };
             Ok(!mailbox.has_listeners() && journal.unasked_s(now.wall_s) > unasked_s_max)
         })?;
         if is_unasked != Some(true) {
             return Ok(());
         }
         self.forget(id, now)?;
-        if unasked_s_max == UNASKED_S_MOVED { Ok(self.depot.purge()?) } else { Ok(()) }
+        if has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
     }
 
     /// Whether the list gives the journal's mailboxes to other relays.

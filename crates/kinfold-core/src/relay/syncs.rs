@@ -12,11 +12,16 @@ use super::cache::Shared;
 use super::{Mailboxes, lock};
 use crate::{DiskError, Error, JournalId, Result, Time};
 
+/// A disk that takes longer over a sync counts as hung. Phones are then better off without this relay.
+const HUNG_SYNC_MS: u64 = 10_000;
+
 #[derive(Default)]
 pub(super) struct Syncs {
     next: Mutex<Next>,
     /// Held for as long as one runs.
     running: Mutex<()>,
+    /// When that one began.
+    began_ms: Mutex<Option<u64>>,
     /// The number of the last one that has ended.
     done: AtomicU64,
     /// After a write or a sync has failed, no later sync shows that anything is on the disk.
@@ -62,9 +67,21 @@ impl Syncs {
 }
 
 impl Mailboxes {
+    /// Whether a sync has run for so long that no link should wait for it.
+    pub fn is_disk_hung(&self, now: Time) -> bool {
+        lock(&self.syncs.began_ms).is_some_and(|at_ms| at_ms + HUNG_SYNC_MS <= now.monotonic_ms)
+    }
+
     /// Makes all that was stored so far durable. It waits for the disk.
     pub fn sync(&self, now: Time) -> Result<()> {
         let _only = lock(&self.syncs.running);
+        *lock(&self.syncs.began_ms) = Some(now.monotonic_ms);
+        let synced = self.sync_alone(now);
+        *lock(&self.syncs.began_ms) = None;
+        synced
+    }
+
+    fn sync_alone(&self, now: Time) -> Result<()> {
         self.syncs.check()?;
         let mut next = lock(&self.syncs.next);
         let number = next.begun + 1;

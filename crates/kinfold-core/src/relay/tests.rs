@@ -1,7 +1,7 @@
 //! Visits against a disk that fails, and a relay that is killed.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Barrier, OnceLock};
 
 use super::{Bin, Blocking, Depot, DialRank, Mailboxes, RelayNode, StoreDepot, Visit, lock};
 use crate::limits::Limits;
@@ -23,6 +23,8 @@ struct Probe {
     /// The rows that were put since the last commit, and the most that there have been.
     uncommitted: AtomicU64,
     uncommitted_max: AtomicU64,
+    /// If set, a sync waits here twice: once to say that it has begun, and once to go on.
+    hang: OnceLock<Barrier>,
 }
 
 impl<T> Faulty<T> {
@@ -41,6 +43,7 @@ impl Depot for Faulty<StoreDepot> {
     }
 
     fn sync(&self) -> Result<(), DiskError> {
+        self.1.hang.get().into_iter().for_each(|hang| _ = [hang.wait(), hang.wait()]);
         self.fail(SYNC_FAILS, DiskError::Failed("no sync".into())).and_then(|()| self.0.sync())
     }
 
@@ -154,6 +157,21 @@ fn no_sync_counts_after_one_has_failed() {
     probe.fault.store(SYNC_FAILS, SeqCst);
     assert!(make(&mailboxes, band.save(|_| 5)).is_err());
     assert!(mailboxes.sync(Time::at(NOW_S)).is_err());
+}
+
+#[test]
+fn a_relay_takes_no_dial_while_its_disk_hangs() {
+    let (mailboxes, probe) = open(&MemoryDisk::default());
+    let mut band = found(&mailboxes, 1);
+    drop(visit(&mailboxes, &mut band.save(|_| 5)));
+    let hang = probe.hang.get_or_init(|| Barrier::new(2));
+    let after = |ms| Time { monotonic_ms: Time::at(NOW_S).monotonic_ms + ms, ..Time::at(NOW_S) };
+    let takes_dials = || [5_000, 10_000].map(|ms| mailboxes.takes_dial(DialRank(0), after(ms)));
+    let meanwhile = std::thread::scope(|scope| {
+        scope.spawn(|| mailboxes.sync(after(0)).unwrap());
+        (hang.wait(), takes_dials(), hang.wait()).1
+    });
+    assert_eq!([meanwhile, takes_dials()], [[true, false], [true, true]]);
 }
 
 #[test]

@@ -376,6 +376,11 @@ impl Session {
         (is_asked || !self.is_confirmed()).then_some(self.heard_ms + STALL_MS)
     }
 
+    /// The bytes that have crossed the link, in either direction.
+    pub fn moved_bytes(&self) -> u64 {
+        self.sending.confirmed + self.receiving.handled
+    }
+
     /// When a confirmation must leave.
     pub fn confirm_ms(&self) -> Option<u64> {
         self.receiving.confirm_ms

@@ -48,6 +48,21 @@ fn assert_deleted(world: &mut World, phones: &[usize]) {
 }
 
 #[test]
+fn a_mailbox_that_moves_while_a_deletion_waits_does_not_outlast_the_end() {
+    let mut world = deleting(2);
+    pass_days(&mut world, 25, &ROSTER);
+    world.only(&[]);
+    world.pass(3 * DAY_S);
+    let list = [Contact { key: world.peers[RELAY + 1].key, address: None }];
+    for relay in [RELAY, RELAY + 1] {
+        let mailboxes = world.peers[relay].relay.as_ref().unwrap().mailboxes();
+        mailboxes.follow_list(world.peers[relay].key, &list);
+        (0..2).for_each(|_| mailboxes.tend(world.time(relay)).unwrap());
+    }
+    assert!(!holds_photo(&world, RELAY) && holds_photo(&world, RELAY + 1));
+}
+
+#[test]
 fn everyone_drops_the_data_after_thirty_days_though_no_device_wakes() {
     for relays in [0, 2] {
         let mut world = deleting(relays);

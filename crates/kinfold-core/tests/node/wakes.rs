@@ -5,6 +5,7 @@ use kinfold_core::*;
 use crate::world::*;
 
 mod bad_relays;
+mod passes;
 mod refills;
 
 const RELAY: usize = PHONES;

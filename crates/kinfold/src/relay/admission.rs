@@ -7,13 +7,15 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use kinfold_core::{JournalId, Mailboxes, PassTerms, PeerKey};
+use kinfold_core::{Contact, JournalId, Mailboxes, PassTerms, PeerKey};
 use serde::{Deserialize, Serialize};
 
 use super::RelayOptions;
 use super::keeper::Service;
 use crate::files::{self, cannot};
+use crate::net::Directory;
 use crate::{Error, Result};
 
 /// The longest such file: 16 million journals, which take 512 MB of memory.
@@ -110,7 +112,7 @@ impl Admitting {
     pub fn follow(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
         let listed = service.settings.directory.relays();
         mailboxes.trust_relays(listed.iter().chain(&service.options.relays).map(|relay| relay.key));
-        mailboxes.follow_list(service.credentials.key, &listed);
+        mailboxes.follow_list(service.credentials.key, &phones_list(&service.settings.directory));
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());
         match read {
@@ -138,6 +140,11 @@ impl Admitting {
         self.seen = Some(found);
         Ok(true)
     }
+}
+
+/// The list by which phones pick mailboxes, if that is known. The setting may name stopped relays.
+fn phones_list(directory: &Directory) -> Arc<[Contact]> {
+    if directory.version() > Some(0) { directory.relays() } else { Arc::default() }
 }
 
 /// The journals that never need a pass here. The first time that a relay requires passes, it notes
@@ -209,6 +216,17 @@ mod tests {
             assert_eq!(issuer(listen, is_proxied, Some(key), None), Some(Some(key)));
             assert_eq!(issuer(listen, is_proxied, Some(key), Some(Admission::Open)), Some(None));
         }
+    }
+
+    #[test]
+    fn only_a_signed_list_moves_mailboxes() {
+        let secret = kinfold_core::crypto::SigningSecret::from_bytes([1; 32]);
+        let relays = vec![Contact { key: PeerKey([2; 32]), address: Some("localhost:1".into()) }];
+        assert_eq!(*phones_list(&Directory::new(relays.clone(), None)), []);
+        let directory = Directory::new(relays.clone(), Some(PeerKey(secret.public())));
+        assert_eq!(*phones_list(&directory), []);
+        directory.adopt(&crate::RelayList::sign(1, relays.clone(), &secret).unwrap());
+        assert_eq!(*phones_list(&directory), relays);
     }
 
     #[test]

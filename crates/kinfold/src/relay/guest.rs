@@ -7,14 +7,18 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Wake, Waker};
+use std::time::Duration;
 
 use kinfold_core::{Blocking, Visit};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::keeper::{Opening, Service, Stop};
 use crate::Result;
 use crate::net::{Connection, Reader, Received};
+
+/// How often a guest that waits for a sync looks whether the disk hangs.
+const HUNG_POLL: Duration = Duration::from_secs(1);
 
 struct Guest {
     visit: Visit,
@@ -120,17 +124,32 @@ impl Guest {
     async fn answer(&mut self, connection: &Connection) -> io::Result<bool> {
         let frames = self.visit.take_frames(self.service.clock.now());
         if self.visit.awaits_sync() {
-            let turn = self.opening.syncing.clone().lock_owned().await;
-            // The sync of a guest ahead in the queue has often covered this one too.
-            if self.visit.awaits_sync() {
-                let (opening, now) = (self.opening.clone(), self.service.clock.now());
-                let (synced, _turn) =
-                    tokio::task::spawn_blocking(move || (opening.mailboxes.sync(now), turn))
-                        .await?;
-                self.report(|_| synced.map(|()| true))?;
+            let (service, opening) = (self.service.clone(), self.opening.clone());
+            let hung = async {
+                while !opening.mailboxes.is_disk_hung(service.clock.now()) {
+                    sleep(HUNG_POLL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                synced = self.sync() => synced?,
+                // The frames go with the connection, so nothing is confirmed.
+                () = hung => return Err(io::Error::other("the disk hangs")),
             }
         }
         Ok(frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over())
+    }
+
+    async fn sync(&mut self) -> io::Result<()> {
+        let turn = self.opening.syncing.clone().lock_owned().await;
+        // The sync of a guest ahead in the queue has often covered this one too.
+        if self.visit.awaits_sync() {
+            let (opening, now) = (self.opening.clone(), self.service.clock.now());
+            let (synced, _turn) =
+                tokio::task::spawn_blocking(move || (opening.mailboxes.sync(now), turn)).await?;
+            self.report(|_| synced.map(|()| true))?;
+        }
+        Ok(())
     }
 }
 

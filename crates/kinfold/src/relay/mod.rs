@@ -66,7 +66,12 @@ impl Relay {
         let directory = Directory::new(options.relays.clone(), options.operator);
         let list = options.relay_list.clone().zip(options.operator);
         if let Some((path, operator)) = &list {
-            directory.adopt(&RelayList::load(path, *operator)?);
+            match RelayList::load(path, *operator) {
+                Ok(list) => _ = directory.adopt(&list),
+                // Phones have lists of their own, and a sound one is adopted when it appears.
+                Err(error) if path.is_file() => tracing::error!(%error, "starting with no list"),
+                Err(error) => return Err(error),
+            }
         }
         let entry = Entry {
             address_connections_max: options.address_connections_max,

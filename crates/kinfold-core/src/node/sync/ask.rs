@@ -187,17 +187,15 @@ impl Node {
         channel.doubt();
     }
 
-    /// When the journal's turn is free, or may be taken from a peer that has stalled.
+    /// When the journal's turn is free, or may be taken from a peer that has stalled or is slow.
     fn turn_free_ms(&self, id: crate::JournalId) -> u64 {
-        let useful_ms = |channel: &Channel| {
+        let free_ms = |channel: &Channel| {
             let link = self.net.links.get(&channel.link).filter(|_| channel.has_turn())?;
-            Some(if channel.is_fetching() { link.useful_ms } else { link.given_ms })
-        };
-        let free_ms = |useful_ms: u64| {
+            let useful_ms = if channel.is_fetching() { link.useful_ms } else { link.given_ms };
             let flows_ms = self.net.fetched_ms.min(useful_ms + TURN_QUEUED_MS - TURN_STALL_MS);
-            useful_ms.max(flows_ms) + TURN_STALL_MS
+            Some(channel.turn_ends_ms().min(useful_ms.max(flows_ms) + TURN_STALL_MS))
         };
-        self.net.channels_of(id).filter_map(useful_ms).map(free_ms).max().unwrap_or(0)
+        self.net.channels_of(id).filter_map(free_ms).max().unwrap_or(0)
     }
 
     fn ask(&mut self, journal: &Journal, link: LinkId, is_check: bool) -> Result<()> {
@@ -211,6 +209,7 @@ impl Node {
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
+        channel.contest = None;
         (channel.due, channel.state, channel.is_outdated) = (None, State::Checking, false);
         let mut detail = None;
         if !(is_check || (is_new && !channel.is_live)) {

@@ -1,5 +1,6 @@
 //! Where one journal stands with one peer.
 
+use super::pace::Contest;
 use super::refill::Refilling;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section};
@@ -30,6 +31,10 @@ pub(super) struct Channel {
     pub may_have_more: bool,
     /// The peer cannot serve as a mailbox: it has no room, or forged a run.
     pub is_unfit: bool,
+    /// It has said in this wake that what it lacks is room on its disk, and not under a limit.
+    pub is_disk_full: bool,
+    /// Set once another mailbox waits for its turn.
+    pub contest: Option<Contest>,
     /// The peer is a phone that has yet to be told of news from elsewhere.
     pub owes_change: bool,
     /// This phone has pushed something since the peer last said that it was full.
@@ -126,6 +131,8 @@ impl Channel {
             refilling: None,
             may_have_more: false,
             is_unfit: false,
+            is_disk_full: false,
+            contest: None,
             owes_change: false,
             has_pushed: false,
             is_outdated: false,
@@ -148,7 +155,7 @@ impl Channel {
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        (self.is_outdated, self.refilling) = (true, None);
+        (self.is_outdated, self.refilling, self.is_disk_full) = (true, None, false);
         self.effort = Effort::default();
         self.doubt();
     }

@@ -1,7 +1,7 @@
 //! Which chunks a phone asks for on a metered link. [`crate::sync`] has the sender's side.
 
 use crate::journal::Journal;
-use crate::limits::LACKING_HEADS_MAX;
+use crate::limits::HEADS_MAX;
 use crate::node::Node;
 use crate::statement::{Kind, Section};
 use crate::wire::Chunks;
@@ -68,7 +68,7 @@ impl Node {
         let mut heads = journal.not_held(&mut self.rows, &Vec::from_iter(known))?;
         heads.sort_unstable_by_key(|head| (head.log, std::cmp::Reverse(head.seq)));
         heads.dedup_by_key(|head| head.log);
-        heads.truncate(LACKING_HEADS_MAX);
+        heads.truncate(HEADS_MAX);
         if heads != journal.root.local.waiting {
             (journal.root.local.waiting, journal.dirty) = (heads, true);
         }

@@ -142,10 +142,11 @@ impl Node {
         let mut wanted = topic.mailboxes.clone();
         // A phone that its mailbox goes on denying can learn its fate only from the others.
         let is_denied = |it: &Channel| {
-            it.trouble == Some(Cause::Denied)
-                && !it.is_at_work()
-                && it.due.is_none()
-                && !self.is_only_invited(id)
+            let is_final = match it.trouble {
+                Some(Cause::Denied) => !self.is_only_invited(id),
+                trouble => matches!(trouble, Some(Cause::NoPass | Cause::Banned)),
+            };
+            is_final && !it.is_at_work() && it.due.is_none()
         };
         let is_unfit = |link| {
             topic.channels.iter().any(|it| it.link == link && (it.is_unfit || is_denied(it)))
@@ -157,6 +158,14 @@ impl Node {
             })
         };
         let is_stranded = wanted.iter().all(failed);
+        let lacks_pass = topic.channels.iter().any(|it| it.trouble == Some(Cause::NoPass));
+        let sources = if is_stranded && lacks_pass { self.pass_sources(id) } else { Vec::new() };
+        for Contact { key, address } in sources {
+            if !wanted.contains(&key) {
+                self.net.peers.entry(key).or_default().address = address;
+                wanted.push(key);
+            }
+        }
         let direct = match self.config.direct {
             Direct::Fallback => is_stranded,
             Direct::Always => true,

@@ -240,11 +240,13 @@ impl Node {
                 peers.push((*peer, lag(self.standing_unmet(*peer), false)));
             }
         }
-        // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
-        peers.retain(|(peer, standing)| {
-            *standing != Standing::Failed(Cause::Unreachable)
-                || topic.mailboxes.is_empty()
-                || topic.mailboxes.contains(peer)
+        peers.retain(|(peer, standing)| match standing {
+            _ if topic.mailboxes.is_empty() || topic.mailboxes.contains(peer) => true,
+            Standing::Working | Standing::Lagging => true,
+            // Other members do not look for the journal on any other relay.
+            _ if self.is_own_relay(*peer) => false,
+            // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
+            standing => *standing != Standing::Failed(Cause::Unreachable),
         });
         lacks.extend(is_full.then_some((None, Cause::Full)));
         let has_work = self.due.contains(&id) || self.net.stirred.contains(&id);
@@ -272,6 +274,7 @@ impl Node {
             _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
             _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied) if self.is_only_invited(id) => Standing::Level,
+            Some(Cause::Full) if channel.is_disk_full => Standing::Failed(Cause::DiskFull),
             Some(cause) => Standing::Failed(cause),
             None if channel.refilling.is_some() => Standing::Failed(Cause::Refilling),
             None => Standing::Level,

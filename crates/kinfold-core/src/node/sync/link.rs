@@ -22,6 +22,8 @@ pub(super) struct Link {
     pub given_ms: u64,
     /// When to return after the peer's last `busy`.
     pub retry_ms: u64,
+    /// Its pace when it last had a turn for which another waited.
+    pub bytes_per_s: Option<u64>,
 }
 
 impl Link {
@@ -47,6 +49,7 @@ impl Node {
             useful_ms: now_ms,
             given_ms: now_ms,
             retry_ms: 0,
+            bytes_per_s: None,
         };
         self.net.links.insert(link, state);
         if is_over {

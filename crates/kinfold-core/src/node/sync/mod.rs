@@ -14,6 +14,7 @@ mod evidence;
 mod give;
 mod link;
 mod outcome;
+mod pace;
 mod passes;
 mod path;
 mod refill;
@@ -147,6 +148,7 @@ impl Node {
             self.with(id, |node, journal| {
                 node.plan(journal)?;
                 node.ask_due(journal)?;
+                node.review_pace(id);
                 node.review_withdrawn(journal)?;
                 node.witness_refills(journal);
                 node.review_drained(id);
@@ -232,6 +234,9 @@ impl Node {
             Message::Changed(digest) => self.on_changed(journal, link, digest),
             Message::Missed => {
                 self.net.channel(journal.id, link).into_iter().for_each(Channel::doubt)
+            }
+            Message::DiskFull => {
+                self.net.channel(journal.id, link).into_iter().for_each(|it| it.is_disk_full = true)
             }
             Message::Full { is_final } => self.on_full(journal, link, is_final),
             Message::Busy { retry_ms } => {

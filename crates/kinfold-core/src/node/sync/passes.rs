@@ -2,22 +2,24 @@
 //!
 //! It keeps the one that the app gave it, and one from each of the journal's last few mailboxes. A
 //! phone cannot tell whose passes a relay takes, so it shows them all, and a bad relay's worthless
-//! one takes the place of no other.
+//! one takes the place of no other. Members that meet hand each other one too, since a phone that has
+//! never reached a mailbox may outlast the one that was given the pass.
 
 use crate::ids::decode;
 use crate::journal::Journal;
 use crate::limits::MAILBOX_PASSES_MAX;
 use crate::node::Node;
 use crate::rows::{Dirty, RowKey, Table};
+use crate::sync::Access;
 use crate::wire::Message;
-use crate::{Cause, Error, JournalId, LinkId, Pass, PeerKey, Result};
+use crate::{Cause, Config, Contact, Error, JournalId, LinkId, Pass, PeerKey, Result, mailboxes};
 
-/// Each pass with the relay that gave it, or `None` for the app. The newest is last.
+/// Each pass with the peer that gave it, or `None` for the app. The newest is last.
 type Held = Vec<(Option<PeerKey>, Pass)>;
 
 impl Node {
-    /// Takes the operator's pass for a journal of this phone, or for its draft. The other members get it from the
-    /// mailboxes.
+    /// Takes the operator's pass for a journal of this phone, or for its draft. The other members get it from
+    /// their peers.
     pub fn set_pass(&mut self, pass: &Pass) -> Result<()> {
         if !pass.is_genuine() {
             return Err(Error::Invalid("this pass has a bad signature".into()));
@@ -37,28 +39,44 @@ impl Node {
         if is_draft {
             return Ok(());
         }
-        let topic = self.net.topics.get_mut(&pass.journal);
-        topic.into_iter().flat_map(|it| &mut it.channels).for_each(|it| it.effort.gave = None);
+        self.try_passes_again(pass.journal);
         self.with(pass.journal, |node, journal| node.reopen_all(journal))
     }
 
-    /// Whether the peer on `link` is a mailbox that has given this phone no pass yet.
+    /// Whether the peer on `link` has given this phone no pass yet, and one would be kept. A phone's
+    /// takes the place of no other.
     pub(super) fn wants_pass(&mut self, id: JournalId, link: LinkId) -> Result<bool> {
-        let Some(relay) = self.mailbox_on(id, link) else { return Ok(false) };
-        Ok(self.passes(id)?.iter().all(|(source, _)| *source != Some(relay)))
+        let held = self.passes(id)?;
+        Ok(self.net.channel(id, link).is_some_and(|channel| {
+            held.iter().all(|(source, _)| *source != Some(channel.reader.peer))
+                && (channel.is_mailbox || held.len() < MAILBOX_PASSES_MAX)
+        }))
+    }
+
+    /// Gives a member the app's pass, or else the newest.
+    pub(super) fn give_pass(&mut self, id: JournalId, link: LinkId) -> Result<()> {
+        let best = self.passes(id)?.into_iter().max_by_key(|(source, _)| source.is_none());
+        best.into_iter().for_each(|(_, pass)| self.send(link, id, &Message::Pass(pass)));
+        Ok(())
     }
 
     pub(super) fn on_pass(&mut self, id: JournalId, link: LinkId, pass: Pass) -> Result<()> {
-        if !self.wants_pass(id, link)? {
+        let channel = self.net.channel(id, link);
+        let giver = channel.filter(|it| it.is_mailbox || it.reader.access == Access::Full);
+        let giver = giver.map(|it| it.reader.peer);
+        if giver.is_none() || !self.wants_pass(id, link)? {
             return Ok(());
         }
         let mut held = self.passes(id)?;
-        held.push((self.mailbox_on(id, link), pass));
+        if held.iter().all(|(_, known)| *known != pass) {
+            self.try_passes_again(id);
+        }
+        held.push((giver, pass));
         let given = |(source, _): &(Option<PeerKey>, Pass)| source.is_some();
         if held.iter().filter(|it| given(it)).count() > MAILBOX_PASSES_MAX {
             held.iter().position(given).map(|oldest| held.remove(oldest));
         }
-        // The mailbox would give it again, so it is worth no sync of its own.
+        // The peer would give it again, so it is worth no sync of its own.
         let dirty = if self.rows.dirty == Dirty::Yes { Dirty::Yes } else { Dirty::Hearsay };
         self.rows.put(&row(id), &held).map(|()| self.rows.dirty = dirty)
     }
@@ -80,13 +98,24 @@ impl Node {
         // A phone with no genesis to give is merely early.
         if let Some(channel) = self.net.channel(id, link).filter(|_| is_banned || can_found) {
             channel.trouble = Some(if is_banned { Cause::Banned } else { Cause::NoPass });
-            channel.is_unfit |= !tries;
         }
         Ok(())
     }
 
-    fn mailbox_on(&mut self, id: JournalId, link: LinkId) -> Option<PeerKey> {
-        self.net.channel(id, link).filter(|it| it.is_mailbox).map(|it| it.reader.peer)
+    /// The relays that may have had the journal's mailboxes before passes, and so would sign one.
+    pub(super) fn pass_sources(&self, id: JournalId) -> Vec<Contact> {
+        let Config { relays, spare_relays, mailboxes: count, .. } = &self.config;
+        let is_old = self.keeper.record(id).is_ok_and(|record| record.genesis.is_none());
+        let former = [mailboxes(&id.0, spare_relays, *count), mailboxes(&id.0, relays, 2 * count)];
+        former.into_iter().flatten().filter(|_| is_old).cloned().collect()
+    }
+
+    fn try_passes_again(&mut self, id: JournalId) {
+        let channels = self.net.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
+        for channel in channels.filter(|it| it.trouble == Some(Cause::NoPass)) {
+            channel.effort.gave = None;
+            channel.doubt();
+        }
     }
 
     fn passes(&mut self, id: JournalId) -> Result<Held> {

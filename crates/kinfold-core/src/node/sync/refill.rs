@@ -53,7 +53,8 @@ impl Node {
         let id = journal.id;
         let Some(topic) = self.net.topics.get(&id) else { return };
         let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
-        let has_source = topic.channels.iter().any(|it| has_all(it) && it.refilling.is_none());
+        let mut sources = topic.channels.iter().filter(|it| has_all(it) && it.refilling.is_none());
+        let has_source = sources.any(|it| topic.mailboxes.contains(&it.reader.peer));
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
         } else if self.holds_its_part(journal) {

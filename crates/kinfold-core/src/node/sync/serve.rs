@@ -34,6 +34,9 @@ impl Node {
         if access == Access::Full && channel.theirs.replace(ask.holds) != Some(ask.holds) {
             channel.expect(0, false);
         }
+        if access == Access::Full && ask.wants_pass {
+            self.give_pass(id, link)?;
+        }
         if access == Access::Full && ask.holds == journal.digest() {
             self.note_lacking(id, link, Vec::new());
             self.mark_fetched(id, link);

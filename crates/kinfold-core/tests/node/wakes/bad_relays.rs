@@ -73,3 +73,27 @@ fn a_mailbox_that_has_shown_news_and_then_falls_silent_is_not_excused() {
     }
     assert_eq!(unexcused, 1);
 }
+
+#[test]
+fn a_slow_mailbox_holds_up_neither_an_upload_nor_a_copy() {
+    for (slow, fast) in [(RELAY, RELAY + 1), (RELAY + 1, RELAY)] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        world.put(OWNER, "film", &bytes(1, 4 * PHOTO_BYTES));
+        world.weather.downlinks.insert(slow, (100_000, 0));
+        begin(&mut world, OWNER);
+        assert_eq!(end(&mut world, OWNER, 10_000), (false, vec![]));
+        assert!(world.counters(fast).held_bytes > 4 * PHOTO_BYTES as u64);
+        assert_eq!(end(&mut world, OWNER, 200_000), (true, vec![]));
+        world.only(&[]);
+
+        // It now sends one page for each round trip.
+        world.peers[slow].config.limits.link_window_bytes = 1;
+        world.restart(slow);
+        world.weather.delay_ms = 200;
+        let before = world.counters(2).bytes_received;
+        begin(&mut world, 2);
+        assert_eq!(end(&mut world, 2, 15_000), (true, vec![]));
+        assert!(world.counters(2).bytes_received - before < 4 * PHOTO_BYTES as u64 * 21 / 20);
+    }
+}

@@ -3,6 +3,15 @@
 //! Some peer has spoken since it began, and the phone holds what that peer held. So it does for
 //! each peer whose summary reached it, even one that has gone since. Its own pending saves have
 //! reached a peer.
+//!
+//! What it lets pass, the phone cannot know:
+//!
+//! | Excused | Why |
+//! | --- | --- |
+//! | A fact that came to a peer during the wake, or that it lost before it spoke | No frame need have shown it. |
+//! | The facts of a removed phone | Nobody may take them. |
+//! | A save that a phone took, and may have lost in a crash | Only a relay syncs before it confirms. |
+//! | A save that a peer has lost, while word of that is on its way or the peer has yet to notice | The peer had confirmed it. |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,8 +27,8 @@ use crate::sim::HostId;
 pub(in crate::hostile) struct Wake {
     /// Each host's disk as the wake began.
     began: BTreeMap<HostId, Snapshot>,
-    /// Frames that were sent to the phone since, each with its sender's disk at that moment.
-    in_flight: BTreeMap<(HostId, Hash), Snapshot>,
+    /// Frames that were sent to the phone since, each with its sender's disks.
+    in_flight: BTreeMap<(HostId, Hash), Disks>,
     /// Those of them in which a relay says that it has lost the mailbox.
     losses: Vec<(HostId, Hash)>,
     heard: BTreeMap<HostId, Heard>,
@@ -29,10 +38,13 @@ pub(in crate::hostile) struct Wake {
     life: u64,
 }
 
+/// A sender's disk as the wake began, unless it had been emptied by then, and as it sent a frame.
+type Disks = (Option<Snapshot>, Snapshot);
+
 /// A peer of which such a frame has arrived.
 struct Heard {
-    /// Its disk as it sent the first summary, or else the first frame.
-    disk: Snapshot,
+    /// Those of the first summary, or else of the first frame.
+    disks: Disks,
     has_summarized: bool,
     /// Changes when it loses its links, and perhaps what it had not synced.
     life: u64,
@@ -53,11 +65,12 @@ impl Wake {
         is_loss: bool,
     ) {
         let id = (from, Hash::of("frame", &frame));
-        self.in_flight.entry(id).or_insert(disk.snapshot());
+        self.in_flight.entry(id).or_insert((self.began.get(&from).cloned(), disk.snapshot()));
         self.losses.extend(is_loss.then_some(id));
     }
 
-    /// A relay that has just forgotten a mailbox still has it on its disk, until its next sync.
+    /// A relay that has just forgotten a mailbox still has it on its disk, until its next sync. What
+    /// it had shown before then is still owed.
     pub(in crate::hostile) fn emptied(&mut self, peer: HostId) {
         self.began.remove(&peer);
     }
@@ -69,13 +82,13 @@ impl Wake {
         journal: JournalId,
         (life, is_relay): (u64, bool),
     ) {
-        let Some(disk) = self.in_flight.remove(&(from, Hash::of("frame", &frame))) else { return };
+        let Some(disks) = self.in_flight.remove(&(from, Hash::of("frame", &frame))) else { return };
         if is_relay {
-            self.relay_disks.entry(from).or_default().push(disk.clone());
+            self.relay_disks.entry(from).or_default().push(disks.1.clone());
         }
         let has_summarized = tap::has_summary(frame, journal);
         if self.heard.get(&from).is_none_or(|heard| has_summarized && !heard.has_summarized) {
-            self.heard.insert(from, Heard { disk, has_summarized, life });
+            self.heard.insert(from, Heard { disks, has_summarized, life });
         }
     }
 
@@ -100,7 +113,7 @@ impl Wake {
         let mut is_level = false;
         for (peer, heard) in &self.heard {
             // What was there at both moments, since the disk may have been wiped in between.
-            let [before, then] = [self.began.get(peer), Some(&heard.disk)].map(|disk| {
+            let [before, then] = [heard.disks.0.as_ref(), Some(&heard.disks.1)].map(|disk| {
                 truth::holdings(&disk.cloned().unwrap_or_default().to_disk(), journal, epoch)
             });
             let lacking = before.facts.intersection(&then.facts).filter(|it| !held.contains(it));

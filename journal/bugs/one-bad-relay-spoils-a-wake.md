@@ -1,0 +1,21 @@
+# One slow, silent or hung relay failed a wake, though the other was sound
+
+Cases: silent-relay-fails-short-wakes (L13), k20-slow-relay-holds-sync (K20) and hung-relay-disk-fails-every-sync. Found by the testers of the operator's tools, of links and of relays (models).
+The last came with [syncing before answers](relay-confirms-before-its-disk.md).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| With one relay silent or slow, `sync` ran out of time and exited with 5. | No level peer excused one that was still at work. | The wake still waits for it. When time is up it is excused and named, if it has had half a second, has shown no sign of news, and no vote waits for it. |
+| Each wake took 30 s while a relay's disk hung. | The relay held its frames for as long as the sync ran. | After 10 s it ends the links that wait, and refuses dials as busy. |
+| A copy or upload dripped at 100 KB/s while a fast mailbox waited. | Any progress kept the journal's turn. | A link that moves under 1 MiB/s while the others are idle gives the turn to a mailbox that is untried or twice as fast. |
+| A relay's full disk made `sync` exit with 6, which is for limits. Found by the load checker, seeds 883006 and 881404. | It sent the same `Full`. | It sends `DiskFull` first, and `sync` names that and exits with 5. |
+
+**Tests.** `tests/node/wakes/bad_relays.rs`, `a_relay_takes_no_dial_while_its_disk_hangs`, and `tests/cli/relays.rs`, which also covers `/health` on a full disk.
+The ending of links that wait for a hung disk is shown only by its case. The relay's overload test has a thin margin, but runs on a virtual clock, and gave the same counts in four runs of four.
+
+**Cost.** If the phone's own path is the slow one, a journal changes mailboxes once, which takes a round trip. A relay whose syncs take over 10 s serves nobody meanwhile.
+
+**Given up.** Ending the wake as soon as one mailbox is level: the other may be the only one with the news, or with a forgotten vote. Fetching from both: that halves a slow path.
+Answering `busy` for a full disk: the wake would retry until its time was up.
+
+**What remains.** While a relay is silent, a vote still waits 5 s for it. A shorter wake does not vote, and says that it ran out of time.
