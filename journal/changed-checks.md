@@ -38,5 +38,4 @@ A model that wrote none of these changes read them, without running them, at com
 | The snapshot of messages | The protocol's version is 4. | As strict. No other byte differs. |
 | `cli/bounds.rs`, `destination/mod.rs`, `agreement/`, `node/deletion.rs`, `disk/import.rs`, `formats/nodes.rs`, `fuzzing/secrets.rs`, the fuzz target for settings, `benches/ten_years.rs`, `bindings/build`, `bindings/run` | New signatures, visibility and shared functions. | As strict. No input or assertion differs. |
 
-Since then, the writer in `depot_crash.rs` ends with a bare `sync`, as its row asks. The new storm of `quiet.rs` is as its row says.
-`fleet hostile` and the other checkers were not changed again.
+Since then, the writer in `depot_crash.rs` ends with a bare `sync`, as its row asks. [what-the-simulator-missed.md](what-the-simulator-missed.md) has the later changes to `quiet.rs` and to `fleet hostile`.

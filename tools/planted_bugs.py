@@ -203,10 +203,37 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R16: an idle link keeps its place at a full relay for good.
     "never-give-way": [Edit("relay/inbox.rs", "it + SPARE_AFTER_MS <= now_ms", "false")],
+    "orphan-comes-back": [
+        Edit(
+            "node/owner/index.rs", "if is_dismissed { &mut replaced }", "if false { &mut replaced }"
+        )
+    ],
+    "discard-drops-a-value": [Edit("node/owner/unsettled.rs", "[only] =>", "[only, ..] =>")],
+    "repair-drops-the-rest": [
+        Edit("node/parked.rs", "for table in SOURCES.map(", "for table in [Table::Spent].map(")
+    ],
+    "full-journal-refuses-deletes": [
+        Edit("node/owner/write.rs", "let must_fit = matches!(", "let must_fit = false && matches!(")
+    ],
+    "metered-device-never-checks": [
+        Edit("node/owner/compact.rs", "&& unchecked.any(|it|", "&& unchecked.any(|it| false &&")
+    ],
+    "objection-ends-with-its-question": [
+        Edit("journal/compaction/opposition.rs", "if !waiting.unasked {", "if false {")
+    ],
+    "declined-recovery-traps-phone": [
+        Edit(
+            "node/seats/mod.rs",
+            "Phase::Active => Err(",
+            "Phase::Active | Phase::Recovering => Err(",
+        )
+    ],
 }
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
 KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves"}
+KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
+KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 
 
 def copy_source(to: Path) -> None:

@@ -120,6 +120,11 @@ impl Chain {
         self.genesis.circle.threshold
     }
 
+    /// The number of commits, which it has not verified.
+    pub fn commit_count(&self) -> usize {
+        self.commits.len()
+    }
+
     pub(crate) fn new(
         genesis: Genesis,
         commits: Vec<Commit>,

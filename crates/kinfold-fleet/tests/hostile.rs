@@ -8,7 +8,9 @@ use kinfold_fleet::hostile::{self, Kind};
 fn the_promises_hold() {
     let summary = hostile::run(Kind::Honest, 0..200, |_, _| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for kind in ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything"] {
+    for kind in
+        ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything", "rot_all"]
+    {
         assert!(summary.counts.contains_key(kind), "no seed reached {kind}: {summary}");
     }
 }
@@ -29,6 +31,16 @@ fn they_hold_on_the_other_kinds_of_seed() {
 #[test]
 fn users_see_what_the_model_does() {
     hold(Kind::Edits, 0..12, &["edit_if", "edit_conflict", "keep_orphan", "discard_orphan"]);
+}
+
+#[test]
+fn waits_end_after_months_of_short_wakes() {
+    hold(Kind::Months, 0..2, &["compacted"]);
+}
+
+#[test]
+fn people_can_say_no_and_change_roles() {
+    hold(Kind::People, 0..6, &["declined_recovery", "cancelled", "hand_on", "revoke"]);
 }
 
 #[test]

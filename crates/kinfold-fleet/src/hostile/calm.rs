@@ -3,33 +3,37 @@
 //! Last of all, every device and as many guardians as the roster can spare are lost, and a new
 //! phone has to recover all that was ever acknowledged or shown.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{FactId, Phase, Role};
+use kinfold_core::{FactId, Phase, Role, Scope};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome, PROBE};
 use super::plan::OWNER;
-use super::storm::{hosts, lose, new_device, phones};
-use super::trial::{Harm, Trial};
+use super::storm::{hosts, lose, new_device, phones, rot};
+use super::trial::{Harm, Stage, Trial};
+use super::{Kind, edits, months, people, truth};
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
 /// How many times each phone wakes before what is unfinished counts as stuck.
 const ROUNDS_MAX: usize = 24;
-const WAKE_US: u64 = 20 * SECOND_US;
+pub(super) const WAKE_US: u64 = 20 * SECOND_US;
 /// The most frames that one host sends in a wake's time, once there is nothing left to do.
 const IDLE_FRAMES_MAX: u64 = 40;
 
 /// Ends the storm and checks that everything finishes.
-pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
+pub(super) fn run(trial: &mut Trial<'_>, kind: Kind) -> Result<()> {
     // A sudden end gives nothing time to spread, so only what was durable in time can survive it.
     // While a thief has a seat, only a recovery is promised.
     let stolen = trial.turned.iter().any(|turned| turned.role == Role::Device);
-    let sudden = trial.dice.percent(40) || stolen;
+    let goes_on = matches!(kind, Kind::Months | Kind::People);
+    let sudden = (trial.dice.percent(40) && !goes_on) || stolen;
     if sudden {
         lose_devices(trial);
     }
-    if sudden || trial.dice.percent(60) {
+    if sudden || trial.dice.percent(if goes_on { 20 } else { 60 }) {
         lose_guardians(trial);
     }
     let mut calm = heal(trial, sudden)?;
@@ -44,8 +48,17 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
         probe(trial)?;
         calm.until(trial, finished)?;
         quiet(trial)?;
+        people::have_ways_out(trial)?;
+        match kind {
+            Kind::Months => months::waits_end(trial, &mut calm)?,
+            Kind::People => people::run(trial, &mut calm)?,
+            _ => {}
+        }
         lose_devices(trial);
         lose_guardians(trial);
+        if trial.turned.is_empty() && !trial.plan.small_quota && trial.dice.percent(30) {
+            rot_all(trial);
+        }
     }
     recover(trial, &mut calm)
 }
@@ -58,16 +71,13 @@ pub(super) fn rest(trial: &mut Trial<'_>, rounds: usize) -> Result<()> {
 }
 
 /// How phones wake in the calm.
-struct Calm {
+pub(super) struct Calm {
     /// No two phones are online together, so everything goes through a mailbox.
-    in_turn: bool,
+    pub(super) in_turn: bool,
 }
 
-/// Finds what is still unfinished, if anything is.
-type Search = fn(&mut Trial<'_>) -> Result<Option<String>>;
-
 impl Calm {
-    fn round(&mut self, trial: &mut Trial<'_>) -> Result<()> {
+    pub(super) fn round(&mut self, trial: &mut Trial<'_>) -> Result<()> {
         let phones = live(trial);
         phones.iter().for_each(|phone| trial.world.set_online(*phone, false));
         for phone in trial.dice.sample(&phones, phones.len()) {
@@ -81,7 +91,12 @@ impl Calm {
         trial.run_for(WAKE_US, 0)
     }
 
-    fn until(&mut self, trial: &mut Trial<'_>, unfinished: Search) -> Result<()> {
+    /// Has phones wake until nothing is found to be `unfinished`.
+    pub(super) fn until(
+        &mut self,
+        trial: &mut Trial<'_>,
+        unfinished: impl Fn(&mut Trial<'_>) -> Result<Option<String>>,
+    ) -> Result<()> {
         for round in 1.. {
             self.round(trial)?;
             match unfinished(trial)? {
@@ -130,12 +145,43 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
 /// Has each phone with rot find it, after which it is only behind.
 fn scrub(trial: &mut Trial<'_>) {
     for (phone, harm) in trial.failed.iter_mut().filter(|(_, harm)| **harm == Harm::Rotten) {
-        // The first call may only finish an earlier scrub, and the last opens the node to repair.
-        for _ in 0..3 {
-            trial.world.call(*phone, |node| node.scrub(u64::MAX));
-        }
+        find_rot(&mut trial.world, *phone);
         *harm = Harm::Behind;
     }
+}
+
+fn find_rot(world: &mut Stage, phone: HostId) {
+    // The first call may only finish an earlier scrub, and the last opens the node to repair.
+    for _ in 0..3 {
+        world.call(phone, |node| node.scrub(u64::MAX));
+    }
+}
+
+/// Damages a row on each guardian that is left, and wipes the relays. No two of those rows name
+/// one fact, so each fact still has a sound copy, and no guardian counts as failed.
+fn rot_all(trial: &mut Trial<'_>) {
+    let mut hit = BTreeSet::new();
+    for guardian in sound_guardians(trial) {
+        let (disk, facts) =
+            (trial.world.disk(guardian).snapshot(), &trial.durable.held(guardian).now);
+        let named = |row: &[u8]| {
+            BTreeSet::from_iter(facts.iter().copied().filter(|it| truth::names(row, *it)))
+        };
+        // Only the first may lose another kind of row, since two could be the same commit.
+        let any = hit.is_empty() && trial.dice.percent(30);
+        let rows = (0..).zip(disk.rows().map(|(_, row)| named(row)));
+        let rows = rows.filter(|(_, named)| (any || !named.is_empty()) && named.is_disjoint(&hit));
+        let Some((row, named)) = trial.dice.sample(&Vec::from_iter(rows), 1).pop() else {
+            continue;
+        };
+        hit.extend(named);
+        rot(trial, guardian, row);
+        if trial.dice.percent(70) {
+            find_rot(&mut trial.world, guardian);
+        }
+    }
+    trial.record("rot_all", 0, format_args!(""));
+    trial.world.set_relays(RelayState::Wipe, None);
 }
 
 fn lose_devices(trial: &mut Trial<'_>) {
@@ -144,9 +190,7 @@ fn lose_devices(trial: &mut Trial<'_>) {
 
 /// Loses seated guardians until no more can be spared.
 fn lose_guardians(trial: &mut Trial<'_>) {
-    let seated = trial.durable.rosters().next_back().map(|roster| roster.guardians.clone());
-    let mut guardians = trial.plan.holders.clone();
-    guardians.retain(|phone| seated.iter().flatten().any(|name| *name == trial.name(*phone)));
+    let guardians = guardians(trial);
     for guardian in trial.dice.sample(&guardians, guardians.len()) {
         if trial.failed_holders().len() < trial.plan.spare() {
             lose(trial, guardian);
@@ -154,8 +198,34 @@ fn lose_guardians(trial: &mut Trial<'_>) {
     }
 }
 
+/// The guardians of the newest roster.
+pub(super) fn guardians(trial: &Trial<'_>) -> Vec<HostId> {
+    let seated = trial.durable.rosters().next_back().map(|roster| &roster.guardians);
+    let is_seated = |phone: &HostId| seated.is_some_and(|it| it.contains(&trial.name(*phone)));
+    trial.plan.holders.iter().copied().filter(is_seated).collect()
+}
+
+pub(super) fn sound_guardians(trial: &mut Trial<'_>) -> Vec<HostId> {
+    let failed = trial.failed_holders();
+    guardians(trial).into_iter().filter(|phone| !failed.contains(phone)).collect()
+}
+
+/// The active devices that no fault has a hold on.
+pub(super) fn sound_devices(trial: &Trial<'_>) -> Vec<HostId> {
+    let is_sound = |it: &HostId| trial.failed.get(it) < Some(&Harm::Rotten);
+    trial
+        .devices
+        .iter()
+        .copied()
+        .filter(|it| is_sound(it) && is_active_device(trial, *it))
+        .collect()
+}
+
 /// Has each device that still can make a save, which then has to be acknowledged.
 fn probe(trial: &mut Trial<'_>) -> Result<()> {
+    if trial.plan.small_quota {
+        delete_when_full(trial)?;
+    }
     for device in trial.devices.clone() {
         if is_active_device(trial, device) {
             let put = Call::Put { key: format!("{PROBE}-{device}"), bytes: 32 };
@@ -165,6 +235,27 @@ fn probe(trial: &mut Trial<'_>) -> Result<()> {
             ensure!(!declined || excused, "line {line} was not taken");
         }
     }
+    Ok(())
+}
+
+/// A full journal must take a delete, and acknowledge it, unless earlier ones have used their room.
+fn delete_when_full(trial: &mut Trial<'_>) -> Result<()> {
+    let is_delete = |entry: &Entry| matches!(entry.call, Call::Delete { .. });
+    let has_room = !trial.ledger.0.values().any(is_delete)
+        && trial.edits.seen.saves().is_empty()
+        && !trial.plan.neighbour
+        && trial.turned.is_empty();
+    let Some(&device) = sound_devices(trial).first().filter(|_| has_room) else { return Ok(()) };
+    let values = |key: &str, scope| truth::versions(trial.world.disk(device), key, scope);
+    let mut keys = trial.ledger.acknowledged().filter_map(|(_, save)| save.key());
+    let is_settled = |key: &&str| values(key, Scope::Settled) == values(key, Scope::Latest);
+    let Some(key) = keys.find(is_settled).map(String::from) else { return Ok(()) };
+    drop(keys);
+    let line = trial.call(OWNER, device, Call::Delete { key })?;
+    trial.record("delete_when_full", device, format_args!(""));
+    trial.must_fit = Some(line);
+    let declined = trial.ledger.0[&line].outcome == Some(Outcome::Declined);
+    ensure!(!declined, "a full journal refuses the delete of line {line}");
     Ok(())
 }
 
@@ -203,7 +294,7 @@ fn recover(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     }
 }
 
-fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
+pub(super) fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
     if let Some(open) = open_line(trial).or_else(|| untold_failure(trial)) {
         return Ok(Some(open));
     }
@@ -214,7 +305,7 @@ fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
     for device in trial.devices.clone() {
         if !trial.plan.small_quota
             && !is_gone(trial, device)
-            && let Some(edit) = super::edits::unfinished(trial, device)?
+            && let Some(edit) = edits::unfinished(trial, device)?
         {
             return Ok(Some(edit));
         }
@@ -269,7 +360,7 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
                 let was_removed =
                     !is_active_device(trial, *phone) || (!entry.is_probe() && seatings > 1);
                 (*harmed && !entry.fact.is_some_and(|fact| has_sound_copy(trial, fact)))
-                    || trial.plan.small_quota
+                    || (trial.plan.small_quota && trial.must_fit != Some(*line))
                     || was_removed
                     || entry.saved_again
             }

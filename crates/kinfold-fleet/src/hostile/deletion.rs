@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use kinfold_core::{Operation, OperationId, OperationState, Phase, Role, Scope, Status};
 
 use super::life::{DAY_US, sleep_for};
-use super::storm::{self, phones};
+use super::storm::{blow, phones};
 use super::trial::{Harm, Trial};
 use super::{calm, truth};
 use crate::script::Call;
@@ -131,11 +131,6 @@ pub(super) fn look(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
         deletion.shown.insert(phone);
     }
     Ok(())
-}
-
-fn blow(trial: &mut Trial<'_>, moves: u64) -> Result<()> {
-    (trial.plan.move_count, trial.plan.spins) = (moves, false);
-    storm::run(trial)
 }
 
 fn any_device(trial: &mut Trial<'_>) -> HostId {

@@ -183,7 +183,8 @@ fn sleep(trial: &mut Trial<'_>) -> Result<()> {
     sleep_for(trial, days)
 }
 
-pub(super) fn sleep_for(trial: &mut Trial<'_>, days: u64) -> Result<()> {
+/// Lets days pass, and leaves every phone offline.
+pub(super) fn pass_days(trial: &mut Trial<'_>, days: u64) -> Result<()> {
     trial.record("sleep", 0, format_args!("{days} days"));
     for host in hosts(trial) {
         trial.world.disk(host).set_full(false);
@@ -192,6 +193,11 @@ pub(super) fn sleep_for(trial: &mut Trial<'_>, days: u64) -> Result<()> {
     trial.world.set_relays(RelayState::Down, None);
     trial.run_for(days * DAY_US, 0)?;
     trial.world.set_relays(RelayState::Up, None);
+    Ok(())
+}
+
+pub(super) fn sleep_for(trial: &mut Trial<'_>, days: u64) -> Result<()> {
+    pass_days(trial, days)?;
     for phone in phones(trial) {
         if trial.life.dice.percent(trial.life.reboot_percent) {
             trial.record("reboot", phone, format_args!(""));

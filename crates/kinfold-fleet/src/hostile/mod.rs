@@ -12,7 +12,9 @@ mod edits;
 mod ledger;
 mod lies;
 mod life;
+mod months;
 mod moving;
+mod people;
 mod plan;
 mod storm;
 mod trial;
@@ -48,6 +50,10 @@ pub enum Kind {
     Moves,
     /// Every fault, while users edit the same keys and devices lose their seats
     Edits,
+    /// A few faults, and then months of short wakes and large values
+    Months,
+    /// A few faults, and then people who say no or whose phones change roles
+    People,
 }
 
 /// What a range of seeds did.
@@ -78,7 +84,10 @@ pub fn run_seed(kind: Kind, seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)
             return deletion::run(&mut trial);
         }
         storm::run(&mut trial)?;
-        calm::run(&mut trial)
+        if kind == Kind::Months {
+            months::short_wakes(&mut trial)?;
+        }
+        calm::run(&mut trial, kind)
     });
     let failure = match catch_unwind(trial) {
         Ok(result) => result.err().map(|error| format!("{error:#}")),

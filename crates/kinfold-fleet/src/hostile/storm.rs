@@ -120,6 +120,12 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Makes this many more.
+pub(super) fn blow(trial: &mut Trial<'_>, moves: u64) -> Result<()> {
+    (trial.plan.move_count, trial.plan.spins) = (moves, false);
+    run(trial)
+}
+
 /// The phones that are in the story so far, lost or not.
 pub(super) fn phones(trial: &Trial<'_>) -> Vec<HostId> {
     let phones = trial.devices.iter().chain(&trial.plan.holders);

@@ -52,6 +52,8 @@ pub(super) struct Trial<'a> {
     /// Those in which a row has ever rotted.
     pub(super) rotted: BTreeSet<HostId>,
     pub(super) has_asked_to_compact: bool,
+    /// A delete for which even a full journal has room.
+    pub(super) must_fit: Option<Line>,
     pub(super) deletion: Option<Deletion>,
     /// The moves to new phones so far.
     pub(super) changes: Vec<Change>,
@@ -126,6 +128,7 @@ impl<'a> Trial<'a> {
             put_back: BTreeSet::new(),
             rotted: BTreeSet::new(),
             has_asked_to_compact: false,
+            must_fit: None,
             deletion: None,
             changes: Vec::new(),
             one_signer: OneSigner::default(),

@@ -59,7 +59,7 @@ pub(super) fn row(disk: &MemoryDisk, key: &[u8]) -> Vec<u8> {
 
 /// Whether `row` has the hash of `fact`, as the row that stores it does.
 pub(super) fn names(row: &[u8], fact: FactId) -> bool {
-    row.windows(fact.0.len()).any(|bytes| bytes == fact.0)
+    row.windows(fact.0.len()).any(|bytes| bytes[0] == fact.0[0] && bytes == fact.0)
 }
 
 /// The bytes of the rows on a relay's `disk`, with those that it has not synced.

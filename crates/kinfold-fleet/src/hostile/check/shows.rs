@@ -40,8 +40,7 @@ impl Shown {
     /// Each call may refuse, but a value that is listed must read whole.
     pub(in crate::hostile) fn read(node: &mut Node, journal: JournalId) -> Result<Self, Error> {
         // Verifying it would cost more than all the rest.
-        let chain = tolerate(node.export_chain(journal))?.map(|chain| serde_json::json!(chain));
-        let commits = chain.and_then(|chain| Some(chain["commits"].as_array()?.len()));
+        let commits = tolerate(node.export_chain(journal))?.map(|chain| chain.commit_count());
         let mut shown =
             Self { status: tolerate(node.status(journal))?, commits, ..Self::default() };
         if node.own_journal() == Some(journal) {

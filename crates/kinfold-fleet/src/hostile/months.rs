@@ -1,0 +1,113 @@
+//! Months in which phones wake for moments, and then months in which every wait must end (R17).
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, anyhow, ensure};
+use kinfold_core::{Error, FactId, Node, SaveState, Scope};
+
+use super::calm::{self, Calm};
+use super::check::CONTEXT;
+use super::edits;
+use super::life::pass_days;
+use super::storm::{self, phones};
+use super::trial::Trial;
+use crate::sim::{HostId, MILLISECOND_US};
+
+/// The manual's 118 days for a replaced value to go, and the days between the wakes that it takes.
+const DAYS: u64 = 130;
+const GAP_DAYS: u64 = 3;
+
+/// Wakes end amid large values, for longer than any wait. One device hardly gets a wake at all.
+pub(super) fn short_wakes(trial: &mut Trial<'_>) -> Result<()> {
+    let (laggard, mut day) = (trial.dice.pick(&trial.devices), 0);
+    trial.edits.large = (25, trial.dice.pick(&[200_000, 1_500_000]));
+    trial.life.reboot_percent = 0;
+    while day < DAYS {
+        let editor = trial.dice.pick(&trial.devices);
+        edits::edit(trial, editor)?;
+        match trial.dice.within(0..=29) {
+            0 => edits::unseat(trial)?,
+            1 => storm::blow(trial, 3)?,
+            _ => {}
+        }
+        for _ in 0..3 {
+            let wake_ms = trial.dice.pick(&[400, 1_000, 3_000]);
+            for phone in phones(trial) {
+                let wakes = trial.dice.percent(60) && (phone != laggard || wake_ms < 1_000);
+                trial.world.set_online(phone, wakes);
+            }
+            let wake_us = trial.dice.within(wake_ms / 2..=wake_ms) * MILLISECOND_US;
+            trial.run_for(wake_us, 0)?;
+            phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, false));
+        }
+        let reader = trial.dice.pick(&trial.devices);
+        read_history(trial, reader)?;
+        let days = trial.dice.within(1..=12);
+        pass_days(trial, days)?;
+        day += days;
+    }
+    Ok(())
+}
+
+/// With all phones level and no faults, what has been replaced goes. One device may stay metered.
+pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
+    let devices = calm::sound_devices(trial);
+    let Some(&lead) = devices.first().filter(|_| !trial.plan.small_quota) else { return Ok(()) };
+    let metered = devices.get(1).copied().filter(|_| trial.dice.percent(50));
+    if let Some(phone) = metered {
+        trial.record("stays_metered", phone, format_args!(""));
+        trial.world.set_metered(phone, true);
+    }
+    for serial in 0..2 {
+        let value = vec![serial; 70_000];
+        trial.world.call(lead, |node| node.put(&kinfold_core::Key::new(PHOTOS, "photo"), &value));
+    }
+    (0..4).try_for_each(|_| calm.round(trial))?;
+    let mut replaced = read_history(trial, lead)?;
+    for _ in 0..DAYS.div_ceil(GAP_DAYS) {
+        pass_days(trial, GAP_DAYS)?;
+        phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, true));
+        trial.run_for(calm::WAKE_US, 0)?;
+    }
+    metered.into_iter().for_each(|phone| trial.world.set_metered(phone, false));
+    let left = read_history(trial, lead)?;
+    replaced.retain(|fact| left.contains(fact));
+    // A release names positions, so in a forked log it spares those that the other branch needs.
+    ensure!(
+        replaced.is_empty() || !trial.forward.deceived.is_empty(),
+        "stuck: {DAYS} days after they were replaced, {} still holds {replaced:?}",
+        trial.name(lead)
+    );
+    trial.record("compacted", lead, format_args!(""));
+    trial.devices.clone().into_iter().try_for_each(|phone| read_history(trial, phone).map(drop))
+}
+
+const PHOTOS: &str = "photos";
+
+/// Reads every value that `phone` lists, and returns the settled ones that have been replaced.
+fn read_history(trial: &mut Trial<'_>, phone: HostId) -> Result<BTreeSet<FactId>> {
+    let read = |node: &mut Node| {
+        let mut replaced = BTreeSet::new();
+        for context in ["", CONTEXT, PHOTOS] {
+            for scope in [Scope::History, Scope::Settled] {
+                let entries = match node.list(context, "", None, usize::MAX, scope) {
+                    Err(Error::Busy(_) | Error::Refused(_) | Error::NotFound(_)) => Vec::new(),
+                    entries => entries?,
+                };
+                for version in entries.into_iter().flat_map(|entry| entry.versions) {
+                    if scope == Scope::Settled {
+                        replaced.remove(&version.save.fact);
+                    } else if node.read(&version)?.len() as u64 != version.bytes {
+                        return Err(Error::Invalid(format!("{version:?} has another length")));
+                    } else if version.state == SaveState::Acknowledged {
+                        replaced.insert(version.save.fact);
+                    }
+                }
+            }
+        }
+        Ok(replaced)
+    };
+    let replaced = trial.world.call(phone, read).unwrap_or(Ok(BTreeSet::new()));
+    trial.look(phone)?;
+    replaced.map_err(|error| anyhow!("{} listed a value, and then: {error}", trial.name(phone)))
+}
