@@ -30,8 +30,9 @@ removed (`journal/bases.rs`). This changes R11.
 - **Model.** `journal/tests/models/bases.rs` tries every four closings over a forked log and another, with every set of ancestors. What the journal accepts always
   has each fact that may be acknowledged, and it accepts all that it did before. The test is `a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost`.
 - **Cost.** Such a base has more than t closings. Earlier bases mean the same.
-- **What remains.** The write still settles if the lost fact is in the same log on another fork, which takes altered software, or is of a device that stays. So it does if the late
+- **What remains.** The write still settles if the lost fact is in the same log on another fork, which takes a snapshot or altered software, or is of a device that stays. So it does if the late
   guardian makes the commit itself, or a second removal comes before the guardians have the base. On a fork, no rule can do better: a head that nobody holds may be above the write.
+  The test is `known_issue_a_late_closing_settles_a_thiefs_fork_of_a_fact_that_was_lost`.
 
 **A checker changed.** `hostile/check/words.rs` required a closing to name all that its guardian had ever vouched for. For a seat that ended before the closing's epoch it no longer does. In its place, each closing
 must now name all that a quorum of the last epoch's closings name, where it had only to hold that.

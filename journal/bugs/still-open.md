@@ -16,25 +16,19 @@ that the row names.
 | metered-wiped-guardian-holds-recovery | A guardian that is behind needs chunks that a metered link holds back. | Fetch what its receipts name, as for a closing. |
 | pass-on-no-phone (K24) | Members get the pass only from a mailbox. | Let members hand it to each other. |
 | upgraded-journal-gets-no-pass | Spares are tried only if no mailbox can be dialled. | Try them after `Unadmitted` too. |
-| verify-accepts-altered-card-keys (L17) | A card that does not open is shown by its key, without a word. | Fail if a key is given and opens nothing. |
 | metered-guardian-jams-refill | A relay waits for a member to fetch chunks that it has said it does not want. | Leave such a member out, as `has_forgotten_beyond` does. |
 | hung-relay-disk-fails-every-sync | New with syncing before answers: the relay holds a link's frames for as long as its disk hangs. The old bug lost confirmed uploads, so the fix stays. | Answer `busy` while `/health` fails. |
 | relay-told-of-old-ones-forgets-early | New with forgetting moved mailboxes: `relays` is taken for the list by which phones pick. A mailbox is only a cache. | Use only a signed list for that. |
 
-K23 has a test and only an argument: a device keeps at most 32 logs so that a thief cannot use them up, and `replace-key` is the way out. The cases
-late-receipt-settles-thiefs-write, uploaded-orphans-keep-their-room and sleeping-guardians-old-vault-opens-deal show what is left after the fixes in
-[closing-names-a-thiefs-write.md](closing-names-a-thiefs-write.md), [orphans-fill-the-quota.md](orphans-fill-the-quota.md) and
-[deal-opens-to-old-vaults.md](deal-opens-to-old-vaults.md).
+K23 has a test and only an argument: a device keeps at most 32 logs so that a thief cannot use them up, and `replace-key` is the way out. The case
+uploaded-orphans-keep-their-room shows what is left after the fix in [orphans-fill-the-quota.md](orphans-fill-the-quota.md).
 
 These have no case yet:
 
-- A journal that passed 11,800 epochs since its last deal under 0.6.0 cannot change its guardians.
-- A stolen device with altered software that writes under a key that does not exist may keep the others from saving until it is removed.
+- A thief's guardian change that was committed under 0.6.0 has no handovers, so its false wrap is mended only by a device with the true keys.
+- A stolen device with altered software can keep a device that is being added from becoming ready, and an honest proposal near the end of the chain's room from ending, until it is removed or the proposal cancelled.
 - If a lost fact that no quorum held comes back, the saves that a repair made again are concurrent with their originals, and can undo a delete.
 - A mailbox that moves to another relay while a deletion waits outlasts the end by up to 21 days.
-- `object CODE` after a deletion's commit only points to `--cancel`, and the rotation that just fills half of the chain's room waits until it is cancelled.
 - `export`, `import`, `space` and `compact` hold or read all keys at once.
 - K13: a peer names a fact and loses it to rot in the same wake, and the phone says "caught up".
 - K12, the rest: a mailbox names at most 16 forgotten heads, and a device keeps at most 16 logs of waiting values.
-- A removed device with an unused key never retires, so it may not revoke its own seats. Its owner's other devices still do.
-- A stolen phone's yes may count again at a guardian that loses its data folder while the relays are wiped, until the next delivery.

@@ -231,12 +231,16 @@ fn a_waiting_period_begins_only_when_the_request_is_passed_on() {
     }
 }
 
-#[test]
-fn a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost() {
+/// What a recovery settles of the note, if a closer is lost with a photo of `author` that only it has,
+/// and a late guardian gives a receipt for what the stolen phone writes after the commit.
+fn note_after_a_late_receipt(author: usize, thiefs: &[u8]) -> Vec<Vec<u8>> {
     let mut world = with_a_note();
-    world.put(SECOND, "photo", &bytes(1, 200_000));
-    world.wake(&[SECOND, 4]);
+    let stolen = world.peers[OWNER].disk.snapshot();
+    world.put(author, "photo", &bytes(1, 200_000));
+    world.wake(&[author, 4]);
     lose(&mut world, &[SECOND, 6]);
+    world.peers[OWNER].disk.restore_blocks(&stolen);
+    world.restart(OWNER);
     wipe_relays(&mut world);
     // Its closing names the photo, which it gives to nobody.
     set_metered(&mut world, 4);
@@ -245,11 +249,24 @@ fn a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost() {
     assert_eq!(world.status(2).epoch, Some(1));
     lose(&mut world, &[4]);
     wipe_relays(&mut world);
-    world.put(OWNER, "note", b"the thief's");
+    world.put(OWNER, "note", thiefs);
     world.wake(&[OWNER, 5, OWNER, 5]);
-    assert_eq!((world.status(5).epoch, world.status(5).facts), (Some(0), 2));
+    assert!(world.status(5).epoch == Some(0) && world.status(5).facts > 1);
     lose(&mut world, &[OWNER]);
     world.wake(&[2, 3, 5, NEW].repeat(5));
     assert!(world.done(NEW, recovery));
-    assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+    world.settled(NEW, "note")
+}
+
+#[test]
+fn a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost() {
+    assert_eq!(note_after_a_late_receipt(SECOND, b"the thief's"), [b"precious"]);
+    assert_eq!(note_after_a_late_receipt(OWNER, b"the thief's"), [b"precious"]);
+}
+
+#[test]
+#[should_panic(expected = "the thief's write has settled")]
+fn known_issue_a_late_closing_settles_a_thiefs_fork_of_a_fact_that_was_lost() {
+    let note = note_after_a_late_receipt(OWNER, &bytes(2, 70_000));
+    assert!(note == [b"precious"], "the thief's write has settled");
 }
