@@ -241,13 +241,15 @@ fn note_after_a_late_receipt(author: usize, thiefs: &[u8]) -> Vec<Vec<u8>> {
     lose(&mut world, &[SECOND, 6]);
     world.peers[OWNER].disk.restore_blocks(&stolen);
     world.restart(OWNER);
-    wipe_relays(&mut world);
     // Its closing names the photo, which it gives to nobody.
     set_metered(&mut world, 4);
+    wipe_relays(&mut world);
+    world.wake(&[2, 3]);
     let recovery = world.recover(NEW, &[2, 3, 4]);
-    world.only(&[2, 3, 4]);
-    assert_eq!(world.status(2).epoch, Some(1));
+    until_committed(&mut world, &[2, 3, 4]);
     lose(&mut world, &[4]);
+    world.wake(&[2, 3]);
+    assert_eq!((world.status(2).epoch, world.status(2).facts), (Some(1), 1));
     wipe_relays(&mut world);
     world.put(OWNER, "note", thiefs);
     world.wake(&[OWNER, 5, OWNER, 5]);
