@@ -13,5 +13,6 @@ Found by the testers of relays and of the operator's tools (models), and by read
 
 **Cost.** With no signed list, a former mailbox stays for 90 idle days, as in 0.6.0, even past a deletion. An old journal with no pass dials up to four more relays in each wake.
 
-**What remains.** If an app's own list and the signed one both lack every relay that held a journal before passes, its phones know nobody to ask, and the operator must issue the pass.
+**What remains.** If an app's own list and the signed one both lack every relay that held a journal before passes, its phones know nobody to ask, and the operator must issue the pass
+(new-app-and-relays-get-no-pass). The new relay cannot tell such a journal from a stranger's.
 A missing list, or bans that cannot be read at all, still stop a first start: the first is a mistake in the settings, and the second would let banned journals in.

@@ -17,5 +17,4 @@ relay's next `Missed` hides the wrong outcome. `Holds` and the second mailbox's 
 
 **Given up.** A flag "this peer has more" in place of the heads. It would stay set after another peer had brought everything.
 
-**Still open.** A mailbox names at most 16 heads in `Forgotten`, and a device stores at most 16 logs of waiting values. A peer's later answer
-replaces what it named before, so a fact that it loses to rot in between is not missed (K13). A wiped mailbox counts as level (K11).
+K11, K13 and the rest of K12 are in [empty-mailbox-counts-as-proof.md](empty-mailbox-counts-as-proof.md).

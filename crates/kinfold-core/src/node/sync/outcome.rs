@@ -43,10 +43,10 @@ pub(super) fn judge(
 ) -> (Outcome, Vec<Shortfall>) {
     let (mut shortfalls, mut excused) = (Reasons::default(), Reasons::default());
     let mut is_over = is_idle;
-    for (id, Findings { peers, lacks, mailboxes }) in journals {
+    for (id, Findings { peers, mut lacks, mailboxes }) in journals {
         let is_level = peers.iter().any(|(_, standing)| *standing == Standing::Level);
         if peers.is_empty() && lacks.is_empty() {
-            shortfalls.add(Cause::Unreachable, None, id);
+            lacks.push((None, Cause::Unreachable));
         }
         for (peer, standing) in peers {
             let is_needed = !is_level || lacks.iter().any(|(holder, _)| *holder == Some(peer));

@@ -1,5 +1,5 @@
 #!/bin/bash
-# P129, P132, P146. A journal of 0.5.0 needs no pass from the operator, also if its relays are replaced before its phones are upgraded.
+# P129, P132, P146. A journal of 0.5.0 needs no pass from the operator, also if the app that upgrades its phones names none of its old relays.
 H=$(dirname "$(realpath "$0")"); NEW=$(realpath "$1"); source "$H/../../faults/json.bash" "$2"
 OP=$("$NEW" relay-list key op.key); FIRST="relays = [\"${RELAYS[1]}\", \"${RELAYS[3]}\"]"; RELAYS+=(--operator "$OP")
 G="g1 g2 g3 g4 g5"; phone ann $G; found ann $G; k ann put note v1 >/dev/null; rounds 2 ann $G; wake ann
@@ -13,9 +13,8 @@ list 0 1; start 0; start 1; sleep 1                                # both are up
 [ -z "${CONTROL:-}" ] || rounds 2 ann $G                           # the trigger: the phones get 0.6.0 only later
 for i in 2 3; do mkdir r$i; echo "listen = \"127.0.0.1:$(port)\"" > r$i/relay.toml; done
 list 0 1 2; start 2; list 1 2; list 1 2 3; start 3; list 2 3; sleep 1.5     # the old ones keep running, and the new ones are told of them
-if [ "${HOW:-}" = app ]; then                                      # the new app also ships the newer list
-  for h in ann $G; do sed -i "s|^relays = .*|relays = [\"$(contact 2)\", \"$(contact 3)\"]|" $h/phone.toml; done
-fi
+# The new app also ships the newer list.
+for h in ann $G; do sed -i "s|^relays = .*|relays = [\"$(contact 2)\", \"$(contact 3)\"]|" $h/phone.toml; done
 k ann put note v2 >/dev/null || exit 2
 rounds 4 ann $G; WIDE=700 show ann sync --at-most 10s
 want "the save" "$(state ann note)" acknowledged
