@@ -136,6 +136,9 @@ fn statements() {
             share: dealt().1,
             seal: seat().seal,
         },
+        Body::Handover(
+            dealt().0.group.lock(&mut Rng::new([1; 32]), (b"", b""), b"", &[8, 9]).unwrap(),
+        ),
     ];
     insta::assert_snapshot!(listing(&bodies));
 }
