@@ -1,6 +1,7 @@
 # A backup that had been opened cost a sound phone its seats
 
-**Case:** checked-backup-costs-seats. **Found by** the tester of lost saves, moves and the command line (a model). No release had it in this form.
+**Cases:** checked-backup-costs-seats, found by the tester of lost saves, moves and the command line (a model), and
+backup-checked-before-upgrade-costs-seats, found by the tester of backups and upgrades (a model).
 
 **How it showed.** A copy of a home was opened once, offline, to check it. Later only its data folder was put back, and the phone, whose vault was
 never touched, lost every seat. On three guardians, that ended all recovery.
@@ -18,5 +19,10 @@ in that vault's own era. Each change in the store carries the highest counts of 
 
 **Cost.** Up to 10 bytes for each era in the store's last change, whose format is new in 0.7.0. A folder that was wiped knows nothing of earlier eras.
 A vault of such an era that comes back unnoticed is then like a snapshot of the whole disk, and only its peers show it to be stale.
+
+**Backups that 0.6.0 or 0.5.0 had opened.** Those releases counted a copy's changes on in era 0, so its folder still proved the original stale. Now, if an
+earlier release's last change has no seats and has lost one that the vault holds, its count proves nothing. The vault is then stale only if the folder has
+a statement that the vault has forgotten, or a report that its seat is lost. `tests/formats/backups.rs` shows both outcomes. What this gives up: a vault
+that an earlier release found stale, that has not synced since, and whose blocks are then put back, is shown to be stale only by its peers.
 
 **Given up.** Keeping only the count from which a vault leapt: that does not order two copies that leapt from the same one.

@@ -32,6 +32,13 @@ earlier change is given up. With the old rule it finds the bug. The agreement's 
 from 0.6.0 or 0.5.0 does not say what its last change signed, so up to 8 statements go, back to its last closing. The vault is about 2 KB larger from `found` until
 three guardians have woken.
 
+**A guardian that is upgraded amid an agreement** (upgrade-amid-agreement-drops-commit, found by the tester of backups and upgrades, a model). Its vault
+knows only its last closing, so it doubted the one before, and deleted the last copy of that commit from a backup. A folder of an earlier release now keeps
+its closings of earlier epochs than the vault's, if it holds every fact that the vault vouches for, or is under repair and cannot tell. The commit's proposal has
+truly won, so no rival can come of it. Such a closing can still be an unsaid one, whose heads lack a fact that the guardian went on to receipt. But the folder
+would have had to fetch that fact in the very change that crashed, and the vault's later closing covers it. The model has no earlier release, and its rule is unchanged.
+`tests/formats/backups.rs` shows a folder that keeps the commit, and one that does not.
+
 **Given up.** Telling exactly whether a change reached the vault: that takes a list of all openings, or a third sync for each change.
 
 **Left.** If damage also destroys the store's copy of the last change, only the other two rules and the versions apply: an unsaid receipt can

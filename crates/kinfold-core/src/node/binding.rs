@@ -78,6 +78,9 @@ pub(super) enum Standing {
     InStep,
     StoreBehind,
     VaultStale,
+    /// An earlier release went further with this vault or a copy of it, but with its seats lost.
+    /// It counted a copy's changes on from the original's, so that alone proves nothing.
+    StoreWithoutSeats,
 }
 
 /// What a store's last change signed in one journal: the seats, and their last version before it.
@@ -247,12 +250,17 @@ impl Keeper {
             rows.commit()?;
             return self.store_bound().map(|()| (Standing::InStep, Doubts::new()));
         }
+        let is_held = |id, seat| self.record(id).is_ok_and(|it| it.seats.contains(seat));
+        let has_no_seats = self.has_old_binding
+            && records.iter().all(|(_, it)| it.seats.is_empty())
+            && records.iter().any(|(id, it)| it.lost.iter().any(|seat| is_held(*id, seat)));
         let doubts = records.into_iter().zip(versions).map(|((id, it), was)| (id, (it.seats, was)));
         Ok(match after == self.bound.stamp {
             true => (Standing::InStep, Doubts::new()),
-            false if self.reached.is_past(self.bound.stamp.count) => {
-                (Standing::VaultStale, Doubts::new())
-            }
+            false if self.reached.is_past(self.bound.stamp.count) => match has_no_seats {
+                true => (Standing::StoreWithoutSeats, Doubts::new()),
+                false => (Standing::VaultStale, Doubts::new()),
+            },
             false if after == self.stamp_loaded => (Standing::StoreBehind, Doubts::new()),
             false => (Standing::StoreBehind, doubts.collect()),
         })

@@ -8,6 +8,7 @@ use super::{Node, Totals};
 use crate::crypto::Rng;
 use crate::journal::Journal;
 use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
+use crate::statement::{Kind, Statement};
 use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
 
 impl Node {
@@ -36,6 +37,9 @@ impl Node {
         let (mut standing, doubts) = node.keeper.compare(&mut node.rows)?;
         if standing == Standing::VaultStale && is_migrated && node.is_another_phones_store()? {
             standing = Standing::StoreBehind;
+        }
+        if standing == Standing::StoreWithoutSeats && node.shows_seats_lost()? {
+            standing = Standing::VaultStale;
         }
         if is_migrated
             && standing != Standing::InStep
@@ -159,6 +163,28 @@ impl Node {
             Ok(())
         })?;
         Ok(is_foreign)
+    }
+
+    /// Whether the store has a statement that this vault has forgotten, or a report that one of its
+    /// seats is lost.
+    fn shows_seats_lost(&mut self) -> Result<bool> {
+        for id in self.journals() {
+            for number in self.with(id, |node, journal| node.prefixes(journal))? {
+                let (record, table) =
+                    (self.keeper.record(id)?, RowKey::new(number, Table::Statement));
+                let mut from = table.clone();
+                while let Some((key, it)) =
+                    self.rows.scan::<Statement>(&from, &table.clone().end(), 1)?.pop()
+                {
+                    let is_report = it.slot().kind == Kind::SeatLost;
+                    if record.forgot(&it) || (is_report && record.seats.contains(&it.author)) {
+                        return Ok(true);
+                    }
+                    from = key.next();
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn has_other_genesis(&mut self, journal: &mut Journal) -> Result<bool> {

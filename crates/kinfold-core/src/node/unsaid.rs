@@ -23,6 +23,8 @@ struct Sieve<'a> {
     landmarks: Option<&'a Landmarks>,
     /// The seats of the folder's last change, and their last version before it.
     doubt: Option<&'a Doubt>,
+    /// Its closings of earlier epochs than this stand, though the last change may have signed them.
+    built_on: u64,
     /// How many of the genesis and commits the folder keeps.
     chain: u64,
 }
@@ -32,7 +34,8 @@ impl Sieve<'_> {
     fn is_unsaid(&self, statement: &Statement) -> bool {
         let guardian = &self.record.guardian;
         let is_last = |(seats, before): &Doubt| {
-            seats.contains(&statement.author) && statement.version > *before
+            let stands = statement.closing().is_some() && statement.epoch < self.built_on;
+            seats.contains(&statement.author) && statement.version > *before && !stands
         };
         // These could help a proposal that no commit here has decided, whatever their versions.
         let is_open = match statement.slot().kind {
@@ -55,12 +58,14 @@ impl Node {
     /// then made again from the rest, as if damage had hit those rows.
     pub(super) fn unsay(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
         let prefixes = self.prefixes(journal)?;
+        let built_on = self.built_on(journal)?;
         let (record, rows) = (self.keeper.record(journal.id)?, &mut self.rows);
         // 0.6.0 may have gone on from such a genesis, and saved under its key.
         let has_gone_on = self.keeper.has_old_binding() && record.identity.is_some();
         let astray = has_gone_on.then(|| super::owner::astray_key(journal.id));
         let landmarks = self.keeper.landmarks(journal.id);
-        let (mut sieve, mut has_cut) = (Sieve { record, landmarks, doubt, chain: u64::MAX }, false);
+        let (mut sieve, mut has_cut) =
+            (Sieve { record, landmarks, doubt, built_on, chain: u64::MAX }, false);
         let mut chain = 0;
         for &number in &prefixes {
             has_cut |= drop_other_genesis(rows, record, number, astray.as_ref())?;
@@ -81,6 +86,16 @@ impl Node {
             has_cut |= retain(rows, number, Table::Statement, |it| !sieve.is_unsaid(&it))?;
         }
         if has_cut { self.make_again(journal) } else { Ok(()) }
+    }
+
+    /// An earlier release noted neither what a change signed nor any closing but the last. So in its
+    /// folder, the closings before the vault's are trusted if nothing that it vouches for is missing.
+    fn built_on(&mut self, journal: &Journal) -> Result<u64> {
+        let guardian = &self.keeper.record(journal.id)?.guardian;
+        let is_trusted = self.keeper.has_old_binding()
+            && (self.is_repairing(journal.id)
+                || journal.find_all(&mut self.rows, &guardian.held)?.is_some());
+        Ok(guardian.closing.as_ref().filter(|_| is_trusted).map_or(0, |closing| closing.epoch))
     }
 }
 

@@ -6,6 +6,7 @@
 
 #![cfg(test)]
 
+mod backups;
 mod carry_on;
 mod drafts;
 mod moves;
