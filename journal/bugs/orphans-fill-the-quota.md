@@ -22,3 +22,17 @@ Test: `an_orphan_that_goes_with_the_data_folder_is_reported_lost_unless_it_was_d
 **Left open.** An orphan still counts on the phones that hold it: its own device, and all replicas if it reached a mailbox before the removal.
 
 **Given up.** Freeing orphans. A compaction would have to name heads that are not settled, and that some replicas never get. Those could then neither check it nor apply it.
+A head that only some replicas hold would also stop the others from vouching for good, since they cannot tell a released fact from a stripped rival
+until they have its head. Settling discarded orphans, so that they are compacted like other values, would acknowledge a removed device's writes.
+
+## An orphan that did not fit failed every `sync`
+
+Found by the load checker of the round's last check (seed 9106), and traced from its record. One guardian of a full journal held two small orphans for which the
+others had no room. Its `sync` exited with 6 for good, and so did that of a guardian which fetched from it.
+
+**Cause.** Any fact that did not fit was a shortfall, and only devices kept orphans back.
+
+**Fix.** A fact of a seat that is below a base can never be acknowledged by itself. So on either side, it is no shortfall that such a fact does not fit, nor a receipt for it.
+It is one as soon as any other fact is kept out too. Test: `an_orphan_for_which_others_have_no_room_fails_no_wake`.
+
+**Cost.** Each wake still offers or fetches such an orphan until the first `full`.

@@ -30,7 +30,10 @@ that is made again is an ordinary save. So no rule of agreement changes.
 
 **Cost.** Rows behind a fact that never comes back stay on a holder's disk, outside its quota. A save that is made again has a new head, so
 `save_state` calls the old one lost, and `status` counts only the facts that are gone. Until the markers are acknowledged, all of them count as lost.
-If a missing fact that no quorum had turns up after all, the copy is concurrent with the original and with what replaced that. The copies need 8 of a
+If a missing fact that no quorum had turns up after all, the originals come back too. At first they were then concurrent with their copies, and undid the
+owner's later deletes (returning-relay-undoes-delete and sound-backup-undoes-delete, found by the tester of backups and upgrades, a model). A copy now
+dismisses its original and the seat's lost facts below that: `an_original_that_comes_back_is_replaced_by_its_copy_and_undoes_no_delete`. It is still
+concurrent with a write by another device that saw only the pending original, so both values stay, and the put survives such a delete. The copies need 8 of a
 seat's 32 logs to be free. A repair syncs once for each megabyte. There is one new table, and no format version rises.
 
 **Faults of the first fix,** found by the tester of disks and repairs (a model). It took one drained relay for proof that a fact was gone, and so undid

@@ -16,5 +16,5 @@ These have no case yet:
 - Small saves stay pending while they need the receipt of a guardian that has lost its data folder and has only a metered link.
 - A thief's guardian change that was committed under 0.6.0 has no handovers, so its false wrap is mended only by a device with the true keys.
 - A stolen device with altered software can keep a device that is being added from becoming ready, and an honest proposal near the end of the chain's room from ending, until it is removed or the proposal cancelled.
-- If a lost fact that no quorum held comes back, the saves that a repair made again are concurrent with their originals, and can undo a delete.
+- A save that a repair made again survives another device's delete, if that device saw only the pending original and no quorum had either.
 - `export`, `import`, `space` and `compact` hold or read all keys at once.

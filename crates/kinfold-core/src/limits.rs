@@ -55,8 +55,6 @@ pub const BRANCHES_MAX: usize = 2 * SOURCES_MAX * GENERATION_BRANCHES_MAX;
 pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;
 /// The most heads in one message or statement.
 pub const HEADS_MAX: usize = BRANCHES_MAX;
-/// The most heads that are stored as lacking: a device's waiting values, or what a mailbox let go.
-pub const LACKING_HEADS_MAX: usize = 16;
 /// The most statements that one question names.
 pub const ITEMS_MAX: usize = 8192;
 /// The most journals open on one link. A further one is answered `busy`.

@@ -7,12 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Journal, Lineage};
+use super::{Cut, Journal, Lineage};
 use crate::chain::Beginning;
 use crate::fact::Base;
 use crate::limits::HEADS_MAX;
 use crate::rows::{Rows, missing};
-use crate::statement::Statement;
+use crate::statement::{Kind, Section, Statement};
 use crate::{Head, LogId, Result};
 
 /// The heads of one closing: by log for the devices that its commit removed, and the rest under `None`.
@@ -26,27 +26,59 @@ impl Journal {
         epoch: u64,
         closings: Vec<Statement>,
     ) -> Result<(Base, Vec<Head>)> {
-        let Beginning::Commit(commit) = self.beginning(rows, epoch)? else { return Err(missing()) };
-        let mut wide = Base { epoch, closings: commit.closings };
-        for late in &closings {
-            if wide.closings.iter().all(|it| it.author != late.author) {
-                wide.closings.push(late.clone());
-            }
-        }
-        let named = Vec::from_iter(heads_of(&wide.closings).copied());
+        let wide = self.wide_base(rows, epoch, &closings)?;
         if wide.closings.len() > closings.len()
-            && named.len() <= HEADS_MAX
-            && let held = self.find_held(rows, &named)?
-            && let Some(parents) = self.heads_to_base(rows, &wide, &held)?
-            // The earlier base that it counted on may be among the facts that it leaves out.
-            && let lineage = self.find_held(rows, &parents)?
-            && self.heads_to_base(rows, &wide, &lineage)?.is_some()
+            && let Some(parents) = self.parents_within(rows, &wide, &self.whole_cut())?
         {
             return Ok((wide, parents));
         }
         let based = self.find_held(rows, &Vec::from_iter(heads_of(&closings).copied()))?.based;
         let parents = self.base_parents(rows, &closings, based)?;
         Ok((Base { epoch, closings }, parents))
+    }
+
+    /// A base for `epoch` that names only facts in `cut`, if the closings allow one.
+    pub fn plan_base_within(
+        &self,
+        rows: &mut Rows,
+        epoch: u64,
+        cut: &Cut,
+    ) -> Result<Option<(Base, Vec<Head>)>> {
+        let Some(closed) = epoch.checked_sub(1) else { return Ok(None) };
+        let won = self.winner(rows, closed)?.id();
+        let mut late = self.statements(rows, Section::of(closed), Kind::Closing)?;
+        late.retain(|it| it.closing().is_some_and(|closing| closing.proposal == won));
+        let wide = self.wide_base(rows, epoch, &late)?;
+        Ok(self.parents_within(rows, &wide, cut)?.map(|parents| (wide, parents)))
+    }
+
+    /// A base with the commit's own closings, and then those of the other guardians in `late`.
+    fn wide_base(&self, rows: &mut Rows, epoch: u64, late: &[Statement]) -> Result<Base> {
+        let Beginning::Commit(commit) = self.beginning(rows, epoch)? else { return Err(missing()) };
+        let mut wide = Base { epoch, closings: commit.closings };
+        for late in late {
+            if wide.closings.iter().all(|it| it.author != late.author) {
+                wide.closings.push(late.clone());
+            }
+        }
+        Ok(wide)
+    }
+
+    /// Heads in `cut` that make `base` whole, unless its closings are too large for a run.
+    fn parents_within(&self, rows: &mut Rows, base: &Base, cut: &Cut) -> Result<Option<Vec<Head>>> {
+        if heads_of(&base.closings).count() > HEADS_MAX {
+            return Ok(None);
+        }
+        let mut held = Lineage::default();
+        for head in heads_of(&base.closings) {
+            if let Some(place) = self.find(rows, head)?.filter(|place| cut.has(*place)) {
+                held.join(&self.closure(rows, place)?);
+            }
+        }
+        let Some(parents) = self.heads_to_base(rows, base, &held)? else { return Ok(None) };
+        // The earlier base that it counted on may be among the facts that it leaves out.
+        let lineage = self.find_held(rows, &parents)?;
+        Ok(self.heads_to_base(rows, base, &lineage)?.map(|_| parents))
     }
 
     /// The heads of `closings` that a base must name, given the bases among its ancestors.

@@ -15,6 +15,7 @@ impl Node {
             return Ok(());
         }
         self.drop_released(journal)?;
+        self.replace_stuck_base(journal)?;
         if self.is_repairing(journal.id) || self.keeper.record(journal.id).is_err() {
             return Ok(());
         }

@@ -100,6 +100,11 @@ impl Node {
     /// descends from them is parked until they are back.
     fn refetch(&mut self, journal: &mut Journal, facts: &[FactId]) -> Result<()> {
         journal.demand_bodies(&mut self.rows, facts)?;
+        self.renumber(journal)
+    }
+
+    /// Makes a journal again while the phone is at work on it.
+    pub(super) fn renumber(&mut self, journal: &mut Journal) -> Result<()> {
         if self.keeper.record(journal.id).is_ok() {
             self.keeper.record_mut(journal.id)?.behind = true;
         }

@@ -51,7 +51,9 @@ pub(crate) struct Taken {
     pub has_missed: bool,
     /// Something was dropped for want of room.
     pub is_short_of_room: bool,
-    /// So would all that follows be.
+    /// That cost more than orphans, which nobody needs.
+    pub lacks_needed_room: bool,
+    /// All that follows would be dropped too.
     pub is_full: bool,
     /// A run was forged.
     pub is_forged: bool,
@@ -64,6 +66,9 @@ impl Intake<'_> {
     pub fn take(mut self, goods: impl IntoIterator<Item = Message>) -> Result<Taken> {
         let mut taken = Taken::default();
         for message in goods {
+            // A base has all that can be acknowledged of the seats before it.
+            let is_orphan =
+                matches!(&message, Message::Run(it) if self.journal.has_base_for(it.log.seat));
             let verdict = match message {
                 Message::Commit(number, beginning) => self.take_commit(number, &beginning)?,
                 Message::Statement(statement) if self.access.may_send(&statement) => {
@@ -72,7 +77,7 @@ impl Intake<'_> {
                 Message::Disown(statement) if statement.is_about_a_lost_seat() => {
                     self.take_statement(statement, &mut taken)?
                 }
-                Message::Run(_) if taken.is_full => continue,
+                Message::Run(_) if taken.is_full => Verdict::Full,
                 Message::Run(run) if self.access == Access::Full => {
                     let verdict = self.take_run(run)?;
                     taken.has_stored_facts |= verdict == Verdict::Stored;
@@ -82,8 +87,12 @@ impl Intake<'_> {
                     let hopes = root.waiting > 0 || self.journal.based() < epoch.removal;
                     if verdict == Verdict::Full && hopes {
                         taken.is_short_of_room = true;
+                        taken.lacks_needed_room |= !is_orphan;
                         continue;
                     }
+                    // It may descend from an orphan that was dropped.
+                    taken.lacks_needed_room |=
+                        verdict == Verdict::NeedsFacts && taken.is_short_of_room && !is_orphan;
                     verdict
                 }
                 // A commit that is still to come may seat the peer.
@@ -96,7 +105,10 @@ impl Intake<'_> {
                 Verdict::Stored => taken.has_stored = true,
                 Verdict::Known => {}
                 Verdict::NeedsFacts | Verdict::NeedsCommits => taken.has_missed = true,
-                Verdict::Full => (taken.is_short_of_room, taken.is_full) = (true, true),
+                Verdict::Full => {
+                    (taken.is_short_of_room, taken.is_full) = (true, true);
+                    taken.lacks_needed_room |= !is_orphan;
+                }
                 Verdict::Refused => taken.refused += 1,
             }
         }

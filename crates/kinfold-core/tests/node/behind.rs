@@ -196,3 +196,25 @@ fn a_conditional_save_replaces_no_lost_save_that_turns_up() {
     }
     assert_eq!(world.settled(OWNER, "deleted"), [b"lost"]);
 }
+
+#[test]
+fn a_large_save_that_waits_is_not_reported_lost_however_many_logs_wait_too() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, 2, 3, 4]);
+    for log in 0..17 {
+        world.put(OWNER, &format!("photo {log}"), &bytes(log, 66_000));
+        world.run();
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        world.only(&[OWNER, 2, 3, 4]);
+    }
+    world.only(&[]);
+    world.peers[SECOND].metered = true;
+    let backup = world.peers[SECOND].disk.snapshot();
+    world.put(SECOND, "film", &bytes(1, 66_000));
+    world.wake(&[SECOND]);
+    put_back(&mut world, SECOND, &backup);
+    world.wake(&[SECOND]);
+    let Status { lost_facts, large_values_wait, .. } = world.status(SECOND);
+    assert_eq!((lost_facts, large_values_wait), (0, true));
+}

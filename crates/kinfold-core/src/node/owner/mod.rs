@@ -16,6 +16,7 @@ mod removal;
 mod rescue;
 mod stale;
 mod stray_keys;
+mod stuck_base;
 mod survey;
 mod unreadable;
 mod unsettled;

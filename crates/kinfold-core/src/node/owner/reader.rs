@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::stray_keys::KeyCheck;
 use crate::crypto::DataKey;
-use crate::fact::FactBody;
+use crate::fact::{Base, FactBody};
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::node::Node;
 use crate::rows::missing;
@@ -32,6 +32,8 @@ pub(in crate::node) struct Reader {
     pub(super) orphaned: Option<BTreeMap<usize, u64>>,
     /// The facts that have been searched for stuck deletes, and in which hour.
     pub(super) deletes_looked_at: (u64, Cut),
+    /// A base, with its parents, that is to replace one for which a peer had no room.
+    pub(super) better_base: Option<(Base, Vec<Head>)>,
     authors: Vec<(u32, (PeerKey, String))>,
 }
 

@@ -7,7 +7,7 @@ use crate::node::timers::Timer;
 use crate::statement::Section;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, UNHURRIED_MS, describe, next_page};
 use crate::wire::{Ask, Awaits, Chunks, Digest, Done, Message};
-use crate::{Cause, Hash, Lane, LinkId, Result};
+use crate::{Cause, Hash, Head, Lane, LinkId, Result};
 
 /// A journal's turn passes on once the peer that has it has done nothing useful for this long.
 const TURN_STALL_MS: u64 = 3_000;
@@ -119,7 +119,12 @@ impl Node {
         let Some(State::Fetching(question)) = self.end_question(id, link) else { return Ok(()) };
         let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
         let mut lacking = journal.not_held(&mut self.rows, has)?;
-        // This phone's own want of room is reported once, and not for each peer.
+        // This phone's own want of room is reported once, and not for each peer. An orphan that did
+        // not fit counts only if it has kept other facts out.
+        let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
+        if question.is_full && lacking.iter().any(is_needed) {
+            self.net.topics.entry(id).or_default().evidence.is_full = true;
+        }
         lacking.retain(|head| !question.is_full || question.leaves_out(head));
         let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
         self.note_lacking(id, link, lacking);

@@ -3,7 +3,7 @@
 use super::channel::{Channel, Question, State};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
-use crate::statement::Kind;
+use crate::statement::{Body, Kind, Slot};
 use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send};
 use crate::wire::{Awaits, Digest, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
@@ -71,8 +71,10 @@ impl Node {
         let suspects_fork = effort.suspects_fork;
         let (mut theirs, mut chunks, mut lacking, mut is_withheld) =
             (None, None, Vec::new(), false);
+        let mut shown = None;
         if let Some(has) = &asked.has {
             let mut held = journal.held_by(&mut self.rows, has, suspects_fork)?;
+            shown = Some(held.clone());
             self.warn_if_outdated(journal, link, &held)?;
             held.join(&self.unshared_orphans(journal, &held)?);
             chunks = chunks_to_send(journal, &mut self.rows, &held, done.chunks, self.net.metered)?;
@@ -98,11 +100,17 @@ impl Node {
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
         if !has_any || channel.effort.gave == Some(both) {
             let cause = if channel.is_unfit { Cause::Full } else { Cause::Denied };
-            channel.trouble = match (has_facts, !is_withheld) {
-                (true, _) => Some(cause),
-                (false, false) => Some(Cause::Metered),
-                (false, true) => (has_any && channel.is_unfit).then_some(cause),
-            };
+            let mut is_short = has_facts || (has_any && channel.is_unfit && !is_withheld);
+            if let Some(shown) = shown.filter(|_| is_short && cause == Cause::Full) {
+                self.note_no_room(journal, &shown)?;
+                is_short = done.chain < journal.root.chain
+                    || lacking.iter().any(|log| !journal.has_base_for(log.seat))
+                    || !self.wait_for_orphans(journal, &shown, &slots)?;
+            }
+            if let Some(channel) = self.net.channel(id, link) {
+                channel.trouble =
+                    is_short.then_some(cause).or(is_withheld.then_some(Cause::Metered));
+            }
             return Ok(false);
         }
         let transfer = Transfer::new(done.chain, slots, theirs, chunks);
@@ -119,6 +127,25 @@ impl Node {
         }
         channel.effort.gave = Some(both);
         self.start_giving(journal, link, transfer).map(|()| true)
+    }
+
+    /// Whether each of `slots` is a receipt for an orphan that a peer holding `theirs` lacks. A peer
+    /// that has no room for those lacks nothing that could be acknowledged.
+    fn wait_for_orphans(
+        &mut self,
+        journal: &Journal,
+        theirs: &Cut,
+        slots: &[Slot],
+    ) -> Result<bool> {
+        for slot in slots {
+            let body = journal.statement(&mut self.rows, *slot)?.map(|it| it.body);
+            let Some(Body::Receipt { mut heads, .. }) = body else { return Ok(false) };
+            heads.retain(|head| journal.has_base_for(head.log.seat));
+            if theirs.covers(&journal.find_held(&mut self.rows, &heads)?.ancestors) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The branches that a device does not give to a peer that holds `theirs`: large orphans, and in a

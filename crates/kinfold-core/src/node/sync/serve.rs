@@ -101,7 +101,7 @@ impl Node {
         if taken.is_short_of_room {
             self.counters.full_sent += 1;
             state.session.send(id, &Message::Full { is_final: taken.is_full });
-            self.net.topics.entry(id).or_default().evidence.is_full = true;
+            self.net.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
         }
         if let Some(channel) = self.net.channel(id, link) {
             channel.is_unfit |= taken.is_forged;

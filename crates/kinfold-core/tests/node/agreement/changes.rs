@@ -137,9 +137,11 @@ fn known_issue_a_snapshot_that_is_cut_off_from_its_vote_signs_again() {
     assert!(done != [true, true], "both sides have committed");
 }
 
-/// A recovery whose base names facts that only a lost guardian had, with the others full.
-fn with_a_base_that_fits_nowhere() -> (World, OperationId) {
-    let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 500_000);
+/// A recovery whose base names facts that only a lost guardian had, with the others full. The
+/// guardians that are `left` then meet the new phone.
+fn with_a_base_that_fits_nowhere(left: &[usize]) -> (World, OperationId) {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 500_000);
+    world.set_online(PHONES, false);
     world.put(OWNER, "note", b"precious");
     world.run();
     // A thief with both devices fills guardian 4 with other facts than the rest.
@@ -159,26 +161,42 @@ fn with_a_base_that_fits_nowhere() -> (World, OperationId) {
         world.only(&[guardian, NEW]);
     }
     lose(&mut world, &[4]);
-    world.only(&[2, 3, 5, NEW]);
+    world.only(&[left, &[NEW]].concat());
     world.run_for(120_000);
     (world, recovery)
 }
 
 #[test]
-#[should_panic = "the first recovery never ends"]
-fn known_issue_a_recovery_in_a_full_journal_may_have_to_be_made_twice() {
-    let (world, recovery) = with_a_base_that_fits_nowhere();
-    assert!(world.done(NEW, recovery), "the first recovery never ends");
+fn a_recovery_whose_base_fits_nowhere_ends_with_a_base_from_other_closings() {
+    for has_relay in [false, true] {
+        let (mut world, recovery) =
+            with_a_base_that_fits_nowhere(if has_relay { &[] } else { &[2, 3, 5] });
+        if has_relay {
+            world.set_online(PHONES, true);
+            (0..5).for_each(|_| world.wake(&[2, 3, 5, NEW]));
+            world.only(&[2, 3, 5, NEW]);
+        }
+        assert!(world.done(NEW, recovery), "the first recovery never ends");
+        assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+        assert!(world.settled(NEW, "junk") == [bytes(SECOND as u8, 450_000)]);
+        let save = world.put(NEW, "note", b"again");
+        world.run();
+        let status = world.status(NEW);
+        assert!(world.acked(NEW, save));
+        assert_eq!((status.pending_facts, status.lost_facts, status.orphaned_saves), (0, 0, 1));
+    }
 }
 
 #[test]
 fn a_phone_whose_base_no_longer_fits_anywhere_can_ask_to_recover_again() {
-    let (mut world, _) = with_a_base_that_fits_nowhere();
+    let (mut world, recovery) = with_a_base_that_fits_nowhere(&[2, 3]);
+    assert!(!world.done(NEW, recovery));
     let journal = world.journal;
     let link = world.call(2, |node| node.recovery_link(journal)).unwrap();
     let refusal = world.call(NEW, |node| node.recover(&link)).unwrap_err().to_string();
     assert!(refusal.contains("abandon"), "{refusal}");
     world.call(NEW, Node::abandon_identity).unwrap();
+    world.only(&[2, 3, 5, NEW]);
     let recovery = world.recover(NEW, &[2, 3, 5]);
     world.run_for(120_000);
     assert!(world.done(NEW, recovery));

@@ -244,3 +244,20 @@ fn a_device_takes_no_second_helping_of_a_recoverys_room() {
         assert_eq!(world.status(device).pending_facts, 0, "{fault}");
     }
 }
+
+#[test]
+fn an_orphan_for_which_others_have_no_room_fails_no_wake() {
+    let mut world = with_orphan(700_000, 700_000);
+    // One guardian has room for the film, and fetches it from its phone.
+    world.peers[6].config.limits.journal_bytes_max = 2 * QUOTA_BYTES;
+    world.restart(6);
+    for has_relays in [false, true] {
+        (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, has_relays));
+        [0, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+        assert!(world.status(6).bytes > 1_400_000 && world.status(2).bytes < 1_400_000);
+        for phone in ROSTER {
+            let shortfalls = world.call(phone, |node| Ok(node.outcome().shortfalls)).unwrap();
+            assert!(shortfalls.is_empty(), "{has_relays} {phone}: {shortfalls:?}");
+        }
+    }
+}
