@@ -17,3 +17,11 @@ counts its journal again, since the order of a fetch or a repair can hide them.
 
 **Given up.** Counting the large values that a metered device has left unfetched. Their heads give only a bound that can be many times too high, so it would
 answer `full` with room to spare. Its saves count as made at the same time, and deletes make room for them.
+
+## Three reports of that checker that are no bugs
+
+- **An acknowledged put is missing** (881403). A device lost a pending put with its data folder, reported that, and put the key again. The first put
+  came back and stayed replaced, as R5 says. The checker lets a write replace only what the key's history showed just before it.
+- **Saves that can never fit** (9106). Several devices saved at once, each within the quota as it knew it, and passed it together. Those saves wait
+  until a compaction makes room (R16), and the checker's calm lets no days pass.
+- **Every member is catching up** (9106). The checker wiped all holders of a journal but one relay, and then stopped the relays for the calm.
