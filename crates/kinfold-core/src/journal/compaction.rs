@@ -18,7 +18,7 @@ use crate::limits::{COMPACTIONS_MAX, GRACE_S, UNASKED_WAIT_S};
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::rows::{Rows, missing};
 use crate::statement::Body;
-use crate::{DiskError, FactId, Hash, Head, Result};
+use crate::{DiskError, FactId, Hash, Head, Lane, Result};
 
 /// The committed compactions whose bodies this replica still holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -204,6 +204,15 @@ impl Journal {
         Ok(below.filter(|below| self.root.settled.covers(below)))
     }
 
+    /// Whether the proposer of `compaction` held all the large values that are settled here. One on a
+    /// metered link may not have, and what it left out has waited long enough.
+    fn knew_large_values(&self, rows: &mut Rows, compaction: &Compaction) -> Result<bool> {
+        let heads = Vec::from_iter(compaction.logs.iter().map(|(head, _)| *head));
+        let known = self.find_held(rows, &heads)?.ancestors;
+        let is_bulk = |it: &Place| self.root.branches[it.branch].tip.log.lane == Lane::Bulk;
+        Ok(self.root.settled.places().filter(is_bulk).all(|place| known.has(place)))
+    }
+
     /// The compaction that began `epoch`, if it still waits.
     pub fn waiting_compaction(&self, epoch: u64) -> Option<&Waiting> {
         self.root.compactions.waiting.iter().find(|waiting| waiting.epoch == epoch)
@@ -262,7 +271,10 @@ impl Journal {
             }
             Some(Change::Compact(compaction)) => {
                 compactions.waiting.push(Waiting::new(number, compaction.is_unasked()));
-                (compactions.plan.found_s, compactions.plan.wanted_s) = (None, None);
+                compactions.plan.wanted_s = None;
+                if compactions.plan.found_s.is_some() && self.knew_large_values(rows, compaction)? {
+                    self.root.compactions.plan.found_s = None;
+                }
                 if proposal.is_outdated() {
                     // Replicas of 0.1.0 dropped its bodies with no release.
                     self.note_released(rows, compaction)?;

@@ -78,6 +78,22 @@ fn even_a_tiny_deleted_value_goes() {
 }
 
 #[test]
+fn a_metered_devices_compaction_does_not_put_off_the_photos_that_it_lacks() {
+    let mut world = World::new(1);
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    world.put(OWNER, "note", b"old");
+    world.put(OWNER, "note", b"new");
+    pass_days(&mut world, 7, &ROSTER);
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    world.put(OWNER, "photo", &bytes(2, 100_000));
+    pass_days(&mut world, 20, &ROSTER);
+    pass_days(&mut world, 2, &ROSTER[1..]);
+    assert_eq!(world.status(2).epoch, Some(1), "the metered device has named the note");
+    pass_days(&mut world, 6, &ROSTER);
+    assert!(space(&mut world, OWNER).waiting_bytes >= 100_000);
+}
+
+#[test]
 fn any_device_can_cancel_the_compactions_that_wait() {
     let mut world = compacting(10);
     pass_days(&mut world, 80, &ROSTER);

@@ -259,7 +259,9 @@ impl Node {
             }
             let Some(survey) = self.survey_once(journal, survey)? else { return Ok(()) };
             let named = self.named_by_waiting(journal, false)?;
-            if let Some(bytes) = survey.pieces_bytes(journal, &named).reduce(u64::saturating_add)
+            let found = survey.pieces_bytes(journal, &named).reduce(u64::saturating_add);
+            plan.found_s = found.and(plan.found_s);
+            if let Some(bytes) = found
                 && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
                     || bytes >= self.config.limits.journal_bytes_max / QUOTA_PARTS)
             {
