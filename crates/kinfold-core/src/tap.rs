@@ -2,9 +2,10 @@
 
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
-use crate::journal::Journal;
+use crate::ids::decode;
+use crate::journal::{Journal, Segment};
 use crate::proposal::{Motion, ProposalId};
-use crate::rows::Rows;
+use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Statement};
 use crate::statement::{Kind, Section};
 use crate::wire::{Done, Header, Message, short_name};
@@ -102,6 +103,14 @@ pub fn stored(
         journal.fact_ids(rows)?,
         journal.statements(rows, Section::of(epoch), Kind::Closing)?.len(),
     ))
+}
+
+/// The facts that a row of a phone's store holds.
+pub fn facts_in_row(key: &[u8], row: &[u8]) -> Vec<FactId> {
+    let table = RowKey::journal(0).row_bytes(&()) as usize;
+    let is_run = key.get(table) == Some(&(Table::Segment as u8));
+    let segment = is_run.then(|| decode::<Segment>(row)).flatten();
+    segment.map(|it| it.index.ids).unwrap_or_default()
 }
 
 /// The votes, receipts and closings of `journal` in a phone's store, whether or not they have left it.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{FactId, Phase, Role, Scope};
+use kinfold_core::{FactId, Phase, Role, Scope, tap};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome, PROBE};
@@ -157,24 +157,22 @@ fn find_rot(world: &mut Stage, phone: HostId) {
     }
 }
 
-/// Damages a row on each guardian that is left, and wipes the relays. No two of those rows name
+/// Damages a row on each guardian that is left, and wipes the relays. No two of those rows hold
 /// one fact, so each fact still has a sound copy, and no guardian counts as failed.
 fn rot_all(trial: &mut Trial<'_>) {
-    let mut hit = BTreeSet::new();
+    let (mut hit, mut is_first) = (BTreeSet::new(), true);
     for guardian in sound_guardians(trial) {
-        let (disk, facts) =
-            (trial.world.disk(guardian).snapshot(), &trial.durable.held(guardian).now);
-        let named = |row: &[u8]| {
-            BTreeSet::from_iter(facts.iter().copied().filter(|it| truth::names(row, *it)))
-        };
-        // Only the first may lose another kind of row, since two could be the same commit.
-        let any = hit.is_empty() && trial.dice.percent(30);
-        let rows = (0..).zip(disk.rows().map(|(_, row)| named(row)));
-        let rows = rows.filter(|(_, named)| (any || !named.is_empty()) && named.is_disjoint(&hit));
-        let Some((row, named)) = trial.dice.sample(&Vec::from_iter(rows), 1).pop() else {
+        let disk = trial.world.disk(guardian).snapshot();
+        // Only one may lose another kind of row, since two could be the same commit.
+        let any = std::mem::take(&mut is_first) && trial.dice.percent(30);
+        let rows = (0..).zip(disk.rows().map(|(key, row)| tap::facts_in_row(key, row)));
+        let rows = rows.filter(|(_, facts)| {
+            (any || !facts.is_empty()) && !facts.iter().any(|it| hit.contains(it))
+        });
+        let Some((row, facts)) = trial.dice.sample(&Vec::from_iter(rows), 1).pop() else {
             continue;
         };
-        hit.extend(named);
+        hit.extend(facts);
         rot(trial, guardian, row);
         if trial.dice.percent(70) {
             find_rot(&mut trial.world, guardian);

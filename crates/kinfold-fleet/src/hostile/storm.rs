@@ -445,12 +445,12 @@ pub(super) fn rot(trial: &mut Trial<'_>, host: HostId, pick: u64) {
     trial.rotted.insert(host);
     let key = trial.world.disk(host).rot(pick).unwrap_or_default();
     trial.record("rot", host, format_args!("{}", hex::encode(&key)));
-    let row = truth::row(trial.world.disk(host), &key);
-    // A large value has rows that do not name it.
+    let facts = truth::facts_in_row(trial.world.disk(host), &key);
+    // A large value has other rows too.
     trial
         .edits
         .seen
-        .harmed(host, |act| act.save.log.lane == Lane::Bulk || truth::names(&row, act.save.fact));
+        .harmed(host, |act| act.save.log.lane == Lane::Bulk || facts.contains(&act.save.fact));
 }
 
 /// Destroys `phone`, if the promises allow for that.

@@ -51,15 +51,13 @@ pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Versio
     read(disk, |node| node.get(&key.into(), scope)).unwrap_or_default()
 }
 
-/// What was written in the row `key` of `disk`.
-pub(super) fn row(disk: &MemoryDisk, key: &[u8]) -> Vec<u8> {
+/// The facts that were written in the row `key` of `disk`.
+pub(super) fn facts_in_row(disk: &MemoryDisk, key: &[u8]) -> Vec<FactId> {
     let rows = disk.snapshot().without_rot();
-    rows.rows().find(|row| row.0 == key).map(|row| row.1.to_vec()).unwrap_or_default()
-}
-
-/// Whether `row` has the hash of `fact`, as the row that stores it does.
-pub(super) fn names(row: &[u8], fact: FactId) -> bool {
-    row.windows(fact.0.len()).any(|bytes| bytes[0] == fact.0[0] && bytes == fact.0)
+    rows.rows()
+        .filter(|row| row.0 == key)
+        .flat_map(|(key, row)| tap::facts_in_row(key, row))
+        .collect()
 }
 
 /// The bytes of the rows on a relay's `disk`, with those that it has not synced.
