@@ -1,6 +1,6 @@
-# Killed wakes and slow paths fetched the same bytes for ever
+# Killed wakes, short wakes and slow paths fetched the same bytes for ever
 
-Cases: killed-wakes-keep-no-commits and slow-path-fetches-nothing. Found by the tester of overload and links (a model).
+Cases: killed-wakes-keep-no-commits, short-wakes-never-reach-old-epochs and slow-path-fetches-nothing. Found by the tester of overload and links (a model).
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -8,8 +8,16 @@ Cases: killed-wakes-keep-no-commits and slow-path-fetches-nothing. Found by the 
 | At 256 kbit/s with eight relays, each link was cut amid its first frame. | Every frame had to arrive at 8 KiB/s, on each link. | That rate holds only while others wait for the room that the frame takes. Any byte on the socket ends a silence. | `a_frame_may_be_slow_unless_others_wait_for_its_room` |
 | Both ends would have cut it at 30 s anyway. | Only whole frames counted as progress. | Every 3 s the receiver counts and confirms the part that has come. Phones and relays both do, so uploads gain too. | `neither_side_gives_up_on_a_frame_that_keeps_arriving` |
 | Votes and receipts died with that frame. | The first page of backlog was appended to the small answers. | It starts a frame of its own. | `small_answers_share_no_frame_with_a_backlog` |
+| Wakes of 15 s on that path kept the notes, but never a chunk. | Eight links each brought half a frame. | Once in a wake, the first link that crawls gets the path for up to 30 s. The others that crawl are cut, dialled again, and asked after it. | `of_two_links_that_crawl_one_gives_way_until_the_other_is_done` |
+| Wakes of 2.5 s never reached the oldest of 600 epochs, so a device could never read. | Each wake compared the shelves from the newest page on, a round trip for each, also the equal ones. | An answer that finds no other difference has the sums of the older pages, and the next question is about the first that differs. | `wakes_of_two_round_trips_reach_the_oldest_epochs` |
 
 The set-up of `what_a_lost_peer_offered_is_awaited_until_another_brings_it` and its twin cut the link "mid-pull" at the frame with the peer's heads. That frame no
 longer has chunks, so it now cuts at the first one that has.
 
 **Cost.** A phone that stays online syncs its disk once more after an answer that gives it nothing to sign. A peer that drips a frame keeps its own link.
+Links that give way lose up to 3 s of bytes. An answer with sums reads one row for each old epoch, and its end has a new field in wire 4.
+
+**Given up.** Storing the place among the shelves: it needs a row for each peer, and a wake would still spend round trips on equal pages. Sending sums only with an equal
+page of shelves: two mailboxes take turns, so that took five round trips, and the case still failed. Not reading from the other links: their sockets take in a whole frame anyway.
+
+**Limit.** A wake must last as long as its path needs for one frame, which is up to about 200 KB.

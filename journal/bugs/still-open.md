@@ -1,12 +1,5 @@
 # Open bugs that have had no attempt yet
 
-Each has a case in `known-issues/cases/`. The causes are by reading. All were found by testers (models): on 6a26ea1, or on the fix
-that the row names.
-
-| Case | Cause | A cure to try |
-| --- | --- | --- |
-| short-wakes-never-reach-old-epochs | Two mailboxes take turns, so a wake needs five round trips to find a page of shelves that differs. | Send the pages' sums with the first answer. |
-
 K23 has a test and only an argument: a device keeps at most 32 logs so that a thief cannot use them up, and `replace-key` is the way out. The case
 uploaded-orphans-keep-their-room shows what is left after the fix in [orphans-fill-the-quota.md](orphans-fill-the-quota.md).
 

@@ -165,7 +165,8 @@ pub(crate) enum Chunks {
     Ancestors,
     /// Those, and what the last epoch's closings name.
     Closed,
-    /// None, and no other facts or private statements either, because the journal has ended.
+    /// None, and no other facts or private statements either, because the journal has ended or
+    /// the asker would not take them from this peer.
     OnlyCommits,
 }
 
@@ -184,8 +185,7 @@ pub(crate) struct Done {
     pub holds: Digest,
     /// The sum of its shelves, unless the asker may read only the commits.
     pub shelved: Option<[u8; 8]>,
-    /// If the question's page of shelves is the same on both sides: the sums of the older pages,
-    /// newest first.
+    /// If it found no other difference: the sums of the older pages of shelves, newest first.
     pub pages: Vec<[u8; 8]>,
     /// The places in the asker's tags of the statements that the sender lacks.
     pub lacks: Vec<u16>,

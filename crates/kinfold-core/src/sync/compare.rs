@@ -66,17 +66,19 @@ pub(crate) fn answer(
     our_tags.sort_unstable();
     let unknown = (0..).zip(&detail.tags).filter(|(_, tag)| our_tags.binary_search(tag).is_err());
     let lacks: Vec<_> = unknown.map(|(index, _)| index).filter(|_| is_member).collect();
-    let pages = match detail.shelves.filter(|_| is_member && slots.is_empty() && lacks.is_empty()) {
-        Some(before) => older_sums(journal, rows, before)?,
-        None => Vec::new(),
-    };
+    let mut is_equal = is_member && slots.is_empty() && lacks.is_empty();
 
     let (mut facts, mut chunks, mut tells) = (None, None, false);
     if is_member {
         let (theirs, is_known) = detail.held(journal, rows)?;
         chunks = chunks_to_send(journal, rows, &theirs, detail.chunks, wanted != Chunks::All)?;
+        is_equal &= detail.shelves.is_some() || (is_known && theirs == journal.whole_cut());
         (facts, tells) = (Some(theirs), !is_known);
     }
+    let pages = match is_equal && detail.chain == journal.root.chain {
+        true => older_sums(journal, rows, detail.shelves)?,
+        false => Vec::new(),
+    };
     let transfer = Transfer::new(detail.chain, slots, facts, chunks).answering(Answer {
         lacks,
         pages,

@@ -1,7 +1,7 @@
 //! Comparing the statements of old epochs, a page of shelves at a time.
 //!
-//! A page is named by the section before which it ends. An answer about a page that is the same on
-//! both sides has the sums of the older ones. So the next question is about one that differs, and a
+//! A page is named by the section before which it ends. An answer that finds no other difference
+//! has the sums of the older pages. So the next question is about one that differs, and a
 //! short wake spends no round trips on the pages that earlier wakes have made equal.
 
 use crate::Result;
@@ -14,15 +14,15 @@ use crate::wire::PAGE_SUMS_MAX;
 /// How many older epochs are compared in one round trip.
 const SHELVES_AT_ONCE: u64 = 64;
 
-/// The newest page that is older than `asked`, and that the peer's `sums` do not show to be equal.
+/// The newest page that is older than what was `asked` about, and that the peer's `sums` do not show to be equal.
 pub(crate) fn next_page(
     journal: &Journal,
     rows: &mut Rows,
-    asked: Section,
+    asked: Option<Section>,
     sums: &[[u8; 8]],
 ) -> Result<Option<Section>> {
     let mut sums = sums.iter();
-    for before in older(asked) {
+    for before in older(journal, asked) {
         match sums.next() {
             Some(theirs) if *theirs == sum(journal, rows, before)? => {}
             _ => return Ok(Some(before)),
@@ -45,9 +45,9 @@ pub(super) fn page(journal: &Journal, rows: &mut Rows, before: Section) -> Resul
 pub(super) fn older_sums(
     journal: &Journal,
     rows: &mut Rows,
-    asked: Section,
+    asked: Option<Section>,
 ) -> Result<Vec<[u8; 8]>> {
-    older(asked).take(PAGE_SUMS_MAX).map(|before| sum(journal, rows, before)).collect()
+    older(journal, asked).take(PAGE_SUMS_MAX).map(|before| sum(journal, rows, before)).collect()
 }
 
 fn sum(journal: &Journal, rows: &mut Rows, before: Section) -> Result<[u8; 8]> {
@@ -55,8 +55,10 @@ fn sum(journal: &Journal, rows: &mut Rows, before: Section) -> Result<[u8; 8]> {
     Ok(ids.fold(0, u64::wrapping_add).to_le_bytes())
 }
 
-fn older(page: Section) -> impl Iterator<Item = Section> {
-    std::iter::successors(Some(start(page)), |before| Some(start(*before)))
+/// The pages before the one that was `asked` about, or else all. No peer can name a later one.
+fn older(journal: &Journal, asked: Option<Section>) -> impl Iterator<Item = Section> + use<> {
+    let newest = asked.map_or(journal.first_recent(), start).min(journal.first_recent());
+    std::iter::successors(Some(newest), |before| Some(start(*before)))
         .take_while(|before| *before > Section::of(0))
 }
 

@@ -381,13 +381,16 @@ fn members_and_a_revoked_phone_that_stays_online_come_to_rest_without_a_relay() 
             world.propose(SECOND, Operation::Rotate);
             world.run();
         }
+        let before = world.counters(SECOND).bytes_received;
         world.only(&[&[STOLEN, SECOND][..], &OTHERS].concat());
         world.run_for(20_000);
+        let fetched_bytes = world.counters(SECOND).bytes_received - before;
+        assert!(fetched_bytes < 100_000, "it fetched {fetched_bytes} bytes that it cannot take");
         world.frames.clear();
         world.run_for(20_000);
         assert_eq!(world.frames.len(), 0, "{rotations} rotations, {is_ahead}");
         let outcome = world.peers[SECOND].node.as_ref().unwrap().outcome();
-        assert!(outcome.is_over, "{outcome:?}");
+        assert!(outcome.is_over && outcome.is_caught_up(), "{outcome:?}");
     }
 }
 

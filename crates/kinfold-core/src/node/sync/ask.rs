@@ -4,7 +4,6 @@ use super::channel::{Channel, Question, State};
 use crate::journal::{Holding, Journal};
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::statement::Section;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, UNHURRIED_MS, describe, next_page};
 use crate::wire::{Ask, Awaits, Chunks, Digest, Done, Message};
 use crate::{Cause, Hash, Head, Lane, LinkId, Result};
@@ -219,10 +218,11 @@ impl Node {
         let mut detail = None;
         if !(is_check || (is_new && !channel.is_live)) {
             let (is_exact, shelves) = (channel.effort.is_exact, channel.effort.shelves.take());
-            let chunks = if std::mem::take(&mut channel.effort.wants_closed) {
-                Chunks::Closed
-            } else {
-                chunks
+            let chunks = match std::mem::take(&mut channel.effort.wants_closed) {
+                // Whatever else it sent would be refused, and fetched again at each comparison.
+                _ if channel.reader.access == Access::Commits => Chunks::OnlyCommits,
+                true => Chunks::Closed,
+                false => chunks,
             };
             let (salt, rows) = (self.rng.bytes(), &mut self.rows);
             let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
@@ -296,10 +296,7 @@ impl Node {
         {
             return Ok(());
         }
-        effort.shelves = match asked.shelves {
-            Some(asked) => next_page(journal, &mut self.rows, asked, &done.pages)?,
-            None => Some(journal.first_recent()).filter(|before| *before > Section::of(0)),
-        };
+        effort.shelves = next_page(journal, &mut self.rows, asked.shelves, &done.pages)?;
         if effort.shelves.is_some() {
             channel.expect(0, false);
         } else {

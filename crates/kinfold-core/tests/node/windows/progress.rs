@@ -59,13 +59,17 @@ fn a_metered_guardian_fetches_its_lost_copy_for_a_rotation_that_needs_it() {
 #[test]
 fn a_wake_that_is_killed_keeps_the_commits_that_it_fetched() {
     let mut world = World::new(1);
-    rotate(&mut world, 3);
+    rotate(&mut world, 100);
+    let before = world.counters(6).frames_received;
     world.set_online(6, true);
     // Only the answer's first frame arrives, so the guardian has no cause to sign anything.
-    world.weather.delay_ms = 1_000;
-    world.run_for(2_900);
+    while world.counters(6).frames_received == before {
+        world.run_frames(1);
+    }
+    world.hold_frames(RELAY);
+    world.run_for(1_000);
     world.restart(6);
-    assert_eq!(world.status(6).epoch, Some(3));
+    assert!(matches!(world.status(6).epoch, Some(1..100)));
 }
 
 #[test]
@@ -100,8 +104,9 @@ fn small_answers_share_no_frame_with_a_backlog() {
 #[test]
 fn a_guardian_that_refills_many_journals_keeps_to_its_links_bound() {
     let mut world = World::new(1);
-    for owner in SPARE {
-        world.found(owner, &[], &GUARDIANS, 0);
+    for owner in 3..PHONES {
+        let guardians = Vec::from_iter((2..8).filter(|it| *it != owner).take(5));
+        world.found(owner, &[], &guardians, 0);
         world.run();
         (0..3).for_each(|n| _ = world.put(owner, &format!("{n}"), &bytes(n, 60_000)));
         world.run();
@@ -121,7 +126,7 @@ fn a_guardian_that_refills_many_journals_keeps_to_its_links_bound() {
         burst_bytes_max = burst_bytes_max.max(sent - std::mem::replace(&mut before, sent));
     }
     assert!(burst_bytes_max < 1_000_000, "{burst_bytes_max}");
-    assert!(world.counters(RELAY).held_bytes > 7 * 180_000);
+    assert!(world.counters(RELAY).held_bytes > 11 * 180_000);
 }
 
 #[test]
@@ -141,14 +146,14 @@ fn metered_guardians_fill_empty_mailboxes_for_a_recovery() {
 }
 
 #[test]
-fn wakes_of_three_round_trips_reach_the_oldest_epochs() {
-    let mut world = World::new(1);
+fn wakes_of_two_round_trips_reach_the_oldest_epochs() {
+    let mut world = World::new(2);
     world.put(OWNER, "note", b"old");
     rotate(&mut world, 200);
     world.weather.delay_ms = 500;
     for _ in 0..12 {
         world.set_online(SECOND, true);
-        world.run_for(3_200);
+        world.run_for(2_200);
         world.set_online(SECOND, false);
     }
     world.assert_equal(&[OWNER, SECOND]);
@@ -187,7 +192,7 @@ fn of_two_links_that_crawl_one_gives_way_until_the_other_is_done() {
     let mut links = Vec::from_iter((0..1_000).map(LinkId).filter(is_own));
     links.drain(..links.len() - 2);
     let waiting = world.peer(2, links[1]).unwrap();
-    for link in links {
+    for &link in &links {
         world.peers[2].node.as_mut().unwrap().note_arriving(link, 100);
     }
     world.stir(2);
@@ -201,7 +206,7 @@ fn of_two_links_that_crawl_one_gives_way_until_the_other_is_done() {
     world.run_for(3_950);
     world.frames.clear();
     world.run_for(7_000);
-    assert_eq!(asked(&world), 0);
+    assert_eq!((asked(&world), world.peer(2, links[1])), (0, None));
     world.run_for(60_000);
     assert!(asked(&world) > 0 && world.status(2).bytes > PHOTO_BYTES as u64);
 }
