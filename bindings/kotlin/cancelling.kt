@@ -26,7 +26,14 @@ fun main(): Unit = runBlocking {
 
     val watcher = phone.watch()
     phone.put(Key("note"), byteArrayOf(1))
-    check(whenCancelled { watcher.next() } is Event.Changed) { "an event was taken and dropped" }
+    check(whenCancelled { watcher.next() } == null)
+    // This is what becomes of a `withTimeout` whose time ends between `next` and the end of its block.
+    launch {
+        watcher.next()
+        cancel()
+    }.join()
+    check(withTimeout(60_000) { watcher.next() } is Event.Changed) { "an event was dropped" }
+    while (withTimeoutOrNull(100) { check(watcher.next() !is Event.Changed) } != null) continue
 
     val upload = phone.beginPut(Key("photo"))
     check(whenCancelled { upload.write(byteArrayOf(1)) } == null)

@@ -57,6 +57,26 @@ const WRITE_OR_CANCEL: &str = r#"
 
     private suspend fun uniffiWrite(`bytes`: kotlin.ByteArray) {"#;
 
+const NEXT: &str = "override suspend fun `next`() : Event? {";
+
+/// `withTimeout` drops the result of a block that ends just too late. So an event is given again if
+/// the coroutine that took it is cancelled before anyone asks for another.
+const NEXT_OR_AGAIN: &str = r#"
+        val context = kotlin.coroutines.coroutineContext
+        context.ensureActive()
+        uniffiTaker.getAndSet(null)?.dispose()
+        val event = uniffiDropped.getAndSet(null) ?: uniffiNext()
+        uniffiTaker.set(context[kotlinx.coroutines.Job]?.invokeOnCompletion { cause ->
+            if (cause is kotlinx.coroutines.CancellationException) uniffiDropped.set(event)
+        })
+        return event
+    }
+
+    private val uniffiTaker = java.util.concurrent.atomic.AtomicReference<kotlinx.coroutines.DisposableHandle?>()
+    private val uniffiDropped = java.util.concurrent.atomic.AtomicReference<Event?>()
+
+    private suspend fun uniffiNext() : Event? {"#;
+
 pub fn amend(code: &str) -> String {
     let changes = [
         (CALLBACK, &*[CALLBACK, STAY_ATTACHED].concat()),
@@ -65,6 +85,7 @@ pub fn amend(code: &str) -> String {
         (".remove(data).resume(pollResult)", ".remove(data)(pollResult)"),
         ("kotlinx.coroutines.CancellableContinuation\n", "kotlinx.coroutines.ensureActive\n"),
         (WRITE, &[WRITE, WRITE_OR_CANCEL].concat()),
+        (NEXT, &[NEXT, NEXT_OR_AGAIN].concat()),
     ];
     changes.into_iter().fold(code.to_owned(), |code, (old, new)| {
         assert!(code.matches(old).count() == 1, "UniFFI's Kotlin has changed at: {old}");
