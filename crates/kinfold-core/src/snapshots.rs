@@ -139,6 +139,7 @@ fn statements() {
         Body::Handover(
             dealt().0.group.lock(&mut Rng::new([1; 32]), (b"", b""), b"", &[8, 9]).unwrap(),
         ),
+        Body::Dates { epoch: 9, ends_s: vec![(7, 300)] },
     ];
     insta::assert_snapshot!(listing(&bodies));
 }
