@@ -17,7 +17,7 @@ const REASONS_MAX: usize = 4;
 
 /// What a command has to say, for programs and for people.
 pub struct Report {
-    json: String,
+    pub json: String,
     lines: Vec<String>,
     hints: Vec<String>,
 }

@@ -154,7 +154,9 @@ pub fn watch(globals: &Globals) -> Result<()> {
 fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
     let (event, journal, text) = match notice {
         None | Some(Event::Changed(None)) => {
-            return Ok(Report::new(json!({ "event": "missed" })).line("too many changes to list"));
+            return Ok(
+                Report::new(json!({ "event": "missed" })).line("some changes are not listed")
+            );
         }
         Some(Event::Changed(Some(keys))) => {
             let lines = keys.iter().map(|key| match key.context.as_str() {
@@ -194,10 +196,27 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
         Some(Event::Revoked(journal)) => ("revoked", journal, "a removed phone no longer counts"),
         Some(Event::Halted(journal)) => ("halted", journal, "there are two commits on one state"),
     };
-    let status = phone.status(journal)?;
+    // The disk may be failing, or the journal gone by now. Neither ends a watch.
+    let Ok(status) = phone.status(journal) else { return report(phone, None) };
     let json = json!({
         "event": event, "journal": journal, "owner": status.owner, "epoch": status.epoch,
         "pending_facts": status.pending_facts,
     });
     Ok(Report::new(json).line(format!("{}: {text}", status.owner)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_event_whose_status_cannot_be_read_is_reported_as_missed() {
+        let home = tempfile::tempdir().unwrap();
+        std::fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
+        let mut phone = Client::open(home.path(), None).unwrap();
+        let journal = "7".repeat(64).parse().unwrap();
+        assert!(phone.status(journal).is_err());
+        let report = report(&mut phone, Some(Event::Settled(journal))).unwrap();
+        assert!(report.json.contains("missed"));
+    }
 }
