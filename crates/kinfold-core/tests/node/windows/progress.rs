@@ -195,6 +195,7 @@ fn of_two_links_that_crawl_one_gives_way_until_the_other_is_done() {
     for &link in &links {
         world.peers[2].node.as_mut().unwrap().note_arriving(link, 100);
     }
+    assert_eq!(world.counters(2).links, 1);
     world.stir(2);
     let asked = |world: &World| {
         let sent = world.frames.iter().filter(|(from, to, _)| (*from, *to) == (2, waiting));
@@ -206,7 +207,7 @@ fn of_two_links_that_crawl_one_gives_way_until_the_other_is_done() {
     world.run_for(3_950);
     world.frames.clear();
     world.run_for(7_000);
-    assert_eq!((asked(&world), world.peer(2, links[1])), (0, None));
+    assert_eq!(asked(&world), 0);
     world.run_for(60_000);
     assert!(asked(&world) > 0 && world.status(2).bytes > PHOTO_BYTES as u64);
 }
