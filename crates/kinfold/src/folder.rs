@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -130,9 +130,28 @@ pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
     rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
-/// Opens a file to read and write. A missing one is made, readable by its owner alone.
+/// Opens a file to read and write. A missing one is made, readable by its owner alone. That is the
+/// folder's owner, so that one command that root runs does not lock the user out.
 pub(crate) fn open_private(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).mode(0o600);
+    match options.open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        opened => return opened,
+    }
+    // This follows no link, so only a file that was made here is given away.
+    let file = match options.clone().create_new(true).open(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            return options.create(true).truncate(false).open(path);
+        }
+        made => made?,
+    };
+    let folder = fs::metadata(path.with_file_name("."))?;
+    if folder.uid() != file.metadata()?.uid() {
+        // Only root may, and not on every file system.
+        fchown(&file, Some(folder.uid()), Some(folder.gid())).ok();
+    }
+    Ok(file)
 }
 
 /// Fills the blocks in `range` with zeros, so that later writes there allocate nothing.
@@ -161,4 +180,21 @@ fn create_folders(path: &Path) -> io::Result<()> {
 
 fn sync_folder(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_file_is_its_folders_owners_and_one_behind_a_link_is_left_alone() {
+        let (folder, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        // For any user but root this fails, and all the owners below are the same.
+        std::os::unix::fs::chown(folder.path(), Some(65_534), None).ok();
+        std::os::unix::fs::symlink(other.path().join("file"), folder.path().join("link")).unwrap();
+        for (name, like) in [("new", &folder), ("link", &other)] {
+            let file = open_private(&folder.path().join(name)).unwrap();
+            assert_eq!(file.metadata().unwrap().uid(), fs::metadata(like).unwrap().uid());
+        }
+    }
 }
