@@ -91,3 +91,23 @@ fn a_tokens_address_is_not_passed_on_once_the_listed_one_has_worked() {
     world.wake(&[2]);
     assert!(!has_wrong(&mut world));
 }
+
+#[test]
+fn a_tokens_address_still_serves_when_the_listed_one_stops_working() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    let right = mislead(&mut world, 2);
+    world.restart(2);
+    world.enlist(OWNER, Role::Guardian, &[2]);
+    let wrong = std::mem::replace(&mut world.peers[2].config.relays, right);
+    world.restart(2);
+    world.wake(&[2]);
+    world.peers[2].config.relays = wrong;
+    world.restart(2);
+    let save = world.put(OWNER, "note", b"hello");
+    world.wake(&[OWNER, 3, 4]);
+    world.only(&[2]);
+    world.run_for(30_000);
+    world.only(&[OWNER]);
+    assert!(world.acked(OWNER, save));
+}

@@ -192,7 +192,7 @@ impl Node {
         for key in &wanted {
             match self.net.peers.get(key).and_then(|peer| peer.links.last().copied()) {
                 Some(link) => {
-                    self.forget_other_addresses(id, *key)?;
+                    self.note_reached(id, *key)?;
                     self.open_channel(journal, link)?
                 }
                 None if self.timers.is_armed(Timer::Dial(*key)) => {}

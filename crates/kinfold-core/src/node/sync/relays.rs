@@ -28,9 +28,13 @@ impl Node {
     /// The mailboxes for a token to name.
     pub(in crate::node) fn mailboxes_to_name(&self, id: JournalId) -> Vec<Contact> {
         let mut all = self.mailboxes_of(id);
-        // Then the other addresses of the same relays.
-        for relay in self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes) {
-            all.extend((!all.contains(relay)).then(|| relay.clone()));
+        // Then the other addresses of the same relays, unless the first one has worked.
+        if let Some(record) = self.keeper.records().get(&id) {
+            for relay in &record.mailboxes {
+                let works = |it: &Contact| it.key == relay.key && record.reached.contains(it);
+                let is_spare = all.contains(relay) || all.iter().any(works);
+                all.extend((!is_spare).then(|| relay.clone()));
+            }
         }
         let dialable = all.into_iter().filter(Contact::is_dialable);
         dialable.take(MAILBOXES_MAX).collect()
@@ -74,32 +78,31 @@ impl Node {
         Ok(())
     }
 
-    /// This phone has a link to `relay`. If that is at the address in its own list, then those that
-    /// a token gave for it are not needed.
-    pub(super) fn forget_other_addresses(&mut self, id: JournalId, relay: PeerKey) -> Result<()> {
-        let is_named = self.keeper.record(id)?.mailboxes.iter().any(|it| it.key == relay);
-        let reached = || Contact { key: relay, address: self.address_of(relay) };
-        if is_named && self.listed_mailboxes(id).contains(&reached()) {
-            self.keeper.record_mut(id)?.mailboxes.retain(|it| it.key != relay);
-        } else if is_named {
-            self.note_reached(id, reached())?;
-        }
-        Ok(())
-    }
-
-    /// Notes that a token's mailbox has given a link. It takes the place of its own earlier address,
-    /// or if need be of a relay that has failed, but never of one that may still work.
-    fn note_reached(&mut self, id: JournalId, relay: Contact) -> Result<()> {
+    /// Notes where a relay that a token named has given a link. That takes the place of its own earlier
+    /// address, or if need be of a relay that has failed, but never of one that may still work.
+    ///
+    /// A link at the listed address does not outdate a token's: after a move, both work for a while.
+    pub(super) fn note_reached(&mut self, id: JournalId, key: PeerKey) -> Result<()> {
         let record = self.keeper.record(id)?;
-        if record.reached.contains(&relay) || !record.mailboxes.contains(&relay) {
+        let is_named = |key| record.mailboxes.iter().any(|it| it.key == key);
+        if !is_named(key) {
+            return Ok(());
+        }
+        let (listed, relay) =
+            (self.listed_mailboxes(id), Contact { key, address: self.address_of(key) });
+        let is_known = |it: &Contact| record.mailboxes.contains(it) || listed.contains(it);
+        if record.reached.contains(&relay) || !is_known(&relay) {
             return Ok(());
         }
         let mut reached = record.reached.clone();
-        reached.retain(|old| old.key != relay.key && record.mailboxes.contains(old));
-        if reached.len() >= MAILBOXES_MAX {
+        reached.retain(|old| old.key != key && is_named(old.key) && is_known(old));
+        let is_full = |reached: &[Contact]| {
+            reached.iter().filter(|it| !listed.contains(it)).count() >= MAILBOXES_MAX
+        };
+        if is_full(&reached) {
             reached.retain(|old| !self.has_failed(old.key));
         }
-        if reached.len() < MAILBOXES_MAX {
+        if !is_full(&reached) || listed.contains(&relay) {
             reached.push(relay);
             self.keeper.record_mut(id)?.reached = reached;
         }
