@@ -222,6 +222,7 @@ impl Node {
         // Even if nothing seems to be missing: a lost folder may hold facts that the vault never knew.
         device.stream = device.stream.wrapping_add(1);
         self.redraft(journal)?;
+        self.remember_held_part(journal)?;
         self.catch_up(journal)
     }
 }

@@ -28,7 +28,7 @@ pub(super) struct Record {
     pub contacts: Vec<Contact>,
     /// The mailboxes that a token named, and that this phone would not dial otherwise.
     pub mailboxes: Vec<Contact>,
-    /// Those of them that have given it a link. No token pushes them out.
+    /// Where each of their relays last gave it a link. No token pushes those out.
     pub reached: Vec<Contact>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
@@ -135,7 +135,7 @@ pub(super) struct DeviceRecord {
     /// Whether it is ready only once its own base is acknowledged.
     pub needs_base: bool,
     pub stream: u32,
-    /// The tips of its own logs.
+    /// The tips of its own logs. After a tip that went missing may come the last fact that was held.
     pub written: Vec<Head>,
     /// The tips of those logs of its earlier seats in which an orphan stands.
     pub orphaned: Vec<Head>,

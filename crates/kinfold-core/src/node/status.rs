@@ -30,7 +30,7 @@ impl Node {
                 (node.carried_facts(journal)?, node.count_orphans(journal)?);
             let keys_wait = matches!(phase, Phase::Active | Phase::Halted)
                 && node.device(journal).is_some()
-                && node.lacks_keys(journal);
+                && node.lacks_keys(journal)?;
             let unreadable_facts = node.count_unreadable(journal)?;
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
             let mut missing = 0;

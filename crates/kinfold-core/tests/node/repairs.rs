@@ -1,6 +1,7 @@
 //! A repair deletes no sound row, and works in small steps (R14).
 
 mod model;
+mod returning;
 
 use std::collections::BTreeSet;
 

@@ -105,3 +105,26 @@ fn saves_under_a_second_genesis_are_made_again_under_the_right_key() {
         assert!(versions.len() == 1 && alone[0].read(&versions[0]).unwrap() == value, "{key}");
     }
 }
+
+#[test]
+fn saves_under_a_second_genesis_are_shown_before_they_are_made_again() {
+    let folder = copy_of(&fixtures().with_file_name("second-genesis-0.6.0"));
+    let open = |name| open(&folder.path().join(name), Opening::InPlace);
+    let (mut relay, mut now) = (open_relay(&folder.path().join("relay")), NOW);
+    let mut phones = ["g1", "g2", "g3"].map(open);
+    phones.iter_mut().for_each(|phone| drop(exchange(phone, &mut relay, &mut now)));
+    let mut ann = open("ann");
+    for _ in 0..3 {
+        exchange(&mut ann, &mut relay, &mut now);
+    }
+    let versions = ann.get(&"large".into(), Scope::Settled).unwrap();
+    assert!(versions.len() == 1 && ann.read(&versions[0]).unwrap() == [b'x'; 70_000]);
+}
+
+#[test]
+fn a_first_status_after_the_update_says_of_no_key_that_it_waits() {
+    for (folder, _) in crate::releases() {
+        let mut owner = open(&folder.path().join("owner"), Opening::InPlace);
+        assert!(!owner.status(owner.journals()[0]).unwrap().keys_wait);
+    }
+}

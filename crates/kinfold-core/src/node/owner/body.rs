@@ -138,6 +138,7 @@ impl Node {
             let open = |key: DataKey| envelope.open(&key, journal.id, log, place.seq, cipher);
             plain = match open(key) {
                 None if envelope.key_number == 0 => self.stray_key(journal)?.and_then(open),
+                None => self.key_of_other_genesis(journal, log)?.and_then(open),
                 plain => plain,
             };
         }

@@ -44,9 +44,15 @@ impl Node {
     }
 
     /// Whether some settled facts wait for their data key, so that reads leave them out.
-    pub(in crate::node) fn lacks_keys(&self, journal: &Journal) -> bool {
+    pub(in crate::node) fn lacks_keys(&mut self, journal: &mut Journal) -> Result<bool> {
         let batch = self.indexing.as_ref().filter(|it| it.number == journal.root.number);
-        !batch.map_or(&journal.root.local.indexed, |it| &it.opened).covers(&journal.root.settled)
+        let opened = batch.map_or(&journal.root.local.indexed, |it| &it.opened);
+        if opened.covers(&journal.root.settled) {
+            return Ok(false);
+        }
+        // An upgrade or a kill may have left facts unopened whose keys are here.
+        self.index_waiting(journal)?;
+        Ok(!journal.root.local.indexed.covers(&journal.root.settled))
     }
 
     /// Adds the new facts to the index.
@@ -137,14 +143,20 @@ impl Node {
                 }
                 let Some((_, key)) = &last_key else { return Ok(false) };
                 is_readable = envelope.chunk;
-                if !envelope.chunk
-                    && let Some(plain) = envelope.open(key, journal.id, log, seq, cipher)
+                let open = |key: &DataKey| envelope.open(key, journal.id, log, seq, cipher);
+                let mut plain = if envelope.chunk { None } else { open(key) };
+                // No other device can open those, so they still count as unreadable.
+                let is_astray = plain.is_none() && !envelope.chunk;
+                if is_astray {
+                    plain = self.key_of_other_genesis(journal, log)?.as_ref().and_then(open);
+                }
+                if let Some(plain) = plain
                     && let Some(mutation @ Mutation { context, name, .. }) =
                         Mutation::decode(&plain)
                     && check_key(context, name).is_ok()
                     && mutation.value.is_well_formed()
                 {
-                    is_readable = true;
+                    is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.writes.add(&mut self.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)

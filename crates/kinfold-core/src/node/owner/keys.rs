@@ -23,10 +23,27 @@ impl Node {
         if journal.root.chain == 0 {
             return Ok(());
         }
+        if journal.root.local.newest_key.is_none() {
+            self.find_newest_key(journal)?;
+        }
         self.make_keys(journal)?;
         self.mend_keys(journal)?;
         while self.check_keys(journal)? {
             self.make_keys(journal)?;
+        }
+        Ok(())
+    }
+
+    /// `abandon` forgets it in a data folder that is without its vault, and the vault may come back.
+    fn find_newest_key(&mut self, journal: &mut Journal) -> Result<()> {
+        let table = journal.key(Table::DataKey);
+        let mut from = table.clone();
+        while let Some((row, key)) = self.rows.first_bytes(&from, &table.clone().end())?
+            && self.opens_key(journal.id, &key)
+        {
+            journal.root.local.newest_key =
+                row.after(&table).try_into().ok().map(u64::from_be_bytes);
+            (journal.dirty, from) = (true, row.next());
         }
         Ok(())
     }

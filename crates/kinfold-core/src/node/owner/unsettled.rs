@@ -12,7 +12,7 @@ use super::body::{Mutation, Value};
 use super::index::{RESERVED, check_key};
 use super::write::Lost;
 use super::writes::Write;
-use crate::journal::{Journal, Place};
+use crate::journal::{Cut, Journal, Place};
 use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Node;
 use crate::node::record::{DeviceRecord, advance};
@@ -94,15 +94,45 @@ impl Node {
     }
 
     /// The facts of this phone's earlier seats that its present seat has yet to settle or repeat.
-    pub(in crate::node) fn carried_facts(&self, journal: &Journal) -> Result<u64> {
-        let written = &self.keeper.record(journal.id)?.device.written;
-        let carried = journal.branches().filter(|(_, branch)| {
-            !journal.epoch.has_device(branch.tip.log.seat)
-                && written.iter().any(|head| head.log == branch.tip.log)
+    pub(in crate::node) fn carried_facts(&mut self, journal: &Journal) -> Result<u64> {
+        let mut carried = Cut::default();
+        for head in &self.keeper.record(journal.id)?.device.written {
+            if !journal.epoch.has_device(head.log.seat)
+                && let Some(place) = journal.find(&mut self.rows, head)?
+            {
+                carried.raise(place);
+            }
+        }
+        let facts = carried.places().map(|Place { branch, seq }| {
+            seq.saturating_sub(
+                journal.root.settled.get(branch).max(journal.root.branches[branch].start),
+            )
         });
-        let facts =
-            carried.map(|(tip, b)| tip.seq - journal.root.settled.get(tip.branch).max(b.start));
         Ok(if self.device(journal).is_some() { facts.sum() } else { 0 })
+    }
+
+    /// For each of its logs whose tip the data folder lacks, has the vault remember the last fact that
+    /// it does hold. A new key adopts only what the phone knows to be its own, and a fact that comes
+    /// after the seat has left may be a thief's.
+    pub(in crate::node) fn remember_held_part(&mut self, journal: &Journal) -> Result<()> {
+        let mut written = self.keeper.record(journal.id)?.device.written.clone();
+        for lost in journal.not_held(&mut self.rows, &written)? {
+            if written.iter().any(|it| it.log == lost.log && it.seq > lost.seq) {
+                written.retain(|it| *it != lost);
+            }
+            let branches = journal.branches().filter(|(_, it)| it.tip.log == lost.log);
+            if let [(place, branch)] = Vec::from_iter(branches)[..]
+                && place.seq < lost.seq
+                && journal.epoch.has_device(lost.log.seat)
+                && !journal.root.settled.has(place)
+                && !written.contains(&branch.tip)
+            {
+                written.retain(|it| it.log != lost.log || it.seq > place.seq);
+                written.push(branch.tip);
+            }
+        }
+        self.keeper.record_mut(journal.id)?.device.written = written;
+        Ok(())
     }
 
     /// Has the vault remember each of this phone's own logs in which an orphan stands. No peer need

@@ -2,15 +2,15 @@
 //!
 //! A copy dismisses its original, which a peer may yet bring back. But it is a new fact, so a write
 //! that has replaced the original would not replace it. The device therefore makes sure first that
-//! no original was acknowledged: it saves a *marker* in each lane, and waits until those are. A
-//! receipt is stored only with all the facts that its guardian holds, so by then the device has
-//! everything that a quorum had. A draft has no peers, and needs no marker.
+//! no original was acknowledged: it saves a *marker*, and waits until that is. A receipt is stored
+//! only with all the facts of its lane that its guardian holds, so by then the device has all that a
+//! quorum had in that lane. A draft has no peers, and needs no marker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{chunks_of, is_write, well_formed};
 use crate::fact::Run;
-use crate::journal::{Journal, Segment};
+use crate::journal::{Journal, Place, Segment};
 use crate::limits::SEAT_BRANCHES_MAX;
 use crate::node::Node;
 use crate::node::owner::body::{DISMISSED_MAX, Mutation, Value};
@@ -27,6 +27,8 @@ const LOGS_NEEDED: usize = 8;
 #[derive(Default)]
 struct Plan {
     seat: u32,
+    /// That seat, and those that this phone has given up itself for a new key.
+    own: BTreeSet<u32>,
     /// The ranges of the parked branches' rows.
     branches: Vec<(RowKey, RowKey)>,
     /// The runs with writes, each after all that it names, and where their branches start.
@@ -35,10 +37,13 @@ struct Plan {
     last: BTreeMap<Hash, (LogId, u64)>,
     /// What the runs so far have named and is held, by their log and then the log that they name.
     seen: BTreeMap<LogId, BTreeMap<LogId, Head>>,
-    /// The same for the seat's own facts that are not held: the last position in each log.
+    /// The same for the phone's own facts that are not held: the last position in each log.
     lacked: BTreeMap<LogId, BTreeMap<LogId, u64>>,
     /// Whether the device is in the stream that takes the copies.
     has_stream: bool,
+    /// By log: the facts of its last run that are not lost. They count once that run is deleted, so
+    /// that a kill does not count them twice.
+    rescued: BTreeMap<LogId, u64>,
 }
 
 impl Node {
@@ -64,7 +69,9 @@ impl Node {
         for (start, row) in std::mem::take(&mut plan.runs) {
             self.with(id, |node, journal| {
                 let Segment { run, .. } = node.rows.need(&row)?;
-                node.rescue_run(journal, &run, &mut plan)?;
+                let facts = node.rescue_run(journal, &run, &mut plan)?;
+                let earlier = plan.rescued.insert(run.log, facts).unwrap_or(0);
+                node.count_as_rescued(journal, run.log, earlier)?;
                 // This run's last chunks may be those of the next value.
                 node.rows.delete_range(&start, &row)
             })?;
@@ -72,6 +79,9 @@ impl Node {
                 self.seal_own().and_then(|()| self.commit())?;
                 committed_bytes = self.totals.bytes;
             }
+        }
+        for (log, facts) in plan.rescued {
+            self.with(id, |node, journal| node.count_as_rescued(journal, log, facts))?;
         }
         for (start, end) in plan.branches {
             self.rows.delete_range(&start, &end)?;
@@ -84,24 +94,41 @@ impl Node {
     }
 
     fn plan_rescue(&mut self, journal: &mut Journal) -> Result<Option<Plan>> {
-        let (seat, record) = (self.writer(journal)?.number, self.keeper.record(journal.id)?);
-        let is_draft = record.founding.is_some();
+        let device = self.writer(journal)?;
+        let (seat, is_draft) = (device.number, self.keeper.record(journal.id)?.founding.is_some());
         let rescued_below = self.keeper.landmarks(journal.id).map_or((0, 0), |it| it.rescued_below);
-        let mut plan = Plan { seat, ..Plan::default() };
+        let mut plan = Plan { seat, own: [seat].into(), ..Plan::default() };
+        for head in &self.keeper.record(journal.id)?.device.written {
+            if let Some(tenure) = journal.tenure(&mut self.rows, head.log.seat)?
+                && tenure.left.is_some()
+                && journal.has_replaced(&mut self.rows, &device, tenure.key)?
+            {
+                plan.own.insert(head.log.seat);
+            }
+        }
+        let (mut lanes, mut has_earlier) = (&[Lane::Main][..], false);
         for (start, end) in self.parked_branches(journal)? {
             let (_, Segment { run, .. }) =
                 self.rows.scan(&start, &end, 1)?.pop().ok_or_else(missing)?;
-            if run.log.seat == seat
-                && (is_draft || (seat, run.log.device_stream()) >= rescued_below)
-            {
+            if plan.own.contains(&run.log.seat) && (is_draft || order(run.log) >= rescued_below) {
                 plan.branches.push((start, end));
+                has_earlier |= run.log.seat != seat;
+                // What follows a main fact that no quorum had cannot have been acknowledged either.
+                // Only so does a metered link, which carries no bulk marker, hold nothing up.
+                let lacking = journal.not_held(&mut self.rows, &run.parents)?;
+                if run.log.lane == Lane::Bulk && lacking.iter().all(|it| it.log.lane == Lane::Bulk)
+                {
+                    lanes = &[Lane::Main, Lane::Bulk];
+                }
             }
         }
         let logs = journal.branches().filter(|(_, branch)| branch.tip.log.seat == seat).count();
         if plan.branches.is_empty()
             || logs + LOGS_NEEDED > SEAT_BRANCHES_MAX
             || journal.root.local.keys <= journal.root.chain
-            || !(is_draft || self.has_all_acknowledged(journal, seat)?)
+            || !(is_draft || self.has_all_acknowledged(journal, seat, lanes)?)
+            // Only closings name what a quorum had of a seat that has left.
+            || (has_earlier && journal.take_over(&mut self.rows, device.joined)?.is_none())
         {
             return Ok(None);
         }
@@ -115,6 +142,12 @@ impl Node {
             !run.parents.iter().any(|head| next.iter().any(|(.., (_, it))| is_next(head, it)))
         }) {
             let (start, end, (row, run)) = next.swap_remove(first);
+            // A metered link may have left the missing fact unfetched.
+            let waits = |log| journal.root.local.waiting.iter().any(|it| it.log == log);
+            let lacking = journal.not_held(&mut self.rows, &run.parents)?;
+            if waits(run.log) || lacking.iter().any(|head| waits(head.log)) {
+                return Ok(None);
+            }
             for seq in (run.first..=run.last()).filter(|seq| is_write(&run, *seq)) {
                 let plain = self.open_parked(journal, &run, seq)?.unwrap_or_default();
                 if let Some(write) = well_formed(&plain)
@@ -132,9 +165,14 @@ impl Node {
     }
 
     /// Whether a save of each lane from since the repair is acknowledged. Makes any that is lacking.
-    fn has_all_acknowledged(&mut self, journal: &mut Journal, seat: u32) -> Result<bool> {
+    fn has_all_acknowledged(
+        &mut self,
+        journal: &mut Journal,
+        seat: u32,
+        lanes: &[Lane],
+    ) -> Result<bool> {
         let (stream, mut has_all) = (self.keeper.record(journal.id)?.device.stream, true);
-        for lane in [Lane::Main, Lane::Bulk] {
+        for &lane in lanes {
             let log = LogId { seat, stream, lane };
             let tip = journal.branches().find(|(_, it)| it.tip.log == log).map(|(tip, _)| tip);
             has_all &= tip.is_some_and(|tip| journal.root.settled.get(tip.branch) > 0);
@@ -143,8 +181,7 @@ impl Node {
                 self.seal(journal)?;
             }
         }
-        // A metered link may have left the missing fact unfetched.
-        Ok(has_all && journal.root.local.waiting.is_empty())
+        Ok(has_all)
     }
 
     fn next_with_writes(&mut self, from: &RowKey, end: &RowKey) -> Result<Option<(RowKey, Run)>> {
@@ -158,45 +195,56 @@ impl Node {
         Ok(None)
     }
 
-    fn rescue_run(&mut self, journal: &mut Journal, run: &Run, plan: &mut Plan) -> Result<()> {
+    /// Returns how many facts its writes have that are saved again, or that a later write replaces.
+    fn rescue_run(&mut self, journal: &mut Journal, run: &Run, plan: &mut Plan) -> Result<u64> {
         let lacking = journal.not_held(&mut self.rows, &run.parents)?;
         let held = run.parents.iter().filter(|head| !lacking.contains(head));
         plan.seen.entry(run.log).or_default().extend(held.map(|head| (head.log, *head)));
-        let own = lacking.iter().filter(|head| head.log.seat == plan.seat);
+        let own = lacking.iter().filter(|head| plan.own.contains(&head.log.seat));
         plan.lacked.entry(run.log).or_default().extend(own.map(|head| (head.log, head.seq)));
+        let mut facts = 0;
         for seq in (run.first..=run.last()).filter(|seq| is_write(run, *seq)) {
             let plain = self.open_parked(journal, run, seq)?.unwrap_or_default();
             let Some(write) = well_formed(&plain) else { continue };
             let Some(&last) = plan.last.get(&key_hash(&write)) else { continue };
-            let chunks = chunks_of(&write.value).filter(|seq| *seq > journal.highest(run.log));
-            let facts = 1 + chunks.count() as u64;
-            let is_whole = self.has_chunks(journal, run.log, &write.value)?;
-            if is_whole && (last != (run.log, seq) || self.copy(journal, last, write, plan)?) {
-                self.count_as_rescued(journal, run.log, facts)?;
+            if self.has_chunks(journal, run.log, &write.value)? {
+                let chunks = chunks_of(&write.value).filter(|seq| *seq > journal.highest(run.log));
+                facts += 1 + chunks.count() as u64;
+                if last == (run.log, seq) {
+                    self.copy(journal, last, write, plan)?;
+                }
             }
         }
-        Ok(())
+        Ok(facts)
     }
 
     /// Saves `write` again as the successor of just what it followed, so that a write which it never
-    /// saw stays beside it. Says whether it did: this seat may have written the key since.
+    /// saw stays beside it. It does not if this phone has since made one that dismisses it.
     fn copy(
         &mut self,
         journal: &mut Journal,
         (log, position): (LogId, u64),
         write: Mutation<'_>,
         plan: &mut Plan,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         self.seal(journal)?;
-        let key = Key::new(write.context, write.name);
-        let writes = self.newest(journal, &key)?;
-        let own = writes.iter().map(|it| it.head(journal)).filter(|it| it.log.seat == log.seat);
-        let mut parents = Vec::from_iter(own);
-        if parents.iter().any(|it| it.log.device_stream() > log.device_stream()) {
-            return Ok(false);
+        let (key, mut follows) = (Key::new(write.context, write.name), Vec::new());
+        for other in self.newest(journal, &key)? {
+            let head = other.head(journal);
+            // Any position past those held will do: a rescue lowers the tip that a write lists.
+            let is_lost =
+                |&(listed, seq): &(LogId, u64)| listed == log && seq > journal.highest(log);
+            match (plan.own.contains(&head.log.seat), order(head.log) > order(log)) {
+                (true, true) if other.dismissed.is_none_or(|it| it.iter().any(is_lost)) => {
+                    return Ok(());
+                }
+                (true, false) => follows.push(head),
+                _ => {}
+            }
         }
-        parents.extend(plan.seen.get(&log).into_iter().flat_map(BTreeMap::values));
-        parents.extend(journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log));
+        follows.extend(plan.seen.get(&log).into_iter().flat_map(BTreeMap::values));
+        follows.extend(journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log));
+        let parents = self.live_part(journal, &follows)?;
         if !std::mem::replace(&mut plan.has_stream, true) {
             self.keeper.record_mut(journal.id)?.device.take_unused_stream();
         }
@@ -219,7 +267,20 @@ impl Node {
         }
         let dismissed = (logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect());
         let plain = Mutation::encode(&key, value, saved_s, dismissed.as_ref());
-        self.write_fact(journal, log.lane, false, &plain, parents, slack_bytes).map(|_| true)
+        self.write_fact(journal, log.lane, false, &plain, parents, slack_bytes).map(drop)
+    }
+
+    /// The last live fact at or below each of `heads`. A copy must settle no orphan (R11).
+    fn live_part(&mut self, journal: &Journal, heads: &[Head]) -> Result<Vec<Head>> {
+        let (live, mut part) = (self.live(journal)?, Vec::new());
+        for head in heads {
+            let place = journal.find(&mut self.rows, head)?.ok_or_else(missing)?;
+            let last = Place { seq: place.seq.min(live.get(place.branch)), ..place };
+            if last.seq > journal.root.branches[place.branch].start {
+                part.push(journal.head_at(&mut self.rows, last)?);
+            }
+        }
+        Ok(part)
     }
 
     /// They had their room when they were first saved.
@@ -231,13 +292,21 @@ impl Node {
     fn count_as_rescued(&mut self, journal: &Journal, log: LogId, facts: u64) -> Result<()> {
         let held = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log).max();
         let written = &mut self.keeper.record_mut(journal.id)?.device.written;
-        if let Some(index) = written.iter().position(|head| head.log == log) {
+        // A log's last tip comes first, ahead of the one that was held when the rest went missing.
+        if let Some(index) = written.iter().position(|head| head.log == log).filter(|_| facts > 0) {
             let seq = written.remove(index).seq.saturating_sub(facts);
             let lost = Head { log, seq, fact: FactId::default() };
-            written.extend((seq > journal.highest(log)).then_some(lost).or(held));
+            let tip = (seq > journal.highest(log)).then_some(lost).or(held);
+            let tip = tip.filter(|tip| !written.contains(tip));
+            written.splice(index..index, tip);
         }
         Ok(())
     }
+}
+
+/// Orders the logs of one phone by when it wrote them.
+fn order(log: LogId) -> (u32, u32) {
+    (log.seat, log.device_stream())
 }
 
 fn key_hash(write: &Mutation<'_>) -> Hash {

@@ -1,93 +1,80 @@
 //! Saves that 0.6.0 made under the key of a genesis that never left the phone (R13).
 //!
 //! Guardians have acknowledged them, but no other device could ever open them. The phone keeps that
-//! key until it has saved them again under the right one.
+//! key and reads with it, and saves them again under the right one as far as the quota has room.
 
-use std::cmp::Reverse;
-
-use super::{chunks_of, well_formed};
+use super::well_formed;
 use crate::crypto::DataKey;
 use crate::journal::{Journal, Place};
 use crate::node::Node;
 use crate::node::owner::body::{Envelope, Value};
-use crate::node::owner::read::gone;
 use crate::node::owner::write::Lost;
-use crate::proposal::Span;
 use crate::rows::{RowKey, Table};
-use crate::{JournalId, Key, Lane, Result};
+use crate::{Error, JournalId, Key, LogId, Result};
 
 impl Node {
-    /// Saves again each such write that is still its key's last word.
+    /// That key, if `log` may be under it. Only the founder can have had that genesis.
+    pub(in crate::node::owner) fn key_of_other_genesis(
+        &mut self,
+        journal: &Journal,
+        log: LogId,
+    ) -> Result<Option<DataKey>> {
+        if log.seat == 0 { self.stored_key(journal, &astray_key(journal.id)) } else { Ok(None) }
+    }
+
+    /// Saves again each such write that is still its key's last word, the smallest first.
     pub(super) fn save_astray(&mut self, journal: &mut Journal) -> Result<()> {
         let Some(key) = self.stored_key(journal, &astray_key(journal.id))? else { return Ok(()) };
-        self.writer(journal)?;
-        if !self.net.has_drained(journal.id) || !journal.root.local.waiting.is_empty() {
+        // After a first try, this row has the length of the smallest value that is left, if any.
+        let row = astray_key(journal.id).number(1);
+        match self.rows.get::<Option<u64>>(&row)? {
+            Some(None) => return Ok(()),
+            Some(Some(bytes)) => self.check_value_fits(journal, bytes)?,
+            None => {}
+        }
+        if !self.sees_newer_writes(journal)? || !journal.root.local.waiting.is_empty() {
             return Ok(());
         }
-        self.index(journal)?;
-        // Only the founder can have had that genesis.
+        self.writer(journal)?;
         let own = journal.branches().filter(|(_, branch)| branch.tip.log.seat == 0);
         let mut writes = Vec::new();
         for (tip, start) in Vec::from_iter(own.map(|(tip, branch)| (tip, branch.start))) {
             for place in (start + 1..=tip.seq).map(|seq| Place { seq, ..tip }) {
-                if self.open_astray(journal, &key, place, false)?.is_some() {
-                    let ancestors = journal.closure(&mut self.rows, place)?.ancestors;
-                    writes.push((journal.count(&ancestors), place));
+                writes.extend(self.open_astray(journal, &key, place)?.map(|it| (it, place)));
+            }
+        }
+        writes.sort_by_key(|((bytes, _), _)| *bytes);
+        for ((bytes, name), place) in writes {
+            let ancestors = journal.closure(&mut self.rows, place)?.ancestors;
+            if self.newest(journal, &name)?.iter().all(|other| ancestors.has(other.place)) {
+                match self.write_again(journal, &name, place, Lost::Dismiss) {
+                    Err(Error::Full { .. }) => return self.rows.put(&row, &Some(bytes)),
+                    saved => saved.and_then(|_| self.seal(journal))?,
                 }
             }
         }
-        // The last first, whose copy then keeps the earlier writes of its key out.
-        writes.sort_by_key(|(ancestors, _)| Reverse(*ancestors));
-        for (_, place) in writes {
-            self.save_one_astray(journal, &key, place)?;
-        }
-        self.rows.delete(&astray_key(journal.id))
+        self.rows.put(&row, &None::<u64>)
     }
 
-    fn save_one_astray(
-        &mut self,
-        journal: &mut Journal,
-        key: &DataKey,
-        place: Place,
-    ) -> Result<()> {
-        let plain = self.open_astray(journal, key, place, false)?.unwrap_or_default();
-        let Some(write) = well_formed(&plain) else { return Ok(()) };
-        let (name, mut spans) = (Key::new(write.context, write.name), Vec::new());
-        let ancestors = journal.closure(&mut self.rows, place)?.ancestors;
-        if !self.newest(journal, &name)?.iter().all(|other| ancestors.has(other.place)) {
-            return Ok(());
-        }
-        if let Value::Chunks { bytes, .. } = write.value {
-            self.check_value_fits(journal, bytes)?;
-        }
-        for seq in chunks_of(&write.value) {
-            let chunk = self.open_astray(journal, key, Place { seq, ..place }, true)?;
-            let chunk = chunk.ok_or_else(gone)?;
-            let copy = self.write_fact(journal, Lane::Bulk, true, &chunk, Vec::new(), 0)?;
-            Span::extend(&mut spans, copy.seq);
-            self.announce(journal, None)?;
-        }
-        let (lane, value) = match write.value {
-            Value::Chunks { bytes, .. } => (Lane::Bulk, Value::Chunks { bytes, spans }),
-            value => (Lane::Main, value),
-        };
-        self.write_mutation(journal, &name, lane, value, Lost::Dismiss)?;
-        self.seal(journal)
-    }
-
-    /// The plaintext at `place`, if it is under `key` and is a chunk or a write, as asked.
+    /// The length and the key of the write at `place`, if that is one and is under `key`.
     fn open_astray(
         &mut self,
         journal: &Journal,
         key: &DataKey,
         place: Place,
-        chunk: bool,
-    ) -> Result<Option<Vec<u8>>> {
+    ) -> Result<Option<(u64, Key)>> {
         let (body, log) =
             (journal.body(&mut self.rows, place)?, journal.root.branches[place.branch].tip.log);
-        let parts = Envelope::split(body.bytes()).filter(|(envelope, _)| envelope.chunk == chunk);
-        Ok(parts
-            .and_then(|(envelope, cipher)| envelope.open(key, journal.id, log, place.seq, cipher)))
+        let parts = Envelope::split(body.bytes()).filter(|(envelope, _)| !envelope.chunk);
+        let plain = parts.and_then(|(it, cipher)| it.open(key, journal.id, log, place.seq, cipher));
+        Ok(plain.as_deref().and_then(well_formed).map(|write| {
+            let bytes = match write.value {
+                Value::Deleted => 0,
+                Value::Whole(bytes) => bytes.len() as u64,
+                Value::Chunks { bytes, .. } => bytes,
+            };
+            (bytes, Key::new(write.context, write.name))
+        }))
     }
 }
 

@@ -1,0 +1,147 @@
+//! A device's own saves come back after a repair or a restore, whatever it has done meanwhile.
+
+use super::*;
+
+/// The owner's pending saves `hit`, `list` and `pin`, with the last two parked.
+fn parked(world: &mut World) {
+    world.only(&[]);
+    for key in ["hit", "list", "pin"] {
+        world.put(OWNER, key, b"parked");
+    }
+    hit(world, OWNER, RUNS, 0);
+}
+
+/// The owner's new key wins while it is offline.
+fn with_new_key_unheard() -> World {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.wake(&[OWNER]);
+    world.only(&GUARDIANS);
+    assert_eq!(world.status(2).epoch, Some(1));
+    world.only(&[]);
+    world
+}
+
+#[test]
+fn a_conditional_save_leaves_a_parked_value_beside_it_and_a_plain_one_replaces_it() {
+    let mut world = World::new(1);
+    parked(&mut world);
+    world.wake(&[OWNER]);
+    world.call(OWNER, |node| node.put_if(&"pin".into(), b"default", &[])).unwrap();
+    world.put(OWNER, "list", b"new");
+    world.only(&ROSTER);
+    let pins = BTreeSet::from_iter(world.settled(SECOND, "pin"));
+    assert_eq!(pins, [b"parked".to_vec(), b"default".to_vec()].into());
+    assert_eq!(world.settled(SECOND, "list"), [b"new"]);
+    assert_eq!(world.status(OWNER).lost_facts, 1);
+}
+
+#[test]
+fn small_parked_saves_come_back_on_a_metered_link_though_large_values_wait() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(SECOND, "theirs", &bytes(1, 100_000));
+    world.wake(&[SECOND]);
+    for key in ["hit", "note"] {
+        world.put(OWNER, key, b"parked");
+    }
+    world.put(OWNER, "photo", &bytes(2, 100_000));
+    hit(&mut world, OWNER, RUNS, 0);
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    world.only(&ROSTER);
+    assert_eq!(world.settled(SECOND, "note"), [b"parked"]);
+    assert!(latest(&mut world, OWNER, "photo") == [bytes(2, 100_000)]);
+}
+
+#[test]
+fn parked_saves_of_an_old_key_are_made_again_under_the_new_one() {
+    let mut world = with_new_key_unheard();
+    parked(&mut world);
+    world.only(&ROSTER);
+    assert_eq!(["list", "pin"].map(|key| world.settled(SECOND, key)), [[b"parked"]; 2]);
+    let status = world.status(OWNER);
+    assert_eq!((status.lost_facts, status.pending_facts, status.orphaned_saves), (1, 0, 0));
+}
+
+#[test]
+fn a_new_key_adopts_the_saves_that_a_backup_has_and_reports_the_rest() {
+    let mut world = with_new_key_unheard();
+    let first = world.put(OWNER, "first", b"1");
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "second", b"2");
+    for _ in 0..2 {
+        world.peers[OWNER].disk.restore_data(&backup);
+        world.restart(OWNER);
+    }
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, first));
+    let status = world.status(OWNER);
+    assert_eq!((status.lost_facts, status.pending_facts, status.orphaned_saves), (1, 0, 0));
+}
+
+#[test]
+fn what_a_backup_has_of_a_removed_seat_is_an_orphan_and_is_not_pending() {
+    let mut world = World::new(1);
+    world.set_online(SECOND, false);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.run();
+    world.put(SECOND, "first", b"1");
+    let backup = world.peers[SECOND].disk.snapshot();
+    world.put(SECOND, "second", b"2");
+    world.peers[SECOND].disk.restore_data(&backup);
+    world.restart(SECOND);
+    world.only(&ROSTER);
+    let status = world.status(SECOND);
+    assert_eq!((status.lost_facts, status.pending_facts, status.orphaned_saves), (1, 0, 1));
+}
+
+#[test]
+fn a_kill_amid_the_copies_hides_no_lost_fact() {
+    for after in 0.. {
+        let mut world = World::new(1);
+        world.only(&[]);
+        world.put(OWNER, "hit", b"lost");
+        world.put(OWNER, "edited", b"old");
+        world.put(OWNER, "replaced", b"old");
+        world.put(OWNER, "photo", &bytes(1, 1_200_000));
+        world.put(OWNER, "edited", b"new");
+        world.put(OWNER, "replaced", b"new");
+        hit(&mut world, OWNER, RUNS, 0);
+        world.wake(&[OWNER, 2, 3, 4]);
+        world.peers[OWNER].failures.clear();
+        let error = DiskError::Failed("power".into());
+        let fault = Fault { point: Point::Sync, after, error, lands: true };
+        world.peers[OWNER].disk.set_fault(Some(fault));
+        world.peers[OWNER].backs_off = true;
+        world.wake(&[OWNER]);
+        world.peers[OWNER].disk.set_fault(None);
+        let was_killed = world.peers[OWNER].failures.pop().is_some();
+        world.restart(OWNER);
+        world.only(&ROSTER);
+        assert_eq!(world.status(OWNER).lost_facts, 1, "after {after}");
+        assert_eq!(world.settled(SECOND, "edited"), [b"new"]);
+        if !was_killed {
+            return assert!(after > 2);
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_was_abandoned_without_its_vault_catches_up_with_it() {
+    let (mut world, other) = (World::new(1), SPARE[0]);
+    world.put(OWNER, "note", b"precious");
+    world.run();
+    world.only(&[]);
+    world.peers[other].disk = memory::MemoryDisk::default();
+    world.peers[other].disk.restore_data(&world.peers[OWNER].disk.snapshot());
+    world.restart(other);
+    world.call(other, Node::abandon_identity).unwrap();
+    world.peers[OWNER].disk.restore_data(&world.peers[other].disk.snapshot());
+    world.restart(OWNER);
+    world.only(&ROSTER);
+    assert_eq!(world.settled(OWNER, "note"), [b"precious"]);
+}
