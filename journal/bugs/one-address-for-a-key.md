@@ -9,7 +9,7 @@ find them though its app had the new addresses. One signed list with wrong addre
 **Cause.** A spare, or a mailbox in a token, was dropped if its key was in the phone's list, whatever its address.
 
 **Fix.** A dial tries each address that the list, the app and the tokens give for the key, and fails only when all have. A token's mailbox is kept
-if its address is new, until the address in the list has given a link.
+if its address is new, and passed on until the address in the list has given a link.
 
 **A part of L7.** Edited invitations pushed out the mailboxes that a seated guardian had from its first, if its app had other relays. Letting a
 member keep what it had was tried, and undone: the tester of relays (a model) showed that dead addresses then fill its places for good, in plain

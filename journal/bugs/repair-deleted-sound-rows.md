@@ -40,4 +40,6 @@ seat's 32 logs to be free. A repair syncs once for each megabyte. There is one n
 another device's delete (rescue-revives-deleted-value). Only the data folder knew what was saved again (rescue-repeats-after-restore), and a metered
 wake skipped it (metered-wake-skips-rescue). A second repair forgot a first that a kill had cut short (killed-repair-costs-seat, killed-repair-hides-lost-save).
 
+Later faults, and the rules that now stand for markers and later writes, are in parked-saves-did-not-return.md.
+
 **Given up.** Signing the same positions again around the gap: that forks the log, and can settle a value whose chunks are gone.
