@@ -105,12 +105,22 @@ pub fn stored(
     ))
 }
 
-/// The facts that a row of a phone's store holds.
-pub fn facts_in_row(key: &[u8], row: &[u8]) -> Vec<FactId> {
+/// A run in a phone's store.
+pub struct StoredRun {
+    /// Its log.
+    pub log: LogId,
+    /// Its facts.
+    pub facts: Vec<FactId>,
+    /// Whether the first is a base.
+    pub is_base: bool,
+}
+
+/// The run in a row of a phone's store, if it holds one.
+pub fn run_in_row(key: &[u8], row: &[u8]) -> Option<StoredRun> {
     let table = RowKey::journal(0).row_bytes(&()) as usize;
     let is_run = key.get(table) == Some(&(Table::Segment as u8));
-    let segment = is_run.then(|| decode::<Segment>(row)).flatten();
-    segment.map(|it| it.index.ids).unwrap_or_default()
+    let Segment { index, run } = is_run.then(|| decode(row))??;
+    Some(StoredRun { log: run.log, facts: index.ids, is_base: run.base.is_some() })
 }
 
 /// The votes, receipts and closings of `journal` in a phone's store, whether or not they have left it.

@@ -165,7 +165,8 @@ fn rot_all(trial: &mut Trial<'_>) {
         let disk = trial.world.disk(guardian).snapshot();
         // Only one may lose another kind of row, since two could be the same commit.
         let any = std::mem::take(&mut is_first) && trial.dice.percent(30);
-        let rows = (0..).zip(disk.rows().map(|(key, row)| tap::facts_in_row(key, row)));
+        let runs = disk.rows().map(|(key, row)| tap::run_in_row(key, row));
+        let rows = (0..).zip(runs.map(|run| run.map(|it| it.facts).unwrap_or_default()));
         let rows = rows.filter(|(_, facts)| {
             (any || !facts.is_empty()) && !facts.iter().any(|it| hit.contains(it))
         });

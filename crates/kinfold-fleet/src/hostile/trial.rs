@@ -5,7 +5,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{JournalId, Phase, SaveState, Scope, Status, tap};
+use kinfold_core::{JournalId, Lane, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
     Bounded, Durable, Forward, OneCommit, OneSigner, Presence, Recovery, Shown, Shows, Sight,
@@ -14,7 +14,7 @@ use super::check::{
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
 use super::edits::{self, Edits};
-use super::ledger::{Ledger, Outcome, Values};
+use super::ledger::{Entry, Ledger, Outcome, Values};
 use super::lies::Turned;
 use super::life::Life;
 use super::moving::Change;
@@ -414,8 +414,20 @@ impl<'a> Trial<'a> {
             return Ok(());
         };
         let open = self.ledger.0.values().filter(|entry| entry.outcome.is_none() && !entry.harmed);
-        let pending = open.filter(|entry| entry.phone == phone).filter_map(|entry| entry.fact);
-        if wake.caught_up(&mut self.world, phone, self.journal, &pending.collect::<Vec<_>>())? {
+        // A large orphan stays on its phone, which saves it again or tells its user.
+        let is_large_orphan = |entry: &&Entry| {
+            let history = truth::versions(
+                self.world.disk(phone),
+                entry.key().unwrap_or_default(),
+                Scope::History,
+            );
+            let version = history.iter().find(|it| Some(it.save.fact) == entry.fact);
+            version
+                .is_some_and(|it| (it.state, it.save.log.lane) == (SaveState::Orphaned, Lane::Bulk))
+        };
+        let pending = open.filter(|entry| entry.phone == phone && !is_large_orphan(entry));
+        let pending = Vec::from_iter(pending.filter_map(|entry| entry.fact));
+        if wake.caught_up(&mut self.world, phone, self.journal, &pending)? {
             self.record("caught_up_checked", phone, format_args!(""));
         }
         Ok(())
@@ -427,7 +439,18 @@ impl<'a> Trial<'a> {
         if self.plan.spares.contains(&phone) {
             return self.one_signer.synced(phone, &disk, self.journal, &self.durable);
         }
-        let gone = self.durable.synced(phone, disk.clone(), self.journal);
+        let before = self.durable.held(phone).disk.clone();
+        let mut gone = self.durable.synced(phone, disk.clone(), self.journal);
+        // A new device takes back a base that fits nowhere (R16). No quorum can have held that.
+        if let [fact] = gone[..]
+            && self.plan.small_quota
+            && self.devices.contains(&phone)
+            && truth::run_of(&before, fact).is_some_and(|run| run.is_base)
+            && self.durable.shown(&self.world, fact).is_err()
+        {
+            self.record("base_taken_back", phone, format_args!("{fact:?}"));
+            gone.clear();
+        }
         let has_dropped_all = !gone.is_empty() && self.durable.held(phone).now.is_empty();
         let may_repair = self.rotted.contains(&phone);
         ensure!(

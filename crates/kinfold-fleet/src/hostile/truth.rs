@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::tap::{self, Said};
+use kinfold_core::tap::{self, Said, StoredRun};
 use kinfold_core::{
     Bin, Config, Depot, FactId, JournalId, Node, Result, Scope, Status, StoreDepot, Time, Version,
 };
@@ -54,10 +54,16 @@ pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Versio
 /// The facts that were written in the row `key` of `disk`.
 pub(super) fn facts_in_row(disk: &MemoryDisk, key: &[u8]) -> Vec<FactId> {
     let rows = disk.snapshot().without_rot();
+    let run = rows.rows().find(|row| row.0 == key).and_then(|(key, row)| tap::run_in_row(key, row));
+    run.map(|run| run.facts).unwrap_or_default()
+}
+
+/// The run on a phone's `disk` that holds `fact`.
+pub(super) fn run_of(disk: &MemoryDisk, fact: FactId) -> Option<StoredRun> {
+    let rows = disk.snapshot().without_rot();
     rows.rows()
-        .filter(|row| row.0 == key)
-        .flat_map(|(key, row)| tap::facts_in_row(key, row))
-        .collect()
+        .filter_map(|(key, row)| tap::run_in_row(key, row))
+        .find(|it| it.facts.contains(&fact))
 }
 
 /// The bytes of the rows on a relay's `disk`, with those that it has not synced.
