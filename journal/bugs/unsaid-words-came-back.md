@@ -39,6 +39,10 @@ truly won, so no rival can come of it. Such a closing can still be an unsaid one
 would have had to fetch that fact in the very change that crashed, and the vault's later closing covers it. The model has no earlier release, and its rule is unchanged.
 `tests/formats/backups.rs` shows a folder that keeps the commit, and one that does not.
 
+**Left open from 0.5.0** (old-vault-lacks-its-proposal). That guardian now keeps its commit and facts, but the recovery still waits. A vault of 0.5.0 holds only the hash of
+the proposal that it closed for, and the backup is older than the proposal. With the device, two guardians and the relays gone, nobody can finish that commit. Nor may the
+guardian help a rival: the two lost guardians may have closed too, and there would then be two commits.
+
 **Given up.** Telling exactly whether a change reached the vault: that takes a list of all openings, or a third sync for each change.
 
 **Left.** If damage also destroys the store's copy of the last change, only the other two rules and the versions apply: an unsaid receipt can
