@@ -10,6 +10,7 @@
 //! | --- | --- |
 //! | A fact that came to a peer during the wake, or that it lost before it spoke | No frame need have shown it. |
 //! | The facts of a removed phone | Nobody may take them. |
+//! | The unsettled facts of a seat that has ended, if the phone has no room for them | They are orphans, which fail no wake (R16). |
 //! | A save that a phone took, and may have lost in a crash | Only a relay syncs before it confirms. |
 //! | A save that a peer has lost, while word of that is on its way or the peer has yet to notice | The peer had confirmed it. |
 
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::{MemoryDisk, Snapshot};
-use kinfold_core::{DiskError, Error, FactId, Hash, JournalId, Phase, Role, tap};
+use kinfold_core::{DiskError, Error, FactId, Hash, JournalId, Node, Phase, Role, tap};
 
 use crate::hostile::trial::Stage;
 use crate::hostile::truth;
@@ -110,6 +111,14 @@ impl Wake {
         };
         let held = truth::facts(world.disk(phone), journal);
         let epoch = status.epoch.context("it is active in no epoch")?;
+        let is_on_a_quorum = |world: &Stage, fact: FactId| {
+            let others = self.began.keys().filter(|host| **host != phone);
+            let holders = others.filter(|host| {
+                active(world.disk(**host)).is_some_and(|it| it.role == Role::Guardian)
+                    && truth::facts(world.disk(**host), journal).contains(&fact)
+            });
+            holders.count() >= status.threshold
+        };
         let mut is_level = false;
         for (peer, heard) in &self.heard {
             // What was there at both moments, since the disk may have been wiped in between.
@@ -117,6 +126,16 @@ impl Wake {
                 truth::holdings(&disk.cloned().unwrap_or_default().to_disk(), journal, epoch)
             });
             let lacking = before.facts.intersection(&then.facts).filter(|it| !held.contains(it));
+            let is_full = world.counters(phone).is_some_and(|it| it.full_sent > 0);
+            let is_orphan = |fact: &&FactId| {
+                let run = truth::run_of(&heard.disks.1.to_disk(), **fact);
+                let ended = |node: &mut Node| {
+                    run.map_or(Ok(None), |it| tap::seat_end(node, journal, it.log))
+                };
+                truth::read(world.disk(phone), ended).flatten().is_some()
+                    && !is_on_a_quorum(world, **fact)
+            };
+            let lacking = lacking.filter(|fact| !(is_full && is_orphan(fact)));
             let (lacking, name) = (lacking.count(), world.name(*peer));
             let has_commit = before.closings.min(then.closings) >= status.threshold;
             // Nobody may take facts from a phone that has been removed. Its commits still count.
@@ -140,14 +159,7 @@ impl Wake {
         let had = truth::facts(&began, journal);
         let mut unsent: BTreeSet<_> = pending.iter().filter(|fact| had.contains(fact)).collect();
         // A mailbox may forget what a quorum holds.
-        unsent.retain(|fact| {
-            let others = self.began.keys().filter(|host| **host != phone);
-            let holders = others.filter(|host| {
-                active(world.disk(**host)).is_some_and(|it| it.role == Role::Guardian)
-                    && truth::facts(world.disk(**host), journal).contains(fact)
-            });
-            holders.count() < status.threshold
-        });
+        unsent.retain(|fact| !is_on_a_quorum(world, **fact));
         for (peer, heard) in &self.heard {
             if unsent.is_empty() {
                 return Ok(true);
