@@ -118,17 +118,17 @@ impl Node {
     }
 
     /// A new device shows the data only once it has the keys and all that was acknowledged before.
+    /// None of that is under the key of a later epoch, so it waits for no such fact.
     fn become_ready(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
         let record = &self.keeper.record(journal.id)?.device;
-        let root = &journal.root;
+        let (root, needs_base) = (&journal.root, record.needs_base);
         if record.ready
             || root.local.keys < device.joined + 2
-            || !root.local.indexed.covers(&root.settled)
+            || !self.has_opened(journal, &root.settled)?
         {
             return Ok(());
         }
-        let mut ready =
-            !record.needs_base && journal.take_over(&mut self.rows, device.joined)?.is_some();
+        let mut ready = !needs_base && journal.take_over(&mut self.rows, device.joined)?.is_some();
         for place in root.settled.places() {
             let own = root.branches[place.branch].tip.log.seat == device.number;
             ready |= own && journal.closure(&mut self.rows, place)?.based >= device.joined.max(1);
