@@ -12,3 +12,5 @@ Case: verify-accepts-altered-card-keys (L17). Found by testers (models), the fir
 can hide names, but cannot show a false one.
 
 **Left.** A thief's large proposals can still take the guardians past their bound while an honest one is out. It then waits until it is cancelled, since it may yet win.
+The test is `known_issue_a_thiefs_large_proposal_keeps_a_rotation_waiting`. No cure was built. Guardians could leave an epoch's proposals out of the count, but a full replica would still have to store
+the honest one. And a thief who only rotates uses up the same room, after which the operation is refused. Either way, a recovery or a guardian change goes on.

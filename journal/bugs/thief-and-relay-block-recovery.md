@@ -9,8 +9,8 @@ the device alone, the same test passes.
 **Cause.** Until a run reaches the head that a closing names, nothing shows that it leads there. None can be dropped later, since a fact that one
 survivor has receipted may be acknowledged, and the room is bounded.
 
-**Tried.** Only to show it. Three tests without a liar did not block a recovery: four thefts in a row, 25 replicas that were each filled
-differently, and 24 mailboxes that held only the commits. So the other two forms in docs/guarantees.md have no test.
+**Other forms.** Three tests without a liar did not block a recovery: four thefts in a row, 25 replicas that were each filled
+differently, and 24 mailboxes that held only the commits. So the other two in docs/guarantees.md have no test.
 
 **Cures that were thought through, and not built.**
 
@@ -19,8 +19,34 @@ differently, and 24 mailboxes that held only the commits. So the other two forms
 | Refuse a run that has the awaited position and another hash. | It passes the test, whose forks have one fact. With two, each junk fork ends below the awaited position. |
 | Give each relay a reserve of its own. | Each guardian then holds other junk, and its next closing names that. The next take-over needs five such reserves. |
 | Drop what no closing names once the reserve is full. | The guardian may have receipted it. And the bad relay fills the room again before the other is heard. |
+| Take only what both relays offer. | A bad relay then blocks a recovery by withholding. |
+| Go back to today's rule after a long wait. | The thief can cause that wait, as the table below shows. |
 
-**The cure that is left** is to prove a fork from its head downwards. The relay would first send the hash of each body, last fact first, and the phone would let a run use the reserve only
-if its last fact is among those. That is sound, since a phone then stores nothing from a relay that no closing names, and guardians are not filled. It needs a new message that is
-paged and survives short wakes, and rows for the proven hashes. It must also reach through parents to the logs below a base, and serve a guardian that is behind. A fault in any of these blocks
-recoveries with no bad relay at all, so it was not begun at the end of a round.
+## The attempt: proving a fork from its head
+
+It was built in the journal's rule for room, and given up. A relay first gives its runs last first, with hashes in place of bodies. A fact is **proven** if a closing
+names it, or a proven fact does, and the phone keeps a row for each. A relay's run may use the reserve only if it is proven.
+
+**What breaks it.** A run has one signature, on its last fact, so nobody can cut it short. A thief can give a guardian the fact `a`, and the honest relay `a` and `b` in one run. The guardian's
+closing names `a`, and the relay can pass that on only with `b`, which nothing proves. Call `b` the run's **tail**. If the real fork goes on from `a`, each tail also costs a branch.
+So the rule got a bound on the runs with a tail that each relay may bring.
+
+Each case ran on real replicas with real signatures: three surviving guardians that the thief has each filled differently, and an honest relay between them. The table says whether all three take the epoch over.
+
+| Case | Today | No tails | 64 for each relay | Any number |
+| --- | --- | --- | --- | --- |
+| A bad relay offers 1,408 junk forks of 1, 2 or 9 facts. | no | yes | yes | not run |
+| A bad relay gives a real fork of 1,408 facts, with a tail on each. | no | yes | yes | **no** |
+| No bad relay. The thief gives the honest one a real fork with 30 tails. | yes | **no** | yes | yes |
+| No bad relay. The same, and two guardians pass on 30 more each and are then lost. | yes | **no** | **no** | yes |
+
+Each bound that stops the bad relay lets a thief alone block a recovery that ends today, which is worse than the bug. A bound between the last two does not help. Each guardian takes other tails
+from the bad relay and names them in its next closing, so the reserve must hold the bound five times over. The honest relay can then be given all of those as tails.
+
+The rule failed at this level, so it got no messages, and the simulator was not run on it.
+
+**What might still work.** Neither has been built.
+
+- Guardians sign the tips of all that they hold before they give it, and those prove facts too. An honest relay's tails then come only from what it took on a device's word, which one share bounds.
+  That takes a new statement, the paged proofs, a count for each relay, and a reserve of about twice the size.
+- A replica keeps only the proven facts of a run, with the tail's hashes in place of a signature of their own. That changes R1, the stored runs, repairs and backups.

@@ -37,4 +37,13 @@ and recovered again, and its oldest value was read.
 
 **What remains.** A deal of 0.6.0 has no handovers, so its false wrap still needs a device with the true keys. `health` stays false after a false wrap until the next deal, though a recovery would work.
 
+**Review.** A model that did not write the handovers read them, and found nothing to change.
+
+- The lock's key comes from the pairing and the ephemeral point, under a domain of its own. Both points are checked to be in their groups and not zero. The signature that opens it has
+  its own namespace, and is on a state, which names the identity and the epoch. The cipher binds the journal and the guardian, the statement is signed, and each share is checked against the old group.
+- Only the deal that won gets handovers. A refused set of guardians has another group key, and neither the old guardians, fewer than t new ones, nor a device that left before the deal can make that signature.
+- The old group's secret gives a valid threshold signature on a rival commit for a past epoch. Replicas and `verify` refuse that without a quorum's closings, and halt on nothing less. So against a
+  device, past epochs now rest on the seats' keys alone. Whoever checks a chain with other software must check the closings too.
+- HPKE cannot do this job. The device that will need the shares has no key yet, and a key that the dealer publishes could be a false one. The lock is one pairing from `blstrs` and the cipher that bodies use.
+
 **Given up.** Wrapping all keys in every deal. Each deal, and each guardian's vault during its vote, would grow with the identity's age.

@@ -24,7 +24,10 @@ A lost save that turns up is a concurrent value beside a conditional one. No sto
 
 **A thief could use that.** A fact under a key that does not exist held up the other devices' saves until its author was removed. A device now waits only for the keys of epochs that it knows
 of. Its writes do not descend from a fact under any later key, so they stay concurrent with it if that key comes. The test is
-`a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving`. Until the removal, reads still say that keys wait, and a device that is added is not ready.
+`a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving`. Until the removal, reads still say that keys wait.
+
+A device that was added did not become ready either, since it waited for every settled fact to open. It now goes by the same rule. No honest fact from before its seat is under a later
+epoch's key, so it still shows all of those. The test is `a_fact_under_a_key_that_never_comes_holds_up_no_new_device`.
 
 **Given up.** Naming only opened facts as parents: the device's own log may already descend from the others, through a base or a note.
 Answering `busy` to conditional saves after a loss: a loss can last for good.
