@@ -6,16 +6,25 @@ Case: deal-after-new-key-opens-to-old-vault. Found by the tester of agreement an
 
 **Cause.** Seal keys come in answers to the challenges of one seat. A new seat had none, and the deal fell back to the keys of the guardians' seats in silence.
 
-**Fix.** A new seat challenges at once, and a recovering one together with its base. Until a guardian answers, a device that was added takes the seal key that another device was given.
+**Fix.** A new seat challenges at once, and a recovering one together with its base.
 A device that is not of the genesis holds back its deal until it has the seal keys of a quorum, so that old copies open fewer than t shares. That wait ends after 60 hours, the time of 3 challenges.
 
-**Tests.** `a_device_with_a_new_key_deals_only_once_a_quorum_has_given_it_seal_keys` and `a_recovered_or_added_device_has_seal_keys_as_soon_as_it_can_deal`.
+**Tests.** `a_device_with_a_new_key_deals_only_once_a_quorum_has_given_it_seal_keys` and `a_recovered_or_added_device_has_seal_keys_after_one_wake_of_a_quorum`.
 
-**Cost.** A guardian change straight after an only device's `replace-key` stays queued for one more wake of a quorum. If both mailboxes hide a guardian's last four answers from an added device, that guardian gets a share
-that it cannot open, and reports it.
+**Cost.** A guardian change straight after a device has got a new seat stays queued for one more wake of a quorum.
 
-**A sleeping guardian** (sleeping-guardians-old-vault-opens-deal) still got a share that its old copies opened, since its last proof went with the seat that it was for. Replicas now keep a
-guardian's last proof even if its device has left, until the guardian gives another (`journal/proofs.rs`). The deal uses that seal key, and the guardian keeps its secret. It costs one
-proof and 40 bytes of vault for each guardian. The test is `a_deal_shuts_out_the_old_vault_of_a_guardian_that_has_slept_since_the_device_got_its_seat`.
+## A sleeping guardian (open)
 
-**Given up.** Waiting for every guardian, which lets one sleeper hold up each change after a recovery. A statement of its own for the last seal key, which every journal would pay for daily.
+A guardian that has not answered the dealing seat gets a share that its old copies open (sleeping-guardians-old-vault-opens-deal). That is fewer than t shares.
+Test: `known_issue_a_deal_shuts_out_the_old_vault_of_a_guardian_that_has_slept_since_the_devices_seat`.
+
+**Tried, and undone.** An added device took the seal key that another device was given, and e119bbe had replicas keep a guardian's last proof to a device that had
+left. Both cured it, and both were unsound. The tester of removals and guardian changes (a model) showed that on f7c8b48 (deal-sealed-to-dropped-key): two guardians
+answer four more challenges, the relays lose those answers, and the deal is sealed to keys that the two have dropped. Only three guardians then hold shares. That is worse than
+the bug, so a device now uses only answers to its own last challenges. Test: `a_deal_uses_no_key_that_a_sleeping_guardian_has_dropped`, which failed for both.
+
+**Given up.**
+
+- Waiting for every guardian, which lets one sleeper hold up each change after a recovery.
+- Keeping every key. A key that an old copy cannot derive needs fresh bytes, so the vault would grow by 15 KB a year for each device of each ward.
+- Dropping a key once a quorum has answered a later challenge. That does not show that they hold this guardian's answer. It would take each proof to name all the others.

@@ -13,7 +13,6 @@ mod liars;
 mod logs;
 mod mailbox;
 mod poll;
-mod proofs;
 mod rebuild;
 mod retired;
 mod room;

@@ -93,7 +93,6 @@ impl Journal {
             self.root.shelved =
                 shelf.iter().fold(self.root.shelved, |sum, i| sum.wrapping_add(i.id));
         }
-        self.drop_spent_proofs(rows)?;
         early.iter().try_for_each(|statement| self.count_statement(rows, statement))
     }
 
@@ -119,7 +118,6 @@ impl Journal {
         if replaced == Some(item)
             || (older && !vouches)
             || (slot.kind.is_passing() && statement.epoch < current)
-            || (slot.kind == Kind::Proof && self.is_spent_proof(rows, statement.author, item)?)
         {
             return Ok(Verdict::Known);
         }
@@ -187,11 +185,6 @@ impl Journal {
             // Or a thief could silence a device's warning against his recovery by removing it.
             (None, Body::Objections(_)) => {
                 self.former_device(rows, statement.author)?.map(|device| device.seat.key.0)
-            }
-            (None, Body::Proof { device, .. })
-                if epoch.circle.guardian(statement.author).is_some() =>
-            {
-                self.was_seated(rows, *device)?.then_some(statement.author.0)
             }
             (key, _) => key,
         })
@@ -286,7 +279,6 @@ impl Journal {
                 self.judge_closings(rows, epoch)?;
                 self.credit_closing(rows, epoch, author, &closing.heads)
             }
-            Body::Proof { .. } | Body::OldProof { .. } => self.drop_spent_proofs(rows),
             Body::Stance(_) if !self.root.leavers_free => {
                 self.root.leavers_free = self.taken_over_count(rows)? == self.root.covers.len();
                 Ok(())

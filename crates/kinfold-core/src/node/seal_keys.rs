@@ -10,9 +10,9 @@ use super::Node;
 use crate::crypto::{SealKey, SigningSecret};
 use crate::journal::Journal;
 use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
-use crate::roster::{Deal, Device, Seat};
+use crate::roster::{Deal, Seat};
 use crate::statement::{Body, Slot};
-use crate::{Error, Hash, JournalId, Result, SeatKey};
+use crate::{Hash, JournalId, Result};
 
 /// The secret of a seal key that a guardian has given to a device.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,18 +43,9 @@ impl Node {
         all.push(Given { secret, device, challenge, proposed: None });
 
         let (deals, mut kept) = (self.deals_in_use(journal)?, Vec::new());
-        // A deal that is on its way may use the last key that it gave to a seat which has left.
-        let me = self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
-        let parting =
-            me.map(|(_, seat)| self.parting_seal_key(journal, seat)).transpose()?.flatten();
-        let last_to_gone = all.iter().rposition(|given| {
-            !journal.epoch.has_device(given.device)
-                && parting.is_none_or(|key| key == given.secret.seal_key())
-        });
         for (index, given) in all.iter().enumerate() {
             let later = all[index..].iter().filter(|later| later.device == given.device).count();
             if (journal.epoch.has_device(given.device) && later <= SEAL_KEYS_MAX)
-                || Some(index) == last_to_gone
                 || given.proposed >= Some(journal.epoch.number)
                 || deals.iter().any(|(deal, index)| given.opens(journal.id, deal, *index))
             {
@@ -85,56 +76,18 @@ impl Node {
     }
 
     /// The key with which `guardian` answered one of this device's last challenges, if it has.
-    /// It may have dropped any older one. A device that was added, and has had no answer yet, takes
-    /// the key that another was given.
+    /// It may have dropped any other: only a device knows which of its challenges are the last.
     pub(super) fn newest_seal_key(
         &mut self,
         journal: &Journal,
         guardian: &Seat,
     ) -> Result<Option<SealKey>> {
         let Some(device) = self.device(journal) else { return Ok(None) };
-        let mut answer_to = |device: &Device| {
-            let slot = super::health::proof_slot(guardian.key, device.seat.key);
-            Ok::<_, Error>(match journal.statement(&mut self.rows, slot)?.map(|proof| proof.body) {
-                Some(Body::Proof { nonce, seal, .. }) => Some((short(nonce), seal)),
-                _ => None,
-            })
-        };
-        if let Some((nonce, seal)) = answer_to(&device)? {
-            let challenges = &self.keeper.record(journal.id)?.device.challenges;
-            return Ok(challenges.contains(&nonce).then_some(seal));
-        }
-        let others = journal.epoch.devices.iter().filter(|_| device.joined > 0);
-        let answer = others.map(answer_to).find_map(Result::transpose).transpose()?;
-        Ok(answer.map(|(_, seal)| seal))
-    }
-
-    /// The key to seal the share of `guardian` to, unless that must be its seat's. One that has slept
-    /// since the last device left gave it in its last proof to that device.
-    pub(super) fn seal_key_to_use(
-        &mut self,
-        journal: &Journal,
-        guardian: &Seat,
-    ) -> Result<Option<SealKey>> {
-        let own = self.device(journal).map(|it| Slot::of_proof(guardian.key, it.seat.key));
-        let has_answered = own.map(|slot| journal.item(&mut self.rows, slot)).transpose()?;
-        match self.newest_seal_key(journal, guardian)? {
-            None if has_answered.flatten().is_none() => {
-                self.parting_seal_key(journal, guardian.key)
-            }
-            newest => Ok(newest),
-        }
-    }
-
-    fn parting_seal_key(
-        &mut self,
-        journal: &Journal,
-        guardian: SeatKey,
-    ) -> Result<Option<SealKey>> {
-        Ok(match journal.parting_proof(&mut self.rows, guardian)?.map(|proof| proof.body) {
-            Some(Body::Proof { seal, .. }) => Some(seal),
-            _ => None,
-        })
+        let slot = Slot::of_proof(guardian.key, device.seat.key);
+        let proof = journal.statement(&mut self.rows, slot)?.map(|proof| proof.body);
+        let Some(Body::Proof { nonce, seal, .. }) = proof else { return Ok(None) };
+        let challenges = &self.keeper.record(journal.id)?.device.challenges;
+        Ok(challenges.contains(&short(nonce)).then_some(seal))
     }
 
     pub(crate) fn opens_a_share(&self, replica: &mut Self, id: JournalId) -> Result<bool> {

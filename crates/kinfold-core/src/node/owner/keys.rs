@@ -152,7 +152,7 @@ impl Node {
             } else {
                 encode(share)
             });
-            let mut keys = self.seal_key_to_use(journal, seat)?.into_iter().chain([seat.seal]);
+            let mut keys = self.newest_seal_key(journal, seat)?.into_iter().chain([seat.seal]);
             let sealed = keys.find_map(|key| key.seal(&mut self.rng, &context, &share));
             sealed.ok_or_else(|| {
                 Error::Invalid(format!(

@@ -64,7 +64,7 @@ fn a_device_with_a_new_key_deals_only_once_a_quorum_has_given_it_seal_keys() {
 }
 
 #[test]
-fn a_recovered_or_added_device_has_seal_keys_as_soon_as_it_can_deal() {
+fn a_recovered_or_added_device_has_seal_keys_after_one_wake_of_a_quorum() {
     for recovers in [true, false] {
         let mut world = with_a_note();
         if recovers {
@@ -76,9 +76,7 @@ fn a_recovered_or_added_device_has_seal_keys_as_soon_as_it_can_deal() {
         }
         world.only(&GUARDIANS);
         world.wake(&[NEW]);
-        if recovers {
-            world.wake(&[2, 3, 4, NEW]);
-        }
+        world.wake(&[2, 3, 4, NEW]);
         let guardians = Vec::from_iter(GUARDIANS.map(|phone| world.peers[phone].key));
         let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
         let change = world.propose(NEW, Operation::SetHolders(holders));
