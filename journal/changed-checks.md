@@ -39,3 +39,11 @@ A model that wrote none of these changes read them, without running them, at com
 | `cli/bounds.rs`, `destination/mod.rs`, `agreement/`, `node/deletion.rs`, `disk/import.rs`, `formats/nodes.rs`, `fuzzing/secrets.rs`, the fuzz target for settings, `benches/ten_years.rs`, `bindings/build`, `bindings/run` | New signatures, visibility and shared functions. | As strict. No input or assertion differs. |
 
 Since then, the writer in `depot_crash.rs` ends with a bare `sync`, as its row asks. [what-the-simulator-missed.md](what-the-simulator-missed.md) has the later changes to `quiet.rs` and to `fleet hostile`.
+
+## The expected failure of a stripped rival (L3)
+
+Commit ccf5cc9 replaced `known_issue_a_replica_that_lacks_a_releases_head_takes_its_rival_without_a_body`. A model that did not write that change read it, and ran the new test of a guardian.
+
+**Verdict: as strict for a guardian, and a little weaker for other replicas.** The old test demanded that one replica ends with the rival's body. Its successor in `refusals.rs` shows only that the gap is found, and that a relay
+reports damage. `a_guardian_vouches_for_no_stripped_rival_and_fetches_its_body` makes the old demand of a whole node. It also demands that the guardian gives no receipt meanwhile, and that the owner reads the value.
+Neither test follows a device, a friend or a mailbox until it has the body again. None of those vouches for a fact.

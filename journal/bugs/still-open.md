@@ -8,6 +8,5 @@ These have no case yet:
 - A member with no room for a journal keeps a small relay from forgetting it.
 - Small saves stay pending while they need the receipt of a guardian that has lost its data folder and has only a metered link.
 - A thief's guardian change that was committed under 0.6.0 has no handovers, so its false wrap is mended only by a device with the true keys.
-- A stolen device with altered software can keep a device that is being added from becoming ready, and an honest proposal near the end of the chain's room from ending, until it is removed or the proposal cancelled.
 - A save that a repair made again survives another device's delete, if that device saw only the pending original and no quorum had either.
 - `export`, `import`, `space` and `compact` hold or read all keys at once.
