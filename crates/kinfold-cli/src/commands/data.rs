@@ -27,7 +27,11 @@ pub const VERSION_DIGITS: usize = 12;
 pub fn why_outdated(phone: &mut Client) -> Result<Option<&'static str>> {
     let status = journal_of(phone, None)?;
     let large = status.large_values_wait.then_some("large values wait for an unmetered link");
-    Ok(large.or(status.keys_wait.then_some("new saves wait for a sync to bring their keys")))
+    let keys = match status.phase {
+        kinfold::Phase::Removed => "this phone was removed before it had the keys to some saves",
+        _ => "new saves wait for a sync to bring their keys",
+    };
+    Ok(large.or(status.keys_wait.then_some(keys)))
 }
 
 pub fn hint_if_outdated(phone: &mut Client, globals: &Globals) -> Result<()> {

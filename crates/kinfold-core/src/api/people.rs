@@ -224,13 +224,13 @@ pub struct Status {
     pub lost_facts: u64,
     /// The last of those in each log. They tell one loss from another.
     pub lost_tips: Vec<Head>,
-    /// On a device: the orphans that it can read, up to 256. All its data is acknowledged only if
-    /// this and `pending_facts` are both 0.
+    /// On a device: its orphans, up to 256, with the facts that may prove to be orphans once their key
+    /// comes. All its data is acknowledged only if this and `pending_facts` are both 0.
     pub orphaned_saves: u64,
     /// On a device: settled facts that none of its keys opens. Reads leave them out.
     pub unreadable_facts: u64,
     /// On a device: settled facts wait for their data key. Until a sync brings it, reads may be
-    /// outdated and saves are busy.
+    /// outdated and saves are busy. A removed device gets it only with a new seat.
     pub keys_wait: bool,
     /// Bytes of facts held.
     pub bytes: u64,

@@ -28,9 +28,15 @@ impl Node {
             };
             let (carried, orphaned_saves) =
                 (node.carried_facts(journal)?, node.count_orphans(journal)?);
-            let keys_wait = matches!(phase, Phase::Active | Phase::Halted)
-                && node.device(journal).is_some()
-                && node.lacks_keys(journal)?;
+            let shows_values = match phase {
+                Phase::Active | Phase::Halted => node.device(journal).is_some(),
+                Phase::Removed => {
+                    node.own_journal() == Some(journal.id)
+                        && node.keeper.record(journal.id)?.device.ready
+                }
+                _ => false,
+            };
+            let keys_wait = shows_values && node.lacks_keys(journal)?;
             let unreadable_facts = node.count_unreadable(journal)?;
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
             let mut missing = 0;

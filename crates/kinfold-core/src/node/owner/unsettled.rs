@@ -160,13 +160,16 @@ impl Node {
     }
 
     /// How many orphans this phone holds, up to [`ORPHANS_COUNTED_MAX`]. A fact that it cannot open
-    /// yet may be one, so it counts.
+    /// yet may be one, so it counts, unless the phone has been removed and will get no more keys.
     pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
         if self.own_journal() != Some(journal.id) || unsettled_of_the_departed(journal).is_empty() {
             return Ok(0);
         }
         self.index_waiting(journal)?;
         let mut count = self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64;
+        if self.keeper.record(journal.id)?.retired {
+            return Ok(count);
+        }
         for (branch, seqs) in self.orphaned_facts(journal)? {
             count += seqs.end() - journal.root.local.indexed.get(branch).max(seqs.start() - 1);
         }

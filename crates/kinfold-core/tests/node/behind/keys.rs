@@ -75,3 +75,42 @@ fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
     }
     assert!(has_lacked_keys);
 }
+
+#[test]
+fn a_phone_that_is_removed_before_its_keys_have_come_says_what_it_cannot_show() {
+    let mut world = World::new(1);
+    world.put(OWNER, "pin", b"1234");
+    world.run();
+    assert_eq!(world.settled(SECOND, "pin"), [b"1234"]);
+    world.set_online(SECOND, false);
+    let [save, ..] = ["note", "later", "last"].map(|key| {
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+        let save = world.put(OWNER, key, b"text");
+        world.run();
+        save
+    });
+    world.only(&[OWNER]);
+    world.put(OWNER, "draft", b"text");
+    world.put(OWNER, "video", &bytes(1, 3_000_000));
+    world.run();
+    world.set_online(SECOND, true);
+    while !matches!(world.status(SECOND), Status { keys_wait: true, bytes: 50_000.., .. }) {
+        world.run_frames(1);
+    }
+    world.set_online(SECOND, false);
+    world.only(&[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.recover(SPARE[0], &[2, 3, 4]);
+    world.only(&[SPARE[0], 2, 3, 4]);
+    world.wake(&[SECOND]);
+
+    let status = world.status(SECOND);
+    assert!(status.phase == Phase::Removed && world.acked(SECOND, save));
+    assert!(world.settled(SECOND, "note").is_empty());
+    let pin = world.call(SECOND, |node| node.get(&"pin".into(), Scope::Settled)).unwrap();
+    let orphans = world.call(SECOND, |node| node.orphans(None, 10)).unwrap();
+    assert!(pin[0].may_be_outdated);
+    assert_eq!((status.keys_wait, status.orphaned_saves), (true, orphans.len() as u64));
+}
