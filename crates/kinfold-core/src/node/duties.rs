@@ -80,7 +80,12 @@ impl Node {
     fn act_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.keeper.record(journal.id)?;
         if journal.root.chain < record.chain.max(1) || record.retired {
-            return Ok(());
+            // Nobody gives the commits back to a phone that never got its seat, but it may resign.
+            return if self.is_turned_away(journal.id) {
+                self.retire_if_free(journal)
+            } else {
+                Ok(())
+            };
         }
         let seated = record.seat_in(&journal.epoch).is_some();
         if self.net.has_fetched(journal.id) && !journal.root.halted {

@@ -193,7 +193,7 @@ impl Node {
                 record.unseated.map_or(Phase::Removed, |_| Phase::Invited)
             }
             _ if recovering => Phase::Recovering,
-            _ if record.behind => Phase::CatchingUp,
+            _ if record.behind && !self.only_awaits_seat(journal)? => Phase::CatchingUp,
             // Its duties have yet to note the new seat.
             Some(_) if record.is_stale() => Phase::CatchingUp,
             _ if journal.root.halted => Phase::Halted,
@@ -208,6 +208,18 @@ impl Node {
             None if is_invited => Phase::Invited,
             None => Phase::Removed,
         })
+    }
+
+    /// Whether this phone has an unused acceptance and no seat. Nobody then gives it what its data
+    /// folder has lost, so it is not catching up.
+    pub(super) fn only_awaits_seat(&self, journal: &Journal) -> Result<bool> {
+        let record = self.keeper.record(journal.id)?;
+        let has_lost_no_seat = journal.root.chain >= record.chain
+            || record.seats.len() == 1
+            || self.is_turned_away(journal.id);
+        Ok(record.unseated.is_some()
+            && record.seat_in(&journal.epoch).is_none()
+            && has_lost_no_seat)
     }
 
     /// Fails unless this phone may show its epoch and roster, and makes the vault remember them.

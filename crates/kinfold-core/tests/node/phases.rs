@@ -1,6 +1,7 @@
 //! From every phase a phone can finish or give up, and it keeps the seats that it holds for others.
 
 mod overtaken;
+mod walks;
 
 use kinfold_core::*;
 

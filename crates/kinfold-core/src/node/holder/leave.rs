@@ -34,8 +34,8 @@ impl Node {
     /// again if it gets one.
     pub(in crate::node) fn start_notice(&mut self, journal: &Journal) -> Result<()> {
         let (id, record) = (journal.id, self.keeper.record(journal.id)?);
-        let is_seatless =
-            journal.root.chain >= record.chain && record.seat_in(&journal.epoch).is_none();
+        let is_seatless = (journal.root.chain >= record.chain || self.is_turned_away(id))
+            && record.seat_in(&journal.epoch).is_none();
         let is_seatless = is_seatless && (record.version == 0 || self.net.is_denied(id));
         if record.guardian.resigned_until_s == Some(UNTIMED)
             && (is_seatless || self.net.is_in_touch(id))

@@ -427,7 +427,8 @@ impl Node {
         journal.try_commit(&mut self.rows)
     }
 
-    /// Withdraws the first operation if it is a guardian change with a newcomer that has lost its key.
+    /// Withdraws the first operation if it is a guardian change with a newcomer that has lost its
+    /// key or resigned. Its word does not say which.
     ///
     /// The newcomer may have confirmed before that, so the change could still win. It is refused
     /// only once a rotation, or anything else, has won in its place.
@@ -459,7 +460,8 @@ impl Node {
         names.sort();
         names.dedup();
         let why = format!(
-            "{} lost the key of the new seat after accepting, and must accept a new invitation",
+            "{} lost the key of the new seat or resigned after accepting, and must accept a new \
+             invitation",
             names.join(" and ")
         );
         let withdraw = Intent::Withdraw(self.forget_acceptances(journal, circle, why)?);

@@ -52,7 +52,9 @@ impl Node {
         let own = own.transpose()?;
         let is_revoked = own.is_some_and(|own| own.retired);
         let is_device = own.is_some_and(|own| own.device.ready && own.founding.is_none());
-        let unseated = record.unseated.filter(|_| record.invited == invited && !is_revoked);
+        // A phone that has abandoned the identity since no longer has that seat's key.
+        let unseated = record.unseated.filter(|key| record.seats.contains(key));
+        let unseated = unseated.filter(|_| record.invited == invited && !is_revoked);
         let seat = match unseated {
             Some(key) => self.seat(id, key)?,
             None => self.new_seat(id)?,

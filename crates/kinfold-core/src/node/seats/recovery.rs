@@ -74,7 +74,9 @@ impl Node {
         }
         // A device that lost only its data folder gets everything back without a recovery.
         let refetches = |r: &Record| r.behind && r.device.ready && !r.seats.is_empty();
-        if self.keeper.record(link.journal).is_ok_and(refetches) {
+        if self.keeper.record(link.journal).is_ok_and(refetches)
+            && !self.with(link.journal, |node, journal| node.only_awaits_seat(journal))?
+        {
             return Err(Error::Busy(Busy::CatchingUp));
         }
         self.expect_seat(

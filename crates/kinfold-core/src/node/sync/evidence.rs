@@ -27,6 +27,8 @@ pub(super) struct TopicEvidence {
     withdrawn: BTreeMap<(PeerKey, LogId), Head>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
+    /// It is behind, but had only an unused acceptance when a peer last spoke.
+    awaits_seat: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
     pub parted: Option<PeerKey>,
 }
@@ -135,6 +137,11 @@ impl Node {
 
     /// Notes whether `message` shows that its sender may hold more than this phone, or says what.
     pub(super) fn note_word(&mut self, journal: &Journal, link: LinkId, message: &Message) {
+        let is_behind = self.keeper.record(journal.id).is_ok_and(|record| record.behind);
+        let awaits_seat = is_behind && self.only_awaits_seat(journal) == Ok(true);
+        if let Some(topic) = self.net.topics.get_mut(&journal.id) {
+            topic.evidence.awaits_seat = awaits_seat;
+        }
         let Some(channel) = self.net.channel(journal.id, link) else { return };
         let has_named = channel.question().is_some_and(|question| question.has.is_some());
         channel.may_have_more = match message {
@@ -251,7 +258,9 @@ impl Node {
         lacks.extend(is_full.then_some((None, Cause::Full)));
         let has_work = self.due.contains(&id) || self.net.stirred.contains(&id);
         lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
-        let is_behind = self.keeper.record(id).is_ok_and(|record| record.behind);
+        let is_behind = self.keeper.record(id).is_ok_and(|record| record.behind)
+            && !topic.evidence.awaits_seat
+            && !self.is_turned_away(id);
         if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| *it == Standing::Level) {
             lacks.push((None, Cause::Missing));
         }
@@ -297,6 +306,14 @@ impl Node {
             }
             cause => Standing::Failed(cause),
         }
+    }
+
+    /// Whether this phone is only invited, and no peer has answered but to say that it has no seat.
+    pub(in crate::node) fn is_turned_away(&self, id: JournalId) -> bool {
+        let troubles = || self.net.channels_of(id).map(|channel| channel.trouble);
+        self.is_only_invited(id)
+            && troubles().any(|it| it == Some(Cause::Denied))
+            && troubles().all(|it| it.is_some())
     }
 
     /// Until the owner uses its acceptance, there is nothing for an invited phone to fetch.
