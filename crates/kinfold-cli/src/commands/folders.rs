@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use indicatif::{HumanBytes, ProgressBar};
 use kinfold::limits::KEY_BYTES_MAX;
-use kinfold::{Key, SaveState, Scope, Version};
+use kinfold::{Entry, Key, SaveState, Scope, Version};
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde_bytes::ByteBuf;
@@ -75,32 +75,39 @@ impl Import {
             return Err(Kind::Invalid.because(message)).at(&file.path);
         }
         let prefix = self.writing.context.key(&self.prefix);
-        let held = values::entries(&mut phone, &prefix, Scope::Latest)?;
-        let mut held: HashMap<_, _> = held.into_iter().map(|e| (e.key, e.versions)).collect();
+        let mut after = None;
+        let mut page = values::entries(&mut phone, &prefix, &mut after, Scope::Latest)?;
 
         let bar = globals.output.bytes_bar("Importing", files.iter().map(|file| file.bytes).sum());
         let mut run = Importing { bar, failed, tally: Tally::default(), batch: Batch::default() };
         // A file that the phone has already is left alone, so that an import can be run again or
         // resumed without using more of the quota. Any of several values will do, or two devices
         // would each replace the other's for ever.
-        let mut alike = Vec::new();
-        for file in &files {
-            let held = held.remove(&key(file)).into_iter().flatten();
-            let held = held.filter(|it| it.bytes == file.bytes && it.state != SaveState::Orphaned);
-            alike.extend(held.map(|version| (file, version)));
-        }
+        let by_name = HashMap::<_, _>::from_iter(files.iter().map(|file| (&*file.name, file)));
         let mut unchanged = HashSet::new();
-        values::read_each(&mut phone, alike, |phone, file, version, value| {
-            if !unchanged.contains(&file.name)
-                && is_unchanged(phone, file, version, value).at(&file.path)?
-            {
-                unchanged.insert(&file.name);
-                run.bar.inc(file.bytes);
-                run.tally.add(version.save, file.bytes);
-                run.tally.unchanged += 1;
+        while !page.is_empty() {
+            let mut alike = Vec::new();
+            for Entry { key, versions, .. } in page {
+                let name = key.name.strip_prefix(&self.prefix);
+                let Some(&file) = name.and_then(|name| by_name.get(name)) else { continue };
+                let held = versions.into_iter();
+                let held =
+                    held.filter(|it| it.bytes == file.bytes && it.state != SaveState::Orphaned);
+                alike.extend(held.map(|version| (file, version)));
             }
-            Ok(())
-        })?;
+            values::read_each(&mut phone, alike, |phone, file, version, value| {
+                if !unchanged.contains(&file.name)
+                    && is_unchanged(phone, file, version, value).at(&file.path)?
+                {
+                    unchanged.insert(&file.name);
+                    run.bar.inc(file.bytes);
+                    run.tally.add(version.save, file.bytes);
+                    run.tally.unchanged += 1;
+                }
+                Ok(())
+            })?;
+            page = values::entries(&mut phone, &prefix, &mut after, Scope::Latest)?;
+        }
         for file in files.iter().filter(|file| !unchanged.contains(&file.name)) {
             run.save(&mut phone, key(file), file)?;
         }
@@ -144,35 +151,41 @@ impl Export {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
         let prefix = self.reading.context.key(&self.prefix);
-        let outdated = why_outdated(&mut phone)?;
-        let entries = values::entries(&mut phone, &prefix, self.reading.scope())?;
-        let outdated = outdated.or(why_outdated(&mut phone)?);
+        let (mut outdated, mut after) = (why_outdated(&mut phone)?, None);
+        let mut page = values::entries(&mut phone, &prefix, &mut after, self.reading.scope())?;
         let mut other_contexts = phone.contexts_within(self.reading.scope())?;
         other_contexts.retain(|context| *context != prefix.context);
 
-        let versions = entries.iter().flat_map(|entry| &entry.versions);
-        let bar = globals.output.bytes_bar("Exporting", versions.map(|it| it.bytes).sum());
+        let bar = globals.output.bytes_bar("Exporting", 0);
         let (mut files, mut bytes) = (0usize, 0);
         let mut destination = Destination::open(&self.dir, self.overwrite, &globals.home()?)?;
-        let all = entries.iter().flat_map(|entry| {
-            let versions = entry.versions.iter().cloned().enumerate();
-            versions.map(|(index, version)| ((&entry.key, index == 0), version))
-        });
-        values::read_each(&mut phone, all, |phone, (key, preferred), version, value| {
-            let path = match self.reading.scope() {
-                _ if preferred => Ok(key.name.strip_prefix(&self.prefix).unwrap_or(&key.name)),
-                Scope::History => Err(Why::EarlierValue),
-                Scope::Latest | Scope::Settled => Err(Why::ConcurrentValue),
-            };
-            let fill = |file: &mut dyn io::Write| match value {
-                Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),
-                None => values::read(phone, version, bar.wrap_write(file)),
-            };
-            if destination.write(key, path, version.save.fact, fill).about(&key.name)? {
-                (files, bytes) = (files + 1, bytes + version.bytes);
+        loop {
+            outdated = outdated.or(why_outdated(&mut phone)?);
+            if page.is_empty() {
+                break;
             }
-            Ok(())
-        })?;
+            bar.inc_length(page.iter().flat_map(|entry| &entry.versions).map(|it| it.bytes).sum());
+            let all = page.iter().flat_map(|entry| {
+                let versions = entry.versions.iter().cloned().enumerate();
+                versions.map(|(index, version)| ((&entry.key, index == 0), version))
+            });
+            values::read_each(&mut phone, all, |phone, (key, preferred), version, value| {
+                let path = match self.reading.scope() {
+                    _ if preferred => Ok(key.name.strip_prefix(&self.prefix).unwrap_or(&key.name)),
+                    Scope::History => Err(Why::EarlierValue),
+                    Scope::Latest | Scope::Settled => Err(Why::ConcurrentValue),
+                };
+                let fill = |file: &mut dyn io::Write| match value {
+                    Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),
+                    None => values::read(phone, version, bar.wrap_write(file)),
+                };
+                if destination.write(key, path, version.save.fact, fill).about(&key.name)? {
+                    (files, bytes) = (files + 1, bytes + version.bytes);
+                }
+                Ok(())
+            })?;
+            page = values::entries(&mut phone, &prefix, &mut after, self.reading.scope())?;
+        }
         bar.finish_and_clear();
         let unreadable = destination.unreadable();
         let aside = destination.finish().at(&self.dir)?;

@@ -122,14 +122,19 @@ fn extend_history(phone: &mut Client, key: &Key, latest: Vec<Version>) -> Result
     all_pages(latest, |last, count| phone.history(key.clone(), last.map(|last| last.save), count))
 }
 
-/// Every key of `prefix`'s context that starts with its name, in order.
-pub fn entries(phone: &mut Client, prefix: &Key, scope: Scope) -> Result<Vec<Entry>> {
-    let mut entries = all_pages(Vec::new(), |last: Option<&Entry>, count| {
-        phone.list(prefix.clone(), last.map(|entry| entry.key.name.clone()), count, scope)
-    })?;
+/// The page of keys of `prefix`'s context that start with its name and come `after` one, in order.
+/// It moves `after` on, and is empty at the end.
+pub fn entries(
+    phone: &mut Client,
+    prefix: &Key,
+    after: &mut Option<String>,
+    scope: Scope,
+) -> Result<Vec<Entry>> {
+    let mut entries = phone.list(prefix.clone(), after.clone(), PAGE_ENTRIES, scope)?;
     for entry in entries.iter_mut().filter(|entry| entry.more) {
         entry.versions = extend_history(phone, &entry.key, std::mem::take(&mut entry.versions))?;
     }
+    *after = entries.last().map(|entry| entry.key.name.clone()).or(after.take());
     Ok(entries)
 }
 

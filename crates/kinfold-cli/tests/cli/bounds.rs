@@ -2,14 +2,14 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use kinfold::{Key, Phone, PhoneOptions};
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::{GUARDIANS, OWNER};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::World;
+use crate::support::{World, str};
 
 #[test]
 fn a_guardian_that_is_full_says_so_and_resumes_once_there_is_room() {
@@ -75,6 +75,38 @@ fn ten_times_the_keys_take_a_listing_little_more_memory() {
         peak_kib
     });
     assert!(peaks_kib[1] < peaks_kib[0] + 20 * 1024, "{peaks_kib:?}");
+}
+
+#[test]
+fn ten_times_the_keys_take_an_import_little_more_memory() {
+    const PEAK: &str = "import resource as r, subprocess as s, sys
+s.run(sys.argv[1:], check=True)
+print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss, file=sys.stderr)";
+    let (world, folder) = (World::draft(), tempfile::tempdir().unwrap());
+    // This key is on the last page.
+    fs::write(folder.path().join("999"), [7; 500]).unwrap();
+    let peaks_kib = [4_000, 40_000].map(|keys| {
+        save_many(&world, keys, 1);
+        let mut import = world.command(OWNER);
+        import.args(["import", "--json", "--context", "context-0", str(folder.path())]);
+        let envs = import.get_envs().filter_map(|(name, value)| Some((name, value?)));
+        let mut python = Command::new("python3");
+        python.args(["-c", PEAK]).arg(import.get_program()).args(import.get_args()).envs(envs);
+        let output = python.output().unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["unchanged"], 1);
+        String::from_utf8(output.stderr).unwrap().trim().parse::<u64>().unwrap()
+    });
+    assert!(peaks_kib[1] < peaks_kib[0] + 10 * 1024, "{peaks_kib:?}");
+}
+
+#[test]
+fn an_export_goes_on_past_its_first_page() {
+    let (world, folder) = (World::draft(), tempfile::tempdir().unwrap());
+    save_many(&world, 2_050, 1);
+    let report = world.ok(OWNER, &["export", "--context", "context-0", str(folder.path())]);
+    assert_eq!(report["files"], 2_050);
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2_050);
 }
 
 #[test]
