@@ -4,6 +4,8 @@
 //! Of the forgotten facts in a branch, only the hash and the ancestors of the last one stay. A head
 //! below that one is taken on trust, which is safe because phones check everything themselves.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::rebuild::Work;
@@ -13,7 +15,7 @@ use crate::fact::FactBody;
 use crate::limits::HEADS_MAX;
 use crate::rows::{RowKey, Rows, Table, missing};
 use crate::statement::Kind;
-use crate::{Head, LogId, PeerKey, Result};
+use crate::{Head, Lane, LogId, PeerKey, Result};
 
 /// Times are noted to within this, so that a member who only asks costs one write a day.
 const DAY_S: u64 = 24 * 3600;
@@ -55,6 +57,11 @@ impl Journal {
         if self.root.mailbox.asked_s.is_none_or(|asked_s| asked_s.abs_diff(wall_s) > DAY_S) {
             (self.root.mailbox.asked_s, self.dirty) = (Some(wall_s), true);
         }
+    }
+
+    /// Whether this replica is a relay's. A member's question is noted before it is answered.
+    pub fn is_mailbox(&self) -> bool {
+        self.root.mailbox.asked_s.is_some()
     }
 
     /// For how long no member has asked. If none ever has, that counts from the first look.
@@ -99,7 +106,7 @@ impl Journal {
     /// been silent for over `silent_s` does not count.
     pub fn forget_held(&mut self, rows: &mut Rows, wall_s: u64, silent_s: u64) -> Result<()> {
         self.list_members(wall_s);
-        let (mailbox, mut floor) = (&self.root.mailbox, self.held_by_a_quorum());
+        let (mailbox, mut floor) = (&self.root.mailbox, self.held_by_a_quorum(rows)?);
         let awake =
             mailbox.members.iter().filter(|it| wall_s <= it.seen_s.saturating_add(silent_s));
         awake.for_each(|member| floor.meet(&member.holds));
@@ -208,6 +215,31 @@ impl Journal {
         Ok(())
     }
 
+    /// Call it before starting again for a metered member that needs `chunks`. The facts that show
+    /// that need are out of reach until the refill ends, and by then the chunks would be let go again.
+    pub fn note_needed(&self, rows: &mut Rows, chunks: &Cut) -> Result<()> {
+        let mut needed = BTreeMap::from_iter(needed_positions(rows)?);
+        for place in chunks.places() {
+            let seq = needed.entry(self.root.branches[place.branch].tip.log).or_default();
+            *seq = place.seq.max(*seq);
+        }
+        let needed = needed.into_iter().rev().filter(|(log, _)| log.lane == Lane::Bulk);
+        rows.put(&needed_row(), &Vec::from_iter(needed.take(HEADS_MAX)))
+    }
+
+    /// The chunks that facts which are not here will make a metered member fetch: those that it has
+    /// needed before, and those of the devices that left, if their base has yet to come.
+    pub fn soon_needed(&self, rows: &mut Rows) -> Result<Cut> {
+        let (mut needed, gone) = (self.up_to(needed_positions(rows)?), Gone::by(&self.epoch));
+        for (tip, branch) in self.branches() {
+            let LogId { seat, lane, .. } = branch.tip.log;
+            if lane == Lane::Bulk && gone.has(seat) && !self.has_base_for(seat) {
+                needed.raise(tip);
+            }
+        }
+        Ok(needed)
+    }
+
     /// After starting again: the heads of the acknowledged facts that have yet to come back.
     pub fn still_forgotten(&self, rows: &mut Rows) -> Result<Vec<Head>> {
         let row = RowKey::new(0, Table::Forgotten);
@@ -276,10 +308,13 @@ impl Journal {
         self.root.mailbox.members.iter().find(|it| it.phone == phone).map(|member| &member.holds)
     }
 
-    /// The settled facts, and those that a quorum of guardians have said that they hold. Receipts
-    /// name only the tips, so nothing is settled in a mailbox that has part of a journal.
-    pub fn held_by_a_quorum(&self) -> Cut {
+    /// The settled facts, and those that a quorum of guardians have said that they hold, now or before
+    /// the mailbox started again. Receipts name only the tips, so nothing is settled in a mailbox that
+    /// has part of a journal.
+    pub fn held_by_a_quorum(&self, rows: &mut Rows) -> Result<Cut> {
         let (mut held, guardians) = (self.root.settled.clone(), &self.epoch.circle.guardians);
+        let forgotten = rows.get::<Vec<Head>>(&RowKey::new(0, Table::Forgotten))?;
+        held.join(&self.up_to(forgotten.iter().flatten().map(|head| (head.log, head.seq))));
         let holds = Vec::from_iter(guardians.iter().filter_map(|it| self.holds_of(it.phone())));
         for (Place { branch, .. }, _) in self.branches() {
             let mut seqs = Vec::from_iter(holds.iter().map(|holds| holds.get(branch)));
@@ -287,7 +322,17 @@ impl Journal {
             let seq = seqs.into_iter().nth_back(self.epoch.quorum().saturating_sub(1));
             held.raise(Place { branch, seq: seq.unwrap_or(0) });
         }
-        held
+        Ok(held)
+    }
+
+    /// What is held of each log up to these positions, in any branch.
+    pub fn up_to(&self, positions: impl IntoIterator<Item = (LogId, u64)>) -> Cut {
+        let mut cut = Cut::default();
+        for (log, seq) in positions {
+            let branches = self.branches().filter(|(_, it)| it.tip.log == log && it.start < seq);
+            branches.for_each(|(tip, _)| _ = cut.raise(Place { seq: seq.min(tip.seq), ..tip }));
+        }
+        cut
     }
 
     /// Forgets the runs that end at `floor` or before it. It deletes them as one range, so that the
@@ -320,4 +365,12 @@ impl Journal {
         self.dirty |= self.root.mailbox.pruned.raise(last);
         Ok(())
     }
+}
+
+fn needed_row() -> RowKey {
+    RowKey::new(0, Table::Forgotten).bytes(b"needed")
+}
+
+fn needed_positions(rows: &mut Rows) -> Result<Vec<(LogId, u64)>> {
+    Ok(rows.get(&needed_row())?.unwrap_or_default())
 }

@@ -82,10 +82,12 @@ impl Mailboxes {
                 };
                 journal.add_retired(rows, &mut spare, latest_base)?;
                 let mut unneeded = spare.clone();
-                if let Some(chunks) = chunks_to_send(journal, rows, &held, detail.chunks, false)? {
-                    unneeded.join(&unwanted(journal, &spare, &chunks));
+                let chunks = chunks_to_send(journal, rows, &held, detail.chunks, false)?;
+                if let Some(chunks) = &chunks {
+                    unneeded.join(&unwanted(journal, &spare, chunks));
                 }
                 if journal.has_forgotten_beyond(&unneeded) {
+                    chunks.map_or(Ok(()), |chunks| journal.note_needed(rows, &chunks))?;
                     journal.start_again(rows, now.wall_s)?;
                     journal.note_member(member, Some(Cut::default()), now.wall_s);
                     // Each head of a closing now waits in a row. With no room for those, the
@@ -95,7 +97,7 @@ impl Mailboxes {
                 }
                 if self.is_cramped() {
                     // Only what a quorum holds without it, since it is noted as holding that too.
-                    unneeded.meet(&journal.held_by_a_quorum());
+                    unneeded.meet(&journal.held_by_a_quorum(rows)?);
                     spare.join(&unneeded);
                 }
                 spare

@@ -36,6 +36,12 @@ pub(crate) fn chunks_to_send(
         heads.extend(closings.iter().filter_map(Statement::closing).flat_map(|c| &c.heads));
     }
     let mut needed = journal.find_held(rows, &heads)?.ancestors;
+    if journal.is_mailbox() {
+        // It may have room for only a part of the journal, without the facts that show the need.
+        let lacking = journal.not_held(rows, &heads)?;
+        needed.join(&journal.up_to(lacking.iter().map(|head| (head.log, head.seq))));
+        needed.join(&journal.soon_needed(rows)?);
+    }
     is_awaited.then(|| needed.join(&journal.root.settled));
     // A quorum holds what is settled, so a metered phone need not be the one to fill a mailbox.
     let is_due = asked != Chunks::All
@@ -49,7 +55,7 @@ pub(crate) fn chunks_to_send(
 }
 
 /// Whether a guardian has approved a recovery, or the phone that has won one has yet to sign its base.
-fn is_recovering(journal: &Journal, rows: &mut Rows) -> Result<bool> {
+pub(crate) fn is_recovering(journal: &Journal, rows: &mut Rows) -> Result<bool> {
     let epoch = &journal.epoch;
     Ok(epoch.generation > epoch.dealt.max(journal.based())
         || journal.poll(rows)?.approvers.iter().any(|(id, _)| id.recovery))

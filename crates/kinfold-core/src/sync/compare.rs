@@ -110,7 +110,9 @@ impl Detail {
             is_known &= found.is_some();
             heads.push(found.unwrap_or(Head { log: *log, seq: *seq, fact: Default::default() }));
         }
-        Ok((journal.held_by(rows, &Holding { heads, latest_base }, false)?, is_known))
+        let mut held = journal.held_by(rows, &Holding { heads, latest_base }, false)?;
+        journal.add_retired(rows, &mut held, latest_base)?;
+        Ok((held, is_known))
     }
 
     /// The log and position of each of the asker's tips.

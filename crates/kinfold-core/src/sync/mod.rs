@@ -17,7 +17,7 @@ mod shelves;
 mod transfer;
 
 pub(crate) use self::access::{Access, Reader};
-pub(crate) use self::chunks::{chunks_to_send, unwanted};
+pub(crate) use self::chunks::{chunks_to_send, is_recovering, unwanted};
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
 #[cfg(test)]

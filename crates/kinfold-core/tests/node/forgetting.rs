@@ -224,3 +224,72 @@ fn a_metered_guardian_that_has_lost_its_copy_does_not_stop_a_recovery() {
     assert_whole(&mut world, NEW);
     assert!(world.status(6).bytes < PHOTO_BYTES as u64);
 }
+
+/// Guardian 6 has been metered while the photos were saved, so the relay let them go without it.
+fn with_a_metered_guardian() -> World {
+    let mut world = small_relay();
+    world.peers[6].metered = true;
+    world.restart(6);
+    save_photos(&mut world, &ROSTER.repeat(2), &[]);
+    world
+}
+
+#[test]
+fn a_recovery_ends_though_a_metered_guardian_lacks_the_photos() {
+    for (guardians, is_wiped) in [(&GUARDIANS[..], false), (&[4, 5, 6], false), (&[4, 5, 6], true)]
+    {
+        let mut world = with_a_metered_guardian();
+        world.only(&[]);
+        if is_wiped {
+            world.peers[RELAY].disk.wipe();
+            world.restart(RELAY);
+        }
+        let recovery = world.recover(NEW, &[4, 5, 6]);
+        wake_in_rounds(&mut world, &[guardians, &[NEW]].concat());
+        assert!(world.done(NEW, recovery), "{guardians:?}, wiped: {is_wiped}");
+        assert_whole(&mut world, NEW);
+    }
+}
+
+#[test]
+fn a_metered_guardian_gets_the_forgotten_photos_that_a_small_save_follows() {
+    let mut world = with_a_metered_guardian();
+    let save = world.put(OWNER, "photo-11", b"gone");
+    wake_in_rounds(&mut world, &[OWNER, 4, 5, 6].repeat(2));
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_device_gets_its_copy_back_from_two_guardians_while_the_third_is_metered() {
+    let mut world = with_a_metered_guardian();
+    world.only(&[]);
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    wake_in_rounds(&mut world, &[SECOND, 4, 5, 6]);
+    assert_whole(&mut world, SECOND);
+    assert!(world.status(6).bytes < PHOTO_BYTES as u64);
+}
+
+#[test]
+fn a_refill_is_not_sent_to_the_guardians_whose_base_has_retired_it() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    wake_in_rounds(&mut world, &[2, 3, 4, NEW]);
+    assert!(world.done(NEW, recovery));
+    world.only(&[]);
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    let before = world.counters(3).bytes_received;
+    world.wake(&[2, 3]);
+    assert!(world.counters(3).bytes_received - before < PHOTO_BYTES as u64);
+}
+
+#[test]
+#[should_panic(expected = "photo ")]
+fn known_issue_a_member_with_no_room_does_not_stop_the_forgetting() {
+    let mut world = small_relay();
+    world.peers[6].config.limits.total_bytes_max = 200_000;
+    world.restart(6);
+    save_photos(&mut world, &ROSTER.repeat(2), &[]);
+}

@@ -4,7 +4,7 @@ use super::channel::{Channel, Question, State};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::statement::{Body, Kind, Slot};
-use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send};
+use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send, is_recovering};
 use crate::wire::{Awaits, Digest, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 
@@ -95,6 +95,9 @@ impl Node {
         let (has_facts, is_own) =
             (theirs.is_some(), lacking.iter().any(|log| self.has_written(id, *log)));
         let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
+        // During a recovery the author is most likely lost, and the wait may outlast every wake.
+        let stands_in =
+            has_facts && self.own_journal() != Some(id) && is_recovering(journal, &mut self.rows)?;
 
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(false) };
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
@@ -116,7 +119,7 @@ impl Node {
         let transfer = Transfer::new(done.chain, slots, theirs, chunks);
         // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
         // author. So the others give only once they have seen that nothing moves.
-        let is_prompt = channel.is_mailbox && (is_own || transfer.is_small(journal));
+        let is_prompt = channel.is_mailbox && (is_own || stands_in || transfer.is_small(journal));
         let has_waited = channel.effort.waited.replace(facts) == Some(facts);
         if !is_prompt && (!has_waited || state.session.is_sending(id)) {
             let wait_ms = if channel.is_mailbox { UNHURRIED_MS } else { BEAT_MS };

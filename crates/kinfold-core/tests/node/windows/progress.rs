@@ -211,3 +211,34 @@ fn of_two_links_that_crawl_one_gives_way_until_the_other_is_done() {
     world.run_for(60_000);
     assert!(asked(&world) > 0 && world.status(2).bytes > PHOTO_BYTES as u64);
 }
+
+#[test]
+fn wakes_of_under_a_second_fill_an_empty_mailbox_for_a_recovery() {
+    let mut world = World::new(1);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.run();
+    world.only(&[]);
+    world.peers[RELAY].disk.wipe();
+    (0..=RELAY).for_each(|peer| world.peers[peer].config.direct = Direct::Never);
+    [2, 3, 4, NEW, RELAY].into_iter().for_each(|peer| world.restart(peer));
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    for phone in [2, 3, 4, NEW].repeat(10) {
+        world.set_online(phone, true);
+        world.run_for(900);
+        world.set_online(phone, false);
+    }
+    assert!(world.done(NEW, recovery));
+}
+
+#[test]
+#[should_panic(expected = "the note is pending")]
+fn known_issue_a_metered_guardian_fetches_its_lost_copy_for_a_save_that_needs_it() {
+    let mut world = with_a_wiped_metered_guardian(2);
+    world.only(&[]);
+    let save = world.put(OWNER, "other note", b"small");
+    for _ in 0..3 {
+        world.wake(&[OWNER, 2, 3, 4].repeat(3));
+        world.pass(24 * 3600);
+    }
+    assert!(world.acked(OWNER, save), "the note is pending");
+}
