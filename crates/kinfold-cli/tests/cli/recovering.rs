@@ -31,9 +31,10 @@ fn restores(set: [&str; 3], first_pair: [&str; 2]) {
     first_pair.iter().for_each(|guardian| drop(world.approve(guardian, &request).unwrap()));
     world.until("new", &["recover"], |now| now["progress"]["approvals"] == 2).unwrap();
     // No wake has caught up until all three have filled the wiped relays.
-    for name in set.iter().chain(&["new"]) {
-        world.until(name, &["sync"], |_| true).unwrap();
+    for failure in set.iter().filter_map(|name| world.run(name, &["sync"]).err()) {
+        assert!(failure.message.contains("is out of date"), "{failure}");
     }
+    set.iter().chain(&["new"]).for_each(|name| drop(world.ok(name, &["sync"])));
     let out = world.home("out");
     for read in [&["list"][..], &["get", "notes/1.txt"], &["export", str(&out)]] {
         let why = world.fails(Kind::Busy, "new", read);
