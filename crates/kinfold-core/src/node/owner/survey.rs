@@ -17,7 +17,7 @@ use crate::rows::Rows;
 use crate::{Head, Lane, LogId, Result};
 
 /// What a device's index says of the bodies that have not been released.
-pub(super) struct Survey {
+pub(in crate::node) struct Survey {
     /// By branch: what has been replaced, each piece with the length of its value.
     dead: Vec<Vec<(Span, u64)>>,
     /// The writes that have not, with their chunks, where a replaced one may have the same position.

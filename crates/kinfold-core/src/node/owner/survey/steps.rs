@@ -51,7 +51,7 @@ struct Finds<'a> {
 
 impl Node {
     /// Reads the whole index at once.
-    pub(in crate::node::owner) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
+    pub(in crate::node) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
         let mut finds = self.no_finds(journal)?;
         self.read_index(&mut finds, &[], u64::MAX)?;
         Ok(finds.into_survey(covered(journal)))
