@@ -145,3 +145,21 @@ fn a_folder_that_was_abandoned_without_its_vault_catches_up_with_it() {
     world.only(&ROSTER);
     assert_eq!(world.settled(OWNER, "note"), [b"precious"]);
 }
+
+#[test]
+#[should_panic = "the copy has outlived the delete"]
+fn known_issue_a_repairs_copy_survives_a_delete_of_its_pending_original() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "hit", b"old");
+    world.put(OWNER, "deleted", b"old");
+    world.wake(&[OWNER, SECOND]);
+    world.only(&[]);
+    assert_eq!(latest(&mut world, SECOND, "deleted"), [b"old"]);
+    world.call(SECOND, |node| node.delete(&"deleted".into())).unwrap();
+    wipe_relay(&mut world);
+    hit(&mut world, OWNER, RUNS, 0);
+    world.only(&[OWNER, 2, 3, 4]);
+    world.only(&ROSTER);
+    assert!(world.settled(SECOND, "deleted").is_empty(), "the copy has outlived the delete");
+}
