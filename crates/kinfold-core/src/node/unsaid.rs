@@ -92,10 +92,17 @@ impl Node {
     /// folder, the closings before the vault's are trusted if nothing that it vouches for is missing.
     fn built_on(&mut self, journal: &Journal) -> Result<u64> {
         let guardian = &self.keeper.record(journal.id)?.guardian;
-        let is_trusted = self.keeper.has_old_binding()
-            && (self.is_repairing(journal.id)
-                || journal.find_all(&mut self.rows, &guardian.held)?.is_some());
-        Ok(guardian.closing.as_ref().filter(|_| is_trusted).map_or(0, |closing| closing.epoch))
+        let closed = guardian.closing.as_ref().filter(|_| self.keeper.has_old_binding());
+        let Some(epoch) = closed.map(|closing| closing.epoch) else { return Ok(0) };
+        let mut lacking = journal.not_held(&mut self.rows, &guardian.held)?;
+        // A repair has yet to take these in.
+        for number in self.parked(journal.id)? {
+            retain(&mut self.rows, number, Table::Segment, |it: Segment| {
+                lacking.retain(|head| !it.index.ids.contains(&head.fact));
+                true
+            })?;
+        }
+        Ok(if lacking.is_empty() { epoch } else { 0 })
     }
 }
 

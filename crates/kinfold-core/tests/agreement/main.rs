@@ -14,6 +14,7 @@ mod moves;
 mod revocations;
 mod stances;
 mod traps;
+mod upgrades;
 mod wakes;
 
 use std::collections::BTreeSet;

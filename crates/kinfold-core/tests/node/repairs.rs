@@ -2,6 +2,7 @@
 
 mod model;
 mod returning;
+mod twice;
 
 use std::collections::BTreeSet;
 

@@ -258,6 +258,19 @@ fn a_link_to_a_file_of_format_2_that_was_replaced_is_a_copy() {
     assert_eq!(load(&dir), Found::Copied(b"older".into()));
 }
 
+/// The snapshot is the live file under another name, and nothing shows which name is the live one.
+#[test]
+#[should_panic(expected = "the live vault is taken for a copy")]
+fn known_issue_opening_a_snapshot_of_hard_links_costs_the_live_phone_its_seats() {
+    let home = tempdir().unwrap();
+    let dir = home.path().join("vault");
+    store_in_format_1(&dir, true);
+    shell(home.path(), "cp -al vault snapshot");
+    // The upgrade is one write, and a phone's first change is the next.
+    store(&home.path().join("snapshot"), b"blob");
+    assert_eq!(load(&dir), Found::Current(b"blob".into()), "the live vault is taken for a copy");
+}
+
 /// A file that was born in the same tick as the lock has the lock's time for its mark.
 #[test]
 fn a_copy_of_format_1_is_noticed_on_the_same_inode_and_beside_the_same_lock() {

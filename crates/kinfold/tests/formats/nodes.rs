@@ -22,6 +22,8 @@ pub enum Opening {
     AsItIs,
     /// As an upgrade finds it. A checked-out fixture is always a copy, so this says that it is not.
     InPlace,
+    /// The same, once damage has been found.
+    ToRepair,
 }
 
 struct NotCopied(FileVault);
@@ -52,8 +54,9 @@ pub fn open_at(home: &Path, opening: Opening, now: Time) -> Node {
     let seed = Hash::of("seed", &(home, SERIAL.fetch_add(1, Ordering::Relaxed))).0;
     match opening {
         Opening::AsItIs => Node::open_phone(store, Box::new(vault()), config, seed, now, false),
-        Opening::InPlace => {
-            Node::open_phone(store, Box::new(NotCopied(vault())), config, seed, now, false)
+        Opening::InPlace | Opening::ToRepair => {
+            let repair = matches!(opening, Opening::ToRepair);
+            Node::open_phone(store, Box::new(NotCopied(vault())), config, seed, now, repair)
         }
     }
     .unwrap()

@@ -188,7 +188,7 @@ fn release(people: &People, replica: &mut Replica, head: Head) {
     }
 }
 
-fn strip(run: &Run) -> Run {
+pub(super) fn strip(run: &Run) -> Run {
     Run { bodies: vec![FactBody::Dropped(run.bodies[0].hash())], ..run.clone() }
 }
 

@@ -5,6 +5,8 @@ mod compactions;
 #[cfg(test)]
 mod discards;
 #[cfg(test)]
+mod interleaved;
+#[cfg(test)]
 mod stalls;
 #[cfg(test)]
 mod stripped;

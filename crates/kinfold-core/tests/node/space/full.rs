@@ -190,6 +190,40 @@ fn a_delete_gets_past_a_put_that_does_not_fit_and_replaces_only_what_it_saw() {
     assert_eq!(world.settled(OWNER, "film"), [b"see the album"]);
 }
 
+/// A model check: every `count` puts and deletes that wait behind the film, of a key that the other
+/// device has put meanwhile and of one that it has not. Both end as they would in a journal with room.
+fn check_stuck_writes(count: u8) {
+    for puts in 0..1u8 << count {
+        let (mut world, mut last) = (with_stuck_deletes(&["album"]), None);
+        for (index, key) in itertools::iproduct!(0..count, ["both", "note"]) {
+            last = (puts >> index & 1 == 1).then(|| vec![index]);
+            match &last {
+                Some(value) => _ = world.put(SECOND, key, value),
+                None => _ = world.call(SECOND, |node| node.delete(&key.into())).unwrap(),
+            }
+        }
+        for days in [0, 8, 91, 1] {
+            pass_days(&mut world, days, &ROSTER);
+            assert!(world.settled(OWNER, "both").contains(&b"new".to_vec()), "{puts:b}");
+        }
+        assert_eq!(world.settled(OWNER, "note"), last.as_slice(), "{puts:b}");
+        let mut both = world.settled(OWNER, "both");
+        both.retain(|value| value != b"new");
+        assert_eq!(both, last.as_slice(), "{puts:b}");
+    }
+}
+
+#[test]
+fn repeated_deletes_change_no_outcome_of_two_stuck_writes() {
+    check_stuck_writes(2);
+}
+
+#[test]
+#[ignore = "wider bounds"]
+fn repeated_deletes_change_no_outcome_of_four_stuck_writes() {
+    check_stuck_writes(4);
+}
+
 #[test]
 fn a_repeated_delete_does_not_replace_a_put_that_the_spare_log_already_follows() {
     let mut world = with_stuck_deletes(&["both"]);

@@ -75,3 +75,33 @@ fn no_base_that_replicas_take_leaves_out_a_fact_that_may_be_acknowledged() {
     }
     assert!(beyond_a_quorum > 0);
 }
+
+/// What a device signs in the place of a base that it takes back (R16), for all that a full peer may hold.
+#[test]
+fn a_base_within_a_full_peers_facts_leaves_out_none_that_may_be_acknowledged() {
+    let (story, mut planned) = (Story::new(), 0);
+    for named in HOLDINGS.into_iter().combinations_with_replacement(QUORUM + 1) {
+        let mut replica = story.holder();
+        for (by, facts) in named.iter().enumerate() {
+            let closing = story.stage.closing(by, 0, story.tips(*facts));
+            assert_eq!(replica.hear(&closing), Verdict::Stored);
+        }
+        let Replica { rows, journal, .. } = &mut replica;
+        for theirs in HOLDINGS {
+            let cut = journal.find_held(rows, &story.tips(theirs)).unwrap().ancestors;
+            let plan = journal.plan_base_within(rows, 1, &cut).unwrap();
+            let whole = named.iter().filter(|facts| *facts & !theirs == 0).count();
+            assert!(plan.is_some() || whole < QUORUM, "{named:?} {theirs}");
+            let Some((base, parents)) = plan else { continue };
+            let lineage = journal.find_held(rows, &parents).unwrap();
+            assert!(cut.covers(&lineage.ancestors), "it fits no better: {named:?} {theirs}");
+            assert!(journal.heads_to_base(rows, &base, &lineage).unwrap().is_some());
+            for (_, head) in story.of(may_be_acknowledged(&named)) {
+                let place = journal.find(rows, head).unwrap().unwrap();
+                assert!(lineage.ancestors.has(place), "{named:?} {theirs}");
+            }
+            planned += 1;
+        }
+    }
+    assert!(planned > 0);
+}

@@ -9,6 +9,7 @@ mod deletion;
 mod objections;
 mod room;
 pub(super) mod stage;
+mod stripped;
 mod survival;
 mod waits;
 

@@ -10,7 +10,7 @@ const KEYS: [&str; 2] = ["discarded", "edited"];
 impl Stage {
     /// A third device has been removed with a pending value of each key. The owner holds those, and so
     /// does the tablet, which has not heard of the removal.
-    fn with_orphans() -> Result<Self> {
+    fn with_orphans(keys: &[&str]) -> Result<Self> {
         let mut stage = Self::new();
         stage.found()?;
         stage.seat(NEWCOMER, Role::Device)?;
@@ -20,7 +20,7 @@ impl Stage {
         stage.rounds(2)?;
         stage.node(OWNER).propose(Operation::RemoveDevice(stolen))?;
         stage.wake_all_but_the_tablet()?;
-        for key in KEYS {
+        for &key in keys {
             let save = stage.node(NEWCOMER).put(&key.into(), b"thief")?;
             let run = stage.node(NEWCOMER).with(id, |node, journal| {
                 let place = journal.find(&mut node.rows, &save)?.expect("it was just saved");
@@ -56,7 +56,7 @@ impl Stage {
 
 #[test]
 fn an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes() -> Result<()> {
-    let mut stage = Stage::with_orphans()?;
+    let mut stage = Stage::with_orphans(&KEYS)?;
     let id = stage.story.journal;
     assert_eq!(stage.node(OWNER).orphans(None, 9)?.len(), KEYS.len());
     stage.node(OWNER).with(id, |node, journal| {
@@ -77,6 +77,52 @@ fn an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes() -> R
         assert_eq!(stage.node(device).get(&"discarded".into(), Scope::History)?.len(), 2);
         assert_eq!(stage.values(device, "discarded")?, [b"mine"]);
         assert_eq!(stage.values(device, "edited")?, [&b"mine"[..], b"tablet"]);
+    }
+    Ok(())
+}
+
+/// A model check, with one key for each old write, later write and write of a device that is behind.
+#[test]
+fn whatever_is_written_around_an_old_discard_only_the_orphan_goes() -> Result<()> {
+    // No write, a delete or a put.
+    let writes = [None, Some(false), Some(true)];
+    let cases = Vec::from_iter(itertools::iproduct!([false, true], writes, writes));
+    let names = Vec::from_iter(cases.iter().map(|case| format!("{case:?}")));
+    let mut stage = Stage::with_orphans(&Vec::from_iter(names.iter().map(String::as_str)))?;
+    let id = stage.story.journal;
+    stage.node(OWNER).with(id, |node, journal| {
+        for (name, (puts, ..)) in names.iter().zip(&cases) {
+            let plain = match puts {
+                true => encode(&("", name, 1u8, &b"old"[..], 0u8)),
+                false => encode(&("", name, 0u8, 0u8)),
+            };
+            node.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
+        }
+        node.keeper.record_mut(id)?.device.has_old_discards = true;
+        Ok(())
+    })?;
+    stage.wake_all_but_the_tablet()?;
+    for (name, &(_, later, behind)) in names.iter().zip(&cases) {
+        for (device, write, value) in [(OWNER, later, "later"), (TABLET, behind, "tablet")] {
+            let (node, key) = (stage.node(device), name.as_str().into());
+            match write {
+                Some(true) => _ = node.put(&key, value.as_bytes())?,
+                Some(false) => _ = node.delete(&key)?,
+                None => {}
+            }
+        }
+    }
+    stage.rounds(3)?;
+    for (name, &(old, later, behind)) in names.iter().zip(&cases) {
+        let values = [
+            (later == Some(true), "later"),
+            (old && later.is_none(), "old"),
+            (behind == Some(true), "tablet"),
+        ];
+        let expected = Vec::from_iter(values.iter().filter(|it| it.0).map(|it| it.1.as_bytes()));
+        for device in [OWNER, TABLET] {
+            assert_eq!(stage.values(device, name)?, expected, "{name}");
+        }
     }
     Ok(())
 }

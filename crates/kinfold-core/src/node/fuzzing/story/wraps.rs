@@ -8,7 +8,7 @@ use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
 use crate::node::shares::{Label, Wrapped, derive_key, first_wrapped};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Table;
-use crate::statement::Body;
+use crate::statement::{Body, Kind, Section, Statement};
 
 impl Stage {
     fn with_a_false_wrap() -> Result<Self> {
@@ -156,4 +156,37 @@ fn a_deal_wraps_as_many_keys_as_fit() {
     let most = WRAPPED_KEYS_MAX;
     let firsts = [(0, 1), (7, 7 + most), (7, 8 + most)].map(|(old, new)| first_wrapped(old, new));
     assert_eq!(firsts, [1, 8, 9]);
+}
+
+/// A model check on a recovered phone: it has the false key, and any of the handovers do not open.
+#[test]
+fn every_quorum_of_handovers_gives_the_true_key_and_no_fewer_give_any() -> Result<()> {
+    let mut stage = Stage::with_a_false_wrap()?;
+    assert_eq!(stage.recovered_diary()?, [b"mine"]);
+    let (id, now) = (stage.story.journal, stage.cluster.time(NEW_PHONE));
+    let start = stage.cluster.peers[NEW_PHONE].disk.snapshot();
+    for sound in 0..1u32 << GUARDIANS.len() {
+        let (disk, config) = (start.to_disk(), config(NEW_PHONE, Limits::phone()));
+        let mut phone = Node::open_phone(disk.store(), disk.vault(), config, [9; 32], now, false)?;
+        phone.with(id, |node, journal| {
+            let said = journal.statements(&mut node.rows, Section::of(0), Kind::Handover)?;
+            assert_eq!(said.len(), GUARDIANS.len());
+            for (by, handover) in said.iter().enumerate().filter(|(by, _)| sound >> by & 1 == 0) {
+                // Another guardian's share must not count twice.
+                let body = said[(by + 1) % said.len()].body.clone();
+                let spoilt = Statement { body, ..handover.clone() };
+                node.rows.put(&journal.slot_key(handover.slot()), &spoilt)?;
+            }
+            node.rows.delete(&journal.key(Table::DataKey).number(1))?;
+            node.reader = Default::default();
+            let junk = DataKey::generate(&mut node.rng);
+            node.keep_data_key(journal, 1, &junk)?;
+            node.make_again(journal)
+        })?;
+        phone.resume_repairs()?;
+        (0..3).try_for_each(|_| phone.tend(id))?;
+        let shown = phone.get(&"diary".into(), Scope::Settled)?.len();
+        assert_eq!(shown, usize::from(sound.count_ones() >= 3), "{sound:05b}");
+    }
+    Ok(())
 }

@@ -13,7 +13,7 @@ use crate::fact::Run;
 use crate::journal::{Journal, Place, Segment};
 use crate::limits::SEAT_BRANCHES_MAX;
 use crate::node::Node;
-use crate::node::owner::body::{DISMISSED_MAX, Mutation, Value};
+use crate::node::owner::body::{DISMISSED_MAX, Dismissed, Mutation, Value};
 use crate::node::owner::read::gone;
 use crate::node::parked::STEP;
 use crate::proposal::Span;
@@ -33,17 +33,28 @@ struct Plan {
     branches: Vec<(RowKey, RowKey)>,
     /// The runs with writes, each after all that it names, and where their branches start.
     runs: Vec<(RowKey, RowKey)>,
-    /// By the hash of its key: the last write whose value is whole. No other is saved again.
-    last: BTreeMap<Hash, (LogId, u64)>,
+    /// By the hash of their key: the writes with whole values that no later one of them replaces.
+    /// No other is saved again.
+    last: BTreeMap<Hash, Vec<Original>>,
+    /// The logs in which a value has chunks before an earlier write's run. 0.5.0 could write such.
+    interleaved: BTreeSet<LogId>,
     /// What the runs so far have named and is held, by their log and then the log that they name.
     seen: BTreeMap<LogId, BTreeMap<LogId, Head>>,
     /// The same for the phone's own facts that are not held: the last position in each log.
     lacked: BTreeMap<LogId, BTreeMap<LogId, u64>>,
-    /// Whether the device is in the stream that takes the copies.
-    has_stream: bool,
+    /// The keys that have a copy in the device's stream.
+    copied: BTreeSet<Hash>,
     /// By log: the facts of its last run that are not lost. They count once that run is deleted, so
     /// that a kill does not count them twice.
     rescued: BTreeMap<LogId, u64>,
+}
+
+/// A parked write.
+struct Original {
+    /// The prefix of its row. Each repair parks rows under a higher one.
+    prefix: u64,
+    log: LogId,
+    seq: u64,
 }
 
 impl Node {
@@ -70,6 +81,10 @@ impl Node {
             self.with(id, |node, journal| {
                 let Segment { run, .. } = node.rows.need(&row)?;
                 let facts = node.rescue_run(journal, &run, &mut plan)?;
+                if plan.interleaved.contains(&run.log) {
+                    *plan.rescued.entry(run.log).or_default() += facts;
+                    return Ok(());
+                }
                 let earlier = plan.rescued.insert(run.log, facts).unwrap_or(0);
                 node.count_as_rescued(journal, run.log, earlier)?;
                 // This run's last chunks may be those of the next value.
@@ -133,14 +148,11 @@ impl Node {
             return Ok(None);
         }
         self.index(journal)?;
-        let mut next = Vec::new();
+        let (mut next, mut run_before) = (Vec::new(), BTreeMap::new());
         for (start, end) in &plan.branches {
             next.extend(self.next_with_writes(start, end)?.map(|it| (start, end, it)));
         }
-        while let Some(first) = next.iter().position(|(.., (_, run))| {
-            let is_next = |head: &Head, it: &Run| head.log == it.log && head.seq >= it.first;
-            !run.parents.iter().any(|head| next.iter().any(|(.., (_, it))| is_next(head, it)))
-        }) {
+        while let Some(first) = earliest(next.iter().map(|(.., (_, run))| run)) {
             let (start, end, (row, run)) = next.swap_remove(first);
             // A metered link may have left the missing fact unfetched.
             let waits = |log| journal.root.local.waiting.iter().any(|it| it.log == log);
@@ -153,9 +165,21 @@ impl Node {
                 if let Some(write) = well_formed(&plain)
                     && self.has_chunks(journal, run.log, &write.value)?
                 {
-                    plan.last.insert(key_hash(&write), (run.log, seq));
+                    let later = Original { prefix: row.journal_number(), log: run.log, seq };
+                    let last = plan.last.entry(key_hash(&write)).or_default();
+                    // It descends from no write that an earlier repair had parked.
+                    last.retain(|it| {
+                        it.prefix < later.prefix
+                            && !dismisses(journal, write.dismissed.as_ref(), it.log)
+                    });
+                    last.push(later);
+                    let before = run_before.get(&run.log).copied().unwrap_or(0);
+                    if chunks_of(&write.value).any(|seq| seq < before) {
+                        plan.interleaved.insert(run.log);
+                    }
                 }
             }
+            run_before.insert(run.log, run.first);
             next.extend(
                 self.next_with_writes(&row.clone().next(), end)?.map(|it| (start, end, it)),
             );
@@ -206,12 +230,12 @@ impl Node {
         for seq in (run.first..=run.last()).filter(|seq| is_write(run, *seq)) {
             let plain = self.open_parked(journal, run, seq)?.unwrap_or_default();
             let Some(write) = well_formed(&plain) else { continue };
-            let Some(&last) = plan.last.get(&key_hash(&write)) else { continue };
+            let Some(last) = plan.last.get(&key_hash(&write)) else { continue };
             if self.has_chunks(journal, run.log, &write.value)? {
                 let chunks = chunks_of(&write.value).filter(|seq| *seq > journal.highest(run.log));
                 facts += 1 + chunks.count() as u64;
-                if last == (run.log, seq) {
-                    self.copy(journal, last, write, plan)?;
+                if last.iter().any(|it| (it.log, it.seq) == (run.log, seq)) {
+                    self.copy(journal, (run.log, seq), write, plan)?;
                 }
             }
         }
@@ -231,13 +255,8 @@ impl Node {
         let (key, mut follows) = (Key::new(write.context, write.name), Vec::new());
         for other in self.newest(journal, &key)? {
             let head = other.head(journal);
-            // Any position past those held will do: a rescue lowers the tip that a write lists.
-            let is_lost =
-                |&(listed, seq): &(LogId, u64)| listed == log && seq > journal.highest(log);
             match (plan.own.contains(&head.log.seat), order(head.log) > order(log)) {
-                (true, true) if other.dismissed.is_none_or(|it| it.iter().any(is_lost)) => {
-                    return Ok(());
-                }
+                (true, true) if dismisses(journal, other.dismissed.as_ref(), log) => return Ok(()),
                 (true, false) => follows.push(head),
                 _ => {}
             }
@@ -245,9 +264,12 @@ impl Node {
         follows.extend(plan.seen.get(&log).into_iter().flat_map(BTreeMap::values));
         follows.extend(journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log));
         let parents = self.live_part(journal, &follows)?;
-        if !std::mem::replace(&mut plan.has_stream, true) {
+        // In the stream of another copy of this key, it would replace that.
+        if plan.copied.is_empty() || plan.copied.contains(&key_hash(&write)) {
             self.keeper.record_mut(journal.id)?.device.take_unused_stream();
+            plan.copied.clear();
         }
+        plan.copied.insert(key_hash(&write));
         let (slack_bytes, mut spans) = (self.slack_bytes(), Vec::new());
         for seq in chunks_of(&write.value) {
             let chunk = self.plain_at(journal, log, seq)?.ok_or_else(gone)?;
@@ -302,6 +324,20 @@ impl Node {
         }
         Ok(())
     }
+}
+
+/// Which of `runs` was written first: the one of the earliest stream that names none of the others.
+fn earliest<'a>(runs: impl Iterator<Item = &'a Run> + Clone) -> Option<usize> {
+    let is_ahead = |head: &Head| runs.clone().any(|it| head.log == it.log && head.seq >= it.first);
+    let ready = runs.clone().enumerate().filter(|(_, run)| !run.parents.iter().any(is_ahead));
+    ready.min_by_key(|(_, run)| order(run.log)).map(|(index, _)| index)
+}
+
+/// Whether a later write with that list stands in for what is parked of `log`. Any position past
+/// those held will do: a rescue lowers the tip that a write lists.
+fn dismisses(journal: &Journal, list: Option<&Dismissed>, log: LogId) -> bool {
+    let is_lost = |&(listed, seq): &(LogId, u64)| listed == log && seq > journal.highest(log);
+    list.is_none_or(|list| list.iter().any(is_lost))
 }
 
 /// Orders the logs of one phone by when it wrote them.
