@@ -22,7 +22,7 @@ A vault of such an era that comes back unnoticed is then like a snapshot of the 
 
 **Backups that 0.6.0 or 0.5.0 had opened.** Those releases counted a copy's changes on in era 0, so its folder still proved the original stale. Now, if an
 earlier release's last change has no seats and has lost one that the vault holds, its count proves nothing. The vault is then stale only if the folder has
-a statement that the vault has forgotten, or a report that its seat is lost. `tests/formats/backups.rs` shows both outcomes. What this gives up: a vault
+a statement that the vault has forgotten, or a report that its seat is lost. `tests/formats/backups.rs` shows both outcomes, and [a model](../later-rules-checked.md) checks the rule. What this gives up: a vault
 that an earlier release found stale, that has not synced since, and whose blocks are then put back, is shown to be stale only by its peers.
 
 **Given up.** Keeping only the count from which a vault leapt: that does not order two copies that leapt from the same one.

@@ -34,10 +34,13 @@ three guardians have woken.
 
 **A guardian that is upgraded amid an agreement** (upgrade-amid-agreement-drops-commit, found by the tester of backups and upgrades, a model). Its vault
 knows only its last closing, so it doubted the one before, and deleted the last copy of that commit from a backup. A folder of an earlier release now keeps
-its closings of earlier epochs than the vault's, if it holds every fact that the vault vouches for, or is under repair and cannot tell. The commit's proposal has
+its closings of earlier epochs than the vault's, if it holds every fact that the vault vouches for. The commit's proposal has
 truly won, so no rival can come of it. Such a closing can still be an unsaid one, whose heads lack a fact that the guardian went on to receipt. But the folder
-would have had to fetch that fact in the very change that crashed, and the vault's later closing covers it. The model has no earlier release, and its rule is unchanged.
+would have had to fetch that fact in the very change that crashed, and the vault's later closing covers it. [The model of upgrades](../later-rules-checked.md) checks this.
 `tests/formats/backups.rs` shows a folder that keeps the commit, and one that does not.
+
+At first a folder under repair was trusted whatever it lacked, and that model showed it to keep a closing without a receipted fact. Its parked rows are now searched for
+those facts (`a_backup_that_is_damaged_too_is_judged_by_the_same_facts`). That costs one more pass over them, and the commit goes if the damage hit one of those very facts.
 
 **Left open from 0.5.0** (old-vault-lacks-its-proposal). That guardian now keeps its commit and facts, but the recovery still waits. A vault of 0.5.0 holds only the hash of
 the proposal that it closed for, and the backup is older than the proposal. With the device, two guardians and the relays gone, nobody can finish that commit. Nor may the

@@ -28,6 +28,10 @@ The set-up of the older test of format 1 now lets 60 ms pass between a file's bi
 **Cost.** Opening a hard-linked snapshot of a live home costs the live phone its seats too, since they are one file. A vault of 0.5.0
 is taken for a copy if the system began to tell birth times after its last write, and that very write had made the file.
 
+The first of those has an expected failure, `known_issue_opening_a_snapshot_of_hard_links_costs_the_live_phone_its_seats`. It holds before a home is converted too,
+and there even if 0.6.0 has since replaced the live file, because the two share their lock. No safe fix exists. Until one of them is written, nothing tells
+the snapshot from the live folder, so the one that is opened first keeps the seats, and the other must not sign. Refusing a file with two links would stop the live phone too.
+
 **Given up.** Wiping the replaced file leaves it whole if the phone is killed just after the rename.
 
 **Left.** A link to a file that 0.6.0 had already replaced passes if it comes back before the upgrade, or without its lock, and that

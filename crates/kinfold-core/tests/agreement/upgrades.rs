@@ -167,7 +167,7 @@ impl Rule {
             vault.has_closed_next && (holds_all || (repair && self == Self::TrustsRepairs));
         // An earlier release's last change is taken to reach back to its last closing.
         let is_last = !folder.last.has_closed_next && !stands;
-        let is_open = !folder.has_commit && !(stands && self == Self::TrustsAllClosings);
+        let is_open = !(folder.has_commit || (stands && self == Self::TrustsAllClosings));
         let is_in_vault = !vault.has_closed_next && vault.closing == Some(closing);
         is_in_vault || !(closing.version > vault.version || is_last || is_open)
     }
