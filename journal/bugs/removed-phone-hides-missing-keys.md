@@ -10,6 +10,8 @@ which is true, and is what an active device with `keys_wait` says too. `orphaned
 **Fix.** A removed device has `keys_wait`, and `export` writes what it has, names the cause and exits with 5. It counts only the orphans that it lists.
 A seated device still counts the unopened ones until their keys come, since 0 must mean that all is safe.
 
-**Test.** `a_phone_that_is_removed_before_its_keys_have_come_says_what_it_cannot_show`.
+One that had never read answered `busy` for good. It now refuses, and points to its stale data.
+
+**Tests.** `a_phone_that_is_removed_before_its_keys_have_come_says_what_it_cannot_show` and `a_removed_phone_is_not_told_to_wait_for_keys`.
 
 **Cost.** None.

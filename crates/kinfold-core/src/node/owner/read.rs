@@ -105,7 +105,12 @@ impl Node {
         }
         // Facts that wait for their key only leave it as far back as one that has not fetched them.
         if !self.has_indexed_all_shown(journal)? {
-            return Err(Error::Busy(Busy::Keys));
+            let why = "this phone was removed before it had the keys to some saves, so it can give \
+                       its data only as stale";
+            return Err(match phase {
+                Phase::Removed => Error::Refused(why.into()),
+                _ => Error::Busy(Busy::Keys),
+            });
         }
         if self.reader(journal).orphaned.is_none() {
             self.note_orphaned(journal)?;

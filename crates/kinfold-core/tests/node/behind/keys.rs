@@ -76,12 +76,12 @@ fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
     assert!(has_lacked_keys);
 }
 
-#[test]
-fn a_phone_that_is_removed_before_its_keys_have_come_says_what_it_cannot_show() {
+/// A device that is removed between some facts and their keys, and the save of one of those.
+fn removed_without_keys(has_read: bool) -> (World, Head) {
     let mut world = World::new(1);
     world.put(OWNER, "pin", b"1234");
     world.run();
-    assert_eq!(world.settled(SECOND, "pin"), [b"1234"]);
+    assert!(!has_read || world.settled(SECOND, "pin") == [b"1234"]);
     world.set_online(SECOND, false);
     let [save, ..] = ["note", "later", "last"].map(|key| {
         world.propose(OWNER, Operation::Rotate);
@@ -105,7 +105,20 @@ fn a_phone_that_is_removed_before_its_keys_have_come_says_what_it_cannot_show() 
     world.recover(SPARE[0], &[2, 3, 4]);
     world.only(&[SPARE[0], 2, 3, 4]);
     world.wake(&[SECOND]);
+    (world, save)
+}
 
+#[test]
+fn a_removed_phone_is_not_told_to_wait_for_keys() {
+    let (mut world, _) = removed_without_keys(false);
+    let read = world.get(SECOND, "pin", Scope::Latest);
+    assert!(matches!(read, Err(Error::Refused(_))), "{read:?}");
+    assert_eq!(world.call(SECOND, |node| node.list_stale(None, 1)).unwrap().len(), 1);
+}
+
+#[test]
+fn a_phone_that_is_removed_before_its_keys_have_come_says_what_it_cannot_show() {
+    let (mut world, save) = removed_without_keys(true);
     let status = world.status(SECOND);
     assert!(status.phase == Phase::Removed && world.acked(SECOND, save));
     assert!(world.settled(SECOND, "note").is_empty());
