@@ -8,10 +8,12 @@
 
 **Fix.** Without `serve`, `put` reads a pipe to its end before it takes the phone. A `get` into a pipe can fail for other reasons, or be killed.
 So it keeps a locked mark in `run/` while it works, and removes it if all goes well. At its pipe's end, `put` saves nothing if a mark has
-lost its lock since `put` began, or is of that very pipe, or is from the second before and the pipe was empty.
+lost its lock since `put` began, or is from the second before and fits: it is of that very pipe, its `get` was mistyped, or the pipe was empty.
+The tester of cancels and restores (a model) found the need for two of those. A mark of a named pipe counted for ever (fifo-refused-for-good), and a mistyped
+`get` can fail before `put` has started (quick-failure-passes-filter).
 `admit`, `devices add`, `requests` and `recover` had the same order, and now read their token first.
 
-**Tests.** `local::a_command_that_waits_for_its_token_keeps_no_other_out` and the two in `pipes`. The first of those also took over the check that a command which holds the phone
+**Tests.** `local::a_command_that_waits_for_its_token_keeps_no_other_out` and the two in `pipes`, and `an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe`. The first of those also took over the check that a command which holds the phone
 keeps others out with a clear message, from the test of a `put` that is cut off, which now holds nothing.
 
 **Cost.** Past 1 MiB the input waits in a file with no name in the home, which needs that room. A `put` from a pipe can be `busy` because of another pipeline's `get`.

@@ -17,7 +17,8 @@ use crate::control::{Client, run_folder};
 use crate::failure::{About, Failure, Kind, Result};
 use crate::source::{Steady, spool};
 
-/// A mark's name goes on with its pipe's inode, a dash and some random letters.
+/// A mark's name goes on with its pipe's inode, a dash and some random letters. It is empty,
+/// unless its `get` was mistyped.
 const MARK: &str = "read-";
 /// The commands of one pipeline start within this time of each other.
 const START_SPREAD: Duration = Duration::from_secs(1);
@@ -31,11 +32,12 @@ pub fn marked(globals: &Globals, read: impl FnOnce() -> Result<()>) -> Result<()
         Ok(()) | Err(Failure { kind: Kind::NotFound | Kind::OutputClosed, .. }) => {
             let _ = fs::remove_file(path);
         }
-        Err(_) => {
+        Err(Failure { kind, .. }) => {
+            let _ = mark.set_len((kind == Kind::Invalid).into());
             let _ = mark.set_modified(SystemTime::now());
             // This one stops each `put` that the others would.
-            for (earlier, _) in path.parent().into_iter().flat_map(failures) {
-                let _ = fs::remove_file(earlier);
+            for earlier in path.parent().into_iter().flat_map(failures) {
+                let _ = fs::remove_file(earlier.path);
             }
         }
     }
@@ -61,14 +63,21 @@ fn is_named(path: &Path, prefix: &str) -> bool {
     path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(prefix.as_bytes()))
 }
 
-/// The marks of reads that have failed, each with its time.
-fn failures(folder: &Path) -> Vec<(PathBuf, SystemTime)> {
+/// The mark of a read that has failed.
+#[derive(PartialEq)]
+struct Failed {
+    path: PathBuf,
+    at: SystemTime,
+    is_mistyped: bool,
+}
+
+fn failures(folder: &Path) -> Vec<Failed> {
     let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let failed = |path: PathBuf| {
         let mark = File::open(&path).ok().filter(|mark| mark.try_lock_shared().is_ok())?;
         // A read that ended well has taken its mark's name away before its lock.
         let found = mark.metadata().ok().filter(|found| found.nlink() > 0)?;
-        Some((path, found.modified().ok()?))
+        Some(Failed { path, at: found.modified().ok()?, is_mistyped: found.len() > 0 })
     };
     paths.filter(|path| is_named(path, MARK)).filter_map(failed).collect()
 }
@@ -80,7 +89,7 @@ struct Fed {
     /// How the marks of reads straight into this pipe begin.
     prefix: String,
     began: SystemTime,
-    earlier: Vec<(PathBuf, SystemTime)>,
+    earlier: Vec<Failed>,
     is_empty: bool,
 }
 
@@ -91,12 +100,13 @@ impl Fed {
         Ok(Self { pipe, folder, prefix, began, earlier, is_empty: true })
     }
 
+    /// A failure from just before may as well be an earlier command's, which a script has dealt with.
+    /// So that counts only with some sign that it is this pipeline's.
     fn may_be_cut(&self) -> bool {
         let just_before = self.began - START_SPREAD..self.began + START_SPREAD;
-        failures(&self.folder).iter().any(|failure| {
-            !self.earlier.contains(failure)
-                || is_named(&failure.0, &self.prefix)
-                || (self.is_empty && just_before.contains(&failure.1))
+        failures(&self.folder).iter().any(|failed| {
+            let fits = self.is_empty || failed.is_mistyped || is_named(&failed.path, &self.prefix);
+            !self.earlier.contains(failed) || (fits && just_before.contains(&failed.at))
         })
     }
 }
@@ -127,4 +137,29 @@ pub fn open_for(input: Steady, globals: &Globals) -> Result<(Client, u64, Box<dy
     let (bytes, spool) = spool(input, &home).at(&home)?;
     values::check_length(bytes)?;
     Ok((globals.phone()?, bytes, Box::new(spool)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe() {
+        let cuts = |pipe: Option<&str>, content: &str, is_empty, age_s| {
+            let home = tempfile::tempdir().unwrap();
+            fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
+            let input = Steady::new(File::open("/dev/null").unwrap()).unwrap();
+            let name = pipe.map_or(prefix(&input.metadata().unwrap()), String::from);
+            fs::write(run_folder(home.path()).unwrap().join(name), content).unwrap();
+            let fed = Fed::new(input, home.path()).unwrap();
+            let began = fed.earlier[0].at + Duration::from_secs(age_s);
+            Fed { began, is_empty, ..fed }.may_be_cut()
+        };
+        let other = Some("read-0-");
+        for (pipe, content, is_empty) in [(None, "", false), (other, "x", false), (other, "", true)]
+        {
+            assert!(cuts(pipe, content, is_empty, 0) && !cuts(pipe, content, is_empty, 3));
+        }
+        assert!(!cuts(other, "", false, 0));
+    }
 }

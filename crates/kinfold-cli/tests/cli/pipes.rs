@@ -82,24 +82,16 @@ fn nothing_is_saved_of_a_pipe_whose_get_was_killed_or_mistyped() {
         get.wait().unwrap();
         assert_eq!(put.wait().unwrap().code(), Some(5));
 
-        let mut put = start_put(&world);
-        assert_eq!(world.plain(OWNER, &["get", "note", "--setled"], b"").status.code(), Some(2));
-        assert_eq!(put.wait().unwrap().code(), Some(5));
-
-        // This one fails before its `put` starts.
-        let (reader, mut writer) = std::io::pipe().unwrap();
-        let output = writer.try_clone().unwrap();
-        assert!(!world.command(OWNER).arg("get").stdout(output).status().unwrap().success());
-        writer.write_all(b"more").unwrap();
-        drop(writer);
-        let put = world.command(OWNER).args(["put", "note"]).stdin(reader).status().unwrap();
-        assert_eq!(put.code(), Some(5));
-        assert_eq!(world.value(OWNER, "note"), b"kept");
-
         // Earlier failures, reads that go well and keys with no value stop no other pipe.
         let mut put = start_put(&world);
         world.value(OWNER, "note");
         world.fails(Kind::NotFound, OWNER, &["get", "none"]);
         assert!(put.wait().unwrap().success());
+        world.ok(OWNER, &["put", "note", "kept"]);
+
+        let mut put = start_put(&world);
+        assert_eq!(world.plain(OWNER, &["get", "note", "--setled"], b"").status.code(), Some(2));
+        assert_eq!(put.wait().unwrap().code(), Some(5));
+        assert_eq!(world.value(OWNER, "note"), b"kept");
     }
 }
