@@ -40,7 +40,7 @@ A device that was catching up on a metered link doubted for good, and never fetc
 The hostile simulator found a fourth (`deletes`, seeds 81000024 and 81000254): a cancel beat another device's open `Delete`, which that device then proposed again.
 Such an operation is now refused if a cancel of the owner's has won since it was queued.
 
-**What was still wrong.** The tester of clients (a model) then found these on 679b7ad. Each has a test in `cancels.rs` that failed before its fix, and the model,
+**What was still wrong.** The tester of clients (a model) then found these on 679b7ad, and the tester of cancels and restores the last three on 0620dd1. Each has a test in `cancels.rs` that failed before its fix, and the model,
 which had never replaced a key before the wait began, fails on the old rule for the first.
 
 | Case | Cause | Fix |
@@ -50,6 +50,9 @@ which had never replaced a key before the wait began, fails on the old rule for 
 | rotation-sheds-objection | An objection names a question, and any commit lets the proposer ask under a new code. | `object` to a deletion or compaction queues a cancel too. That costs a commit, and restarts the waits of compactions. |
 | done-cancel-cancels-again | A phone looked for its cancel only in the epoch in which it had proposed it. | `Journal::cancelled_in` is the one test, from the epoch in which the cancel was made. |
 | own-cancel-shields-deletion | A phone's own cancel hid every earlier one from the requests behind it. | It hides only itself. |
+| objection-delays-removal (caused by the third row) | Cancels and removals had one rank in the queue, so a thief's removal waited behind the cancel. | A removal goes first. The cancel holds meanwhile, as an objection. |
+| second-cancel-comes-back | Other devices carry out only a phone's last cancel, so it made the earlier one again. | A cancel is also done once a later one of its phone has won. |
+| removal-sheds-cancel | A cancel goes with its seat, and the deletion was proposed again after the removal. | A removal ends a proposed deletion, as it ends one that waits. It can be asked for again. |
 
 upgrade-refuses-queued-deletion is left as it is. 0.6.0 did not record what a phone knew when it queued a deletion, so any cancel may have come later, and in doubt nothing is
 destroyed. The refusal is shown, the request can be made again, and the changelog lists it among the upgrade steps.

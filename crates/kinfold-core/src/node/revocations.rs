@@ -149,7 +149,7 @@ impl Node {
     }
 
     /// Whether a commit since `epoch` took a phone out, and did not only replace its key.
-    fn has_removed_since(&mut self, journal: &Journal, epoch: u64) -> Result<bool> {
+    pub(super) fn has_removed_since(&mut self, journal: &Journal, epoch: u64) -> Result<bool> {
         for number in (epoch..journal.epoch.removal).rev() {
             let winner = journal.winner(&mut self.rows, number)?;
             if matches!(winner.change(), None | Some(Change::RemoveDevice(_))) {

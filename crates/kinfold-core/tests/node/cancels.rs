@@ -312,7 +312,7 @@ fn a_cancel_that_another_device_has_carried_out_spares_a_later_deletion() {
     world.peers[PHONES].disk.wipe();
     world.restart(PHONES);
     world.only(&[]);
-    let cancel = world.propose(SECOND, Operation::CancelDeletion);
+    let cancels = [(); 2].map(|()| world.propose(SECOND, Operation::CancelDeletion));
     world.wake(&[SECOND]);
     pass_days(&mut world, 0, &others);
     assert_eq!(world.status(2).deleting_s, None);
@@ -321,7 +321,7 @@ fn a_cancel_that_another_device_has_carried_out_spares_a_later_deletion() {
     world.approve_all(&YES);
     pass_days(&mut world, 0, &others);
     pass_days(&mut world, 5, &ROSTER);
-    assert!(world.done(SECOND, cancel) && ends(&mut world, &ROSTER));
+    assert!(cancels.iter().all(|it| world.done(SECOND, *it)) && ends(&mut world, &ROSTER));
 }
 
 #[test]
@@ -375,4 +375,26 @@ fn a_device_that_hears_late_of_a_deletion_shows_the_guardians_date() {
     let date_s = world.status(2).deleting_s.unwrap();
     pass_days(&mut world, 28, &[SECOND]);
     assert!(world.status(SECOND).deleting_s.unwrap().abs_diff(date_s) < 3600);
+}
+
+#[test]
+fn a_removal_goes_before_a_cancel() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.propose(OWNER, Operation::CancelDeletion);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.wake(&[OWNER]);
+    pass_days(&mut world, 0, &GUARDIANS);
+    world.wake(&[SECOND]);
+    assert_eq!(world.status(SECOND).phase, Phase::Removed);
+}
+
+#[test]
+fn a_removal_ends_the_request_for_a_deletion_that_the_removed_device_may_have_cancelled() {
+    let mut world = World::new(1);
+    let deletion = world.propose(OWNER, Operation::Delete);
+    world.run();
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(matches!(world.operation(OWNER, deletion), OperationState::Refused(_)));
 }

@@ -172,7 +172,7 @@ impl Node {
     }
 
     /// Moves the removals of other devices to the front of the queue, since those may be stolen,
-    /// and the cancelling of compactions. An operation that seats such a device comes along, or it would undo the removal.
+    /// and cancels behind them. An operation that seats such a device comes along, or it would undo the removal.
     fn put_urgent_first(&mut self) {
         let (open, own) = (&self.keeper.own().open, self.keeper.phone().public());
         let removes = |operation: &OpenOperation| match operation.intent {
@@ -183,11 +183,12 @@ impl Node {
             Intent::SeatDevice(seat, _) => {
                 open[*index..].iter().any(|later| removes(later) == Some(seat.phone()))
             }
-            Intent::CancelCompactions => true,
             _ => removes(operation).is_some(),
         });
         let urgent: Vec<_> = urgent.map(|(_, operation)| operation.id).collect();
-        let can_wait = |operation: &OpenOperation| !urgent.contains(&operation.id);
+        let can_wait = |it: &OpenOperation| {
+            (!urgent.contains(&it.id), !matches!(it.intent, Intent::CancelCompactions))
+        };
         if !open.is_sorted_by_key(can_wait) {
             self.keeper.own_mut().open.sort_by_key(can_wait);
         }
@@ -296,6 +297,12 @@ impl Node {
                 let why = format!("it lost to {}", winner.describe(self.card_key(journal.id)));
                 return self.refuse_change(journal, operation, why);
             }
+            if matches!(operation.intent, Intent::Delete)
+                && self.has_removed_since(journal, number)?
+            {
+                let why = "a device has been removed since it was asked for, and may have objected";
+                return self.refuse_change(journal, operation, why.into());
+            }
         }
         let Some(device) = device else {
             let why = "this phone has been removed as a device since it was queued".into();
@@ -383,8 +390,16 @@ impl Node {
     /// The epoch that ended with `operation`, if one has.
     fn won_in(&mut self, journal: &Journal, operation: &OpenOperation) -> Result<Option<u64>> {
         if matches!(operation.intent, Intent::CancelCompactions) {
-            // Its objection makes each of the owner's devices propose the same, in any epoch.
-            return journal.cancelled_in(&mut self.rows, operation.first_epoch(), operation.nonce);
+            // Each of the owner's devices proposes the last one, in any epoch, and that does for all.
+            let open = self.keeper.own().open.iter().skip_while(|it| it.id != operation.id);
+            for it in open.filter(|it| matches!(it.intent, Intent::CancelCompactions)) {
+                if let won @ Some(_) =
+                    journal.cancelled_in(&mut self.rows, it.first_epoch(), it.nonce)?
+                {
+                    return Ok(won);
+                }
+            }
+            return Ok(None);
         }
         let ended = operation.proposed.filter(|(number, _)| *number < journal.epoch.number);
         let Some((number, seat)) = ended else { return Ok(None) };
