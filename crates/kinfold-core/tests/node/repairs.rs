@@ -225,7 +225,7 @@ fn whichever_rows_are_hit_no_sound_one_vanishes() {
                 assert!(hit.iter().any(|it| it == key) || kept.contains(&end(value)), "{hit:?}");
             }
 
-            world.only(&[victim, 3, 4, 5]);
+            world.only(&[victim, 3]);
             let runs_hit = hit.iter().filter(|key| key[5] == RUNS).count();
             if runs_hit == 0 {
                 let held = BTreeSet::from_iter(world.fact_ids(victim));
@@ -233,6 +233,8 @@ fn whichever_rows_are_hit_no_sound_one_vanishes() {
                 assert_eq!(world.status(victim).phase, Phase::Active, "{hit:?}");
             }
             if victim == OWNER {
+                // A save is made again only once a quorum is known to lack it.
+                world.only(&[victim, 3, 4, 5]);
                 let keys = ["first", "large", "last"].into_iter();
                 let lost = keys.filter(|key| latest(&mut world, OWNER, key).is_empty()).count();
                 assert!(lost <= runs_hit, "{hit:?}");
