@@ -121,6 +121,8 @@ pub enum Output {
     Send(LinkId, Vec<u8>),
     /// Close the link after its frames. The node has forgotten it.
     Close(LinkId),
+    /// Drop the link's frames that have yet to leave, since they take a slow path from others. `Close` follows.
+    Cut(LinkId),
     /// On a relay: this phone should be woken by a push.
     UrgentMail(PeerKey),
 }

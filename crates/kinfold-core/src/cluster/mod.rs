@@ -374,6 +374,8 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
                 Output::Dial(contact) => self.dial(id, &contact),
                 Output::Send(link, frame) => self.network.send(id, link, frame, &mut self.weather),
                 Output::Close(link) => self.network.close(id, link, &mut self.weather),
+                // Frames here have left as soon as they are sent.
+                Output::Cut(_) => {}
                 Output::UrgentMail(key) => {
                     let phone = self.keys.get(&key).into_iter();
                     phone.for_each(|&phone| self.apps.pushed(phone, &self.peers[phone]));

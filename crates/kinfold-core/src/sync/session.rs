@@ -1,6 +1,7 @@
 //! One link's frames, credit and transfers. It holds no journal.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::gate::{Permit, TURN_MS};
@@ -57,6 +58,8 @@ struct Sending {
     /// The end of the last page of backlog, and how much up to there the gate counts.
     backlog: u64,
     charged_bytes: usize,
+    /// Where the full frames lie that are not wholly confirmed.
+    full: VecDeque<Range<u64>>,
     /// The peer's credit, and the most of it that this node uses.
     credit_bytes: usize,
     credit_bytes_max: usize,
@@ -132,6 +135,7 @@ impl Session {
             self.heard_ms = now_ms;
         }
         self.sending.confirmed += newly;
+        while self.sending.full.pop_front_if(|it| it.end <= confirmed + newly).is_some() {}
         self.sending.credit_bytes = usize::from(header.credit_kib) << 10;
         self.charge();
         self.receiving.note(frame.len(), header.awaits, now_ms);
@@ -381,6 +385,13 @@ impl Session {
         self.sending.confirmed + self.receiving.handled
     }
 
+    /// How much the peer has confirmed of a full frame that has yet to arrive whole. It confirms a
+    /// part only if the frame is slow.
+    pub fn leaving_bytes(&self) -> Option<usize> {
+        let Sending { full, confirmed, .. } = &self.sending;
+        full.front().map(|frame| confirmed.saturating_sub(frame.start) as usize)
+    }
+
     /// When a confirmation must leave.
     pub fn confirm_ms(&self) -> Option<u64> {
         self.receiving.confirm_ms
@@ -419,7 +430,9 @@ impl Session {
             credit_kib: u16::try_from(receiving.credit_bytes >> 10).unwrap_or(u16::MAX),
         };
         *start = header(awaits).encode();
+        let start = sending.sent;
         sending.sent += frame.len() as u64;
+        sending.full.extend((frame.len() >= FRAME_BYTES_FULL).then_some(start..sending.sent));
         if awaits == Awaits::Soon
             && sending.sent - sending.urged.max(sending.confirmed) > CONFIRM_BYTES
         {

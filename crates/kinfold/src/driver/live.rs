@@ -50,6 +50,7 @@ impl Live {
                     more |= !network.send(&mut self.node, link, frame);
                 }
                 (Output::Close(link), Some(network)) => network.close(link),
+                (Output::Cut(link), Some(network)) => network.cut_link(link),
                 (Output::UrgentMail(_), _) | (_, None) => {}
             }
         }

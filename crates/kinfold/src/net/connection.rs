@@ -102,6 +102,14 @@ impl Connection {
         self.release();
     }
 
+    /// Ends the connection at once. What the socket still holds goes with the peer's next record,
+    /// which resets it.
+    pub fn cut(&self) {
+        let mut state = self.state.lock();
+        state.failure = Some(io::ErrorKind::ConnectionAborted.into());
+        state.task.take().into_iter().for_each(|(task, _)| task.wake());
+    }
+
     pub(super) fn is_closing(&self) -> bool {
         self.state.lock().closing.is_some()
     }

@@ -143,6 +143,10 @@ impl Network {
         self.links.remove(&link).inspect(|connection| connection.close());
     }
 
+    pub fn cut_link(&mut self, link: LinkId) {
+        self.links.remove(&link).inspect(|connection| connection.cut());
+    }
+
     /// Lets the queued frames go, in as few writes as they fit in.
     pub fn release(&mut self) {
         self.unsent.drain(..).for_each(|connection| connection.release());

@@ -96,6 +96,7 @@ impl Node {
             }
         }
         self.net.links.get_mut(&link).into_iter().for_each(|state| state.session.note_handled());
+        self.note_leaving(link);
         Ok(())
     }
 

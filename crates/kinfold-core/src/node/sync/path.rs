@@ -1,20 +1,21 @@
 //! What a phone does about its own path: one that has become metered, or is too slow to share.
 //!
 //! A frame is of use only once it is whole. If eight links share a slow path, a short wake ends
-//! before any of them has brought one, and so does every later wake. So once in a wake, the first
+//! before any of them has carried one, and so does every later wake. So once in a wake, the first
 //! link that crawls gets the path to itself for a while.
 
+use super::link::Link;
 use crate::limits::FRAME_BYTES_FULL;
 use crate::node::Node;
 use crate::sync::UNHURRIED_MS;
-use crate::{LinkId, PeerKey};
+use crate::{LinkId, Output, PeerKey};
 
 /// A link crawls if a frame has less than this when the runtime reports it as slow.
 const CRAWL_BYTES: usize = FRAME_BYTES_FULL / 2;
 /// The longest that one link has the path to itself.
 const ALONE_MS: u64 = 30_000;
 
-/// The link that has the path for as long as it owes answers, and the peers that gave way to it.
+/// The link that has the path for as long as it owes answers or carries an upload, and the peers that gave way to it.
 pub(super) struct Alone {
     link: LinkId,
     until_ms: u64,
@@ -45,16 +46,32 @@ impl Node {
         let now_ms = self.now.monotonic_ms;
         let Some(state) = self.net.links.get_mut(&link) else { return };
         state.session.note_arriving(bytes, now_ms);
-        if bytes >= CRAWL_BYTES || state.asked == 0 {
-            return;
-        }
-        let (peer, until_ms) = (state.session.peer, now_ms + ALONE_MS);
-        let is_taken = self.is_path_taken();
-        let alone = self.net.alone.get_or_insert(Alone { link, until_ms, waiting: Vec::new() });
-        if is_taken && alone.link != link && !alone.waiting.contains(&peer) {
-            alone.waiting.push(peer);
+        let peer = state.session.peer;
+        if bytes < CRAWL_BYTES && state.asked > 0 && self.note_crawl(link, peer) {
             self.reconnect(link);
         }
+    }
+
+    /// The same for an upload, which crawls if a mailbox confirms only the start of a full frame.
+    pub(super) fn note_leaving(&mut self, link: LinkId) {
+        let Some(Link { session, .. }) = self.net.links.get(&link) else { return };
+        let peer = session.peer;
+        if matches!(session.leaving_bytes(), Some(1..FRAME_BYTES_FULL))
+            && self.is_mailbox(peer)
+            && self.note_crawl(link, peer)
+        {
+            self.outputs.push(Output::Cut(link));
+            self.reconnect(link);
+        }
+    }
+
+    /// Returns whether `link` must give way to one that crawled before it.
+    fn note_crawl(&mut self, link: LinkId, peer: PeerKey) -> bool {
+        let (is_taken, until_ms) = (self.is_path_taken(), self.now.monotonic_ms + ALONE_MS);
+        let alone = self.net.alone.get_or_insert(Alone { link, until_ms, waiting: Vec::new() });
+        let gives_way = is_taken && alone.link != link && !alone.waiting.contains(&peer);
+        alone.waiting.extend(gives_way.then_some(peer));
+        gives_way
     }
 
     /// When to look again whether the peer on `link` may be asked, or 0 if it may be now.
@@ -66,6 +83,7 @@ impl Node {
 
     fn is_path_taken(&self) -> bool {
         let alone = self.net.alone.as_ref().filter(|it| self.now.monotonic_ms < it.until_ms);
-        alone.and_then(|it| self.net.links.get(&it.link)).is_some_and(|state| state.asked > 0)
+        let state = alone.and_then(|it| self.net.links.get(&it.link));
+        state.is_some_and(|it| it.asked > 0 || it.session.leaving_bytes().is_some())
     }
 }

@@ -242,3 +242,41 @@ fn known_issue_a_metered_guardian_fetches_its_lost_copy_for_a_save_that_needs_it
     }
     assert!(world.acked(OWNER, save), "the note is pending");
 }
+
+#[test]
+fn of_two_uploads_that_crawl_the_later_one_is_cut() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.frames.clear();
+    world.set_online(OWNER, true);
+    // The first mailbox confirms nothing, so the phone goes on to the second.
+    let mut crawling: Vec<(usize, u32)> = Vec::new();
+    while crawling.len() < 2 {
+        world.run_frames(1);
+        let Some((_, to, _)) = world.frames.last().filter(|it| it.2.len() > 60_000) else {
+            continue;
+        };
+        if crawling.iter().all(|(relay, _)| relay != to) {
+            let sent = world.frames.iter().filter(|it| (it.0, it.1) == (OWNER, *to));
+            let before = sent.map(|it| it.2.len()).take_while(|bytes| *bytes <= 60_000);
+            crawling.push((*to, before.sum::<usize>() as u32));
+            world.hold_frames(*to);
+        }
+    }
+    let mut cut = Vec::new();
+    for (relay, before) in &crawling {
+        let link = (0..1_000).map(LinkId).rfind(|it| world.peer(OWNER, *it) == Some(*relay));
+        let answer = world.frames.iter().find(|it| (it.0, it.1) == (*relay, OWNER)).unwrap();
+        // A bare header, which confirms the start of the first full frame.
+        let mut confirmation = answer.2[..8].to_vec();
+        confirmation[2..6].copy_from_slice(&(before + 1_000).to_le_bytes());
+        let node = world.peers[OWNER].node.as_mut().unwrap();
+        node.handle_frame(link.unwrap(), &confirmation).unwrap();
+        cut.push(node.flush().unwrap().iter().any(|it| matches!(it, Output::Cut(_))));
+    }
+    assert_eq!(cut, [false, true]);
+    world.release_frames();
+    world.run_for(90_000);
+    assert!(crawling.iter().all(|(relay, _)| world.counters(*relay).held_bytes > 300_000));
+}
