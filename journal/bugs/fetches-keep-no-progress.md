@@ -1,6 +1,7 @@
 # Killed wakes, short wakes and slow paths fetched the same bytes for ever
 
 Cases: killed-wakes-keep-no-commits, short-wakes-never-reach-old-epochs and slow-path-fetches-nothing. Found by the tester of overload and links (a model).
+The tester of wakes and relays (a model) found the same for uploads: slow-upload-split-keeps-nothing.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -9,15 +10,17 @@ Cases: killed-wakes-keep-no-commits, short-wakes-never-reach-old-epochs and slow
 | Both ends would have cut it at 30 s anyway. | Only whole frames counted as progress. | Every 3 s the receiver counts and confirms the part that has come. Phones and relays both do, so uploads gain too. | `neither_side_gives_up_on_a_frame_that_keeps_arriving` |
 | Votes and receipts died with that frame. | The first page of backlog was appended to the small answers. | It starts a frame of its own. | `small_answers_share_no_frame_with_a_backlog` |
 | Wakes of 15 s on that path kept the notes, but never a chunk. | Eight links each brought half a frame. | Once in a wake, the first link that crawls gets the path for up to 30 s. The others that crawl are cut, dialled again, and asked after it. | `of_two_links_that_crawl_one_gives_way_until_the_other_is_done` |
+| At 96 kbit/s, wakes of 20 s sent half a frame to each of two mailboxes. | A gift loses its turn after 2 or 3 s, but its frames were already in the socket. | An upload crawls if a mailbox confirms only the start of a frame. The later of two is cut, and the runtime drops what has yet to leave (`Output::Cut`). | `of_two_uploads_that_crawl_the_later_one_is_cut`, `a_cut_drops_the_frames_that_have_yet_to_leave` |
 | Wakes of 2.5 s never reached the oldest of 600 epochs, so a device could never read. | Each wake compared the shelves from the newest page on, a round trip for each, also the equal ones. | An answer that finds no other difference has the sums of the older pages, and the next question is about the first that differs. | `wakes_of_two_round_trips_reach_the_oldest_epochs` |
 
 The set-up of `what_a_lost_peer_offered_is_awaited_until_another_brings_it` and its twin cut the link "mid-pull" at the frame with the peer's heads. That frame no
 longer has chunks, so it now cuts at the first one that has.
 
 **Cost.** A phone that stays online syncs its disk once more after an answer that gives it nothing to sign. A peer that drips a frame keeps its own link.
-Links that give way lose up to 3 s of bytes. An answer with sums reads one row for each old epoch, and its end has a new field in wire 4.
+Links that give way lose up to 3 s of bytes, or 6 s for an upload. An answer with sums reads one row for each old epoch, and its end has a new field in wire 4.
 
 **Given up.** Storing the place among the shelves: it needs a row for each peer, and a wake would still spend round trips on equal pages. Sending sums only with an equal
 page of shelves: two mailboxes take turns, so that took five round trips, and the case still failed. Not reading from the other links: their sockets take in a whole frame anyway.
+Keeping a gift's turn while its bytes are confirmed: the first confirmation comes after the turn has passed, and one slow relay would keep a save from a fast one.
 
 **Limit.** A wake must last as long as its path needs for one frame, which is up to about 200 KB.

@@ -139,6 +139,16 @@ async fn frames_of_every_size_arrive_in_order_and_then_the_closing() {
 }
 
 #[tokio::test]
+async fn a_cut_drops_the_frames_that_have_yet_to_leave() {
+    let (mut ann, mut bob) = (Peer::new(1), Peer::new(2));
+    let [(link, near), (far, _)] = ann.meet(&mut bob).await;
+    assert!(near.send(vec![0; 100_000]));
+    near.cut();
+    bob.expect_down(far).await;
+    ann.expect_down(link).await;
+}
+
+#[tokio::test]
 async fn a_last_frame_arrives_though_the_peer_is_still_sending() {
     let (mut ann, mut bob) = (Peer::new(1), Peer::new(2));
     let [(link, near), (_, far)] = ann.meet(&mut bob).await;
