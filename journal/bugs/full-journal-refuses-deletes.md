@@ -39,3 +39,22 @@ If the spare log already follows a value of that key which the original never sa
 
 Tests: `a_delete_gets_past_a_put_that_does_not_fit_and_replaces_only_what_it_saw` and `a_repeated_delete_does_not_replace_a_put_that_the_spare_log_already_follows`.
 It costs a fact for each such delete. The original stays pending until space has come back.
+
+## A delete that was first in its log
+
+Found by `fleet hostile --kind moves`, seed 77100241. A device deleted a key and then saved another, while two others took the last room. The delete
+shared a run with that save, and the run did not fit. Its copy was acknowledged, but `save_state` and `delete --wait` follow the original, which stayed pending.
+
+From half of the quota on, a delete that follows no pending save now goes straight into the spare log. Its parents are the same, so it means the same.
+Test: `deletes_are_acknowledged_though_the_save_after_them_does_not_fit`. It costs such a device one more log, and a signature for each such delete.
+
+**Left open.** A delete behind a pending save, or in a journal that its device took for less than half full, can still need a copy. The key is then deleted
+everywhere, while `save_state` says pending and `delete --wait` waits until space has come back.
+Test: `known_issue_a_delete_behind_a_put_that_does_not_fit_is_shown_as_acknowledged`.
+
+**Given up.**
+
+- Calling the original acknowledged with its copy. No guardian holds it (P1), and apps may conclude that the earlier saves of its log are safe.
+- The spare log for a delete behind a pending save. A rename would then lose its old key before the new one is safe.
+- Starting at four fifths, where devices warn: the seed's journal was 3 bytes short of that. No share is right for all cases, and none at all would give
+  nearly every device another log.

@@ -228,3 +228,16 @@ fn a_holder_that_had_left_keeps_nothing_from_a_data_folder_that_is_put_back() {
     pass_days(&mut world, 0, &[FRIEND]);
     assert!(!holds_photo(&world, FRIEND));
 }
+
+#[test]
+#[should_panic(expected = "the cancel was lost")]
+fn known_issue_a_cancel_outlasts_the_loss_of_every_mailbox_while_its_device_sleeps() {
+    let mut world = deleting(1);
+    world.only(&[]);
+    world.propose(OWNER, Operation::CancelDeletion);
+    world.wake(&[OWNER]);
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    pass_days(&mut world, 31, &GUARDIANS);
+    assert_ne!(world.status(2).phase, Phase::Deleted, "the cancel was lost");
+}

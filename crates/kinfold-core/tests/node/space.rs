@@ -1,6 +1,7 @@
 //! Space comes back by itself, and never at the cost of a value that is needed (R17).
 
 mod full;
+mod nearly_full;
 
 use kinfold_core::limits::{GRACE_S, UNASKED_WAIT_S};
 use kinfold_core::*;

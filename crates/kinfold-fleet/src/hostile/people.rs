@@ -94,8 +94,9 @@ fn cancel(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
     }
     let gap_us = trial.dice.pick(&[0, WAKE_US]);
     trial.run_for(gap_us, 0)?;
-    // One wake alone is enough, where mailboxes carry everything and none has a rotten row.
-    let is_alone = calm.in_turn && !trial.plan.relay_hosts().any(|it| trial.rotted.contains(&it));
+    // One wake alone is enough, where mailboxes carry everything and not both can have a rotten row.
+    let rotted = trial.plan.relay_hosts().filter(|it| trial.rotted.contains(it)).count();
+    let is_alone = calm.in_turn && rotted < trial.plan.relay_hosts().count().min(2);
     for phone in phones(trial) {
         trial.world.set_online(phone, phone == objector || !is_alone);
     }

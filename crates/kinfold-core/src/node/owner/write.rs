@@ -109,6 +109,7 @@ impl Node {
         self.index_waiting(journal)?;
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
+        let is_delete = matches!(value, Value::Deleted);
         let mut parents = self.seen(journal)?;
         // If those heads are all the tips, and no log has ended, the key's writes add nothing.
         let is_above_all = parents.len() >= journal.root.branches.len()
@@ -123,6 +124,11 @@ impl Node {
                 > self.config.limits.journal_bytes_max
         {
             return self.write_beyond_quota(journal, key, &plain, parents);
+        }
+        if is_delete && let Some(spare) = self.spare_near_quota(journal, &parents)? {
+            let head = self.write_in(journal, spare, journal.root.room, false, &plain, parents)?;
+            // The next save can name it only once it is stored.
+            return self.seal(journal).map(|()| head);
         }
         self.write_fact(journal, lane, false, &plain, parents, 0)
     }

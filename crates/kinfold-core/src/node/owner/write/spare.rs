@@ -40,6 +40,28 @@ impl Node {
         self.write_in(journal, main, room, false, plain, parents)
     }
 
+    /// The spare log, if a delete with `parents` belongs there though it fits the quota: other devices
+    /// may be using up the rest. One that follows a pending save stays behind that, in the main log.
+    /// Below half of the quota, that risk is not worth another log.
+    pub(super) fn spare_near_quota(
+        &mut self,
+        journal: &Journal,
+        parents: &[Head],
+    ) -> Result<Option<LogId>> {
+        if journal.root.bytes < self.config.limits.journal_bytes_max / 2 || self.unsigned.is_some()
+        {
+            return Ok(None);
+        }
+        let device = self.writer(journal)?;
+        let spare = self.own_log(journal, &device, Lane::Main)?.spare();
+        for head in parents.iter().filter(|head| head.log != spare) {
+            if !journal.find(&mut self.rows, head)?.is_some_and(|it| journal.root.settled.has(it)) {
+                return Ok(None);
+            }
+        }
+        Ok(self.may_write_in(journal, spare)?.then_some(spare))
+    }
+
     pub(super) fn spare_room(&self, journal: &Journal, weight_bytes: u64) -> Result<Room> {
         let (used_bytes, quota_bytes) =
             (self.used_bytes(journal), self.config.limits.journal_bytes_max);

@@ -1,0 +1,53 @@
+//! Deletes in a journal that other devices fill at the same time (R16).
+
+use kinfold_core::*;
+
+use super::QUOTA_BYTES;
+use crate::deletion::pass_days;
+use crate::world::*;
+
+/// The second device is offline in a journal that is over half full, while others fill all that holders take.
+/// The first device stands for them, with a larger quota.
+fn filled_meanwhile() -> World {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    world.put(OWNER, "album", &bytes(1, 600_000));
+    world.put(OWNER, "note", b"old");
+    world.run();
+    world.peers[OWNER].config.limits.journal_bytes_max = 2 * QUOTA_BYTES;
+    world.restart(OWNER);
+    world.only(&[OWNER, 2, 3, 4, 5, 6]);
+    world.put(OWNER, "other", &bytes(2, 560_000));
+    world.run();
+    world
+}
+
+fn delete(world: &mut World, key: &str) -> Head {
+    world.call(SECOND, |node| node.delete(&key.into())).unwrap()
+}
+
+fn state(world: &mut World, save: Head) -> SaveState {
+    world.call(SECOND, |node| node.save_state(&save)).unwrap()
+}
+
+#[test]
+fn deletes_are_acknowledged_though_the_save_after_them_does_not_fit() {
+    let mut world = filled_meanwhile();
+    let deletes = ["album", "note"].map(|key| delete(&mut world, key));
+    world.put(SECOND, "note", &bytes(3, 60_000));
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(world.status(SECOND).pending_facts > 0);
+    assert_eq!(deletes.map(|save| state(&mut world, save)), [SaveState::Acknowledged; 2]);
+    assert!(world.settled(OWNER, "album").is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the delete is still pending")]
+fn known_issue_a_delete_behind_a_put_that_does_not_fit_is_shown_as_acknowledged() {
+    let mut world = filled_meanwhile();
+    world.put(SECOND, "film", &bytes(3, 185_000));
+    world.put(SECOND, "film", b"see the album");
+    let save = delete(&mut world, "album");
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(world.settled(OWNER, "album").is_empty());
+    assert_eq!(state(&mut world, save), SaveState::Acknowledged, "the delete is still pending");
+}
