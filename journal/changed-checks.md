@@ -62,3 +62,25 @@ A model that wrote none of these read them against the promises. [what-the-simul
 | 917e63d, `a_recovered_or_added_device_has_seal_keys_after_one_wake_of_a_quorum` | Weaker, rightly. An added device now gets the wake that a recovered one had. Nothing promises a deal without it, and the shortcut gave guardians shares that they could not open. A new test shows that. |
 | 917e63d, the deal and a sleeping guardian's old vault | As strict, but now an expected failure, so P66 is broken for that guardian. The README says so. It must fail with that one message, and only after all shares have been checked. |
 | 1848374, `cancelling.kt` (read, not run) | As strict on loss, and it tries one more way to lose an event. The event may now reach a later call, and must come exactly once. An app that is cancelled after it has handled an event gets that twice, which the manual says and no promise forbids. |
+
+## Commits 0f00930, 9a724ea, 255c89f, 1e1023f and f7c8b48
+
+A model that wrote none of these changes read them, and ran the tests that it made strict again.
+
+| Test or checker | Change | Verdict and reason |
+| --- | --- | --- |
+| `cli/recovering.rs`, `restores` | Each `sync` was repeated after any `busy`. | **Weaker without good reason, and strict again.** A guardian's first `sync` may fail only because a wiped relay is out of date, and every later one must succeed. |
+| `cli/old_disks.rs`, `put_back` | Any phone's `sync` may say that a relay is out of date. | Weaker, rightly. Both relays were wiped, and only two sound guardians wake. The assertions on the rival are the same. |
+| `node/repairs.rs`, `whichever_rows_are_hit_no_sound_one_vanishes` | Three guardians meet the victim, and not one. | **Weaker than needed, and strict again.** Only saving again needs a quorum. The victim must hold all its facts and be active after meeting one. |
+| `node/wakes.rs`, `sockets/passes.rs` | A mailbox that is being filled is named as `Refilling`. | Stricter. Each demands the exact causes, and the second also what the relay holds. |
+| `hostile/check/wakes.rs` | What a relay showed before it was emptied is still owed. | Stricter. |
+| `node/agreement/changes.rs` | The known issue is a plain test. Asking again is tried after a meeting with two guardians. | Stricter. With three the first recovery now ends, and the test checks that it has not. |
+| `node/quiet.rs`, `hostile/calm.rs`, `check/durable.rs`, `check/shows.rs`, `trial.rs` | Fewer excuses, and new checks. | Stricter. |
+| `hostile/deletion.rs` | Three months in place of up to eight, with no phone switched off in them. | Stricter in time, and rightly weaker in faults: time switched off counts for no wait (P70). Reboots before the calm stay. |
+| `relay/tests.rs`, `tests/hostile.rs` | A hook for a new test, and a shared function. | As strict. |
+
+The three reports that [recovery-room-counted-twice.md](bugs/recovery-room-counted-twice.md) calls no bugs break no promise, going by its account. Their seeds were not run again.
+
+- The missing put was replaced by the same device's later put of that key, as R5 says.
+- Saves that pass the quota together are durable and shown as pending. P50 cannot bind a device to refuse for saves that it has not heard of.
+- With every holder wiped and the last relay stopped, `busy` is the answer that P21 demands.
