@@ -213,7 +213,9 @@ BUGS: dict[str, list[Edit]] = {
         Edit("node/parked.rs", "for table in SOURCES.map(", "for table in [Table::Spent].map(")
     ],
     "full-journal-refuses-deletes": [
-        Edit("node/owner/write.rs", "let must_fit = matches!(", "let must_fit = false && matches!("),
+        Edit(
+            "node/owner/write.rs", "let must_fit = matches!(", "let must_fit = false && matches!("
+        ),
         Edit("node/owner/write.rs", "if is_delete && let", "if false && is_delete && let"),
     ],
     "metered-device-never-checks": [
