@@ -9,7 +9,7 @@ Cases: wiped-relay-says-caught-up (K11), K13 (narrow seed 76002891 of 0.6.0) and
 | A relay named a fact and lost it to rot, and the same wake caught up. | A peer's later answer replaced what it had named. | A named head is missed until it is held, or a base retires its log. |
 | Past 16 logs, a mailbox did not name all that it had let go, nor a device keep all that waited. | Both lists were cut at 16. | Both take as many heads as a message does. |
 
-**Tests.** `tests/node/wakes/refills.rs`, whose last test is the story of K13. The longer lists have no test of their own.
+**Tests.** `tests/node/wakes/refills.rs`, whose last test is the story of K13. `tests/node/wakes/many_logs.rs` has the longer lists.
 
 **Checks that changed.** Two tests now expect `Refilling` too, and are as strict. In `a_fact_that_was_named_is_missed_however_many_logs_came_before_it` the second mailbox has missed nine
 acknowledged saves. In `a_journal_from_before_passes_keeps_its_mailboxes_and_a_later_one_gets_none` one guardian alone fills a new relay, and the test now also checks that the relay holds the journal.
@@ -23,4 +23,4 @@ Three messages within wire version 4, one row in such a mailbox, and one more ro
 could not sync after a wipe or a lifted ban. Counting a missing commit as out of date: a guardian whose wake ends early holds one in plain use.
 
 **What remains.** A mailbox that was down or put back looks like one with no news, until a phone that knows better meets it. No phone can tell, so the wake names the mailbox that it did not reach.
-A device that has not heard of its own recovery can end a refill too early. A refill ends by itself after 30 days, or a ward with no quorum left would fail its guardians' wakes for good.
+[refill-ends-too-early.md](refill-ends-too-early.md) has the cases, and later changes to who may end a refill. A refill ends by itself after 30 days, or a ward with no quorum left would fail its guardians' wakes for good.

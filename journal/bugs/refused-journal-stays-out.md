@@ -15,4 +15,7 @@ Found by the testers of relays and of the operator's tools (models), and by read
 
 **What remains.** If an app's own list and the signed one both lack every relay that held a journal before passes, its phones know nobody to ask, and the operator must issue the pass
 (new-app-and-relays-get-no-pass). The new relay cannot tell such a journal from a stranger's.
+Only a former relay knows that the journal is older than passes: a genesis bears no date, and anyone can make one in the form of 0.5.0. So admitting it on the phone's word would open the relay to all.
+That leaves two cures, and neither has been built. The new relay could name the former ones to the phone, but then any relay could make phones dial addresses that no operator has signed. Or it could ask
+them itself, but relays have no links to each other, and each stranger's question would cost one. The operator has two ways out: keep one former relay in the app's list, or issue the pass.
 A missing list, or bans that cannot be read at all, still stop a first start: the first is a mistake in the settings, and the second would let banned journals in.

@@ -88,6 +88,8 @@ pub(crate) enum Table {
     Luggage = 42,
     /// Number 0, by journal id: the key of a second genesis, under which 0.6.0 has saved.
     Astray = 43,
+    /// Number 0: the journal that this phone has founded, until it first gives the genesis away.
+    Ungiven = 44,
     /// On a device: where the facts are that none of its keys opens.
     Unreadable = 50,
     /// On a device: a draft's first key that the genesis does not wrap.

@@ -92,7 +92,7 @@ fn messages() {
         Message::Unadmitted { is_banned: true },
         Message::Forgotten(vec![HEAD]),
         Message::Outdated(vec![HEAD]),
-        Message::Refilling(true),
+        Message::Refilling(crate::wire::Refill::Begun),
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
     ];

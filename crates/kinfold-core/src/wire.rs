@@ -103,11 +103,20 @@ pub(crate) enum Message {
     /// journal that is not new.
     Outdated(Vec<Head>),
     /// From a mailbox, before an answer and whenever it changes: whether it has yet to catch up.
-    Refilling(bool),
+    Refilling(Refill),
     /// To a mailbox that is refilling: the sender has nothing more to give.
     Filled(Witness),
     /// From a relay, before `Full`: no limit is the cause.
     DiskFull,
+}
+
+/// How far a mailbox that was out of date has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Refill {
+    Over,
+    Begun,
+    /// Each device that it knows of has filled it. That is evidence only for those.
+    HasAllDevices,
 }
 
 /// Why it matters that a phone has nothing more to give.

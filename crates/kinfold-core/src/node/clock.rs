@@ -17,7 +17,7 @@ const LOOK_EVERY_S: u64 = 3600;
 
 /// Steady time, and what the machine's clocks said at that moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Clock {
+pub(crate) struct Clock {
     boot: Boot,
     wall_s: u64,
     steady_ms: u64,
@@ -51,9 +51,13 @@ impl Clock {
         boot.continues(self.boot)
     }
 
+    pub fn seconds_since(self, earlier: Self) -> u64 {
+        self.steady_ms.saturating_sub(earlier.steady_ms) / 1000
+    }
+
     /// Whether a reboot would lose so much since `stored` that this is worth a write.
     pub fn is_well_past(self, stored: Self) -> bool {
-        self.steady_ms.saturating_sub(stored.steady_ms) >= STORE_EVERY_S * 1000
+        self.seconds_since(stored) >= STORE_EVERY_S
     }
 }
 

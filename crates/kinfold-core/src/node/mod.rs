@@ -3,7 +3,7 @@
 mod behind;
 mod binding;
 mod cards;
-mod clock;
+pub(crate) mod clock;
 mod dates;
 mod deletion;
 mod duties;

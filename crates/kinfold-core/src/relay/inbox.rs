@@ -9,7 +9,7 @@ use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
 use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
-use crate::wire::{Awaits, Digest, Message};
+use crate::wire::{Awaits, Digest, Message, Refill};
 
 /// Past this many pushes, or half of what a link may have unconfirmed, news becomes `Changed`.
 const PUSHES_MAX: usize = 256;
@@ -42,8 +42,8 @@ struct State {
     /// What the phone is to do about each journal, and whether the visit has yet to hear of that.
     prompts: BTreeMap<JournalId, Prompt>,
     has_new_prompt: bool,
-    /// The mailboxes that have begun or ceased to refill.
-    refills: BTreeMap<JournalId, bool>,
+    /// The mailboxes whose refill has begun, moved on or ended.
+    refills: BTreeMap<JournalId, Refill>,
     /// The sync that must end before the link's next frame leaves.
     awaited_sync: u64,
     idle_since_ms: Option<u64>,
@@ -112,10 +112,10 @@ impl Inbox {
     }
 
     /// Posts whether a mailbox is refilling, which leaves with the link's next frame.
-    pub fn note_refill(&self, id: JournalId, is_refilling: bool) {
+    pub fn note_refill(&self, id: JournalId, stage: Refill) {
         let mut state = lock(&self.0);
         let before = state.due_ms();
-        state.refills.insert(id, is_refilling);
+        state.refills.insert(id, stage);
         state.has_new_prompt = true;
         state.wake_if_sooner(before);
     }
@@ -141,8 +141,8 @@ impl Inbox {
     pub fn deliver(&self, session: &mut Session, now_ms: u64) {
         let mut state = lock(&self.0);
         state.has_new_prompt = false;
-        for (id, is_refilling) in std::mem::take(&mut state.refills) {
-            session.send(id, &Message::Refilling(is_refilling));
+        for (id, stage) in std::mem::take(&mut state.refills) {
+            session.send(id, &Message::Refilling(stage));
         }
         // The peer's next confirmation makes room, and brings the visit back here.
         if session.is_crowded() {

@@ -11,7 +11,7 @@ use crate::sync::{
     Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones, on_beat,
     proposed_phones, seatings_of, unnamed_phones,
 };
-use crate::wire::{Ask, Chunks, Message, Witness};
+use crate::wire::{Ask, Chunks, Message, Refill, Witness};
 use crate::{Counters, DiskError, Error, Head, JournalId, Pass, PeerKey, Result, Role, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
@@ -283,8 +283,11 @@ impl Mailbox {
         {
             caller.session.send(self.id, &Message::Forgotten(heads));
         }
-        if access > Access::None && refill::is_refilling(rows, now)? {
-            caller.session.send(self.id, &Message::Refilling(true));
+        if access > Access::None
+            && let stage = refill::stage(journal, rows, now)?
+            && stage != Refill::Over
+        {
+            caller.session.send(self.id, &Message::Refilling(stage));
         }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
@@ -316,7 +319,7 @@ impl Mailbox {
     }
 
     fn begin_refill(&self, rows: &mut Rows, now: Time) -> Result<()> {
-        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, true));
+        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, Refill::Begun));
         refill::begin(rows, now)
     }
 
@@ -329,8 +332,10 @@ impl Mailbox {
         if self.listener(journal, rows, caller)?.reader.access < Access::Full {
             return Ok(());
         }
-        if refill::note_filled((journal, rows), caller.session.peer, witness, caller.now)? {
-            self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, false));
+        if let Some(stage) =
+            refill::note_filled((journal, rows), caller.session.peer, witness, caller.now)?
+        {
+            self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, stage));
         }
         self.await_sync(caller.relay);
         Ok(())

@@ -5,6 +5,7 @@ use kinfold_core::*;
 use crate::world::*;
 
 mod bad_relays;
+mod many_logs;
 mod passes;
 mod refills;
 
@@ -278,6 +279,28 @@ fn a_fact_that_was_named_is_missed_however_many_logs_came_before_it() {
     world.set_online(RELAY + 1, true);
     let left = vec![(Cause::Refilling, Some(RELAY + 1)), (Cause::Unreachable, Some(RELAY))];
     assert_eq!(end(&mut world, SECOND, 60_000), (false, left));
+}
+
+#[test]
+fn in_each_wake_one_crawling_link_gives_way_to_the_other() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.weather.delay_ms = 4_000;
+    for wake in 0..2 {
+        begin(&mut world, 2);
+        world.run_for(100);
+        let is_own = |link: &LinkId| world.peer(2, *link).is_some_and(|peer| peer >= RELAY);
+        for link in Vec::from_iter((0..1_000).map(LinkId).filter(is_own)) {
+            node(&mut world, 2).note_arriving(link, 100);
+        }
+        assert_eq!(world.counters(2).links, 1, "wake {wake}");
+        world.stir(2);
+        world.run_for(120_000);
+        // The phone stays online.
+        [RELAY, RELAY + 1].into_iter().for_each(|relay| world.set_online(relay, false));
+        world.run_for(10_000);
+        [RELAY, RELAY + 1].into_iter().for_each(|relay| world.set_online(relay, true));
+    }
 }
 
 #[test]

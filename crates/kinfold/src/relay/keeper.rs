@@ -155,3 +155,6 @@ fn open(options: &RelayOptions) -> Result<Arc<Mailboxes>> {
     let limits = Limits { links_max, ..options.limits.clone() };
     open_mailboxes(&options.data, limits, options.cache_bytes, places)
 }
+
+#[cfg(test)]
+mod tests;

@@ -35,6 +35,15 @@ async fn acknowledge(owner: &Phone, guardians: &[Phone]) {
     assert_eq!(owner.save_state(&save).await, Ok(SaveState::Acknowledged));
 }
 
+/// An only device ends the refill of a wiped mailbox for itself, and the third guardian for all.
+async fn refill(owner: &Phone, guardians: &[Phone]) {
+    assert_eq!(causes(owner).await, []);
+    for guardian in &guardians[..2] {
+        assert_eq!(causes(guardian).await, [Cause::Refilling]);
+    }
+    assert_eq!(causes(&guardians[2]).await, []);
+}
+
 /// Starts the only relay again, requiring passes, and perhaps with no data.
 async fn restart(cluster: &mut Cluster, wipes: bool) {
     let mut options = cluster.relay_options(0);
@@ -140,6 +149,7 @@ async fn a_journal_from_before_passes_keeps_its_mailboxes_and_a_later_one_gets_n
     // The relay is wiped before any phone has woken.
     restart(&mut cluster, false).await;
     restart(&mut cluster, true).await;
+    refill(&ann, &guardians).await;
     acknowledge(&ann, &guardians).await;
     for (index, knows_first, cause) in [(2, true, Cause::Refilling), (3, false, Cause::NoPass)] {
         let relay = move_to_new_relay(&cluster, index, &guardians[index], knows_first).await;
@@ -177,6 +187,7 @@ async fn a_ban_frees_the_mailbox_and_outlasts_a_wipe_until_it_is_lifted() {
     assert_eq!(causes(&ann).await, [Cause::Banned]);
     assert_eq!(cluster.relay_options(0).set_banned(journal, false), Ok(true));
     until(&[]).await;
+    refill(&ann, &guardians).await;
     acknowledge(&ann, &guardians).await;
 }
 

@@ -64,6 +64,7 @@ impl Node {
             let record = node.keeper.record_mut(journal.id)?;
             (record.founding, record.device.wants_challenge) = (None, true);
             (record.identity, record.genesis) = (Some(identity), Some(Box::new(beginning)));
+            node.note_founded(journal.id)?;
             Ok(identity)
         })
     }

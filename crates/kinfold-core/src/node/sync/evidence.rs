@@ -66,6 +66,7 @@ impl Node {
     /// same, so this is for a wake that begins while the phone is online already.
     pub fn begin_wake(&mut self) {
         self.net.wake_began_ms = Some(self.now.monotonic_ms);
+        self.net.alone = None;
         for id in Vec::from_iter(self.net.topics.keys().copied()) {
             let topic = self.net.topics.entry(id).or_default();
             topic.evidence = TopicEvidence::default();
@@ -285,7 +286,9 @@ impl Node {
             Some(Cause::Denied) if self.is_only_invited(id) => Standing::Level,
             Some(Cause::Full) if channel.is_disk_full => Standing::Failed(Cause::DiskFull),
             Some(cause) => Standing::Failed(cause),
-            None if channel.refilling.is_some() => Standing::Failed(Cause::Refilling),
+            None if channel.refilling.is_some_and(|it| !it.is_evidence) => {
+                Standing::Failed(Cause::Refilling)
+            }
             None => Standing::Level,
         })
     }

@@ -193,7 +193,7 @@ impl Node {
             && channel.effort.gave.replace(both) != Some(both)
         {
             if chain == 0 {
-                self.warn_unfounded(journal.id, link);
+                self.warn_unfounded(journal.id, link)?;
             }
             self.start_giving(journal, link, Transfer::new(chain, Vec::new(), None, None))?;
         }

@@ -66,6 +66,8 @@ struct Topic {
     /// The journal's mailboxes, and all the peers that it wants links to.
     mailboxes: Vec<PeerKey>,
     wanted: Vec<PeerKey>,
+    /// The peers that its founder has given a new journal since it went online.
+    founded: Vec<PeerKey>,
     waits: waits::Waits,
     evidence: evidence::TopicEvidence,
 }
@@ -150,7 +152,7 @@ impl Node {
                 node.ask_due(journal)?;
                 node.review_pace(id);
                 node.review_withdrawn(journal)?;
-                node.witness_refills(journal);
+                node.witness_refills(journal)?;
                 node.review_drained(id);
                 Ok(())
             })?;
@@ -230,7 +232,7 @@ impl Node {
             Message::Unadmitted { is_banned } => self.on_unadmitted(journal, link, is_banned)?,
             Message::Pass(pass) => self.on_pass(journal.id, link, pass)?,
             Message::Forgotten(heads) => self.on_forgotten(journal, link, &heads)?,
-            Message::Refilling(is_refilling) => self.on_refilling(journal.id, link, is_refilling),
+            Message::Refilling(stage) => self.on_refilling(journal, link, stage),
             Message::Changed(digest) => self.on_changed(journal, link, digest),
             Message::Missed => {
                 self.net.channel(journal.id, link).into_iter().for_each(Channel::doubt)

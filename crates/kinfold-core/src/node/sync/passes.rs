@@ -90,7 +90,11 @@ impl Node {
     ) -> Result<()> {
         let (id, can_found) = (journal.id, !is_banned && journal.root.chain > 0);
         let held = if can_found { self.passes(id)? } else { Held::new() };
-        let tries = !held.is_empty() && !self.has_given_commits(journal, link, 0);
+        let has_tried = self.has_given_commits(journal, link, 0);
+        if has_tried && !is_banned {
+            self.note_genesis_refused(id, link)?;
+        }
+        let tries = !held.is_empty() && !has_tried;
         if tries {
             held.into_iter().for_each(|(_, pass)| self.send(link, id, &Message::Pass(pass)));
         }

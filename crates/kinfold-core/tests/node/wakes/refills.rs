@@ -4,6 +4,8 @@ use super::*;
 
 const REFILLING: [(Cause, Option<usize>); 2] =
     [(Cause::Refilling, Some(RELAY)), (Cause::Unreachable, Some(RELAY + 1))];
+const BOTH: [(Cause, Option<usize>); 2] =
+    [(Cause::Refilling, Some(RELAY)), (Cause::Refilling, Some(RELAY + 1))];
 
 fn wipe(world: &mut World, relay: usize) {
     world.peers[relay].disk.wipe();
@@ -32,22 +34,98 @@ fn a_wiped_mailbox_is_no_evidence_until_a_quorum_has_filled_it() {
         assert_eq!(sync(&mut world, phone), REFILLING, "{phone}");
         world.restart(RELAY);
     }
-    for phone in [2, SECOND] {
+    // It brings what the mailbox has missed, so those before it must speak again.
+    for phone in [2, 5] {
+        assert_eq!(sync(&mut world, phone), REFILLING, "{phone}");
+    }
+    for phone in [6, SECOND] {
         assert_eq!(sync(&mut world, phone), []);
     }
     assert_eq!(world.settled(SECOND, "note"), [b"new"]);
 }
 
 #[test]
-fn all_devices_together_can_fill_it_too() {
+fn all_devices_together_can_fill_it_for_themselves() {
+    let mut world = with_sleepers();
+    world.set_online(RELAY + 1, false);
+    wipe(&mut world, RELAY);
+    for phone in [SECOND, OWNER] {
+        assert_eq!(sync(&mut world, phone), REFILLING);
+    }
+    for phone in [SECOND, OWNER] {
+        assert_eq!(sync(&mut world, phone), []);
+    }
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+    assert_eq!(sync(&mut world, 5), REFILLING);
+}
+
+fn with_one_device() -> World {
+    let mut world = World::unfounded(2, |_| {});
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    world.only(&[OWNER, 2, 3, 4, 5, 6]);
+    world
+}
+
+fn wipe_both(world: &mut World) {
+    world.only(&[]);
+    [RELAY, RELAY + 1].into_iter().for_each(|relay| wipe(world, relay));
+}
+
+#[test]
+fn a_device_that_a_recovery_has_replaced_ends_no_refill_for_others() {
+    let mut world = with_one_device();
+    world.only(&[SECOND, 2, 3, 4]);
+    let recovery = world.recover(SECOND, &[2, 3, 4]);
+    world.run();
+    assert!(world.done(SECOND, recovery));
+    wipe_both(&mut world);
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    assert_eq!(sync(&mut world, 6), BOTH);
+}
+
+#[test]
+fn a_device_that_has_lost_a_save_of_its_own_is_no_witness() {
+    let mut world = with_one_device();
+    world.only(&[]);
+    world.put(OWNER, "note", b"new");
+    world.wake(&[OWNER, 2, 3, 4]);
+    wipe_both(&mut world);
+    wipe(&mut world, OWNER);
+    for phone in [5, OWNER, OWNER] {
+        assert_eq!(sync(&mut world, phone), BOTH, "{phone}");
+    }
+    world.wake(&[2, 3, 4]);
+    world.only(&[]);
+    assert_eq!(sync(&mut world, OWNER), []);
+    assert_eq!(world.settled(OWNER, "note"), [b"new"]);
+}
+
+#[test]
+fn a_journal_is_new_only_in_the_first_wake_of_its_founder() {
+    let mut world = World::unfounded(2, |_| {});
+    world.only(&[]);
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.restart(OWNER);
+    for phone in [OWNER, 2] {
+        assert_eq!(sync(&mut world, phone), []);
+    }
+    world.only(&[SECOND, 2, 3, 4]);
+    let save = world.put(SECOND, "note", b"saved");
+    world.run();
+    assert!(world.acked(SECOND, save));
+    wipe_both(&mut world);
+    assert_eq!(sync(&mut world, OWNER), BOTH);
+}
+
+#[test]
+fn a_relays_clock_that_is_set_forward_ends_no_refill() {
     let mut world = with_sleepers();
     world.set_online(RELAY + 1, false);
     wipe(&mut world, RELAY);
     assert_eq!(sync(&mut world, SECOND), REFILLING);
-    for phone in [OWNER, SECOND] {
-        assert_eq!(sync(&mut world, phone), []);
-    }
-    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+    world.peers[RELAY].clock_s += 365 * 24 * 3600;
+    assert_eq!(sync(&mut world, SECOND), REFILLING);
 }
 
 #[test]
@@ -65,9 +143,8 @@ fn a_guardian_that_has_lost_its_data_is_not_one_of_that_quorum() {
 fn two_wiped_mailboxes_do_not_vouch_for_each_other() {
     let mut world = with_sleepers();
     [RELAY, RELAY + 1].into_iter().for_each(|relay| wipe(&mut world, relay));
-    let both = [RELAY, RELAY + 1].map(|relay| (Cause::Refilling, Some(relay)));
     for _ in 0..2 {
-        assert_eq!(sync(&mut world, SECOND), both);
+        assert_eq!(sync(&mut world, SECOND), BOTH);
     }
     world.only(&ROSTER);
     assert!(ROSTER.into_iter().all(|phone| node(&mut world, phone).is_caught_up()));
@@ -110,6 +187,7 @@ fn a_ward_with_no_quorum_left_fails_its_guardians_wakes_only_for_30_days() {
     wipe(&mut world, RELAY);
     for _ in 0..2 {
         assert_eq!(sync(&mut world, 2), REFILLING);
+        world.reboot(&[RELAY], 0);
         world.pass(16 * 24 * 3600);
     }
     assert_eq!(sync(&mut world, 2), []);
