@@ -102,6 +102,13 @@ fn a_tokens_address_still_serves_when_the_listed_one_stops_working() {
     let wrong = std::mem::replace(&mut world.peers[2].config.relays, right);
     world.restart(2);
     world.wake(&[2]);
+    // Each relay is down for one wake, in which the other has news.
+    for relay in [PHONES, PHONES + 1] {
+        world.set_online(relay, false);
+        world.put(OWNER, "news", b"some");
+        world.wake(&[OWNER, 2]);
+        world.set_online(relay, true);
+    }
     world.peers[2].config.relays = wrong;
     world.restart(2);
     let save = world.put(OWNER, "note", b"hello");

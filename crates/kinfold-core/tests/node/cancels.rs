@@ -28,6 +28,14 @@ fn ends(world: &mut World, phones: &[usize]) -> bool {
     world.status(2).phase == Phase::Deleted
 }
 
+fn cancel_late_through_a_wiped_relay(world: &mut World) {
+    pass_days(world, 28, &[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.propose(SECOND, Operation::CancelDeletion);
+    world.wake(&[SECOND]);
+}
+
 /// A value that was overwritten, and whose compaction has just been committed.
 fn compacting(world: &mut World) {
     world.put(OWNER, "photo", &bytes(1, 100_000));
@@ -240,11 +248,7 @@ fn a_cancel_through_a_wiped_relay_holds_however_many_commits_its_phone_lacks() {
     world.propose(OWNER, Operation::CancelDeletion);
     world.run();
     delete(&mut world);
-    pass_days(&mut world, 28, &[]);
-    world.peers[PHONES].disk.wipe();
-    world.restart(PHONES);
-    world.propose(SECOND, Operation::CancelDeletion);
-    world.wake(&[SECOND]);
+    cancel_late_through_a_wiped_relay(&mut world);
     assert!(!ends(&mut world, &GUARDIANS));
     pass_days(&mut world, 0, &others);
     assert_eq!(world.status(2).deleting_s, None);
@@ -295,11 +299,7 @@ fn a_cancel_holds_though_its_phones_new_key_has_won_unheard_before_the_deletion(
     world.run();
     world.approve_all(&YES);
     world.run_for(60_000);
-    pass_days(&mut world, 28, &[]);
-    world.peers[PHONES].disk.wipe();
-    world.restart(PHONES);
-    world.propose(SECOND, Operation::CancelDeletion);
-    world.wake(&[SECOND]);
+    cancel_late_through_a_wiped_relay(&mut world);
     assert!(!ends(&mut world, &GUARDIANS));
 }
 

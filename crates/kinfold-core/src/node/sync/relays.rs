@@ -110,11 +110,12 @@ impl Node {
     }
 
     /// Other members write to `source`. If that is a mailbox of this phone's own list, then the
-    /// relays that a token named and that no longer answer are not needed.
+    /// relays that a token named and that no longer answer are not needed. One that is in that list too
+    /// may only be restarting, and keeps the token's address as a second one.
     pub(super) fn forget_dead_mailboxes(&mut self, id: JournalId, source: PeerKey) -> Result<()> {
         let named = self.keeper.records().get(&id).map_or(&[][..], |record| &record.mailboxes);
-        let dead =
-            Vec::from_iter(named.iter().map(|it| it.key).filter(|key| self.has_failed(*key)));
+        let is_dead = |key: &PeerKey| self.has_failed(*key) && !self.is_own_relay(*key);
+        let dead = Vec::from_iter(named.iter().map(|it| it.key).filter(is_dead));
         if !dead.is_empty() && self.listed_mailboxes(id).iter().any(|own| own.key == source) {
             self.keeper.record_mut(id)?.mailboxes.retain(|relay| !dead.contains(&relay.key));
         }
