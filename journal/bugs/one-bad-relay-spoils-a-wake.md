@@ -19,3 +19,17 @@ The ending of links that wait for a hung disk is shown only by its case. The rel
 Answering `busy` for a full disk: the wake would retry until its time was up.
 
 **What remains.** While a relay is silent, a vote still waits 5 s for it. A shorter wake does not vote, and says that it ran out of time.
+
+## A wake waited for the relay that had lost its turn
+
+Case good-relay-yields-to-crawler, found by the tester of cancels and restores (a model). It came with the fix above. With one relay at 700 KB/s and the other
+at 5 KB/s, a wake that had taken 7 s lasted until its limit.
+
+**Cause.** The good relay gave way to the untried one, which queued a window of facts. It lost the turn again, but the wake waited for the end of its answer.
+
+**Fix.** Once another mailbox is level and the phone holds all that the slow one named, it ends that link and dials again. The new link is compared as any other,
+so news that only the slow one has is still fetched. Test: `a_wake_does_not_wait_for_the_answer_of_a_mailbox_that_has_been_outrun`.
+
+**Cost.** That wake takes 10.4 s, since the slow relay is still tried. One more dial, and other journals on that link ask again.
+
+**Given up.** Ending the link as soon as it loses its turn: the new link would be untried, and get the turn again.

@@ -3,8 +3,10 @@
 //! Letting both run would fetch everything twice if it is the phone's own path that is slow. So the
 //! slow one is stopped, and the other shows its pace. The turn then stays unless the first is twice
 //! as fast. A pace counts only while no other link has a turn, since all share the phone's path.
+//! What the slow one has queued cannot be called back, so its link ends once none of that is needed.
 
-use super::channel::Channel;
+use super::Topic;
+use super::channel::{Channel, State};
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::wire::Message;
@@ -35,6 +37,9 @@ impl Channel {
 
 impl Node {
     pub(super) fn review_pace(&mut self, id: JournalId) {
+        if let Some(link) = self.outrun_link(id) {
+            return self.reconnect(link);
+        }
         let now_ms = self.now.monotonic_ms;
         let mailboxes = || self.net.channels_of(id).filter(|it| it.is_mailbox);
         let holder = mailboxes().find(|it| it.has_turn() && it.turn_ends_ms() == u64::MAX);
@@ -63,6 +68,19 @@ impl Node {
         }
         channel.contest = Some(Contest::Measured { since_ms: now_ms, moved_bytes });
         self.timers.arm(Timer::Ask(id), now_ms + MEASURE_MS);
+    }
+
+    /// A link that has lost its turn and still answers, though another mailbox has brought all the
+    /// facts that it named. The wake would wait for the end of that answer.
+    fn outrun_link(&self, id: JournalId) -> Option<LinkId> {
+        let Topic { channels, evidence, .. } = self.net.topics.get(&id)?;
+        channels.iter().find(|it| it.is_mailbox && it.is_level())?;
+        let is_outrun = |it: &&Channel| {
+            matches!(it.contest, Some(Contest::Lost { .. }))
+                && matches!(&it.state, State::Fetching(question) if question.has.is_some())
+                && evidence.lacking.iter().all(|(_, holder, _)| *holder != it.reader.peer)
+        };
+        channels.iter().find(is_outrun).map(|it| it.link)
     }
 
     fn give_way(&mut self, id: JournalId, link: LinkId) {

@@ -97,3 +97,34 @@ fn a_slow_mailbox_holds_up_neither_an_upload_nor_a_copy() {
         assert!(world.counters(2).bytes_received - before < 4 * PHOTO_BYTES as u64 * 21 / 20);
     }
 }
+
+#[test]
+fn a_wake_does_not_wait_for_the_answer_of_a_mailbox_that_has_been_outrun() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.put(OWNER, "film", &bytes(1, 2 * PHOTO_BYTES));
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.only(&[]);
+    world.weather.downlinks.insert(2, (700_000, 0));
+    let sent = |world: &mut World| [RELAY, RELAY + 1].map(|it| world.counters(it).bytes_sent);
+    let before = sent(&mut world);
+    begin(&mut world, 2);
+    // The first gives way, and the second crawls once it has named its facts.
+    let (second, arrived) = loop {
+        world.run_frames(1);
+        let now = sent(&mut world);
+        let [first, second] = [0, 1].map(|it| now[it] - before[it]);
+        if first.min(second) > 100_000 {
+            break (RELAY + usize::from(second < first), world.counters(2).bytes_received);
+        }
+    };
+    while world.counters(2).bytes_received < arrived + 100_000 {
+        world.run_frames(1);
+    }
+    world.hold_frames(second);
+    world.run_for(15_000);
+    let arrived = world.counters(2).bytes_received;
+    world.release_frames();
+    assert_eq!(end(&mut world, 2, 5_000), (true, vec![]));
+    assert!(world.counters(2).bytes_received - arrived < 10_000, "it waited for the old answer");
+}
