@@ -7,17 +7,29 @@ guardian was lost. The recovery then stood still until the owner abandoned it an
 
 **Cause.** Past the quota, holders take what a closing names only from a guardian or a relay. Nobody but the new device had those facts.
 
-**Fix.** A peer that answers `full` has shown what it holds. If that is enough for a base from other closings, the device signs one in a fresh log. It takes
-the first base back by making its journal again without that row, as a repair does. The facts below it stay on the device, as orphans.
+**Fix.** A peer that answers `full` has shown what it holds. If that is enough for a base from other closings, the device signs one in a fresh log. It keeps
+the first until so many guardians have vouched for the second alone that the rest are no quorum. It then takes the first back by making its journal again
+without that row, as a repair does. The facts below it stay on the device, as orphans. The recovery is not done until the first is acknowledged or taken back,
+so no save descends from a base that fits nowhere.
 
 **Why it is safe.** No holder's rule changes. Every replica checks the new base as any other, so all that was acknowledged is below it, which the models of
-R11 already check for any choice of closings. A device takes a base back only while that is its seat's only fact, nothing descends from it and no guardian is known to
-have vouched for it. If a peer has it after all, it returns as a pending fact of an earlier log, just as after a lost data folder.
+R11 already check for any choice of closings. A device takes a base back only while its seat has written nothing but bases, and nothing descends from it.
+A receipt names every live fact of its lane that the guardian holds, so one for the second base alone shows that its guardian lacked the first after the second
+was signed. With n - t + 1 of those, no quorum had acknowledged the first by then. If a peer brings it later, it returns as a pending fact of an earlier log,
+just as after a lost data folder. The taking back has this argument and tests, but no model of its own.
+
+**Faults of the first fix.** It took the base back at once, unless some guardian was known to have vouched for it. So a receipt from the very guardian that was
+then lost left the recovery stuck (full-recovery-still-stuck, found by the tester of cancels and restores, a model). And a quorum whose receipts had not arrived
+could hold a base that was taken back. Test: `a_base_that_fits_nowhere_is_replaced_though_the_lost_guardian_vouched_for_it`.
+
+**A check that changed.** `a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_recovery` began with such a stuck recovery, which now ends.
+It keeps all but two guardians away until the second request, and asserts the same.
 
 **Test.** `a_recovery_whose_base_fits_nowhere_ends_with_a_base_from_other_closings`, with and without a relay. It was the expected failure. The test of
 abandoning now keeps the third guardian away until the second request, since the first would otherwise end.
 
 **Cost.** One log, and one repair of the journal on the new device. A base whose closings name over 1,408 heads in all is not replaced, and `abandon` remains the way out there.
 
-**Given up.** Letting the new device use the guardians' reserve: a thief who has one recovery's phone could fill it for the next. Keeping both bases:
+**Given up.** Taking back any base that is not known to be settled: a quorum may hold it.
+Letting the new device use the guardians' reserve: a thief who has one recovery's phone could fill it for the next. Keeping both bases:
 every later save would descend from the first. Fetching the journal afresh: the device may be the last to hold some of it.

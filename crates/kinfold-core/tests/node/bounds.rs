@@ -402,7 +402,8 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
         world.only(&[NEW, 2]);
         world.only(&[NEW, 3, 4]);
     }
-    world.only(&[NEW, 3, 4, 5, 6]);
+    // With a third guardian, the first would end with a base from other closings.
+    world.only(&[NEW, 3, 4]);
     world.run_for(600_000);
     assert_eq!((world.view(3).unwrap().epoch, world.done(NEW, first)), (1, false));
 

@@ -133,7 +133,7 @@ impl Node {
             let own = root.branches[place.branch].tip.log.seat == device.number;
             ready |= own && journal.closure(&mut self.rows, place)?.based >= device.joined.max(1);
         }
-        if ready {
+        if ready && !self.has_base_in_doubt(journal)? {
             let record = &mut self.keeper.record_mut(journal.id)?.device;
             (record.ready, record.needs_base, record.wants_challenge) = (true, false, true);
             self.expect_no_answers()?;

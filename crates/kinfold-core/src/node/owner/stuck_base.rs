@@ -2,24 +2,28 @@
 //!
 //! In a full journal, holders take what a closing names only from a guardian or a relay. If the one
 //! guardian that had such facts is lost, a base above them can never be stored. Other guardians'
-//! closings name all that was acknowledged just as well, so the device signs a base from those, and
-//! takes the first one back. That loses nothing: a base holds no data, and its ancestors stay.
+//! closings name all that was acknowledged just as well, so the device signs a base from those.
+//!
+//! Its saves would still descend from the first, so it takes that back, but only once no quorum can
+//! hold it. A receipt names all the live facts that its guardian holds, so one for the second base
+//! alone shows that. It loses nothing: a base holds no data, and its ancestors stay.
 
 use crate::Result;
 use crate::journal::{Cut, Journal, Place, Starter};
 use crate::node::Node;
-use crate::roster::Device;
 use crate::rows::Table;
 
 impl Node {
     /// Notes that a peer which holds `theirs` has no room for the rest. Its duties then act on that.
     pub(in crate::node) fn note_no_room(&mut self, journal: &Journal, theirs: &Cut) -> Result<()> {
-        if let Some((device, base)) = self.lone_base(journal)?.filter(|(_, it)| !theirs.has(*it))
-            && journal.has_room_for_branch(&mut self.rows, device.number, Starter::Here)?
+        if let Some(base) = self.last_lone_base(journal)?.filter(|it| !theirs.has(*it))
+            && let seat = journal.root.branches[base.branch].tip.log.seat
+            && journal.has_room_for_branch(&mut self.rows, seat, Starter::Here)?
             && let lineage = journal.closure(&mut self.rows, base)?
             // With no want of ancestors, another base would fit no better.
             && lineage.ancestors.places().any(|it| it != base && !theirs.has(it))
             && let Some(plan) = journal.plan_base_within(&mut self.rows, lineage.based, theirs)?
+            && self.is_new_plan(journal, &plan.1)?
         {
             self.reader(journal).better_base = Some(plan);
             self.due.insert(journal.id);
@@ -31,42 +35,83 @@ impl Node {
         if self.own_journal() != Some(journal.id) {
             return Ok(());
         }
-        let Some((base, parents)) = self.reader(journal).better_base.take() else { return Ok(()) };
-        let Some((device, stuck)) = self.lone_base(journal)? else { return Ok(()) };
-        let log = journal.root.branches[stuck.branch].tip.log;
-        // Should a peer have the first after all, it comes back as a fact of an earlier log.
-        let record = &mut self.keeper.record_mut(journal.id)?.device;
-        record.take_unused_stream();
-        record.written.retain(|head| head.log != log);
-        self.write_base(journal, &device, base, parents)?;
-        let rows = journal.key(Table::Segment).index(stuck.branch);
+        if let Some((base, parents)) = self.reader(journal).better_base.take()
+            && self.last_lone_base(journal)?.is_some()
+            && let Some(device) = self.device(journal)
+        {
+            self.keeper.record_mut(journal.id)?.device.take_unused_stream();
+            self.write_base(journal, &device, base, parents)?;
+        }
+        let bases = self.lone_bases(journal)?;
+        let Some(stuck) = (0..bases.len()).find(|it| lacks_quorum(journal, &bases[*it..])) else {
+            return Ok(());
+        };
+        let branch = bases[stuck].branch;
+        let log = journal.root.branches[branch].tip.log;
+        // Should a peer bring it after all, it comes back as a fact of an earlier log.
+        self.keeper.record_mut(journal.id)?.device.written.retain(|head| head.log != log);
+        let rows = journal.key(Table::Segment).index(branch);
         self.rows.delete_range(&rows, &rows.clone().end())?;
         self.renumber(journal)
     }
 
-    /// The base that this new device waits on, if it has written nothing else, no guardian has vouched
-    /// for it, and no fact descends from it.
-    fn lone_base(&mut self, journal: &Journal) -> Result<Option<(Device, Place)>> {
-        let Some(device) = self.device(journal) else { return Ok(None) };
-        let record = self.keeper.record(journal.id)?;
-        if record.device.ready || record.behind || journal.root.halted {
-            return Ok(None);
-        }
-        let own = journal.branches().filter(|(_, it)| it.tip.log.seat == device.number);
-        let [(base, branch)] = Vec::from_iter(own)[..] else { return Ok(None) };
-        let mut vouched = journal.root.covers.iter().chain([&journal.root.settled]);
-        if base.seq > 1
-            || !record.device.written.contains(&branch.tip)
-            || vouched.any(|cut| cut.has(base))
-            || journal.segment(&mut self.rows, base)?.run.base.is_none()
-        {
-            return Ok(None);
-        }
-        for (tip, _) in journal.named_branches().filter(|(tip, _)| *tip != base) {
-            if journal.closure(&mut self.rows, tip)?.ancestors.has(base) {
-                return Ok(None);
+    /// Whether a base that it has replaced is neither acknowledged nor taken back.
+    pub(super) fn has_base_in_doubt(&mut self, journal: &Journal) -> Result<bool> {
+        Ok(self.lone_bases(journal)?.iter().rev().skip(1).any(|it| !journal.root.settled.has(*it)))
+    }
+
+    /// Whether each base so far has an ancestor that one with `parents` would not have. Or two
+    /// full peers could make the device sign the same two by turns.
+    fn is_new_plan(&mut self, journal: &Journal, parents: &[crate::Head]) -> Result<bool> {
+        let below = journal.find_held(&mut self.rows, parents)?.ancestors;
+        for base in self.lone_bases(journal)? {
+            let lineage = journal.closure(&mut self.rows, base)?;
+            if lineage.ancestors.places().all(|it| it == base || below.has(it)) {
+                return Ok(false);
             }
         }
-        Ok(Some((device, base)))
+        Ok(true)
     }
+
+    /// The newest of its lone bases, while none is acknowledged.
+    fn last_lone_base(&mut self, journal: &Journal) -> Result<Option<Place>> {
+        let bases = self.lone_bases(journal)?;
+        Ok(bases.last().copied().filter(|_| !bases.iter().any(|it| journal.root.settled.has(*it))))
+    }
+
+    /// The bases that this new device waits on, oldest first, if it has written nothing else and no
+    /// fact descends from one.
+    fn lone_bases(&mut self, journal: &Journal) -> Result<Vec<Place>> {
+        let Some(device) = self.device(journal) else { return Ok(Vec::new()) };
+        let record = self.keeper.record(journal.id)?;
+        if record.device.ready || record.behind || journal.root.halted {
+            return Ok(Vec::new());
+        }
+        let mut own =
+            Vec::from_iter(journal.branches().filter(|(_, it)| it.tip.log.seat == device.number));
+        own.sort_by_key(|(_, it)| record.device.written.iter().position(|head| *head == it.tip));
+        for (base, branch) in &own {
+            if base.seq > 1
+                || !record.device.written.contains(&branch.tip)
+                || journal.segment(&mut self.rows, *base)?.run.base.is_none()
+            {
+                return Ok(Vec::new());
+            }
+            for (tip, _) in journal.named_branches().filter(|(tip, _)| tip != base) {
+                if journal.closure(&mut self.rows, tip)?.ancestors.has(*base) {
+                    return Ok(Vec::new());
+                }
+            }
+        }
+        Ok(own.into_iter().map(|(base, _)| base).collect())
+    }
+}
+
+/// Whether so many guardians have vouched for a later one of `bases`, and not for the first, that
+/// the rest are no quorum.
+fn lacks_quorum(journal: &Journal, bases: &[Place]) -> bool {
+    let Some((first, later)) = bases.split_first() else { return false };
+    let may_hold = |cover: &&Cut| cover.has(*first) || !later.iter().any(|it| cover.has(*it));
+    !journal.root.settled.has(*first)
+        && journal.root.covers.iter().filter(may_hold).count() < journal.epoch.quorum()
 }

@@ -138,6 +138,11 @@ fn known_issue_a_snapshot_that_is_cut_off_from_its_vote_signs_again() {
 /// A recovery whose base names facts that only a lost guardian had, with the others full. The
 /// guardians that are `left` then meet the new phone.
 fn with_a_base_that_fits_nowhere(left: &[usize]) -> (World, OperationId) {
+    with_a_stuck_base(left, false)
+}
+
+/// The same. If `is_vouched`, the guardian that is lost has given a receipt for the base.
+fn with_a_stuck_base(left: &[usize], is_vouched: bool) -> (World, OperationId) {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 500_000);
     world.set_online(PHONES, false);
     world.put(OWNER, "note", b"precious");
@@ -157,6 +162,10 @@ fn with_a_base_that_fits_nowhere(left: &[usize]) -> (World, OperationId) {
         world.only(&[]);
         world.restart(guardian);
         world.only(&[guardian, NEW]);
+    }
+    if is_vouched {
+        world.only(&[4, NEW]);
+        world.run_for(120_000);
     }
     lose(&mut world, &[4]);
     world.only(&[left, &[NEW]].concat());
@@ -183,6 +192,24 @@ fn a_recovery_whose_base_fits_nowhere_ends_with_a_base_from_other_closings() {
         assert!(world.acked(NEW, save));
         assert_eq!((status.pending_facts, status.lost_facts, status.orphaned_saves), (0, 0, 1));
     }
+}
+
+#[test]
+fn a_base_that_fits_nowhere_is_replaced_though_the_lost_guardian_vouched_for_it() {
+    let (mut world, recovery) = with_a_stuck_base(&[2, 3], true);
+    world.only(&[2, 3, 5]);
+    world.only(&[2, 3, NEW]);
+    world.run_for(120_000);
+    // The other three guardians may hold the first base, so it stays beside the second.
+    assert_eq!((world.done(NEW, recovery), world.status(NEW).pending_facts), (false, 2));
+    world.only(&[2, 3, 5, NEW]);
+    world.run_for(120_000);
+    assert!(world.done(NEW, recovery));
+    assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+    let save = world.put(NEW, "note", b"again");
+    world.run();
+    assert!(world.acked(NEW, save));
+    assert_eq!((world.status(NEW).pending_facts, world.status(NEW).lost_facts), (0, 0));
 }
 
 #[test]
