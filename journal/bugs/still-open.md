@@ -2,6 +2,7 @@
 
 K23 has a test and only an argument: a device keeps at most 32 logs so that a thief cannot use them up, and `replace-key` is the way out. The case
 uploaded-orphans-keep-their-room shows what is left after the fix in [orphans-fill-the-quota.md](orphans-fill-the-quota.md).
+A member with no room, and a metered guardian that has lost its copy, have their tests and arguments in [small-relay-and-metered-member.md](small-relay-and-metered-member.md).
 
 Two more have a test and an argument:
 
@@ -12,6 +13,4 @@ Two more have a test and an argument:
 
 These have no case yet:
 
-- A member with no room for a journal keeps a small relay from forgetting it.
-- Small saves stay pending while they need the receipt of a guardian that has lost its data folder and has only a metered link.
 - A thief's guardian change that was committed under 0.6.0 has no handovers, so its false wrap is mended only by a device with the true keys.
