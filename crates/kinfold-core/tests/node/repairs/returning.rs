@@ -163,3 +163,67 @@ fn known_issue_a_repairs_copy_survives_a_delete_of_its_pending_original() {
     world.only(&ROSTER);
     assert!(world.settled(SECOND, "deleted").is_empty(), "the copy has outlived the delete");
 }
+
+/// Damages the last run but `after`.
+fn hit_from_the_end(world: &mut World, after: usize) {
+    let runs = world.peers[OWNER].disk.snapshot().rows().filter(|it| it.0[5] == RUNS).count();
+    hit(world, OWNER, RUNS, runs - 1 - after);
+}
+
+/// An acknowledged `pin` by `author`, and then a copy of the owner's edit, whose log has lost its start.
+fn edit_behind_a_lost_start(author: usize) -> Vec<Vec<u8>> {
+    let mut world = World::new(1);
+    world.put(author, "pin", b"old");
+    world.run();
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.run();
+    world.run_for(60_000);
+    if author == SECOND {
+        world.put(author, "pin", b"old");
+    }
+    world.peers[OWNER].disk.restore_data(&World::unfounded(1, |_| {}).peers[OWNER].disk.snapshot());
+    world.restart(OWNER);
+    world.only(&ROSTER);
+    world.only(&[]);
+    world.put(OWNER, "hit", b"lost");
+    world.put(OWNER, "pin", b"new");
+    hit_from_the_end(&mut world, 1);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).lost_facts, 1);
+    world.settled(SECOND, "pin")
+}
+
+#[test]
+fn a_copy_replaces_the_phones_own_value_from_before_a_new_key() {
+    assert_eq!(edit_behind_a_lost_start(OWNER), [b"new"]);
+}
+
+#[test]
+#[should_panic(expected = "the old value is back")]
+fn known_issue_a_copy_stays_beside_another_devices_value_that_only_the_lost_save_named() {
+    assert_eq!(edit_behind_a_lost_start(SECOND), [b"new"], "the old value is back");
+}
+
+#[test]
+fn a_delete_after_a_rescue_dismisses_a_lost_save_beyond_the_copied_ones() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "hit", b"lost");
+    world.put(OWNER, "note", b"sound");
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "secret", b"lost");
+    world.wake(&[OWNER, 6]);
+    world.only(&[]);
+    wipe_relay(&mut world);
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    hit(&mut world, OWNER, RUNS, 0);
+    world.only(&ROSTER[..6]);
+    assert_eq!(world.settled(SECOND, "note"), [b"sound"]);
+    world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
+    world.run();
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(["hit", "secret"].map(|key| world.settled(SECOND, key).len()), [1, 0]);
+}

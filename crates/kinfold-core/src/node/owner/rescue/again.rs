@@ -17,7 +17,8 @@ use crate::node::owner::body::{DISMISSED_MAX, Dismissed, Mutation, Value};
 use crate::node::owner::read::gone;
 use crate::node::parked::STEP;
 use crate::proposal::Span;
-use crate::rows::{RowKey, missing};
+use crate::roster::Device;
+use crate::rows::{RowKey, Rows, missing};
 use crate::{Error, FactId, Hash, Head, JournalId, Key, Lane, LogId, Result};
 
 /// The markers take two logs and the copies two. As many again are left for the user's saves.
@@ -27,7 +28,7 @@ const LOGS_NEEDED: usize = 8;
 #[derive(Default)]
 struct Plan {
     seat: u32,
-    /// That seat, and those that this phone has given up itself for a new key.
+    /// That seat, and the phone's earlier ones of which the vault still remembers saves.
     own: BTreeSet<u32>,
     /// The ranges of the parked branches' rows.
     branches: Vec<(RowKey, RowKey)>,
@@ -114,10 +115,7 @@ impl Node {
         let rescued_below = self.keeper.landmarks(journal.id).map_or((0, 0), |it| it.rescued_below);
         let mut plan = Plan { seat, own: [seat].into(), ..Plan::default() };
         for head in &self.keeper.record(journal.id)?.device.written {
-            if let Some(tenure) = journal.tenure(&mut self.rows, head.log.seat)?
-                && tenure.left.is_some()
-                && journal.has_replaced(&mut self.rows, &device, tenure.key)?
-            {
+            if is_own_seat(journal, &mut self.rows, &device, head.log.seat)? {
                 plan.own.insert(head.log.seat);
             }
         }
@@ -253,9 +251,11 @@ impl Node {
     ) -> Result<()> {
         self.seal(journal)?;
         let (key, mut follows) = (Key::new(write.context, write.name), Vec::new());
+        let device = self.writer(journal)?;
         for other in self.newest(journal, &key)? {
             let head = other.head(journal);
-            match (plan.own.contains(&head.log.seat), order(head.log) > order(log)) {
+            let is_own = is_own_seat(journal, &mut self.rows, &device, head.log.seat)?;
+            match (is_own, order(head.log) > order(log)) {
                 (true, true) if dismisses(journal, other.dismissed.as_ref(), log) => return Ok(()),
                 (true, false) => follows.push(head),
                 _ => {}
@@ -323,6 +323,14 @@ impl Node {
             written.splice(index..index, tip);
         }
         Ok(())
+    }
+}
+
+/// Whether `seat` is that of `device`, or one that its phone has given up itself for a new key.
+fn is_own_seat(journal: &Journal, rows: &mut Rows, device: &Device, seat: u32) -> Result<bool> {
+    match journal.tenure(rows, seat)?.filter(|tenure| tenure.left.is_some()) {
+        Some(tenure) => journal.has_replaced(rows, device, tenure.key),
+        None => Ok(seat == device.number),
     }
 }
 
