@@ -1,15 +1,23 @@
 # The wrong parked write was saved again, or none
 
-**Found by** a reviewer of R14 (a model), with the checks in [later-rules-checked.md](../later-rules-checked.md). No release had these: 0.6.0 deleted such rows.
+**Found by** a reviewer of R14 (a model), with the checks in [later-rules-checked.md](../later-rules-checked.md). The tester of repairs and upgrades (a model) found the first row too
+(second-repair-keeps-older-save, old-key-save-beats-newer), and the last two (two-keys-undo-delete, copied-photo-loses-after-new-key, second-gap-undoes-delete). No release had these: 0.6.0 deleted such rows.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | Damage parked a put, and more damage parked the next put of its key. The older value came back, and the newer was lost without a report. | Logs that name no fact of each other were taken in any order. | The earliest stream goes first. |
 | If the second write was conditional, only one of the two values came back. | One write of each key was saved again. | A write that an earlier repair had parked stays, unless the later one dismisses it. The two copies go into different streams. |
 | Of two large values whose chunks alternate in one log, the second was lost. Two uploads of 0.5.0 could write such a log. | All rows before a saved value's last run were deleted at once. | Such a log's rows stay until all its values are saved again. |
+| After `replace-key`, a copy stayed beside the phone's own older value, or undid its later delete. | The phone knew its earlier seats only by their unsettled logs. | It asks the chain whose each seat was. |
+| A lost save that a peer brought back undid a later delete. | A rescue lowers the lost tip, to count what is gone, and a write dismissed only up to there. | A write dismisses all of a log whose tip was lowered. The phone never writes there again. |
 
-**Tests.** `tests/node/repairs/twice.rs`, and `parked_values_whose_chunks_alternate_are_all_saved_again`.
+**Tests.** `tests/node/repairs/twice.rs`, `tests/node/repairs/returning.rs`, and `parked_values_whose_chunks_alternate_are_all_saved_again`.
 
 **Cost.** At most one more stream for each earlier repair. A log whose chunks alternate needs room for all its copies at once.
 
 **Given up.** Telling from a parked write's parents whether it descends from another: the facts between them may be the lost ones.
+
+**Left open** (copied-edit-loses-to-old-value, `known_issue_a_copy_stays_beside_another_devices_value_that_only_the_lost_save_named`). A run names only the parents that
+its log does not have yet. If only the damaged run named another device's value, the copy of a later edit or delete does not replace that value, and nothing reports it.
+Following every value that the phone holds would destroy writes that the original never saw. A cure is for each write to name the writes that it replaces, even if they are
+its ancestors already. That has not been tried.
