@@ -326,7 +326,9 @@ impl Node {
                 && journal.highest(head.log) < head.seq
                 && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
             {
-                lost.push((head.log, head.seq));
+                // A rescue has lowered such a tip, so a lost save may be at any later position.
+                let is_lowered = head.fact == crate::FactId::default();
+                lost.push((head.log, if is_lowered { u32::MAX.into() } else { head.seq }));
             }
         }
         let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
