@@ -11,7 +11,7 @@ The last came with [syncing before answers](relay-confirms-before-its-disk.md).
 | A relay's full disk made `sync` exit with 6, which is for limits. Found by the load checker, seeds 883006 and 881404. | It sent the same `Full`. | It sends `DiskFull` first, and `sync` names that and exits with 5. |
 
 **Tests.** `tests/node/wakes/bad_relays.rs`, `a_relay_takes_no_dial_while_its_disk_hangs`, and `tests/cli/relays.rs`, which also covers `/health` on a full disk.
-The ending of links that wait for a hung disk is shown only by its case. The relay's overload test has a thin margin, but runs on a virtual clock, and gave the same counts in four runs of four.
+`a_link_that_waits_for_a_hung_disk_is_ended` runs a real phone against a disk that hangs. The relay's overload test has a thin margin, but runs on a virtual clock, and gave the same counts in four runs of four.
 
 **Cost.** If the phone's own path is the slow one, a journal changes mailboxes once, which takes a round trip. A relay whose syncs take over 10 s serves nobody meanwhile.
 
