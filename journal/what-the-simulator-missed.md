@@ -48,3 +48,7 @@ It is the known issue uploaded-orphans-keep-their-room, and no save is at risk. 
 
 A thief still neither compacts nor takes another's seat. Nobody declines a guardian change. The stories of `people` begin in the calm, so
 they meet what the storm has left, and no new faults. The disks are still in memory.
+
+**Honest seed 771193** was the story's fault. `rot_all` means to leave each fact a sound copy, but hit the only one that was left of a fact that its guardian had given
+a receipt for. With the device, the relay and two guardians gone, that guardian cannot tell this from the loss of an acknowledged fact, so it is a third failure and the
+recovery rightly waits (R14). The story now hits only facts that another survivor holds. No check has changed.

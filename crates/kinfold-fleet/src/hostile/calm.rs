@@ -158,17 +158,23 @@ fn find_rot(world: &mut Stage, phone: HostId) {
 }
 
 /// Damages a row on each guardian that is left, and wipes the relays. No two of those rows hold
-/// one fact, so each fact still has a sound copy, and no guardian counts as failed.
+/// one fact, and none holds the only copy of one. So each fact still has a sound copy, and no
+/// guardian counts as failed.
 fn rot_all(trial: &mut Trial<'_>) {
     let (mut hit, mut is_first) = (BTreeSet::new(), true);
-    for guardian in sound_guardians(trial) {
+    let guardians = sound_guardians(trial);
+    for &guardian in &guardians {
         let disk = trial.world.disk(guardian).snapshot();
+        let mut is_elsewhere = |fact: &FactId| {
+            guardians.iter().any(|it| *it != guardian && trial.durable.held(*it).now.contains(fact))
+        };
         // Only one may lose another kind of row, since two could be the same commit.
         let any = std::mem::take(&mut is_first) && trial.dice.percent(30);
         let runs = disk.rows().map(|(key, row)| tap::run_in_row(key, row));
         let rows = (0..).zip(runs.map(|run| run.map(|it| it.facts).unwrap_or_default()));
         let rows = rows.filter(|(_, facts)| {
-            (any || !facts.is_empty()) && !facts.iter().any(|it| hit.contains(it))
+            (any || !facts.is_empty())
+                && facts.iter().all(|it| !hit.contains(it) && is_elsewhere(it))
         });
         let Some((row, facts)) = trial.dice.sample(&Vec::from_iter(rows), 1).pop() else {
             continue;
