@@ -106,3 +106,12 @@ fn a_cluster_that_a_killed_up_left_is_not_taken_for_a_whole_one() {
     drop(world.run("-", &["down", str(&path)]));
     assert!(again.is_err() || saved.is_ok(), "{saved:?}");
 }
+
+#[test]
+fn the_hostile_simulator_gives_its_verdict_though_nobody_reads_its_output() {
+    let (world, (reader, closed)) = (World::empty(), std::io::pipe().unwrap());
+    drop(reader);
+    let mut hostile = world.command("-");
+    hostile.args(["fleet", "hostile", "--seeds", "0", "--trace"]).stdout(closed);
+    assert!(hostile.status().unwrap().success());
+}

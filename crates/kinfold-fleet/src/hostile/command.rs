@@ -1,5 +1,7 @@
 //! The command line of `kinfold fleet hostile`.
 
+use std::fmt::Display;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::time::Instant;
 
@@ -23,14 +25,18 @@ pub struct Args {
     trace: bool,
 }
 
+/// Prints a line. The exit code still gives the verdict if nobody reads it.
+fn say(line: impl Display) {
+    let _ = writeln!(io::stdout(), "{line}");
+}
+
 impl Args {
     /// Runs the seeds and prints each failure, then a summary. It fails if any seed does.
     pub fn run(self) -> anyhow::Result<()> {
         let started = Instant::now();
-        let print = |seed, why: &str| println!("seed {seed}: {why}");
+        let print = |seed, why: &str| say(format_args!("seed {seed}: {why}"));
         let summary = if self.trace {
-            let summary =
-                super::run_seed(self.kind, self.seeds.start, &mut |line| println!("{line}"));
+            let summary = super::run_seed(self.kind, self.seeds.start, &mut |line| say(line));
             summary.failures.iter().for_each(|(seed, why)| print(*seed, why));
             summary
         } else {
@@ -45,7 +51,7 @@ impl Args {
             progress.finish_and_clear();
             summary
         };
-        println!("{summary} seconds={:.1}", started.elapsed().as_secs_f64());
+        say(format_args!("{summary} seconds={:.1}", started.elapsed().as_secs_f64()));
         match summary.failures.keys().next() {
             None => Ok(()),
             Some(seed) => anyhow::bail!(
