@@ -29,10 +29,11 @@ def run(options: argparse.Namespace, case: Path) -> str:
         print(f"{'needs --old':27}  {case.stem}", flush=True)
         return "not run"
     start = time.monotonic()
+    path = os.pathsep.join([str(options.python.resolve()), str(HERE / "faults")])
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         child = subprocess.Popen(
             [case, options.kinfold.resolve(), *([options.old.resolve()] if options.old else [])],
-            env=os.environ | {"TMPDIR": scratch},
+            env=os.environ | {"PYTHONPATH": path, "TMPDIR": scratch},
             stdin=subprocess.DEVNULL,
             stdout=None if options.verbose else subprocess.DEVNULL,
             stderr=subprocess.STDOUT,
@@ -60,6 +61,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the cases to run [default: all]")
     parser.add_argument("--kinfold", type=Path, default=Path("target/debug/kinfold"))
+    parser.add_argument("--python", type=Path, default=Path("target/bindings/python"))
     parser.add_argument("--old", type=Path, help="the earlier program that an upgrade starts from")
     parser.add_argument("--seconds", type=int, default=180, help="the most that one case may take")
     parser.add_argument("--verbose", action="store_true", help="show what the cases print")

@@ -33,3 +33,5 @@ the genesis: a kill before that answer would bring the bug back.
   Beginning a refill at each start of a relay would miss a relay that was cut off, and a restored snapshot of a running machine. It would also fail all wakes after each restart of an only relay, until three guardians had woken.
 - **replaced-phone-trusts-own-refill.** The replaced phone itself is still told that it has caught up, until a guardian that knows better wakes. It cannot tell itself from an only device that nobody has replaced.
   Counting only guardians would cure that, but then no owner could sync after a wipe, a move of all relays or a lifted ban until three guardians had woken. Its saves are never acknowledged.
+- **replaced-guardians-end-refill,** found on 0de4695 by the tester of small relays and refills (a model). Any seated guardian may witness, and a quorum of an old roster need not meet one of the new. No cure has been
+  tried. One to try: a guardian that has closed its epoch is no witness until it has the commit.
