@@ -35,3 +35,5 @@ the genesis: a kill before that answer would bring the bug back.
   Counting only guardians would cure that, but then no owner could sync after a wipe, a move of all relays or a lifted ban until three guardians had woken. Its saves are never acknowledged.
 - **replaced-guardians-end-refill,** found on 0de4695 by the tester of small relays and refills (a model). Any seated guardian may witness, and a quorum of an old roster need not meet one of the new. No cure has been
   tried. One to try: a guardian that has closed its epoch is no witness until it has the commit.
+- **accepted-again-says-caught-up,** by the same tester, and new with f3e2e64. `is_turned_away` takes an unused acceptance and a `Denied` for a phone with no seat, but an empty relay says that too. The
+  change stays, since without it a restored phone failed every `sync` with no fault at the relays. No cure has been tried. One to try: count only a phone that was never seated, or has seen its seat end.

@@ -31,3 +31,6 @@ what closings name (R16), and a recovery may need it to fetch that. A cure needs
 **A small save stays pending while it needs a guardian that has lost its data folder and is metered**
 (`known_issue_a_metered_guardian_fetches_its_lost_copy_for_a_save_that_needs_it`). That guardian may sign nothing until it has the whole journal again (R14).
 Fetching for any pending save was given up, since nearly every wake sees one. A cure needs the guardian to remember across wakes how long a save has been pending.
+
+**Also open: refetch-jams-behind-metered-guardian,** found on 0de4695 by the tester of small relays and refills (a model). A mailbox lets go of chunks that a metered member lacks only if it knows that a quorum
+holds them, and after a wipe it does not. No cure has been tried. One to try: once a guardian has approved a recovery, a metered one fetches the chunks that a cramped mailbox holds.
