@@ -30,4 +30,5 @@ first request, which its refusal names. A backup from amid a move of 0.6.0 that 
 
 If the new phone is lost before `move in`, both phones are lost, with their pending saves. No safe fix exists. The old phone cannot tell "lost
 before it arrived" from "arrived and signed", so any undo can give two signers (P3). `move out` now warns of saves that are not acknowledged.
-`known_issue_a_move_to_a_phone_that_is_lost_strands_the_old_ones_saves` shows it.
+`known_issue_a_move_to_a_phone_that_is_lost_strands_the_old_ones_saves` and the case move-loses-both-phones show it. Keeping only the keys that
+read would let the old phone give out those saves, but a phone that has moved must have no keys (R19): it is sold or handed down.

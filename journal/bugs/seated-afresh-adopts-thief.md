@@ -14,3 +14,4 @@ R11 said "replaces its own key" already, so no rule changed. The tests are in `t
 
 **Still open.** A stolen phone that connects while it has its seat sends the thief's saves, and they are acknowledged. No safe fix exists: they are
 signed by a current device, exactly as the owner's offline saves are, and those must be acknowledged. Remove the phone before it goes online.
+`known_issue_a_stolen_phone_that_connects_with_its_seat_sends_the_thiefs_saves` shows it.

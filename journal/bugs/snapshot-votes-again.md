@@ -13,3 +13,4 @@ Known bug K10, narrowed. Found by reading.
 **Cost.** While one relay is silent, a wake votes 5 s later, and a shorter one not at all.
 
 **What remains.** A snapshot looks like a sleep from inside. If no peer in reach has the forgotten vote, the guardian signs again, and two quorums of 3 may share only that guardian.
+`known_issue_a_snapshot_that_is_cut_off_from_its_vote_signs_again` and the case disk-snapshot-signs-again show it.
