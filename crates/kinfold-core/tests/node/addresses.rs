@@ -118,3 +118,59 @@ fn a_tokens_address_still_serves_when_the_listed_one_stops_working() {
     world.only(&[OWNER]);
     assert!(world.acked(OWNER, save));
 }
+
+/// Phone 2 has its own addresses for the relays, and a token has given it others. Each of its dials
+/// ends in `fail`. Returns how long after waking it first dials a token's address.
+fn until_a_tokens_address(fail: fn(&mut Node, PeerKey)) -> u64 {
+    let mut world = World::new(2);
+    world.only(&[]);
+    let own = mislead(&mut world, SECOND);
+    world.peers[2].config.direct = Direct::Never;
+    [SECOND, 2].into_iter().for_each(|phone| world.restart(phone));
+    world.enlist(SECOND, Role::Guardian, &[2]);
+    let (start, node) = (world.time(2), world.peers[2].node.as_mut().unwrap());
+    node.set_online(true);
+    for waited_ms in (0..60_000).step_by(100) {
+        node.set_time(Time { monotonic_ms: start.monotonic_ms + waited_ms, ..start });
+        for output in node.flush().unwrap() {
+            match output {
+                Output::Dial(relay) if own.contains(&relay) => fail(node, relay.key),
+                Output::Dial(_) => return waited_ms,
+                _ => {}
+            }
+        }
+        assert!(!node.outcome().is_over, "the wake gave up with an address untried");
+    }
+    panic!("it never dials the token's address");
+}
+
+#[test]
+fn a_tokens_address_waits_while_the_phones_own_hangs_up_but_not_for_good() {
+    assert_eq!(until_a_tokens_address(Node::dial_failed), 100);
+    assert_eq!(until_a_tokens_address(Node::dial_hung_up), 10_100);
+}
+
+#[test]
+fn a_tokens_address_that_says_busy_or_drops_its_link_does_not_keep_the_phone() {
+    let drop_link = |node: &mut Node, relay| {
+        node.link_up(LinkId(u64::MAX), relay);
+        node.link_down(LinkId(u64::MAX));
+    };
+    for fail in [Node::dial_refused, drop_link] {
+        let mut world = World::new(1);
+        world.only(&[]);
+        let own = mislead(&mut world, SECOND).remove(0);
+        world.peers[2].config.direct = Direct::Never;
+        [SECOND, 2].into_iter().for_each(|phone| world.restart(phone));
+        world.enlist(SECOND, Role::Guardian, &[2]);
+        let (start, node) = (world.time(2), world.peers[2].node.as_mut().unwrap());
+        node.set_online(true);
+        node.flush().unwrap();
+        node.dial_failed(own.key);
+        node.flush().unwrap();
+        fail(node, own.key);
+        node.set_time(Time { monotonic_ms: start.monotonic_ms + 600_000, ..start });
+        let mut outputs = node.flush().unwrap().into_iter();
+        assert!(outputs.any(|it| matches!(it, Output::Dial(relay) if relay == own)));
+    }
+}

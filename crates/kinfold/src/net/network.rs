@@ -36,7 +36,7 @@ pub struct Network {
 pub enum Arrival {
     /// A dial succeeded, or a peer dialled.
     Up(LinkId, PeerKey, Arc<Connection>),
-    DialFailed(PeerKey, Cause),
+    DialFailed(PeerKey, io::Error),
     Frame(LinkId, Body),
     /// A frame is slow to arrive, and has this many bytes so far.
     Arriving(LinkId, usize),
@@ -92,12 +92,16 @@ impl Network {
                 self.links.insert(link, connection);
                 node.link_up(link, peer);
             }
-            Arrival::DialFailed(peer, cause) => {
+            Arrival::DialFailed(peer, error) => {
                 // What else answers at a phone's address says only that the phone is away.
-                match cause {
+                match tls::fault(&error) {
+                    _ if tls::is_hang_up(&error) => {
+                        node.note_fault(peer, Cause::Unreachable);
+                        node.dial_hung_up(peer);
+                    }
                     _ if !self.host.directory.lists(peer) => node.dial_failed(peer),
                     Cause::Busy => node.dial_refused(peer),
-                    _ => {
+                    cause => {
                         node.note_fault(peer, cause);
                         node.dial_failed(peer);
                     }
@@ -120,7 +124,7 @@ impl Network {
         self.host.spawn(async move {
             match host.dial(&peer, rank).await {
                 Ok(reader) => post.carry(reader).await,
-                Err(error) => post.tell(Arrival::DialFailed(peer.key, tls::fault(&error))),
+                Err(error) => post.tell(Arrival::DialFailed(peer.key, error)),
             }
         });
     }

@@ -90,7 +90,8 @@ impl Peer {
 
     async fn expect_dial_to_fail(&mut self, peer: Contact, expected: Cause) {
         self.network.dial(peer, DialRank(0));
-        assert!(matches!(self.next().await, Arrival::DialFailed(_, cause) if cause == expected));
+        let arrival = self.next().await;
+        assert!(matches!(arrival, Arrival::DialFailed(_, error) if tls::fault(&error) == expected));
     }
 
     /// Opens a link, and sends a frame each way.
@@ -368,6 +369,18 @@ async fn a_peer_that_never_answers_is_given_up_on() {
     let address = Some(paused.local_addr().unwrap().to_string());
     let paused = Contact { key: PeerKey([7; 32]), address };
     Peer::new(1).expect_dial_to_fail(paused, Cause::Unreachable).await;
+}
+
+#[tokio::test]
+async fn an_address_that_hangs_up_is_told_from_one_where_nothing_listens() {
+    let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay =
+        Contact { key: PeerKey([7; 32]), address: Some(front.local_addr().unwrap().to_string()) };
+    let ann = Peer::new(1);
+    let (dialled, ()) = tokio::join!(ann.connect(&relay), async { drop(front.accept().await) });
+    assert!(dialled.is_err_and(|error| tls::is_hang_up(&error)));
+    drop(front);
+    assert!(ann.connect(&relay).await.is_err_and(|error| !tls::is_hang_up(&error)));
 }
 
 #[tokio::test]

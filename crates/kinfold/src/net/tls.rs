@@ -101,6 +101,12 @@ pub fn fault(error: &io::Error) -> Cause {
     }
 }
 
+/// Whether a failed [`connect`] reached something that closed the connection without a word.
+pub fn is_hang_up(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionAborted | ConnectionReset | UnexpectedEof)
+}
+
 /// Accepts peers with any key, as whichever of its own keys `resolver` picks.
 pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor> {
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Net;
+use super::addresses::Round;
 use super::channel::Channel;
 use super::evidence::PeerEvidence;
 use crate::journal::Journal;
@@ -21,9 +22,9 @@ const REDIAL_PHONE_MS_MAX: u64 = 60_000;
 
 #[derive(Default)]
 pub(super) struct Peer {
-    address: Option<String>,
-    /// Which of its addresses is dialled.
-    turn: usize,
+    /// Where the journal or errand that wants it expects it.
+    pub address: Option<String>,
+    pub round: Round,
     links: Vec<LinkId>,
     dialling: bool,
     /// Dials that failed since a link last worked.
@@ -75,12 +76,19 @@ impl Node {
 
     /// Reports that a dial did not give a link.
     pub fn dial_failed(&mut self, peer: PeerKey) {
-        let count = self.addresses_of(peer).len();
-        let Some(state) = self.net.peers.get_mut(&peer) else { return };
-        state.turn = if state.turn + 1 < count { state.turn + 1 } else { 0 };
-        if state.turn == 0 {
+        self.dial_next(peer, false);
+    }
+
+    /// The same, where something at the address took the call and hung up without a word.
+    pub fn dial_hung_up(&mut self, peer: PeerKey) {
+        self.dial_next(peer, true);
+    }
+
+    fn dial_next(&mut self, peer: PeerKey, has_hung_up: bool) {
+        if !self.next_address(peer, has_hung_up) {
             return self.count_failure(peer);
         }
+        let state = self.net.peers.entry(peer).or_default();
         (state.dialling, state.evidence.fault) = (false, None);
         self.dial(peer);
     }
@@ -91,6 +99,7 @@ impl Node {
         state.failures += 1;
         state.evidence.failures += 1;
         let failures = state.failures;
+        let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(self.now.monotonic_ms));
         let relay = self.is_mailbox(peer);
         let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
         let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
@@ -98,12 +107,14 @@ impl Node {
             self.net.stirred.extend(self.net.topics.keys());
         }
         let wait_ms = wait_ms / 2 + self.rng.below(wait_ms / 2);
-        self.arm(Timer::Dial(peer), wait_ms);
+        self.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
         self.reroute_errands(peer);
     }
 
     /// Reports that a relay answered a dial with `busy`.
     pub fn dial_refused(&mut self, relay: PeerKey) {
+        // Anything at a token's address can say that.
+        self.net.peers.get_mut(&relay).into_iter().for_each(|state| state.round = Round::default());
         self.count_failure(relay);
         self.leave_alone(relay, CROWD_MS.into());
     }
@@ -222,6 +233,7 @@ impl Node {
         let wanting = self.wanting(peer);
         let state = self.net.peers.entry(peer).or_default();
         state.links.push(link);
+        state.round.note_link();
         // Whatever a relay has for a phone that only called, such as a list, comes before its answer.
         if std::mem::take(&mut state.dialling)
             && wanting.is_empty()
@@ -258,6 +270,7 @@ impl Node {
         if state.links.is_empty() && wanting.is_empty() {
             self.net.peers.remove(&peer);
         } else if state.links.is_empty() {
+            state.round = Round::default();
             self.count_failure(peer);
         }
         self.net.stirred.extend(wanting);
@@ -267,9 +280,10 @@ impl Node {
     /// has not failed.
     pub(super) fn reconnect(&mut self, link: LinkId) {
         let Some(peer) = self.net.links.get(&link).map(|link| link.session.peer) else { return };
+        let round = self.net.peers.get(&peer).map(|state| state.round).unwrap_or_default();
         self.close_link(link);
         if let Some(state) = self.net.peers.get_mut(&peer) {
-            (state.failures, state.evidence.failures) = (0, 0);
+            (state.failures, state.evidence.failures, state.round) = (0, 0, round);
             self.arm(Timer::Dial(peer), 0);
         }
     }
@@ -303,25 +317,6 @@ impl Node {
             }
         }
         unlinked.into_iter().for_each(|peer| self.arm(Timer::Dial(peer), 0));
-    }
-
-    pub(super) fn address_of(&self, peer: PeerKey) -> Option<String> {
-        let (state, all) = (self.net.peers.get(&peer)?, self.addresses_of(peer));
-        all.get(state.turn).or(all.first()).map(|address| address.to_string())
-    }
-
-    /// A relay keeps its key when it moves, and any of the signed list, the app and a token may be
-    /// the one that knows where it is. The handshake proves the key, so a wrong address does no harm.
-    fn addresses_of(&self, peer: PeerKey) -> Vec<&str> {
-        let named = self.keeper.records().values().flat_map(|record| &record.mailboxes);
-        let known = self.config.relays.iter().chain(&self.config.spare_relays).chain(named);
-        let others = known.filter(|relay| relay.key == peer).map(|relay| &relay.address);
-        let first = self.net.peers.get(&peer).map(|state| &state.address);
-        let mut all = Vec::new();
-        for address in first.into_iter().chain(others).flatten() {
-            all.extend((!all.contains(&&**address)).then_some(&**address));
-        }
-        all
     }
 
     /// Dials a relay that no journal may want, unless it must be left alone for now.

@@ -301,6 +301,7 @@ impl Node {
         let PeerEvidence { failures, has_answered, was_cut, fault } = peer.evidence;
         match fault.unwrap_or(Cause::Unreachable) {
             Cause::Unreachable if failures <= u32::from(was_cut) => Standing::Working,
+            cause if peer.round.put_off_ms.is_some() => Standing::Redialling(cause),
             // A relay is always up, so one that has answered will be back. Any gets a second dial.
             cause @ (Cause::Unreachable | Cause::Busy)
                 if self.is_mailbox(key) && (has_answered || failures < 2) =>

@@ -4,6 +4,7 @@
 //! journal on all links. The phone leads: it asks each peer, fetches what it lacks from one at a
 //! time, and gives what they lack. [`crate::sync`] has the parts that relays share.
 
+mod addresses;
 mod announce;
 mod ask;
 mod channel;

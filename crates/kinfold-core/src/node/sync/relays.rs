@@ -139,8 +139,11 @@ impl Node {
 
     /// Whether the app or its operator has named `peer` as a relay.
     pub(super) fn is_own_relay(&self, peer: PeerKey) -> bool {
-        let mut relays = self.config.relays.iter().chain(&self.config.spare_relays);
-        relays.any(|relay| relay.key == peer)
+        self.own_relays().any(|relay| relay.key == peer)
+    }
+
+    pub(super) fn own_relays(&self) -> impl Iterator<Item = &Contact> {
+        self.config.relays.iter().chain(&self.config.spare_relays)
     }
 
     /// Whether `peer` is a relay for journal `id`, if only on the word of a token.
