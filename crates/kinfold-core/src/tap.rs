@@ -153,6 +153,11 @@ pub fn seat_end(node: &mut Node, journal: JournalId, log: LogId) -> Result<Optio
     Ok(node.unseating(journal, log.seat)?.map(|(epoch, _)| epoch))
 }
 
+/// Whether the node holds a base that follows the end of the seat of `log`.
+pub fn has_base_for(node: &mut Node, journal: JournalId, log: LogId) -> Result<bool> {
+    node.has_base_for(journal, log.seat)
+}
+
 /// A frame's messages on one line, without their contents.
 pub fn describe(frame: &[u8]) -> String {
     let describe = |message| match message {

@@ -31,6 +31,8 @@ pub(crate) struct Admission {
     pub room_bytes: u64,
     /// What the reserve for take-overs has left.
     pub reserve_bytes: u64,
+    /// The part of that which orphans may use.
+    pub orphan_bytes: u64,
     /// The size of a recovery's own room for saves.
     pub recovery_bytes: u64,
     /// The size of the room beyond that for deletes.
@@ -87,6 +89,7 @@ impl Admission {
     pub const UNLIMITED: Self = Self {
         room_bytes: u64::MAX,
         reserve_bytes: u64::MAX,
+        orphan_bytes: u64::MAX,
         recovery_bytes: u64::MAX,
         spare_bytes: 0,
         base_bytes: STATEMENT_BYTES_MAX as u64,
@@ -129,15 +132,20 @@ impl Journal {
         }
         // A closing that names a base does not name the logs below it.
         let may_be_below_awaited = offer.tenure.left.is_some() && self.root.waiting > 0;
-        if terms.from_source
+        let fits_reserve = terms.from_source
             && weight_bytes <= terms.reserve_bytes
-            && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?)
+            && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?);
+        if fits_reserve
             && (terms.owed || may_be_below_awaited || self.is_awaited(rows, run.log, run.first)?)
         {
             // Or a device would take the recovery's room for unused, and save what no holder takes.
             let used_bytes = if offer.tenure.joined < room.since { 0 } else { weight_bytes };
             let save_bytes = room.save_bytes.saturating_add(used_bytes);
             return Ok(Some(room.with_saves(save_bytes, terms.recovery_bytes)));
+        }
+        // An orphan may be a save's only copy, and a phone that lacks it has not caught up.
+        if fits_reserve && self.has_base_for(run.log.seat) && weight_bytes <= terms.orphan_bytes {
+            return Ok(Some(room));
         }
         if crowded || offer.tenure.joined < room.since || weight_bytes > terms.disk_bytes {
             return Ok(None);

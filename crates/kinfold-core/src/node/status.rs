@@ -141,6 +141,10 @@ impl Node {
         })
     }
 
+    pub(crate) fn has_base_for(&mut self, journal: JournalId, seat: u32) -> Result<bool> {
+        self.with(journal, |_, journal| Ok(journal.has_base_for(seat)))
+    }
+
     pub(crate) fn closings(&mut self, journal: JournalId, epoch: u64) -> Result<Vec<Statement>> {
         self.with(journal, |node, journal| {
             journal.statements(&mut node.rows, Section::of(epoch), Kind::Closing)

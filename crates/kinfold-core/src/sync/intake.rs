@@ -51,7 +51,7 @@ pub(crate) struct Taken {
     pub has_missed: bool,
     /// Something was dropped for want of room.
     pub is_short_of_room: bool,
-    /// That cost more than orphans, which nobody needs.
+    /// That cost more than orphans which stay on the device or friend that has offered them.
     pub lacks_needed_room: bool,
     /// All that follows would be dropped too.
     pub is_full: bool,
@@ -69,6 +69,7 @@ impl Intake<'_> {
             // A base has all that can be acknowledged of the seats before it.
             let is_orphan =
                 matches!(&message, Message::Run(it) if self.journal.has_base_for(it.log.seat));
+            let is_needed = !is_orphan || self.is_from_source();
             let verdict = match message {
                 Message::Commit(number, beginning) => self.take_commit(number, &beginning)?,
                 Message::Statement(statement) if self.access.may_send(&statement) => {
@@ -87,12 +88,12 @@ impl Intake<'_> {
                     let hopes = root.waiting > 0 || self.journal.based() < epoch.removal;
                     if verdict == Verdict::Full && hopes {
                         taken.is_short_of_room = true;
-                        taken.lacks_needed_room |= !is_orphan;
+                        taken.lacks_needed_room |= is_needed;
                         continue;
                     }
                     // It may descend from an orphan that was dropped.
                     taken.lacks_needed_room |=
-                        verdict == Verdict::NeedsFacts && taken.is_short_of_room && !is_orphan;
+                        verdict == Verdict::NeedsFacts && taken.is_short_of_room && is_needed;
                     verdict
                 }
                 // A commit that is still to come may seat the peer.
@@ -107,7 +108,7 @@ impl Intake<'_> {
                 Verdict::NeedsFacts | Verdict::NeedsCommits => taken.has_missed = true,
                 Verdict::Full => {
                     (taken.is_short_of_room, taken.is_full) = (true, true);
-                    taken.lacks_needed_room |= !is_orphan;
+                    taken.lacks_needed_room |= is_needed;
                 }
                 Verdict::Refused => taken.refused += 1,
             }
@@ -165,13 +166,16 @@ impl Intake<'_> {
     fn take_run(&mut self, run: Run) -> Result<Verdict> {
         let terms = self.quota.fact_terms(self.journal, self.rows);
         let terms = Admission {
-            from_source: self.phone.is_some_and(|it| it.is_from_relay)
-                || is_source(self.journal, self.peer),
+            from_source: self.is_from_source(),
             owed: self.phone.is_some_and(|it| it.is_behind) || self.is_vouched_for(&run),
             ..terms
         };
         let ids = run.ids(self.journal.id);
         self.journal.offer_run(self.rows, run, ids, terms)
+    }
+
+    fn is_from_source(&self) -> bool {
+        self.phone.is_some_and(|it| it.is_from_relay) || is_source(self.journal, self.peer)
     }
 
     /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that

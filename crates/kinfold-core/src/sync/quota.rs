@@ -70,11 +70,16 @@ impl<'a> Quota<'a> {
         let disk_bytes = self
             .total_left(rows, limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
         let disk_bytes = disk_bytes.min(self.relay_left(journal, rows, limits.chain_bytes_max));
+        let reserve = |parts: u64| {
+            left(all(weight_bytes) / parts, (all(quota_bytes) / parts).saturating_mul(ROW_QUOTAS))
+        };
+        // No agreement needs orphans, so they leave room for all that one does, and for other journals.
+        let orphan_bytes = reserve(2).min(self.total_left(rows, limits.total_bytes_max / 4 * 3));
         Admission {
             room_bytes: left(weight_bytes, quota_bytes.saturating_mul(ROW_QUOTAS))
                 .min(total_room_bytes),
-            reserve_bytes: left(all(weight_bytes), all(quota_bytes).saturating_mul(ROW_QUOTAS))
-                .min(disk_bytes),
+            reserve_bytes: reserve(1).min(disk_bytes),
+            orphan_bytes: if self.is_relay { 0 } else { orphan_bytes },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
             spare_bytes: if total_room_bytes > 0 { spare_bytes } else { 0 },
             base_bytes,

@@ -288,10 +288,54 @@ fn an_orphan_for_which_others_have_no_room_fails_no_wake() {
     for has_relays in [false, true] {
         (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, has_relays));
         [0, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
-        assert!(world.status(6).bytes > 1_400_000 && world.status(2).bytes < 1_400_000);
+        assert!(world.status(6).bytes > 1_400_000);
+        world.assert_equal(&ROSTER);
         for phone in ROSTER {
             let shortfalls = world.call(phone, |node| Ok(node.outcome().shortfalls)).unwrap();
             assert!(shortfalls.is_empty(), "{has_relays} {phone}: {shortfalls:?}");
         }
     }
+}
+
+/// The second device's film has reached one guardian, which then slept through that device's removal.
+fn with_orphan_on_a_guardian() -> World {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    world.set_online(PHONES, false);
+    world.only(&[SECOND, 6]);
+    world.put(SECOND, "film", &bytes(1, 700_000));
+    world.run_for(60_000);
+    world.only(&[OWNER, 2, 3, 4, 5]);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.put(OWNER, "other", &bytes(2, 700_000));
+    world.run_for(60_000);
+    world
+}
+
+fn causes(world: &mut World, phone: usize) -> Vec<Cause> {
+    let shortfalls = world.call(phone, |node| Ok(node.outcome().shortfalls)).unwrap();
+    shortfalls.iter().map(|it| it.cause).collect()
+}
+
+#[test]
+fn a_full_phone_takes_a_guardians_orphans_or_says_that_it_has_no_room() {
+    let mut world = with_orphan_on_a_guardian();
+    world.peers[5].config.limits.total_bytes_max = QUOTA_BYTES * 5 / 4;
+    world.restart(5);
+    world.peers[6].config.limits.journal_bytes_max = 2 * QUOTA_BYTES;
+    world.restart(6);
+    pass_days(&mut world, 0, &[OWNER, 2, 3, 4, 6]);
+    assert!(world.get(OWNER, "film", Scope::Latest).unwrap() == [bytes(1, 700_000)]);
+    assert_eq!((world.status(OWNER).orphaned_saves, causes(&mut world, OWNER)), (1, vec![]));
+    world.assert_equal(&[OWNER, 2, 3, 4, 6]);
+    pass_days(&mut world, 0, &[5, 6]);
+    assert!(causes(&mut world, 5).contains(&Cause::Full));
+}
+
+#[test]
+fn an_orphan_that_only_its_device_offers_takes_no_reserve_and_fails_no_wake() {
+    let mut world = with_orphan(700_000, 700_000);
+    (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, false));
+    [0, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    assert!(world.status(2).bytes < 1_400_000);
+    ROSTER.into_iter().for_each(|phone| assert_eq!(causes(&mut world, phone), [], "{phone}"));
 }

@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | A fact that came to a peer during the wake, or that it lost before it spoke | No frame need have shown it. |
 //! | The facts of a removed phone | Nobody may take them. |
-//! | The unsettled facts of a seat that has ended, if the phone has no room for them | They are orphans, which fail no wake (R16). |
+//! | Orphans that a device or friend shows, if the phone holds their base and has no room | They stay on that peer, whose word opens no reserve (R16). |
 //! | A save that a phone took, and may have lost in a crash | Only a relay syncs before it confirms. |
 //! | A save that a peer has lost, while word of that is on its way or the peer has yet to notice | The peer had confirmed it. |
 
@@ -129,14 +129,16 @@ impl Wake {
             let is_full = world.counters(phone).is_some_and(|it| it.full_sent > 0);
             let is_orphan = |fact: &&FactId| {
                 let run = truth::run_of(&heard.disks.1.to_disk(), **fact);
-                let ended = |node: &mut Node| {
-                    run.map_or(Ok(None), |it| tap::seat_end(node, journal, it.log))
+                let is_based = |node: &mut Node| {
+                    run.map_or(Ok(false), |it| tap::has_base_for(node, journal, it.log))
                 };
-                truth::read(world.disk(phone), ended).flatten().is_some()
+                truth::read(world.disk(phone), is_based) == Some(true)
                     && !is_on_a_quorum(world, **fact)
             };
-            let lacking = lacking.filter(|fact| !(is_full && is_orphan(fact)));
-            let (lacking, name) = (lacking.count(), world.name(*peer));
+            let name = world.name(*peer);
+            let is_source = self.relay_disks.contains_key(peer)
+                || status.members.iter().any(|it| it.name == name && it.role == Role::Guardian);
+            let lacking = lacking.filter(|it| !is_full || is_source || !is_orphan(it)).count();
             let has_commit = before.closings.min(then.closings) >= status.threshold;
             // Nobody may take facts from a phone that has been removed. Its commits still count.
             let phase = truth::status(world.disk(*peer), journal).map(|it| it.phase);
