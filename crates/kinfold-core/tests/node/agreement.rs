@@ -1,5 +1,6 @@
 //! Rotations, device changes, guardian changes and recoveries.
 
+mod bases;
 mod changes;
 mod closings;
 mod leavers;

@@ -1,5 +1,7 @@
 //! A cancel or an objection is never refused, lost or ignored, and every other wait ends (R17, R18).
 
+mod model;
+
 use kinfold_core::*;
 
 use crate::deletion::pass_days;

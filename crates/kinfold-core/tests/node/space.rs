@@ -2,6 +2,7 @@
 
 mod full;
 mod nearly_full;
+mod spare;
 
 use kinfold_core::limits::{GRACE_S, UNASKED_WAIT_S};
 use kinfold_core::*;

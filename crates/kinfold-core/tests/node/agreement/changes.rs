@@ -143,6 +143,15 @@ fn with_a_base_that_fits_nowhere(left: &[usize]) -> (World, OperationId) {
 
 /// The same. If `is_vouched`, the guardian that is lost has given a receipt for the base.
 fn with_a_stuck_base(left: &[usize], is_vouched: bool) -> (World, OperationId) {
+    let (mut world, recovery) = with_a_base_above_rival_junk(is_vouched);
+    lose(&mut world, &[4]);
+    world.only(&[left, &[NEW]].concat());
+    world.run_for(120_000);
+    (world, recovery)
+}
+
+/// The same before guardian 4 is lost.
+pub fn with_a_base_above_rival_junk(is_vouched: bool) -> (World, OperationId) {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 500_000);
     world.set_online(PHONES, false);
     world.put(OWNER, "note", b"precious");
@@ -167,9 +176,6 @@ fn with_a_stuck_base(left: &[usize], is_vouched: bool) -> (World, OperationId) {
         world.only(&[4, NEW]);
         world.run_for(120_000);
     }
-    lose(&mut world, &[4]);
-    world.only(&[left, &[NEW]].concat());
-    world.run_for(120_000);
     (world, recovery)
 }
 
