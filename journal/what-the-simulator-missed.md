@@ -39,10 +39,10 @@ what they replaced on any device, and the orphans of their keys.
 They also found two bugs in the product: [metered-compaction-puts-off-photos.md](bugs/metered-compaction-puts-off-photos.md), and a
 [delete that stayed pending](bugs/full-journal-refuses-deletes.md#a-delete-that-was-first-in-its-log).
 
-## A seed that still fails
+## A seed that failed for longer
 
-In `edits` 7310190, a full guardian catches up without five orphans. Four others hold them, though they are not settled, so the allowance above does not apply.
-It is the known issue uploaded-orphans-keep-their-room, and no save is at risk. The allowance was not widened.
+In `edits` 7310190, a full guardian caught up without five orphans that four others held, so the allowance above did not apply. Such a phone
+[now takes them](bugs/orphans-fill-the-quota.md#a-full-phone-caught-up-without-orphans), and the allowance is narrower.
 
 ## Not done
 

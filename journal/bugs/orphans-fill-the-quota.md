@@ -36,3 +36,24 @@ others had no room. Its `sync` exited with 6 for good, and so did that of a guar
 It is one as soon as any other fact is kept out too. Test: `an_orphan_for_which_others_have_no_room_fails_no_wake`.
 
 **Cost.** Each wake still offers or fetches such an orphan until the first `full`.
+
+## A full phone caught up without orphans
+
+Found by `fleet hostile --kind edits`, seed 7310190, and caused by the fix above.
+
+**How it showed.** `sync` said "caught up" on a full phone that lacked orphans which guardians held. A device then counted no orphan and called everything safe,
+though a removed device's save was waiting to be kept or discarded.
+
+**Fix.** A phone takes an orphan from a guardian, a leaver or its own relay into its reserve, as it takes a fact that a closing names. If even that has no room, the wake
+says `full`. Only an orphan that a device or a friend offers is still excused: it stays on that peer, and a thief's word must open no reserve. This changes R16.
+
+**Why it is safe.** Nothing is dropped, and nothing settles. The reserve has room for all that the sources together can have taken from a thief, whether or not a closing
+names it. `models/room.rs` checks that, with a replica that takes every source's junk in every order with the commits, so taking some of it as orphans adds no state that it lacks.
+Orphans stop at half of the reserve and at three quarters of the phone's total, and relays take none this way. So they leave room for take-overs and other journals.
+
+**Tests.** `a_full_phone_takes_a_guardians_orphans_or_says_that_it_has_no_room` and `an_orphan_that_only_its_device_offers_takes_no_reserve_and_fails_no_wake`.
+
+**Checks that changed.** `an_orphan_for_which_others_have_no_room_fails_no_wake` asserted that the others lack the orphan, and now that all hold the same. The simulator's
+`wakes` excused the facts of any ended seat. It now also asks that the phone holds the base, and that the peer is neither a guardian nor a relay.
+
+**Cost.** A full phone stores orphans that it used to put off until space came back. Past half of the reserve, which takes a thief, `sync` exits with 6.
