@@ -4,8 +4,9 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::Rng;
 use super::bytes::Secret;
+use super::pepper::Salt;
+use super::{Peppers, Rng};
 
 const NONCE_BYTES: usize = 12;
 const TAG_BYTES: usize = 16;
@@ -21,10 +22,12 @@ pub struct DataKey {
     root: Secret,
     cipher: Secret,
     nonce: Secret,
+    /// They are neither encoded nor compared with the key.
+    pub peppers: Peppers,
 }
 
 impl DataKey {
-    /// How much longer a ciphertext is than its plaintext.
+    /// How much longer a ciphertext is than its plaintext, without peppers.
     pub const OVERHEAD_BYTES: usize = NONCE_BYTES + TAG_BYTES;
 
     /// A new key.
@@ -37,8 +40,34 @@ impl DataKey {
         Secret(blake3::derive_key(domain, material)).into()
     }
 
-    /// Returns the nonce, the ciphertext and the tag. `aad` is authenticated but not included.
+    /// The same key with `peppers`.
+    pub fn with(self, peppers: Peppers) -> Self {
+        Self { peppers, ..self }
+    }
+
+    /// Returns the peppers' header if any, the nonce, the ciphertext and the tag. `aad` is
+    /// authenticated but not included.
     pub fn encrypt(&self, aad: &[u8], plain: &[u8]) -> Vec<u8> {
+        match self.peppers.header() {
+            Some((header, salt)) => [header, self.salted(&salt).seal(aad, plain)].concat(),
+            None => self.seal(aad, plain),
+        }
+    }
+
+    /// Returns the plaintext, unless the key, `aad` or any byte differs, or it has none of the
+    /// writer's peppers.
+    pub fn decrypt(&self, aad: &[u8], cipher: &[u8]) -> Option<Vec<u8>> {
+        let mut salts = self.peppers.salts(cipher);
+        let salted = salts.find_map(|(salt, rest)| self.salted(&salt).open(aad, rest));
+        salted.or_else(|| self.open(aad, cipher))
+    }
+
+    fn salted(&self, salt: &Salt) -> Self {
+        let material = Zeroizing::new([&self.root.0[..], &salt[..]].concat());
+        Self::derive("kinfold 1 salted key", &material)
+    }
+
+    fn seal(&self, aad: &[u8], plain: &[u8]) -> Vec<u8> {
         let mut nonce = [0; NONCE_BYTES];
         let mut hasher = blake3::Hasher::new_keyed(&self.nonce.0);
         // The plaintext goes first, where BLAKE3 can hash its chunks in parallel.
@@ -54,8 +83,7 @@ impl DataKey {
         out
     }
 
-    /// Returns the plaintext, unless the key, `aad` or any byte differs.
-    pub fn decrypt(&self, aad: &[u8], cipher: &[u8]) -> Option<Vec<u8>> {
+    fn open(&self, aad: &[u8], cipher: &[u8]) -> Option<Vec<u8>> {
         let (nonce, rest) = cipher.split_first_chunk::<NONCE_BYTES>()?;
         let (nonce, mut plain) = (Nonce::assume_unique_for_key(*nonce), rest.to_vec());
         let length = self.aead().open_in_place(nonce, Aad::from(aad), &mut plain).ok()?.len();
@@ -84,7 +112,12 @@ impl From<Secret> for DataKey {
     fn from(root: Secret) -> Self {
         let hasher = || Zeroizing::new(blake3::Hasher::new_keyed(&root.0));
         let subkey = |name: &[u8]| Secret(hasher().update(name).finalize().into());
-        Self { cipher: subkey(b"cipher"), nonce: subkey(b"nonce"), root }
+        Self {
+            cipher: subkey(b"cipher"),
+            nonce: subkey(b"nonce"),
+            root,
+            peppers: Peppers::default(),
+        }
     }
 }
 

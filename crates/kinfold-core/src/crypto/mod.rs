@@ -5,6 +5,7 @@
 
 mod bytes;
 mod data_key;
+mod pepper;
 mod rng;
 mod seal;
 mod signing;
@@ -12,6 +13,7 @@ pub mod threshold;
 
 pub use bytes::Erased;
 pub use data_key::DataKey;
+pub use pepper::{Pepper, Peppers};
 pub use rng::Rng;
 pub use seal::{SealKey, Sealed};
 pub use signing::{Signature, SigningSecret, is_signed};

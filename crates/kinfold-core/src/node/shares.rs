@@ -1,11 +1,16 @@
 //! What guardians and devices must agree on to turn shares into data keys.
 
-use serde::{Deserialize, Serialize};
+mod peppers;
 
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+pub(super) use self::peppers::Latest;
 use super::Node;
 use crate::crypto::threshold::{GroupSignature, Share};
 use crate::crypto::{DataKey, SigningSecret};
-use crate::ids::{decode, encode};
+use crate::ids::{decode, encode, encode_into};
 use crate::journal::Journal;
 use crate::limits::WRAPPED_KEYS_MAX;
 use crate::roster::Deal;
@@ -44,6 +49,23 @@ impl Label {
 /// Only 0.6.0 let so many epochs pass between two that the keys do not all fit.
 pub(super) fn first_wrapped(before: u64, dealt: u64) -> u64 {
     before.max(dealt.saturating_sub(WRAPPED_KEYS_MAX)) + 1
+}
+
+/// Encodes `secret`, and then its `peppers` if it has any.
+pub(super) fn encode_peppered(
+    secret: &(impl Serialize + ?Sized),
+    peppers: Option<&impl Serialize>,
+) -> Zeroizing<Vec<u8>> {
+    let mut bytes = Zeroizing::new(encode(secret));
+    peppers.inspect(|peppers| encode_into(&mut bytes, peppers));
+    bytes
+}
+
+pub(super) fn decode_peppered<T: DeserializeOwned, P: DeserializeOwned>(
+    bytes: &[u8],
+) -> Option<(T, Option<P>)> {
+    let (secret, rest) = postcard::take_from_bytes(bytes).ok()?;
+    Some((secret, if rest.is_empty() { None } else { Some(decode(rest)?) }))
 }
 
 pub(super) fn derive_key(signature: &GroupSignature) -> DataKey {

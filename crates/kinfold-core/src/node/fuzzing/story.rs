@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod compactions;
 #[cfg(test)]
+mod dealers;
+#[cfg(test)]
 mod discards;
 #[cfg(test)]
 mod interleaved;

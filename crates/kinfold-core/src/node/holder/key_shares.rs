@@ -1,13 +1,10 @@
 //! A guardian's shares of each epoch's data key, sealed to that epoch's devices.
 
-use zeroize::Zeroizing;
-
 use crate::crypto::threshold::Share;
-use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::KEY_SHARES_PAGE_MAX;
 use crate::node::Node;
-use crate::node::shares::{Label, handover_context, key_shares_context};
+use crate::node::shares::{Label, encode_peppered, handover_context, key_shares_context};
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::Epoch;
 use crate::statement::{Body, Kind, Slot};
@@ -55,7 +52,8 @@ impl Node {
         };
         let label = Label::Wrap(epoch.number + 1);
         let to = (label.namespace(), &self.key_message(journal, label)?[..]);
-        let (context, plain) = (handover_context(journal.id, seat), Zeroizing::new(encode(share)));
+        let plain = encode_peppered(share, self.pepper(journal, epoch, seat)?.as_ref());
+        let context = handover_context(journal.id, seat);
         if let Some(locked) = deal.group.lock(&mut self.rng, to, &context, &plain) {
             self.say(journal, seat, epoch.number, Body::Handover(locked))?;
         }
@@ -104,11 +102,13 @@ impl Node {
                 let message = if own { epoch.state.0 } else { self.key_message(journal, label)? };
                 partials.push((label, share.sign(label.namespace(), &message)));
             }
+            let pepper = self.pepper(journal, epoch, seat)?;
             let context = key_shares_context(journal.id, seat, epoch.number);
             let sealed = epoch.devices.iter().filter_map(|device| {
                 let count =
                     if needs_all(device.joined) { partials.len() } else { usize::from(page == 0) };
-                let plain = (count > 0).then(|| Zeroizing::new(encode(&partials[..count])))?;
+                let plain =
+                    (count > 0).then(|| encode_peppered(&partials[..count], pepper.as_ref()))?;
                 Some((device.seat.key, device.seat.seal.seal(&mut self.rng, &context, &plain)?))
             });
             let body = Body::KeyShares { page, sealed: sealed.collect() };

@@ -1,21 +1,29 @@
 //! A device's data keys: combining the guardians' shares, and dealing a new group.
 
+mod late_peppers;
+
 use std::collections::BTreeMap;
 
 use zeroize::Zeroizing;
 
-use crate::crypto::DataKey;
 use crate::crypto::threshold::{self, GroupSecret, GroupSignature, Partial};
-use crate::ids::{decode, encode};
+use crate::crypto::{DataKey, Peppers};
+use crate::ids::encode;
 use crate::journal::Journal;
 use crate::node::Node;
-use crate::node::shares::{Label, Wrapped, derive_key, key_shares_context, share_context};
-use crate::roster::{Circle, Deal, Device};
+use crate::node::shares::{
+    Label, Latest, Wrapped, decode_peppered, derive_key, encode_peppered, key_shares_context,
+    share_context,
+};
+use crate::roster::{Circle, Deal, Device, Epoch};
 use crate::rows::{RowKey, Table, missing};
-use crate::statement::{Body, Kind, Section};
+use crate::statement::{Body, Kind, Section, Statement};
 use crate::{Error, Result, SeatKey};
 
 const CACHED_KEYS_MAX: usize = 8;
+
+/// The parts of each signature, with their guardians' indices.
+type Parts = BTreeMap<Label, Vec<(usize, Partial)>>;
 
 impl Node {
     /// Makes every key for which a quorum's shares are held, and opens what those keys wrap.
@@ -28,6 +36,7 @@ impl Node {
         }
         self.make_keys(journal)?;
         self.mend_keys(journal)?;
+        self.mend_peppers(journal)?;
         while self.check_keys(journal)? {
             self.make_keys(journal)?;
         }
@@ -59,10 +68,10 @@ impl Node {
             let is_new = |node: &mut Self, label| {
                 Ok(node.stored_key(journal, &key_row(journal, label))?.is_none())
             };
-            for (label, signature) in
+            for (label, signature, peppers) in
                 self.combine_shares(journal, device.seat.key, number, is_new)?
             {
-                self.keep_key(journal, label, &derive_key(&signature))?;
+                self.keep_key(journal, label, &derive_key(&signature).with(peppers))?;
             }
         }
         let mut dealt = journal.epoch.dealt;
@@ -143,7 +152,9 @@ impl Node {
         let label = Label::Wrap(journal.root.chain);
         let wrap_key =
             derive_key(&secret.sign(label.namespace(), &self.key_message(journal, label)?));
-        let wrapped = wrap_key.encrypt(&journal.id.0, &Zeroizing::new(encode(&wrapped)));
+        let latest = self.latest_peppers(journal, wrapped.first_number, &wrapped.keys)?;
+        let plain = encode_peppered(&wrapped, Some(&latest).filter(|it| !it.is_empty()));
+        let wrapped = wrap_key.encrypt(&journal.id.0, &plain);
         let context = share_context(journal.id, group.public_key());
         let shares = circle.guardians.iter().zip(&shares).map(|(seat, share)| {
             // A revoked seat that stays in the roster gets no share.
@@ -171,7 +182,7 @@ impl Node {
         let (dealt, seat) = (journal.epoch.dealt, device.seat.key);
         let is_wanted = |_: &mut Self, label| Ok(label == Label::Wrap(dealt));
         let made = self.combine_shares(journal, seat, dealt.max(device.joined), is_wanted)?;
-        Ok(made.into_iter().next().map(|(_, signature)| signature))
+        Ok(made.into_iter().next().map(|(_, signature, _)| signature))
     }
 
     /// This phone's seat. A lost one still opens its key shares, so that its data can be read out (R15).
@@ -181,14 +192,15 @@ impl Node {
         Ok(seats.find_map(|seat| journal.epoch.device(*seat)).cloned())
     }
 
-    /// The wanted signatures whose shares the guardians of epoch `number` sealed to `seat`.
+    /// The wanted signatures whose shares the guardians of epoch `number` sealed to `seat`, each
+    /// with the peppers of its key.
     fn combine_shares(
         &mut self,
         journal: &Journal,
         seat: SeatKey,
         number: u64,
         is_wanted: impl Fn(&mut Self, Label) -> Result<bool>,
-    ) -> Result<Vec<(Label, GroupSignature)>> {
+    ) -> Result<Vec<(Label, GroupSignature, Peppers)>> {
         let mut made = Vec::new();
         let statements =
             journal.statements(&mut self.rows, Section::of(number), Kind::KeyShares)?;
@@ -200,22 +212,8 @@ impl Node {
         else {
             return Ok(made);
         };
-        let mut shares: BTreeMap<Label, Vec<(usize, Partial)>> = BTreeMap::new();
-        for statement in statements {
-            let context = key_shares_context(journal.id, statement.author, number);
-            if let Body::KeyShares { sealed, .. } = &statement.body
-                && let Some(index) = epoch.circle.guardian(statement.author)
-                && let Some((_, sealed)) = sealed.iter().find(|(device, _)| *device == seat)
-                && let Ok(secret) = self.keeper.secret(seat)
-                && let Some(plain) = secret.open(&context, sealed)
-            {
-                for (label, partial) in decode::<Vec<(Label, Partial)>>(&plain).unwrap_or_default()
-                {
-                    shares.entry(label).or_default().push((index, partial));
-                }
-            }
-        }
-        for (label, shares) in shares {
+        let (shares, mut latest) = self.open_shares(journal, &epoch, seat, &statements);
+        for (label, shares) in shares.into_iter().rev() {
             let of_this_group = match label {
                 Label::Data(of) => (epoch.dealt..=number).contains(&of),
                 Label::Wrap(of) => of == epoch.dealt,
@@ -225,10 +223,65 @@ impl Node {
                 && let Some(signature) =
                     group.combine(label.namespace(), &self.key_message(journal, label)?, &shares)
             {
-                made.push((label, signature));
+                let peppers = match label {
+                    Label::Data(of) if of == number => {
+                        latest.step_back_to(of).for_writing(epoch.quorum())
+                    }
+                    Label::Data(of) => latest.step_back_to(of),
+                    Label::Wrap(_) => Peppers::default(),
+                };
+                made.push((label, signature, peppers));
             }
         }
+        made.reverse();
         Ok(made)
+    }
+
+    /// What the guardians of `epoch` sealed to `seat` in `statements`.
+    fn open_shares(
+        &self,
+        journal: &Journal,
+        epoch: &Epoch,
+        seat: SeatKey,
+        statements: &[Statement],
+    ) -> (Parts, Latest) {
+        let (mut shares, mut latest) = (Parts::new(), Latest::default());
+        for statement in statements {
+            let context = key_shares_context(journal.id, statement.author, epoch.number);
+            if let Body::KeyShares { sealed, .. } = &statement.body
+                && let Some(index) = epoch.circle.guardian(statement.author)
+                && let Some((_, sealed)) = sealed.iter().find(|(device, _)| *device == seat)
+                && let Ok(secret) = self.keeper.secret(seat)
+                && let Some(plain) = secret.open(&context, sealed)
+                && let Some((parts, pepper)) = decode_peppered::<Vec<(Label, Partial)>, _>(&plain)
+            {
+                for (label, partial) in parts {
+                    shares.entry(label).or_default().push((index, partial));
+                }
+                pepper.into_iter().for_each(|pepper| latest.note(epoch, index, pepper));
+            }
+        }
+        (shares, latest)
+    }
+
+    /// Puts `key` in the place of another of that number, or adds its peppers to the same one.
+    /// Returns whether that changed anything.
+    pub(super) fn replace_key(
+        &mut self,
+        journal: &mut Journal,
+        number: u64,
+        key: &DataKey,
+    ) -> Result<bool> {
+        let mut kept = key.clone();
+        if let Some(held) = self.data_key(journal, number)?.filter(|held| held == key) {
+            kept = held;
+            if !kept.peppers.add(&key.peppers) {
+                return Ok(false);
+            }
+        }
+        self.rows.delete(&journal.key(Table::DataKey).number(number))?;
+        self.reader(journal).keys.clear();
+        self.keep_data_key(journal, number, &kept).map(|()| true)
     }
 
     pub(super) fn stored_key(
@@ -238,7 +291,9 @@ impl Node {
     ) -> Result<Option<DataKey>> {
         let Some(cipher) = self.rows.get::<Vec<u8>>(row)? else { return Ok(None) };
         let plain = self.keeper.local_key().decrypt(&journal.id.0, &cipher).map(Zeroizing::new);
-        plain.and_then(|plain| decode(&plain)).map(Some).ok_or_else(missing)
+        let (key, peppers): (DataKey, _) =
+            plain.and_then(|plain| decode_peppered(&plain)).ok_or_else(missing)?;
+        Ok(Some(key.with(peppers.unwrap_or_default())))
     }
 
     pub(super) fn store_key(
@@ -247,8 +302,8 @@ impl Node {
         row: &RowKey,
         key: &DataKey,
     ) -> Result<()> {
-        self.rows
-            .put(row, &self.keeper.local_key().encrypt(&journal.id.0, &Zeroizing::new(encode(key))))
+        let plain = encode_peppered(key, Some(&key.peppers).filter(|it| !it.all().is_empty()));
+        self.rows.put(row, &self.keeper.local_key().encrypt(&journal.id.0, &plain))
     }
 }
 

@@ -8,7 +8,7 @@ use crate::fact::{Base, FactBody};
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::node::Node;
 use crate::rows::missing;
-use crate::{FactId, Head, PeerKey, Result};
+use crate::{FactId, Hash, Head, PeerKey, Result};
 
 /// The most seats that have left whose phones and names are kept.
 const AUTHORS_MAX: usize = 32;
@@ -23,6 +23,8 @@ pub(in crate::node) struct Reader {
     /// The data keys that were used last, by their numbers.
     pub(super) keys: Vec<(u64, DataKey)>,
     pub(super) key_check: KeyCheck,
+    /// A digest of the key shares whose peppers were last tried, and of the facts that did not open.
+    pub(super) peppers_tried: Option<Hash>,
     /// Whether the store is known to have the mark that the index has all that reads have shown.
     pub(super) has_all_shown: bool,
     /// Facts of seats that have left, among which no orphan remains, and the epoch in which that

@@ -13,11 +13,11 @@ use super::body::Envelope;
 use super::keys::key_row;
 use crate::Result;
 use crate::crypto::DataKey;
-use crate::ids::{decode, encode};
+use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::WRAPPED_KEYS_MAX;
 use crate::node::Node;
-use crate::node::shares::{Label, Wrapped, first_wrapped};
+use crate::node::shares::{Label, Latest, Wrapped, decode_peppered, first_wrapped};
 use crate::rows::missing;
 
 /// What the wraps give a new device in place of this device's keys, by number.
@@ -61,7 +61,11 @@ impl Node {
         key: &DataKey,
     ) -> Result<Option<Wrapped>> {
         let plain = key.decrypt(&journal.id.0, &self.deal_at(journal, dealt)?.wrapped);
-        Ok(plain.and_then(|plain| decode(&Zeroizing::new(plain))))
+        let opened = plain.and_then(|plain| decode_peppered(&Zeroizing::new(plain)));
+        Ok(opened.map(|(mut wrapped, latest): (Wrapped, Option<Latest>)| {
+            latest.unwrap_or_default().season(wrapped.first_number, &mut wrapped.keys);
+            wrapped
+        }))
     }
 
     /// Opens the wraps as a new device does, from that of epoch `dealt` to the first.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
 use super::writes::Write;
-use crate::crypto::Signature;
+use crate::crypto::{Peppers, Signature};
 use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
@@ -64,7 +64,8 @@ impl Node {
         let chunks =
             if bytes > CHUNK_BYTES as u64 { bytes.div_ceil(CHUNK_BYTES as u64) } else { 0 };
         // Past the quota, each chunk also pays for its row's position in each branch.
-        let chunk_bytes = CHUNK_OVERHEAD_BYTES + journal.root.branches.len() as u64;
+        let chunk_bytes =
+            CHUNK_OVERHEAD_BYTES + pepper_bytes(journal) + journal.root.branches.len() as u64;
         let beside_bytes = chunks * chunk_bytes + chunks.min(1) * LAST_FACT_BYTES_MAX;
         self.check_room(journal, bytes + beside_bytes, 0).map(drop)
     }
@@ -120,7 +121,7 @@ impl Node {
         parents.extend(self.replaced(journal, key, writes, &parents)?);
         let plain = Mutation::encode(key, value, self.now.wall_s, dismissed.as_ref());
         if must_fit
-            && self.used_bytes(journal) + weight_bytes(&plain)
+            && self.used_bytes(journal) + weight_bytes(journal, &plain)
                 > self.config.limits.journal_bytes_max
         {
             return self.write_beyond_quota(journal, key, &plain, parents);
@@ -249,7 +250,8 @@ impl Node {
         slack_bytes: u64,
     ) -> Result<Room> {
         let used_bytes = self.used_bytes(journal);
-        let (limits, weight_bytes) = (&self.config.limits, bytes + FACT_OVERHEAD_BYTES);
+        let (limits, weight_bytes) =
+            (&self.config.limits, bytes + FACT_OVERHEAD_BYTES + pepper_bytes(journal));
         let quota_bytes = limits.journal_bytes_max;
         if used_bytes + weight_bytes <= quota_bytes.saturating_add(slack_bytes) {
             return Ok(journal.root.room);
@@ -430,8 +432,14 @@ impl Node {
     }
 }
 
-fn weight_bytes(plain: &[u8]) -> u64 {
-    plain.len() as u64 + FACT_OVERHEAD_BYTES
+fn weight_bytes(journal: &Journal, plain: &[u8]) -> u64 {
+    plain.len() as u64 + FACT_OVERHEAD_BYTES + pepper_bytes(journal)
+}
+
+/// The most that peppers add to a fact.
+fn pepper_bytes(journal: &Journal) -> u64 {
+    let epoch = &journal.epoch;
+    if epoch.may_have_peppers() { Peppers::overhead_bytes(epoch.quorum()) as u64 } else { 0 }
 }
 
 pub(super) fn check_own_key(key: &Key) -> Result<()> {

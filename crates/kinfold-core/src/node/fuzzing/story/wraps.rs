@@ -33,7 +33,7 @@ impl Stage {
         phone.get(&"diary".into(), Scope::Settled)?.iter().map(|it| phone.read(it)).collect()
     }
 
-    fn deal_again(&mut self, device: usize) -> Result<()> {
+    pub(super) fn deal_again(&mut self, device: usize) -> Result<()> {
         let holders = self.holders(GUARDIANS);
         self.node(device).propose(Operation::SetHolders(holders))?;
         self.finish_operations(device)?;
@@ -119,36 +119,6 @@ fn deals_that_falsify_every_key_or_wrap_none_lose_nothing() -> Result<()> {
     assert!(phone.status(id)?.members.iter().all(|member| member.name.starts_with("phone ")));
     assert_eq!(phone.status(id)?.unreadable_facts, 0);
     Ok(())
-}
-
-#[test]
-#[should_panic = "the thief can make the newest key"]
-fn known_issue_a_thief_who_has_dealt_can_make_the_keys_after_a_recovery() {
-    assert!(!dealer_has_the_newest_key().unwrap(), "the thief can make the newest key");
-}
-
-/// The tablet keeps the secret of its deal, and a recovery then removes it.
-fn dealer_has_the_newest_key() -> Result<bool> {
-    let mut stage = Stage::new();
-    stage.found()?;
-    stage.rounds(3)?;
-    let id = stage.story.journal;
-    let secret = stage.node(TABLET).with(id, |node, journal| {
-        let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
-        let (deal, secret) = node.deal(journal, &circle)?.expect("it has the keys");
-        let change = Change::Deal { circle, deal, heads: Vec::new() };
-        let proposer = node.device(journal).expect("it is a device").seat.key;
-        let motion = Motion::Change { proposer, nonce: 0, change };
-        let body = Body::Proposal(Box::new(Proposal { prior, motion }));
-        node.say(journal, proposer, journal.epoch.number, body).map(|_| secret)
-    })?;
-    (0..6).try_for_each(|_| stage.finish_operations(TABLET))?;
-    stage.recover()?;
-    stage.node(NEW_PHONE).with(id, |node, journal| {
-        let (number, state) = (journal.epoch.number, journal.epoch.state);
-        let made = derive_key(&secret.sign(Label::Data(number).namespace(), &state.0));
-        Ok(node.data_key(journal, number + 1)? == Some(made))
-    })
 }
 
 #[test]

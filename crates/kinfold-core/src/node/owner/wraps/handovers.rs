@@ -6,15 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use zeroize::Zeroizing;
-
 use super::super::keys::key_row;
-use crate::crypto::DataKey;
 use crate::crypto::threshold::{GroupSignature, Share};
-use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::node::Node;
-use crate::node::shares::{Label, derive_key, handover_context};
+use crate::node::shares::{Label, Latest, decode_peppered, derive_key, handover_context};
 use crate::roster::Epoch;
 use crate::rows::Table;
 use crate::statement::{Body, Kind, Section};
@@ -40,14 +36,15 @@ impl Node {
         let mut has_changed = false;
         while let Some(closed) = dealt.checked_sub(1)
             && let old = journal.epoch_at(&mut self.rows, closed)?
-            && let shares = self.handed_shares(journal, &old, &signature)?
+            && let (shares, mut latest) = self.handed_shares(journal, &old, &signature)?
             && let Some(earlier) = self.sign_as(journal, &old, &shares, Label::Wrap(old.dealt))?
         {
-            for number in old.dealt..=closed {
+            for number in (old.dealt..=closed).rev() {
                 if (doubts_all || self.data_key(journal, number + 1)?.is_none())
                     && let Some(made) = self.sign_as(journal, &old, &shares, Label::Data(number))?
                 {
-                    has_changed |= self.replace_key(journal, number + 1, &derive_key(&made))?;
+                    let key = derive_key(&made).with(latest.step_back_to(number));
+                    has_changed |= self.replace_key(journal, number + 1, &key)?;
                 }
             }
             self.keep_key(journal, Label::Wrap(old.dealt), &derive_key(&earlier))?;
@@ -71,21 +68,26 @@ impl Node {
         Ok(Hash::of("kinfold 1 handovers", &(journal.epoch.dealt, items)))
     }
 
-    /// The shares of the guardians of `old` that `signature` opens.
+    /// The shares of the guardians of `old` that `signature` opens, and their peppers.
     fn handed_shares(
         &mut self,
         journal: &Journal,
         old: &Epoch,
         signature: &GroupSignature,
-    ) -> Result<Vec<(usize, Share)>> {
+    ) -> Result<(Vec<(usize, Share)>, Latest)> {
         let said = journal.statements(&mut self.rows, Section::of(old.number), Kind::Handover)?;
+        let mut latest = Latest::default();
         let shares = said.into_iter().filter_map(|said| {
             let Body::Handover(locked) = &said.body else { return None };
             let plain = signature.unlock(&handover_context(journal.id, said.author), locked)?;
-            let (index, share) = (old.circle.guardian(said.author)?, decode(&plain)?);
+            let (index, (share, pepper)) =
+                (old.circle.guardian(said.author)?, decode_peppered(&plain)?);
+            pepper.into_iter().for_each(|pepper| latest.note(old, index, pepper));
             old.group.as_ref()?.check_share(index, &share).then_some((index, share))
         });
-        Ok(shares.take(old.quorum()).collect())
+        let mut shares = Vec::from_iter(shares);
+        shares.truncate(old.quorum());
+        Ok((shares, latest))
     }
 
     /// The signature of the group of `old` for `label`, if `shares` are a quorum.
@@ -118,16 +120,5 @@ impl Node {
             self.replace_key(journal, *number, key)?;
         }
         Ok(!wrapped.is_empty())
-    }
-
-    /// Returns whether it held another key of that number, or none.
-    fn replace_key(&mut self, journal: &mut Journal, number: u64, key: &DataKey) -> Result<bool> {
-        let bytes = |key: &DataKey| Zeroizing::new(encode(key));
-        if self.data_key(journal, number)?.as_ref().map(bytes) == Some(bytes(key)) {
-            return Ok(false);
-        }
-        self.rows.delete(&journal.key(Table::DataKey).number(number))?;
-        self.reader(journal).keys.clear();
-        self.keep_data_key(journal, number, key).map(|()| true)
     }
 }

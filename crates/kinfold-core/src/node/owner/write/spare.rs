@@ -26,8 +26,11 @@ impl Node {
         }
         if self.may_write_in(journal, main.spare())? {
             let (settled, has_pending) = self.settled_parents(journal, key, main.spare())?;
-            self.spare_room(journal, (1 + u64::from(has_pending)) * 2 * weight_bytes(plain))?;
-            let room = self.spare_room(journal, weight_bytes(plain))?;
+            self.spare_room(
+                journal,
+                (1 + u64::from(has_pending)) * 2 * weight_bytes(journal, plain),
+            )?;
+            let room = self.spare_room(journal, weight_bytes(journal, plain))?;
             let head = self.write_in(journal, main.spare(), room, false, plain, settled)?;
             if !has_pending {
                 return Ok(head);
@@ -36,7 +39,7 @@ impl Node {
             self.seal(journal)?;
             parents.push(head);
         }
-        let room = self.spare_room(journal, weight_bytes(plain))?;
+        let room = self.spare_room(journal, weight_bytes(journal, plain))?;
         self.write_in(journal, main, room, false, plain, parents)
     }
 

@@ -107,7 +107,7 @@ impl Node {
         let (saved_s, dismissed) =
             (saved_s.unwrap_or(self.now.wall_s), dismissed.unwrap_or_default());
         let plain = Mutation::encode(&key, Value::Deleted, saved_s, Some(&dismissed));
-        let room = self.spare_room(journal, weight_bytes(&plain))?;
+        let room = self.spare_room(journal, weight_bytes(journal, &plain))?;
         self.write_in(journal, spare, room, false, &plain, parents)?;
         self.announce(journal, None)
     }

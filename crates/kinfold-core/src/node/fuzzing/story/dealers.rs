@@ -1,0 +1,186 @@
+//! A device that keeps the secret of its deal, and what it can read once it has left.
+
+use super::*;
+use crate::crypto::threshold::GroupSecret;
+use crate::crypto::{DataKey, Peppers};
+use crate::ids::encode;
+use crate::node::shares::{Label, Wrapped, derive_key};
+use crate::proposal::{Change, Motion, Proposal};
+use crate::rows::Table;
+use crate::statement::Body;
+use crate::{Head, Scope};
+
+impl Stage {
+    fn founded() -> Result<Self> {
+        let mut stage = Self::new();
+        stage.found()?;
+        stage.rounds(3).map(|()| stage)
+    }
+
+    /// Lets `device` deal and keep the secret. With `strips`, it wraps the true keys without peppers.
+    fn deal_and_keep(&mut self, device: usize, strips: bool) -> Result<GroupSecret> {
+        let id = self.story.journal;
+        let (secret, number) = self.node(device).with(id, |node, journal| {
+            let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
+            let (mut deal, secret) = node.deal(journal, &circle)?.expect("it has the keys");
+            if strips {
+                let key = derive_key(&secret.sign(Label::Wrap(1).namespace(), &prior.0));
+                let plain = key.decrypt(&id.0, &deal.wrapped).expect("it made the wrap");
+                let (wrapped, peppers) = postcard::take_from_bytes::<Wrapped>(&plain).unwrap();
+                assert!(!peppers.is_empty());
+                deal.wrapped = key.encrypt(&id.0, &encode(&wrapped));
+            }
+            let change = Change::Deal { circle, deal, heads: Vec::new() };
+            let proposer = node.device(journal).expect("it is a device").seat.key;
+            let motion = Motion::Change { proposer, nonce: 0, change };
+            let body = Body::Proposal(Box::new(Proposal { prior, motion }));
+            node.say(journal, proposer, journal.epoch.number, body)?;
+            Ok((secret, journal.root.chain))
+        })?;
+        (0..4).try_for_each(|_| self.finish_operations(device))?;
+        assert_eq!(self.node(device).with(id, |_, journal| Ok(journal.epoch.dealt))?, number);
+        Ok(secret)
+    }
+
+    fn operate_on(&mut self, device: usize, operation: Operation) -> Result<()> {
+        self.node(device).propose(operation)?;
+        self.finish_operations(device)?;
+        self.rounds(1)
+    }
+
+    fn write(&mut self, device: usize, name: &str) -> Result<Head> {
+        let head = self.node(device).put(&name.into(), name.as_bytes())?;
+        self.rounds(2).map(|()| head)
+    }
+
+    fn reads(&mut self, device: usize, name: &str) -> Result<bool> {
+        let phone = self.node(device);
+        let values = phone.get(&name.into(), Scope::Settled)?;
+        Ok(values.len() == 1 && phone.read(&values[0])? == name.as_bytes())
+    }
+
+    fn newest_key(&mut self, device: usize) -> Result<DataKey> {
+        let id = self.story.journal;
+        let key = self.node(device).with(id, |node, it| node.data_key(it, it.root.chain))?;
+        Ok(key.expect("it has the key"))
+    }
+
+    /// Whether `secret` and `peppers` open what `device` saves now.
+    fn opens(&mut self, device: usize, secret: &GroupSecret, peppers: Peppers) -> Result<bool> {
+        let (id, head) = (self.story.journal, self.write(device, "secret")?);
+        assert!(self.reads(device, "secret")?);
+        self.node(device).with(id, |node, journal| {
+            let (number, state) = (journal.epoch.number, journal.epoch.state);
+            let key = derive_key(&secret.sign(Label::Data(number).namespace(), &state.0));
+            let place = journal.find(&mut node.rows, &head)?.expect("it holds its save");
+            let body = journal.body(&mut node.rows, place)?;
+            let (envelope, cipher) =
+                postcard::take_from_bytes::<(u64, bool)>(body.bytes()).unwrap();
+            let aad = encode(&(id, head.log, head.seq, envelope));
+            Ok(key.with(peppers).decrypt(&aad, cipher).is_some())
+        })
+    }
+
+    /// Recovers with only `guardians` left.
+    fn recover_with(&mut self, guardians: &[usize]) -> Result<()> {
+        let id = self.story.journal;
+        let link = self.node(guardians[0]).recovery_link(id)?;
+        let (_, request) = self.node(NEW_PHONE).recover(&link)?;
+        for &guardian in guardians {
+            self.node(guardian).hand_request(&request)?;
+            self.node(guardian).answer(id, request.id(), true)?;
+        }
+        let phones = [guardians, &[NEW_PHONE]].concat().repeat(6);
+        phones.into_iter().try_for_each(|phone| self.wake(&[phone, RELAY]))
+    }
+}
+
+#[test]
+fn a_thief_who_has_dealt_reads_nothing_after_a_recovery() -> Result<()> {
+    let mut stage = Stage::founded()?;
+    let secret = stage.deal_and_keep(TABLET, false)?;
+    assert!(stage.opens(OWNER, &secret, Peppers::default())?, "it still has its seat");
+    let peppers = stage.newest_key(TABLET)?.peppers;
+    stage.recover()?;
+    assert!(!stage.opens(NEW_PHONE, &secret, peppers)?);
+    Ok(())
+}
+
+#[test]
+fn the_peppers_that_a_dealer_got_in_a_later_seat_open_nothing_after_its_removal() -> Result<()> {
+    let mut stage = Stage::founded()?;
+    let secret = stage.deal_and_keep(TABLET, false)?;
+    stage.operate_on(TABLET, Operation::ReplaceKey)?;
+    let peppers = stage.newest_key(TABLET)?.peppers;
+    assert!(stage.opens(OWNER, &secret, peppers.clone())?, "it still has a seat");
+
+    let removal = Operation::RemoveDevice(stage.key(TABLET));
+    for operation in [removal, Operation::Rotate] {
+        stage.operate_on(OWNER, operation)?;
+        assert!(!stage.opens(OWNER, &secret, peppers.clone())?);
+        let hashed = peppers.all().iter().map(|(index, it)| (*index, it.earlier(1)));
+        assert!(!stage.opens(OWNER, &secret, Peppers::new(hashed))?);
+    }
+    Ok(())
+}
+
+/// The founder is a dealer too. Its tablet removes it, and saves in two epochs.
+fn without_the_founder() -> Result<Stage> {
+    let mut stage = Stage::founded()?;
+    assert!(stage.newest_key(TABLET)?.peppers.all().is_empty());
+    let removal = Operation::RemoveDevice(stage.key(OWNER));
+    for (operation, name) in [(removal, "first"), (Operation::Rotate, "second")] {
+        stage.operate_on(TABLET, operation)?;
+        let key = stage.newest_key(TABLET)?;
+        let cipher = key.encrypt(b"", b"");
+        assert_eq!(key.with(Peppers::default()).decrypt(b"", &cipher), None);
+        stage.write(TABLET, name)?;
+    }
+    Ok(stage)
+}
+
+#[test]
+fn every_three_guardians_restore_what_was_saved_with_peppers() -> Result<()> {
+    for set in (0..1u32 << GUARDIANS.len()).filter(|set| set.count_ones() == 3) {
+        let left = (0..).zip(GUARDIANS).filter(|(index, _)| set >> index & 1 == 1);
+        let mut stage = without_the_founder()?;
+        stage.recover_with(&Vec::from_iter(left.map(|(_, guardian)| guardian)))?;
+        assert!(stage.reads(NEW_PHONE, "first")? && stage.reads(NEW_PHONE, "second")?, "{set:b}");
+    }
+    Ok(())
+}
+
+#[test]
+fn peppers_outlast_a_deal_in_its_wrap_or_else_in_the_handovers() -> Result<()> {
+    for strips in [false, true] {
+        let mut stage = without_the_founder()?;
+        stage.deal_and_keep(TABLET, strips)?;
+        assert!(stage.newest_key(TABLET)?.peppers.all().is_empty());
+        stage.recover_with(&GUARDIANS[2..])?;
+        assert!(stage.reads(NEW_PHONE, "first")? && stage.reads(NEW_PHONE, "second")?);
+        let id = stage.story.journal;
+        assert_eq!(stage.node(NEW_PHONE).status(id)?.unreadable_facts, 0);
+        let used_handovers = stage.node(NEW_PHONE).with(id, |node, journal| {
+            Ok(node.rows.get::<(crate::Hash, bool)>(&journal.key(Table::Handovers))?.is_some())
+        })?;
+        assert_eq!(used_handovers, strips);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_key_that_an_earlier_release_made_without_peppers_gets_them_when_a_fact_needs_them()
+-> Result<()> {
+    let mut stage = Stage::founded()?;
+    stage.operate_on(OWNER, Operation::ReplaceKey)?;
+    let (id, key) = (stage.story.journal, stage.newest_key(TABLET)?);
+    stage.node(TABLET).with(id, |node, journal| {
+        node.rows.delete(&journal.key(Table::DataKey).number(2))?;
+        node.reader = Default::default();
+        node.keep_data_key(journal, 2, &key.with(Peppers::default()))
+    })?;
+    stage.write(OWNER, "with")?;
+    stage.write(TABLET, "without")?;
+    assert!(stage.reads(TABLET, "with")? && stage.reads(OWNER, "without")?);
+    Ok(())
+}
