@@ -297,7 +297,8 @@ fn a_long_survey_and_a_large_release_go_on_in_steps_through_restarts() {
     world.pass(8 * DAY_S);
     let survey_rows = |world: &World| {
         let snapshot = world.peers[OWNER].disk.snapshot();
-        snapshot.rows().filter(|(key, _)| key.get(5) == Some(&61)).count()
+        let rows = snapshot.rows().filter(|(key, _)| key.get(5) == Some(&61));
+        Vec::from_iter(rows.map(|(_, value)| value.to_vec()))
     };
     // Each wake is killed as soon as it has saved one more step.
     let steps = (0..10).position(|_| {
@@ -309,7 +310,7 @@ fn a_long_survey_and_a_large_release_go_on_in_steps_through_restarts() {
             survey_rows(&world) != before
         }));
         world.set_online(OWNER, false);
-        survey_rows(&world) == 0
+        survey_rows(&world).is_empty()
     });
     assert!(steps.is_some_and(|steps| steps > 1), "{steps:?}");
     pass_days(&mut world, 1, &phones);

@@ -1,6 +1,5 @@
 //! The positions whose bodies may be gone, summed over all compactions: a row for each span.
 
-use super::Spans;
 use crate::fact::{FactBody, Run};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
@@ -85,16 +84,11 @@ impl Journal {
         Ok(rows.first_bytes(&table, &table.clone().end())?.is_some())
     }
 
-    /// All that has been released of `log`.
-    pub fn released(&self, rows: &mut Rows, log: LogId) -> Result<Spans> {
-        Ok(self.released_after(rows, log, 0, usize::MAX)?.into_iter().collect())
-    }
-
     pub(super) fn note_released(&mut self, rows: &mut Rows, compaction: &Compaction) -> Result<()> {
         for (head, spans) in compaction.named() {
             for mut span in spans.iter() {
                 while let from = span.first.saturating_sub(1)
-                    && let Some(old) = self.released_after(rows, head.log, from, 1)?.pop()
+                    && let Some(old) = self.released_after(rows, head.log, from)?
                     && old.first <= span.end()
                 {
                     rows.delete(&self.released_key(head.log).number(old.end() - 1))?;
@@ -107,29 +101,37 @@ impl Journal {
     }
 
     fn released_at(&self, rows: &mut Rows, log: LogId, seq: u64) -> Result<Option<Span>> {
-        Ok(self.released_after(rows, log, seq, 1)?.pop().filter(|span| span.first <= seq))
+        Ok(self.released_after(rows, log, seq)?.filter(|span| span.first <= seq))
     }
 
-    /// The first `count` spans that end after `seq`.
-    fn released_after(
+    /// The first span that ends after `seq`.
+    fn released_after(&self, rows: &mut Rows, log: LogId, seq: u64) -> Result<Option<Span>> {
+        let mut first = None;
+        self.visit_released(rows, log, seq, |span| {
+            first = Some(span);
+            false
+        })?;
+        Ok(first)
+    }
+
+    /// Visits the released spans of `log` that end after `seq`, until `visit` returns false.
+    pub fn visit_released(
         &self,
         rows: &mut Rows,
         log: LogId,
         seq: u64,
-        count: usize,
-    ) -> Result<Vec<Span>> {
-        let table = self.released_key(log);
-        let (mut spans, mut is_readable) = (Vec::new(), true);
+        mut visit: impl FnMut(Span) -> bool,
+    ) -> Result<()> {
+        let (table, mut is_readable) = (self.released_key(log), true);
         rows.visit(&table.clone().number(seq), &table.clone().end(), &mut |key, value| {
             let is_named = |span: &Span| {
                 span.end().checked_sub(1).is_some_and(|last| key.ends_with(&last.to_be_bytes()))
             };
             let span = decode(value).filter(is_named);
             is_readable = span.is_some();
-            spans.extend(span);
-            is_readable && spans.len() < count
+            span.is_some_and(&mut visit)
         })?;
-        is_readable.then_some(spans).ok_or_else(unreadable)
+        is_readable.then_some(()).ok_or_else(unreadable)
     }
 
     fn released_key(&self, log: LogId) -> RowKey {

@@ -15,30 +15,6 @@ impl Spans {
         self.0.is_empty()
     }
 
-    pub fn covers(&self, span: Span) -> bool {
-        self.from(span.first)
-            .first()
-            .is_some_and(|it| it.first <= span.first && span.end() <= it.end())
-    }
-
-    pub fn meets(&self, other: &Self) -> bool {
-        self.iter()
-            .any(|span| other.from(span.first).first().is_some_and(|it| it.first < span.end()))
-    }
-
-    pub fn without(&self, other: &Self) -> Self {
-        let mut left = Vec::new();
-        for span in self.iter() {
-            let mut first = span.first;
-            for hole in other.from(first).iter().take_while(|hole| hole.first < span.end()) {
-                left.push(Span::between(first, hole.first));
-                first = hole.end();
-            }
-            left.push(Span::between(first, span.end()));
-        }
-        left.into_iter().collect()
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = Span> {
         self.0.iter().copied()
     }
@@ -77,13 +53,11 @@ mod tests {
 
     proptest! {
         #[test]
-        fn they_act_as_sets(a in any_spans(), b in any_spans()) {
-            let has = |spans: &[Span], seq| spans.iter().any(|it| (it.first..it.end()).contains(&seq));
-            let [left, right] = [&a, &b].map(|spans| Spans::from_iter(spans.iter().copied()));
+        fn they_act_as_a_set(spans in any_spans()) {
+            let set = Spans::from_iter(spans.iter().copied());
             for seq in 0..50 {
-                prop_assert_eq!(left.without(&right).has(seq), has(&a, seq) && !has(&b, seq));
+                prop_assert_eq!(set.has(seq), spans.iter().any(|it| (it.first..it.end()).contains(&seq)));
             }
-            prop_assert_eq!(left.meets(&right), (0..50).any(|seq| has(&a, seq) && has(&b, seq)));
         }
     }
 }

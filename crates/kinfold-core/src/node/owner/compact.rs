@@ -1,7 +1,7 @@
 //! How a device makes space come back: it proposes compactions, checks those of other devices,
 //! and asks for their release (R17).
 
-use super::survey::Survey;
+use super::survey::{Finds, Survey};
 use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
 use crate::node::record::Intent;
@@ -26,15 +26,13 @@ impl Node {
     /// whole index.
     pub fn space(&mut self) -> Result<Space> {
         self.reading(|node, journal| {
-            let (survey, named) = (node.survey(journal)?, node.named_by_waiting(journal, false)?);
-            let reclaimable_bytes: u64 = survey.pieces_bytes(journal, &Default::default()).sum();
-            let unnamed_bytes: u64 = survey.pieces_bytes(journal, &named).sum();
+            let Finds { reclaimable_bytes, unnamed_bytes, .. } = node.survey(journal)?.finds;
             let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
             Ok(Space {
                 used_bytes: journal.root.bytes,
                 quota_bytes: node.config.limits.journal_bytes_max,
                 reclaimable_bytes,
-                waiting_bytes: reclaimable_bytes - unnamed_bytes,
+                waiting_bytes: reclaimable_bytes - unnamed_bytes.unwrap_or(0),
                 release_s: node.first_date(journal, waiting)?,
             })
         })
@@ -258,8 +256,7 @@ impl Node {
                 return Ok(());
             }
             let Some(survey) = self.survey_once(journal, survey)? else { return Ok(()) };
-            let named = self.named_by_waiting(journal, false)?;
-            let found = survey.pieces_bytes(journal, &named).reduce(u64::saturating_add);
+            let found = survey.finds.unnamed_bytes;
             plan.found_s = found.and(plan.found_s);
             if let Some(bytes) = found
                 && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S

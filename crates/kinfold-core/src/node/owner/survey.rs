@@ -5,10 +5,14 @@
 //! open may be one that another device can.
 
 mod packed;
+mod positions;
 mod steps;
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
+use self::positions::Positions;
 use crate::journal::{Cut, Journal, Place, Spans};
 use crate::limits::COMPACTION_SPANS_MAX;
 use crate::node::Node;
@@ -18,14 +22,28 @@ use crate::{Head, Lane, LogId, Result};
 
 /// What a device's index says of the bodies that have not been released.
 pub(in crate::node) struct Survey {
-    /// By branch: what has been replaced, each piece with the length of its value.
-    dead: Vec<Vec<(Span, u64)>>,
-    /// The writes that have not, with their chunks, where a replaced one may have the same position.
-    needed: Named,
-    released: Named,
+    pub finds: Finds,
+    released: ByLog,
     /// What was settled and in the index when it began. It may know of later facts too.
     pub covered: Cut,
 }
+
+/// What a survey has read from the index.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::node) struct Finds {
+    /// By branch: what has been replaced.
+    dead: BTreeMap<usize, Positions>,
+    /// The writes that have not, with their chunks, where a replaced one may have the same position.
+    needed: ByLog,
+    /// The length of the values that can go.
+    pub reclaimable_bytes: u64,
+    /// That of those which no waiting compaction named, if there are any such writes.
+    pub unnamed_bytes: Option<u64>,
+    /// Whether those lengths are being summed a second time, now that all of `needed` is known.
+    is_recount: bool,
+}
+
+type ByLog = BTreeMap<LogId, Positions>;
 
 /// Positions that compactions name.
 pub(super) type Named = BTreeMap<LogId, Spans>;
@@ -38,49 +56,47 @@ impl Survey {
         rows: &mut Rows,
         compaction: &Compaction,
     ) -> Result<bool> {
-        for (head, mut spans) in compaction.named().filter(|(_, spans)| !spans.is_empty()) {
-            if self.needed.get(&head.log).is_some_and(|needed| spans.meets(needed)) {
-                return Ok(false);
-            }
-            if let Some(gone) =
-                self.released.get(&head.log).filter(|_| !journal.is_forked(head.log))
-            {
-                spans = spans.without(gone);
-            }
-            let mut next = journal.find(rows, &head)?;
-            while let Some(top) = next {
-                let dead = self.dead[top.branch].iter().map(|(span, _)| *span);
-                spans = spans.without(&dead.filter(|span| span.first <= top.seq).collect());
-                next = journal.below(top, journal.root.branches[top.branch].start);
-            }
-            if !spans.is_empty() {
+        for (head, spans) in compaction.named().filter(|(_, spans)| !spans.is_empty()) {
+            let Some(top) = journal.find(rows, &head)? else { return Ok(false) };
+            let is_forked = journal.is_forked(head.log);
+            let may_go = |seq| {
+                let dead = journal.below(top, seq).and_then(|it| self.finds.dead.get(&it.branch));
+                !has(&self.finds.needed, head.log, seq)
+                    && (dead.is_some_and(|dead| dead.has(seq))
+                        || (!is_forked && has(&self.released, head.log, seq)))
+            };
+            if !spans.iter().flat_map(|span| span.first..span.end()).all(may_go) {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// The length of each piece that can go and that is not in `named`.
-    pub fn pieces_bytes<'a>(
-        &'a self,
-        journal: &Journal,
-        named: &'a Named,
-    ) -> impl Iterator<Item = u64> {
-        let branches = 0..self.dead.len();
-        branches.flat_map(|branch| self.pieces(journal, branch, named)).map(|(_, bytes)| bytes)
+    /// The first `most` spans of `branch` that can go and are not in `named`.
+    fn spans(&self, journal: &Journal, branch: usize, named: &Named, most: usize) -> Vec<Span> {
+        let (log, mut spans) = (journal.root.branches[branch].tip.log, Vec::<Span>::new());
+        // A thief's write may share its chunks with a value that is needed.
+        let stays = |seq| {
+            has(&self.finds.needed, log, seq)
+                || has(&self.released, log, seq)
+                || named.get(&log).is_some_and(|named| named.has(seq))
+        };
+        let dead = self.finds.dead.get(&branch).into_iter().flat_map(Positions::iter);
+        for seq in dead.filter(|seq| !stays(*seq)) {
+            if let Some(last) = spans.last_mut().filter(|last| last.end() == seq) {
+                last.count += 1;
+            } else if spans.len() < most {
+                spans.push(Span { first: seq, count: 1 });
+            } else {
+                break;
+            }
+        }
+        spans
     }
+}
 
-    fn pieces<'a>(
-        &'a self,
-        journal: &Journal,
-        branch: usize,
-        named: &'a Named,
-    ) -> impl Iterator<Item = (Span, u64)> {
-        let log = journal.root.branches[branch].tip.log;
-        let kept = [named, &self.needed, &self.released].map(|spans| spans.get(&log));
-        let pieces = self.dead[branch].iter().copied();
-        pieces.filter(move |(span, _)| kept.iter().flatten().all(|kept| !kept.has(span.first)))
-    }
+fn has(positions: &ByLog, log: LogId, seq: u64) -> bool {
+    positions.get(&log).is_some_and(|positions| positions.has(seq))
 }
 
 impl Node {
@@ -145,12 +161,7 @@ impl Node {
                 .map(|head| (head, Vec::new())),
         );
         for place in places {
-            let dead: Spans =
-                survey.pieces(journal, place.branch, named).map(|(span, _)| span).collect();
-            // A thief's write may share its chunks with a value that is needed.
-            let dead =
-                dead.without(survey.needed.get(&log_of(&place)).unwrap_or(&Spans::default()));
-            let spans: Vec<_> = dead.iter().take(room).collect();
+            let spans = survey.spans(journal, place.branch, named, room);
             if !spans.is_empty() {
                 room -= spans.len();
                 logs.insert(journal.head_at(&mut self.rows, place)?, spans);

@@ -200,17 +200,18 @@ fn a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving() -
 }
 
 #[test]
-#[should_panic = "it holds a piece for each replaced write"]
-fn known_issue_a_survey_takes_memory_for_each_replaced_write() {
-    let (mut stage, _) = Stage::with_photo().unwrap();
+fn a_survey_holds_bits_for_replaced_writes_however_they_are_scattered() -> Result<()> {
+    let (mut stage, _) = Stage::with_photo()?;
+    stage.rounds(3)?;
+    let before = stage.node(OWNER).space()?.reclaimable_bytes;
+    for number in 0..1_000 {
+        stage.node(OWNER).put(&"counter".into(), b"1")?;
+        stage.node(OWNER).put(&number.to_string().as_str().into(), b"kept")?;
+    }
+    stage.rounds(3)?;
     let id = stage.story.journal;
-    let pieces = [100, 900].map(|count| {
-        (0..count).for_each(|_| _ = stage.node(OWNER).put(&"counter".into(), b"1").unwrap());
-        stage.rounds(3).unwrap();
-        let held = stage.node(OWNER).with(id, |node, journal| {
-            Ok(node.survey(journal)?.pieces_bytes(journal, &Default::default()).count())
-        });
-        held.unwrap()
-    });
-    assert!(pieces[1] <= 2 * pieces[0], "it holds a piece for each replaced write: {pieces:?}");
+    let finds = stage.node(OWNER).with(id, |node, journal| node.survey(journal))?.finds;
+    assert_eq!(finds.reclaimable_bytes, before + 999);
+    assert!(encode(&finds).len() < 500, "it holds a piece for each replaced write");
+    Ok(())
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Named, Survey};
+use super::{ByLog, Finds, Named, Survey, has};
 use crate::ids::{decode, encode};
 use crate::journal::{Cut, Journal};
 use crate::limits::CHUNK_BYTES;
@@ -14,13 +14,13 @@ use crate::node::Node;
 use crate::node::owner::writes::{AllWrites, Write};
 use crate::proposal::Span;
 use crate::rows::{Table, unreadable};
-use crate::{Lane, LogId, Result};
+use crate::{Lane, Result};
 
 /// A step ends with the key at which it has done this much: some tens of milliseconds.
 const STEP_WORK: u64 = 1 << 16;
 /// A write costs 1, and this if it must be ranked against those of other branches.
 const RANK_WORK: u64 = 16;
-const ROW_FINDS_MAX: usize = 4096;
+const ROW_BYTES_MAX: usize = 32 << 10;
 
 /// The first row of a survey that is under way.
 #[derive(Serialize, Deserialize)]
@@ -28,33 +28,25 @@ struct Progress {
     covered: Cut,
     /// Where the rest of the index begins.
     from: Vec<u8>,
-    /// How many rows of finds follow.
+    /// How many rows follow, which together hold the finds so far.
     rows: u64,
 }
 
-/// Positions in one branch.
-#[derive(Serialize, Deserialize)]
-struct Find {
-    branch: usize,
-    span: Span,
-    /// The length of their part of a value that was replaced, or `None` if they are needed.
-    dead_bytes: Option<u64>,
-}
-
-/// What a step has found, and what it needs to know of each branch.
-struct Finds<'a> {
+/// The finds, and what a step needs to know of each branch.
+struct Step<'a> {
     journal: &'a Journal,
-    released: Named,
+    released: ByLog,
+    named: Named,
     is_forked: Vec<bool>,
-    found: Vec<Find>,
+    finds: Finds,
 }
 
 impl Node {
     /// Reads the whole index at once.
     pub(in crate::node) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
-        let mut finds = self.no_finds(journal)?;
-        self.read_index(&mut finds, &[], u64::MAX)?;
-        Ok(finds.into_survey(covered(journal)))
+        let mut step = self.begin_step(journal, Finds::default())?;
+        while self.read_index(&mut step, &[], u64::MAX)?.is_some() {}
+        Ok(step.into_survey(covered(journal)))
     }
 
     /// Takes the survey a step further, unless this flush has had its step. Returns it once it is whole.
@@ -71,48 +63,52 @@ impl Node {
             Some((_, row)) => decode(&row).ok_or_else(unreadable)?,
             None => Progress { covered: covered(journal), from: Vec::new(), rows: 0 },
         };
-        let mut finds = self.no_finds(journal)?;
-        if let Some(rest) = self.read_index(&mut finds, &progress.from, STEP_WORK)? {
-            for found in finds.found.chunks(ROW_FINDS_MAX) {
-                progress.rows += 1;
-                self.rows.put(&table.clone().number(progress.rows), &found)?;
-            }
-            // It names a key.
-            self.rows.put_sealed(&first, &encode(&Progress { from: rest, ..progress }))?;
-            self.upkeep.unfinished.insert(journal.id);
-            return Ok(None);
-        }
-        for row in 1..=progress.rows {
-            finds.found.extend(self.rows.need::<Vec<Find>>(&table.clone().number(row))?);
-        }
-        if finds.found.iter().any(|find| find.branch >= journal.root.branches.len()) {
-            return Err(unreadable());
-        }
-        if !progress.from.is_empty() {
+        let mut finds = Finds::default();
+        if progress.rows > 0 {
+            let rows = (1..=progress.rows).map(|row| self.rows.need(&table.clone().number(row)));
+            let bytes = rows.collect::<Result<Vec<Vec<u8>>>>()?.concat();
+            let is_held = |it: &Finds| it.dead.keys().all(|it| *it < journal.root.branches.len());
+            finds = decode(&bytes).filter(is_held).ok_or_else(unreadable)?;
             self.rows.delete_range(&table, &end)?;
         }
-        Ok(Some(finds.into_survey(progress.covered)))
+        let mut step = self.begin_step(journal, finds)?;
+        let Some(from) = self.read_index(&mut step, &progress.from, STEP_WORK)? else {
+            return Ok(Some(step.into_survey(progress.covered)));
+        };
+        for (row, bytes) in (1..).zip(encode(&step.finds).chunks(ROW_BYTES_MAX)) {
+            self.rows.put(&table.clone().number(row), &bytes)?;
+            progress.rows = row;
+        }
+        // It names a key.
+        self.rows.put_sealed(&first, &encode(&Progress { from, ..progress }))?;
+        self.upkeep.unfinished.insert(journal.id);
+        Ok(None)
     }
 
-    fn no_finds<'a>(&mut self, journal: &'a Journal) -> Result<Finds<'a>> {
-        let (mut released, mut branches) = (Named::new(), BTreeMap::<LogId, usize>::new());
+    fn begin_step<'a>(&mut self, journal: &'a Journal, finds: Finds) -> Result<Step<'a>> {
+        let (mut released, mut branches) = (ByLog::new(), BTreeMap::<_, usize>::new());
         let logs = || journal.root.branches.iter().map(|branch| branch.tip.log);
-        for log in logs() {
-            released.insert(log, journal.released(&mut self.rows, log)?);
-            *branches.entry(log).or_default() += 1;
+        logs().for_each(|log| *branches.entry(log).or_default() += 1);
+        for &log in branches.keys() {
+            let (positions, last) = (released.entry(log).or_default(), journal.highest(log));
+            journal.visit_released(&mut self.rows, log, 0, |span| {
+                positions.add(span, last);
+                span.end() <= last
+            })?;
         }
         let is_forked = logs().map(|log| branches[&log] > 1).collect();
-        Ok(Finds { journal, released, is_forked, found: Vec::new() })
+        let named = self.named_by_waiting(journal, false)?;
+        Ok(Step { journal, released, named, is_forked, finds })
     }
 
-    /// Sorts the writes of the keys `from` there on. Returns where to go on, if `work` ran out.
+    /// Sorts the writes of the keys `from` there on. Returns where to go on, unless that was all.
     fn read_index(
         &mut self,
-        finds: &mut Finds,
+        step: &mut Step,
         from: &[u8],
         mut work: u64,
     ) -> Result<Option<Vec<u8>>> {
-        let journal = finds.journal;
+        let journal = step.journal;
         let mut writes = AllWrites::at(journal, &mut self.rows, from)?;
         // One key's last settled write in each branch.
         let mut settled = Vec::<Write>::new();
@@ -120,9 +116,9 @@ impl Node {
             && writes.visit_key(&mut self.rows, |write| {
                 work = work.saturating_sub(1);
                 if !journal.root.settled.has(write.place) {
-                    finds.keep(write);
+                    step.keep(write);
                 } else if settled.last().is_some_and(|it| it.place.branch == write.place.branch) {
-                    finds.bury(write);
+                    step.bury(write);
                 } else {
                     settled.push(write);
                 }
@@ -131,32 +127,34 @@ impl Node {
             if settled.len() > 1 {
                 work = work.saturating_sub(RANK_WORK * settled.len() as u64);
                 let (current, replaced) = self.rank(journal, std::mem::take(&mut settled))?;
-                replaced.into_iter().for_each(|write| finds.bury(write));
+                replaced.into_iter().for_each(|write| step.bury(write));
                 settled = current;
             }
-            settled.drain(..).for_each(|write| finds.keep(write));
+            settled.drain(..).for_each(|write| step.keep(write));
         }
-        Ok(writes.rest())
+        Ok(writes.rest().or_else(|| step.begins_recount().then(Vec::new)))
     }
 }
 
-impl Finds<'_> {
+impl Step<'_> {
     fn bury(&mut self, Write { place, chunks, bytes, .. }: Write) {
-        let branch = &self.journal.root.branches[place.branch];
-        // A release names positions, so in a forked log it may have been another branch's.
+        let (branch, finds) = (&self.journal.root.branches[place.branch], &mut self.finds);
+        let log = branch.tip.log;
         let mut add = |span: Span, bytes| {
-            if self.is_forked[place.branch] || !self.released[&branch.tip.log].covers(span) {
-                self.found.push(Find { branch: place.branch, span, dead_bytes: Some(bytes) });
+            finds.dead.entry(place.branch).or_default().add(span, place.seq);
+            if !has(&self.released, log, span.first) && !has(&finds.needed, log, span.first) {
+                finds.reclaimable_bytes = finds.reclaimable_bytes.saturating_add(bytes);
+                if self.named.get(&log).is_none_or(|named| !named.has(span.first)) {
+                    finds.unnamed_bytes =
+                        Some(finds.unnamed_bytes.unwrap_or(0).saturating_add(bytes));
+                }
             }
         };
         let mut left_bytes = bytes.unwrap_or(0);
         for span in chunks {
             let bytes = left_bytes.min(span.count.saturating_mul(CHUNK_BYTES as u64));
             left_bytes -= bytes;
-            if branch.tip.log.lane == Lane::Bulk
-                && span.first > branch.start
-                && span.end() <= place.seq
-            {
+            if log.lane == Lane::Bulk && span.first > branch.start && span.end() <= place.seq {
                 add(span, bytes);
             }
         }
@@ -164,25 +162,31 @@ impl Finds<'_> {
     }
 
     fn keep(&mut self, Write { place, chunks, .. }: Write) {
-        let (branch, own) = (place.branch, Span { first: place.seq, count: 1 });
-        if self.journal.root.branches[branch].tip.log.lane == Lane::Bulk || self.is_forked[branch] {
-            let spans = chunks.into_iter().chain([own]);
-            self.found.extend(spans.map(|span| Find { branch, span, dead_bytes: None }));
+        let log = self.journal.root.branches[place.branch].tip.log;
+        if log.lane == Lane::Bulk || self.is_forked[place.branch] {
+            let (needed, last) =
+                (self.finds.needed.entry(log).or_default(), self.journal.highest(log));
+            let own = Span { first: place.seq, count: 1 };
+            chunks.into_iter().chain([own]).for_each(|span| needed.add(span, last));
         }
     }
 
-    fn into_survey(self, covered: Cut) -> Survey {
-        let branches = &self.journal.root.branches;
-        let (mut dead, mut needed) =
-            (vec![Vec::new(); branches.len()], BTreeMap::<_, Vec<_>>::new());
-        for Find { branch, span, dead_bytes } in self.found {
-            match dead_bytes {
-                Some(bytes) => dead[branch].push((span, bytes)),
-                None => needed.entry(branches[branch].tip.log).or_default().push(span),
-            }
+    /// Starts the sums again if they may count a position that a later key turned out to need.
+    fn begins_recount(&mut self) -> bool {
+        let finds = &mut self.finds;
+        let begins = !finds.is_recount
+            && finds.dead.iter().any(|(branch, dead)| {
+                let log = self.journal.root.branches[*branch].tip.log;
+                finds.needed.get(&log).is_some_and(|needed| dead.meets(needed))
+            });
+        if begins {
+            (finds.reclaimable_bytes, finds.unnamed_bytes, finds.is_recount) = (0, None, true);
         }
-        let needed = needed.into_iter().map(|(log, spans)| (log, spans.into_iter().collect()));
-        Survey { dead, needed: needed.collect(), released: self.released, covered }
+        begins
+    }
+
+    fn into_survey(self, covered: Cut) -> Survey {
+        Survey { finds: self.finds, released: self.released, covered }
     }
 }
 
