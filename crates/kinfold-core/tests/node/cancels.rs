@@ -1,5 +1,6 @@
 //! A cancel or an objection is never refused, lost or ignored, and every other wait ends (R17, R18).
 
+mod leaving;
 mod model;
 
 use kinfold_core::*;

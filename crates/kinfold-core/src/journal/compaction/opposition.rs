@@ -3,6 +3,7 @@
 //! An *objection* is the owner's word, and stands against every wait. A *doubt* is a device's own, and
 //! stands against one compaction and those after it. Both count while their seat lasts, and until a
 //! new key of the same device has spoken. The chain has to speak for a seat that another device ends.
+//! A removed device may be a thief's, so its objection stands only against the waits from before its removal.
 
 use super::Waiting;
 use crate::journal::Journal;
@@ -28,7 +29,8 @@ pub(crate) struct Opposition {
     pub objects: bool,
     /// The epoch of the first compaction that a device doubts.
     doubted_from: Option<u64>,
-    /// The last epoch that began with one device taking the seat of another.
+    /// The last epoch that began with one device taking the seat of another, or with the removal of
+    /// a device that objects.
     unseated_in: u64,
     /// The last epoch that began with a new key that is silent, where the old key's word is not kept.
     unheard_since: u64,
@@ -63,7 +65,7 @@ impl Opposition {
             || (!waiting.deletes && self.doubted_from.is_some_and(|from| from <= waiting.epoch))
     }
 
-    /// Whether a device lost its seat during `waiting`, by another's proposal that was no removal.
+    /// Whether a device that objects, or that may have wanted to, lost its seat during `waiting`.
     pub fn has_unseated(&self, waiting: &Waiting) -> bool {
         waiting.epoch < self.unseated_in
     }
@@ -88,6 +90,8 @@ impl Journal {
         if said.is_empty() && waiting.is_empty() {
             return Ok(found);
         }
+        found.unseated_in =
+            found.unseated_in.max(self.removal_of_objector(rows, first)?.unwrap_or(0));
         let mut speakers = Vec::new();
         for mut device in self.epoch.devices.iter().cloned() {
             // It may not have heard of its new key, however long ago that won.
@@ -106,12 +110,7 @@ impl Journal {
         let mut named = Vec::new();
         for said in said.into_iter().filter(|said| speakers.contains(&said.author)) {
             if let Body::Objections(to) = said.body {
-                // An honest device names one, and each may take the whole chain to be read.
-                if let Some(cancel) = to.iter().find_map(Cancel::read)
-                    && self.cancelled_in(rows, cancel.epoch, cancel.nonce)?.is_none()
-                {
-                    found.cancel = Some(cancel.nonce);
-                }
+                found.cancel = self.standing_cancel(rows, &to)?.or(found.cancel);
                 named.extend(to);
             }
         }
@@ -122,6 +121,35 @@ impl Journal {
             found.doubted_from = doubted.map(|it| it.epoch).min();
         }
         Ok(found)
+    }
+
+    /// The last epoch after `since` that began with the removal of a device, or with a recovery, while
+    /// that device cancels or objects to a wait.
+    pub fn removal_of_objector(&self, rows: &mut Rows, since: u64) -> Result<Option<u64>> {
+        if since >= self.epoch.removal {
+            return Ok(None);
+        }
+        let mut last = None;
+        for said in self.statements(rows, Section::STANDING, Kind::Objections)? {
+            if let Body::Objections(to) = said.body
+                && !to.is_empty()
+                && let Some(former) = self.former_device(rows, said.author)?
+                && let Some(removal) =
+                    self.removal_of(rows, former.number)?.filter(|it| *it > since)
+                && (self.standing_cancel(rows, &to)?.is_some()
+                    || self.names_of_waits(rows)?.iter().any(|name| to.contains(name)))
+            {
+                last = last.max(Some(removal));
+            }
+        }
+        Ok(last)
+    }
+
+    /// The nonce of the cancel among a device's `objections`, unless it has been carried out.
+    fn standing_cancel(&self, rows: &mut Rows, objections: &[Hash]) -> Result<Option<u64>> {
+        // An honest device names one, and each may take the whole chain to be read.
+        let Some(cancel) = objections.iter().find_map(Cancel::read) else { return Ok(None) };
+        Ok(self.cancelled_in(rows, cancel.epoch, cancel.nonce)?.is_none().then_some(cancel.nonce))
     }
 
     /// The epoch, `first` or a later one, that ended with the cancel that has `nonce`. Any device
@@ -138,12 +166,14 @@ impl Journal {
         Ok(None)
     }
 
-    /// The device that had the seat `key` in this generation, and has left. A thief can make seats
-    /// without end, so only the first count, which are as many as can ever start a log.
+    /// The device that had the seat `key` in this generation or as it began, and has left. A thief can
+    /// make seats without end, so only the first count, which are as many as can ever start a log.
     pub fn former_device(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<Device>> {
         let first = self.epoch_at(rows, self.epoch.generation)?;
         let later = (first.devices_seated..self.epoch.devices_seated).take(GENERATION_BRANCHES_MAX);
-        for number in first.devices.iter().map(|device| device.number).chain(later) {
+        let before = self.epoch_at(rows, first.number.saturating_sub(1))?;
+        let earlier = before.devices.iter().chain(&first.devices).map(|device| device.number);
+        for number in earlier.chain(later) {
             if let Some(tenure) = self.tenure(rows, number)?
                 && tenure.key == key
                 && tenure.left.is_some()

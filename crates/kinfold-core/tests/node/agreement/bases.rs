@@ -1,6 +1,6 @@
 //! A model check of the moment at which a base is taken back (R16), on real nodes.
 //!
-//! Only guardian 4 can pass on what the new device's base is above. Phones meet in every order, and
+//! Only guardian 4 holds the new device's base, and can pass on what that is above. Phones meet in every order, and
 //! then that guardian is lost.
 
 use std::collections::BTreeSet;
@@ -14,14 +14,13 @@ const LEFT: [usize; 4] = [NEW, 2, 3, 5];
 
 /// Returns whether the first base was taken back.
 fn check(meetings: &[&[usize]], restarts: bool) -> bool {
-    let (mut world, recovery) = with_a_base_above_rival_junk(false);
-    let mut first = world.fact_ids(NEW);
-    let older = [2, 4].map(|guardian| world.fact_ids(guardian)).concat();
-    first.retain(|fact| !older.contains(fact));
-    let [first] = first[..] else { panic!("it has signed one base") };
+    let (mut world, recovery) = with_a_base_above_rival_junk(true);
+    let mut older = world.fact_ids(NEW);
+    // The new device's own log is the last that it has started.
+    let first = older.pop().unwrap();
     // The guardians that have held the first base and no later one, and so have vouched for it.
-    let mut vouchers = BTreeSet::new();
-    for phones in [&[&[NEW, 4][..]], meetings].concat() {
+    let mut vouchers = BTreeSet::from([4]);
+    for phones in meetings {
         world.only(phones);
         world.run_for(120_000);
         for guardian in [2, 3, 4, 5] {
@@ -57,13 +56,13 @@ fn check_orders(meetings: &[&[usize]], most: usize, restarts: bool) {
 
 #[test]
 fn no_order_of_meetings_takes_an_acknowledged_base_back_or_stalls_the_recovery() {
-    check_orders(&[&[NEW, 2], &[NEW, 5], &[4, 2, 3]], 3, false);
+    check_orders(&[&[NEW, 3], &[NEW, 4], &[NEW, 5], &[4, 2, 3]], 3, false);
 }
 
 #[test]
 #[ignore = "wider bounds"]
 fn nor_does_any_order_of_four_meetings_of_two_phones() {
     for restarts in [false, true] {
-        check_orders(&[&[NEW, 2], &[NEW, 3], &[NEW, 5], &[4, 2], &[4, 3]], 4, restarts);
+        check_orders(&[&[NEW, 2], &[NEW, 3], &[NEW, 4], &[NEW, 5], &[4, 2], &[4, 3]], 4, restarts);
     }
 }

@@ -173,8 +173,12 @@ pub fn with_a_base_above_rival_junk(is_vouched: bool) -> (World, OperationId) {
         world.only(&[guardian, NEW]);
     }
     if is_vouched {
+        world.only(&[]);
+        world.peers[4].config.limits.journal_bytes_max *= 2;
+        world.restart(4);
         world.only(&[4, NEW]);
         world.run_for(120_000);
+        assert_eq!(world.fact_ids(4).len(), world.fact_ids(NEW).len(), "it holds the base");
     }
     (world, recovery)
 }

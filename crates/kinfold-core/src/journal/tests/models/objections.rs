@@ -139,3 +139,22 @@ fn no_end_of_a_seat_takes_an_objection_with_it() {
         assert_eq!(search(Objections { people: People::new(1), wait, signature }), Ok(()));
     }
 }
+
+#[test]
+fn a_removed_device_can_hold_back_only_the_waits_from_before_its_removal() {
+    let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
+    let wait = Change::Compact(Compaction { terms: Compaction::UNASKED, logs: Vec::new() });
+    let model = Objections { people: People::new(1), wait: wait.clone(), signature };
+    let [owner, thief] = [0, 1].map(|device| model.people.genesis.devices[device].key);
+    let mut replica = model.people.replica();
+    for change in [wait.clone(), Change::RemoveDevice(thief), wait] {
+        model.commit(&mut replica, owner, change);
+    }
+    let names = [Opposition::name_of_cancel(3, 1), Waiting::id_in(1), Waiting::id_in(3)];
+    for (version, name) in (1..).zip(names) {
+        replica.hear(&Statement::new(thief, 0, version, Body::Objections(vec![name])));
+        let opposition = replica.journal.opposition(&mut replica.rows).unwrap();
+        let waiting = replica.journal.root.compactions.waiting.iter();
+        assert_eq!(Vec::from_iter(waiting.map(|it| opposition.holds_back(it))), [true, false]);
+    }
+}

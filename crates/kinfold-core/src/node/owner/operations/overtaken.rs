@@ -2,7 +2,8 @@
 //!
 //! Calls work offline, so the roster that a caller saw may be months old. Most operations mean the
 //! same on any roster. But a guardian change names all the holders, and so would undo another, and
-//! an addition would undo a removal. A deletion or compaction would undo the owner's cancel.
+//! an addition would undo a removal. A deletion or compaction would undo the owner's cancel, also
+//! one that a removal has overtaken.
 
 use crate::Result;
 use crate::journal::Journal;
@@ -30,6 +31,9 @@ impl Node {
             Intent::SeatDevice(seat, _) => (|epoch| epoch.removal, Some(seat.phone())),
             Intent::Delete | Intent::Compact => {
                 let cancel = self.cancel_since(journal, operation.first_epoch())?;
+                let removal =
+                    journal.removal_of_objector(&mut self.rows, operation.first_epoch())?;
+                let cancel = cancel.or(removal.map(|began| began - 1));
                 return cancel.map(|number| journal.winner(&mut self.rows, number)).transpose();
             }
             _ => return Ok(None),
