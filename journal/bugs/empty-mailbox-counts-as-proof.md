@@ -22,5 +22,5 @@ Three messages within wire version 4, one row in such a mailbox, and one more ro
 **Given up.** Remembering the refill on the phone: a second stale phone would then take the mailbox for sound. Counting only guardians: an owner with one device and one relay
 could not sync after a wipe or a lifted ban. Counting a missing commit as out of date: a guardian whose wake ends early holds one in plain use.
 
-**What remains.** A mailbox that was down or put back looks like one with no news, until a phone that knows better meets it. No phone can tell, so the wake names the mailbox that it did not reach.
-[refill-ends-too-early.md](refill-ends-too-early.md) has the cases, and later changes to who may end a refill. A refill ends by itself after 30 days, or a ward with no quorum left would fail its guardians' wakes for good.
+**Later changes** to who may end a refill are in [refill-ends-too-early.md](refill-ends-too-early.md) and [mailbox-is-not-current.md](mailbox-is-not-current.md).
+A refill ends by itself after 30 days, or a ward with no quorum left would fail its guardians' wakes for good.

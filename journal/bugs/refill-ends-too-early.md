@@ -26,14 +26,4 @@ A founding whose first upload is cut off is treated as a refill. `Refilling` has
 **Given up.** Keeping a witness unless the missed facts refute it: the mailbox cannot tell whether they were acknowledged before or after its word. Marking the journal as old only once a mailbox has confirmed
 the genesis: a kill before that answer would bring the bug back.
 
-## What remains
-
-- **put-back-relays-look-current, relay-that-was-down-looks-current.** A phone that meets only such a mailbox gets, byte for byte, the answers of a sound one in a world without the last save. So any rule that fails
-  this wake fails that one too. Asking for all mailboxes would cure the second case, and make one relay that is down fail every wake, against the promise that one is enough; the wake names it as `excused`.
-  Beginning a refill at each start of a relay would miss a relay that was cut off, and a restored snapshot of a running machine. It would also fail all wakes after each restart of an only relay, until three guardians had woken.
-- **replaced-phone-trusts-own-refill.** The replaced phone itself is still told that it has caught up, until a guardian that knows better wakes. It cannot tell itself from an only device that nobody has replaced.
-  Counting only guardians would cure that, but then no owner could sync after a wipe, a move of all relays or a lifted ban until three guardians had woken. Its saves are never acknowledged.
-- **replaced-guardians-end-refill,** found on 0de4695 by the tester of small relays and refills (a model). Any seated guardian may witness, and a quorum of an old roster need not meet one of the new. No cure has been
-  tried. One to try: a guardian that has closed its epoch is no witness until it has the commit.
-- **accepted-again-says-caught-up,** by the same tester, and new with f3e2e64. `is_turned_away` takes an unused acceptance and a `Denied` for a phone with no seat, but an empty relay says that too. The
-  change stays, since without it a restored phone failed every `sync` with no fault at the relays. No cure has been tried. One to try: count only a phone that was never seated, or has seen its seat end.
+[mailbox-is-not-current.md](mailbox-is-not-current.md) has the cases that this left, and the rule that replaced the word of devices.

@@ -17,20 +17,25 @@ No rule of R1 to R19 changes. A mailbox that has started again for a metered mem
 
 **Cost.** After a removal, a metered member fetches the removed device's chunks from a mailbox before the base exists, orphans included. Chunks that one metered
 member needed of a small relay go to the other metered members too. Guardians that are awake together during a recovery may each upload the same backlog.
-Outside a recovery, a guardian whose wakes last under a second still leaves a refill to the devices.
 
 **Given up.** Never starting again for a metered member: its receipt for a small save would wait for Wi-Fi. Sending the chunks of devices that left between phones too:
 a phone that has the chunks gets the base as well, so that would only spend metered bytes earlier.
 
-## Still open
+## Four more stalls
 
-**A member with no room keeps a small relay from forgetting** (`known_issue_a_member_with_no_room_does_not_stop_the_forgetting`). No fix was built. The relay cannot
-tell such a member from a slow one: a phone also says `full` to stop a slow answer. Nor may it simply pass the member over, because a full guardian keeps a reserve for
-what closings name (R16), and a recovery may need it to fetch that. A cure needs a question that says which facts the member still has room for.
+The first is the case refetch-jams-behind-metered-guardian, found on 0de4695 by the tester of small relays and refills (a model). The others were left open by the fixes above.
 
-**A small save stays pending while it needs a guardian that has lost its data folder and is metered**
-(`known_issue_a_metered_guardian_fetches_its_lost_copy_for_a_save_that_needs_it`). That guardian may sign nothing until it has the whole journal again (R14).
-Fetching for any pending save was given up, since nearly every wake sees one. A cure needs the guardian to remember across wakes how long a save has been pending.
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Through a small, wiped relay, a recovery waited for Wi-Fi if one of three guardians was metered and another had lost its data folder. | A mailbox lets go of chunks that a metered member lacks only if a quorum holds them, and after a wipe it could not know that. | A guardian's `Outdated` names the settled heads. The mailbox keeps them, and counts what lies below as held by a quorum. | `a_guardian_gets_its_copy_back_through_a_wiped_relay_while_the_third_is_metered` |
+| A member with no room kept a small relay from forgetting, so saves stayed pending. | The relay waited for every member that asked, and could not tell a full one from a slow one. | A question says that the asker's disk has no room for another run. While the phone lacks what closings name, what it has vouched for or a base, it says so only once its reserve is gone too (R16). A nearly full relay treats it as it does a metered one, and still keeps all that no quorum holds. | `a_member_with_no_room_does_not_stop_the_forgetting`, `a_member_with_no_room_does_not_stop_a_recovery` |
+| A small save stayed pending while it needed a metered guardian that had lost its data folder. | That guardian signs nothing without the whole journal (R14), and fetched it only for an agreement. | An answer to a phone that wants no chunks says where the pending saves begin. The guardian stores that, and fetches once it hears the same position a day later. It needs the peer's word, since it cannot store a save that replaces a photo. | `a_metered_guardian_fetches_its_lost_copy_for_a_save_that_needs_it`, and the test after it for saves that do not |
+| Outside a recovery, guardians whose wakes lasted under a second never filled a wiped relay. | They first waited for the author, in each wake anew. | A holder gives at once to a mailbox that has lost the journal, and if all mailboxes in reach lack settled facts. | `wakes_of_under_a_second_fill_an_empty_mailbox_with_no_device_awake` |
 
-**Also open: refetch-jams-behind-metered-guardian,** found on 0de4695 by the tester of small relays and refills (a model). A mailbox lets go of chunks that a metered member lacks only if it knows that a quorum
-holds them, and after a wipe it does not. No cure has been tried. One to try: once a guardian has approved a recovery, a metered one fetches the chunks that a cramped mailbox holds.
+**Checks that changed.** `a_relay_with_no_room_for_the_end_drops_the_data_too` used the second bug to keep a photo on its relay. It now uses a photo that no guardian has fetched, and asserts the same.
+
+**Cost.** One byte in each question and each `Done`, within wire version 4, and one row each in such a mailbox and on such a guardian. The save waits one to two days, and the guardian then
+downloads the whole journal on a metered link. Members that are awake together may each upload the same backlog to a wiped relay. A phone that gets room again may need a refill.
+
+**Given up.** Having a metered guardian fetch all that a cramped mailbox holds once a recovery has a yes: it spends metered bytes, and leaves a lost copy stuck outside a recovery. Counting a phone as full
+at its journal's quota: it still has room for the saves after a recovery, and would miss them. So a member whose app has a lower quota than the owner's still holds a small relay up.

@@ -54,7 +54,7 @@ pub use node::{Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
     Bin, Blocking, Depot, DialRank, Mailboxes, PassTerms, PhonePush, PushBudget, PushReason,
-    RelayNode, StoreDepot, TEND_MS, Turns, Visit, Waking,
+    RelayNode, Stint, StoreDepot, TEND_MS, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
 pub use token::{Acceptance, Card, Invitation, MoveRequest, RecoveryLink, Request};

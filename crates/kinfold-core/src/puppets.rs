@@ -219,7 +219,15 @@ impl Call {
                 Some(head) => Tips::Exact(Holding { heads: vec![head], latest_base: 0 }),
             };
             let (chunks, tags) = (Chunks::All, Vec::new());
-            let detail = Some(Detail { chain: 1, salt: [0; 4], tips, chunks, shelves: None, tags });
+            let detail = Some(Detail {
+                chain: 1,
+                salt: [0; 4],
+                tips,
+                chunks,
+                has_no_room: false,
+                shelves: None,
+                tags,
+            });
             let ask = Ask {
                 holds: [0; 8],
                 is_live: true,

@@ -42,7 +42,8 @@ fn messages() {
     let holding = || crate::journal::Holding { heads: vec![HEAD], latest_base: 2 };
     let ask = |tips, claim| {
         let (chunks, shelves, tags) = (Chunks::Ancestors, Some(Section(2)), vec![[6; 4]]);
-        let detail = Some(Detail { chain: 3, salt: [5; 4], tips, chunks, shelves, tags });
+        let detail =
+            Some(Detail { chain: 3, salt: [5; 4], tips, chunks, has_no_room: true, shelves, tags });
         Message::Ask(Box::new(Ask {
             holds: [4; 8],
             is_live: true,
@@ -72,6 +73,7 @@ fn messages() {
             pages: vec![[8; 8]],
             lacks: vec![0],
             chunks: Chunks::All,
+            pending: vec![(HEAD.log, HEAD.seq)],
             salt: [6; 4],
         }),
         Message::Denied { chain: 3 },
@@ -92,7 +94,7 @@ fn messages() {
         Message::Unadmitted { is_banned: true },
         Message::Forgotten(vec![HEAD]),
         Message::Outdated(vec![HEAD]),
-        Message::Refilling(crate::wire::Refill::Begun),
+        Message::Refilling(Some(crate::wire::Gap::Lost)),
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
     ];

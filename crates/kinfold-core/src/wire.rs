@@ -102,29 +102,31 @@ pub(crate) enum Message {
     /// To a mailbox, before a gift: it seems to lack these acknowledged facts, or the genesis of a
     /// journal that is not new.
     Outdated(Vec<Head>),
-    /// From a mailbox, before an answer and whenever it changes: whether it has yet to catch up.
-    Refilling(Refill),
+    /// From a mailbox, before an answer and whenever it changes: the worst gap that it has.
+    Refilling(Option<Gap>),
     /// To a mailbox that is refilling: the sender has nothing more to give.
     Filled(Witness),
     /// From a relay, before `Full`: no limit is the cause.
     DiskFull,
 }
 
-/// How far a mailbox that was out of date has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Refill {
-    Over,
-    Begun,
-    /// Each device that it knows of has filled it. That is evidence only for those.
-    HasAllDevices,
+/// Why a mailbox may lack acknowledged facts or commits, the worst last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Gap {
+    /// Its relay has been down or paused, and has kept its disk.
+    Downtime,
+    /// A phone has had acknowledged facts that it lacked.
+    Missed,
+    /// It has been wiped, forgotten or put back, or is new to an old journal.
+    Lost,
 }
 
 /// Why it matters that a phone has nothing more to give.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Witness {
-    /// It is a guardian that holds all that it has vouched for, or a device with all that it wrote.
-    Member,
-    /// It is level with another mailbox, which is not refilling.
+    /// It speaks as one of the guardians that this epoch's deal seated.
+    Guardian { dealt: u64 },
+    /// It is level with a mailbox that is current.
     Mailbox,
 }
 
@@ -152,6 +154,8 @@ pub(crate) struct Detail {
     pub salt: [u8; 4],
     pub tips: Tips,
     pub chunks: Chunks,
+    /// The asker's disk takes no more facts, so a mailbox need keep none for it.
+    pub has_no_room: bool,
     /// If set, `tags` are of the page of shelves before this section, and not of recent statements.
     pub shelves: Option<Section>,
     pub tags: Vec<Tag>,
@@ -200,6 +204,8 @@ pub(crate) struct Done {
     pub lacks: Vec<u16>,
     /// The chunks that the sender would have asked for.
     pub chunks: Chunks,
+    /// To an asker that wants no chunks: where the pending saves begin in each main log.
+    pub pending: Vec<(LogId, u64)>,
     /// The salt of the question that this answers.
     pub salt: [u8; 4],
 }
@@ -270,7 +276,11 @@ impl Message {
             Self::Run(run) => run.is_well_formed(),
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
             Self::Forgotten(heads) | Self::Outdated(heads) => heads.len() <= HEADS_MAX,
-            Self::Done(done) => done.lacks.len() <= ITEMS_MAX && done.pages.len() <= PAGE_SUMS_MAX,
+            Self::Done(done) => {
+                done.lacks.len() <= ITEMS_MAX
+                    && done.pages.len() <= PAGE_SUMS_MAX
+                    && done.pending.len() <= HEADS_MAX
+            }
             Self::Ask(ask) => ask.detail.as_ref().is_none_or(|detail| {
                 detail.tags.len() <= ITEMS_MAX
                     && match &detail.tips {

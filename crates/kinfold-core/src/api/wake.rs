@@ -56,7 +56,7 @@ pub enum Cause {
     Denied,
     /// Large values wait for an unmetered link.
     Metered,
-    /// The mailbox has lost or missed acknowledged facts, and too few members have filled it since.
+    /// The mailbox may lack acknowledged facts, and too few guardians have filled it since.
     Refilling,
     /// The peer could not be reached, or its link was cut and could not be made again.
     Unreachable,

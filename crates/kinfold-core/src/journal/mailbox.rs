@@ -218,19 +218,20 @@ impl Journal {
     /// Call it before starting again for a metered member that needs `chunks`. The facts that show
     /// that need are out of reach until the refill ends, and by then the chunks would be let go again.
     pub fn note_needed(&self, rows: &mut Rows, chunks: &Cut) -> Result<()> {
-        let mut needed = BTreeMap::from_iter(needed_positions(rows)?);
-        for place in chunks.places() {
-            let seq = needed.entry(self.root.branches[place.branch].tip.log).or_default();
-            *seq = place.seq.max(*seq);
-        }
-        let needed = needed.into_iter().rev().filter(|(log, _)| log.lane == Lane::Bulk);
-        rows.put(&needed_row(), &Vec::from_iter(needed.take(HEADS_MAX)))
+        let positions = chunks.places().map(|it| (self.root.branches[it.branch].tip.log, it.seq));
+        raise_positions(rows, &needed_row(), positions.filter(|(log, _)| log.lane == Lane::Bulk))
+    }
+
+    /// Notes a guardian's word that these `heads` are settled. The receipts that show it may not fit.
+    pub fn note_settled(rows: &mut Rows, heads: &[Head]) -> Result<()> {
+        raise_positions(rows, &settled_row(), heads.iter().map(|head| (head.log, head.seq)))
     }
 
     /// The chunks that facts which are not here will make a metered member fetch: those that it has
     /// needed before, and those of the devices that left, if their base has yet to come.
     pub fn soon_needed(&self, rows: &mut Rows) -> Result<Cut> {
-        let (mut needed, gone) = (self.up_to(needed_positions(rows)?), Gone::by(&self.epoch));
+        let (mut needed, gone) =
+            (self.up_to(positions(rows, &needed_row())?), Gone::by(&self.epoch));
         for (tip, branch) in self.branches() {
             let LogId { seat, lane, .. } = branch.tip.log;
             if lane == Lane::Bulk && gone.has(seat) && !self.has_base_for(seat) {
@@ -308,13 +309,14 @@ impl Journal {
         self.root.mailbox.members.iter().find(|it| it.phone == phone).map(|member| &member.holds)
     }
 
-    /// The settled facts, and those that a quorum of guardians have said that they hold, now or before
+    /// The facts that are settled here or on a guardian, and those that a quorum of guardians have said that they hold, now or before
     /// the mailbox started again. Receipts name only the tips, so nothing is settled in a mailbox that
     /// has part of a journal.
     pub fn held_by_a_quorum(&self, rows: &mut Rows) -> Result<Cut> {
         let (mut held, guardians) = (self.root.settled.clone(), &self.epoch.circle.guardians);
         let forgotten = rows.get::<Vec<Head>>(&RowKey::new(0, Table::Forgotten))?;
         held.join(&self.up_to(forgotten.iter().flatten().map(|head| (head.log, head.seq))));
+        held.join(&self.up_to(positions(rows, &settled_row())?));
         let holds = Vec::from_iter(guardians.iter().filter_map(|it| self.holds_of(it.phone())));
         for (Place { branch, .. }, _) in self.branches() {
             let mut seqs = Vec::from_iter(holds.iter().map(|holds| holds.get(branch)));
@@ -371,6 +373,23 @@ fn needed_row() -> RowKey {
     RowKey::new(0, Table::Forgotten).bytes(b"needed")
 }
 
-fn needed_positions(rows: &mut Rows) -> Result<Vec<(LogId, u64)>> {
-    Ok(rows.get(&needed_row())?.unwrap_or_default())
+fn settled_row() -> RowKey {
+    RowKey::new(0, Table::Forgotten).bytes(b"settled")
+}
+
+fn positions(rows: &mut Rows, row: &RowKey) -> Result<Vec<(LogId, u64)>> {
+    Ok(rows.get(row)?.unwrap_or_default())
+}
+
+fn raise_positions(
+    rows: &mut Rows,
+    row: &RowKey,
+    new: impl Iterator<Item = (LogId, u64)>,
+) -> Result<()> {
+    let mut highest = BTreeMap::from_iter(positions(rows, row)?);
+    for (log, seq) in new {
+        let known = highest.entry(log).or_default();
+        *known = seq.max(*known);
+    }
+    rows.put(row, &Vec::from_iter(highest.into_iter().rev().take(HEADS_MAX)))
 }

@@ -23,6 +23,7 @@ impl Node {
             return Ok(());
         }
         self.keeper.record_mut(journal.id)?.behind = false;
+        self.forget_pending(journal)?;
         self.restore_vote(journal)?;
         self.emit(Event::Settled(journal.id));
         journal.try_commit(&mut self.rows)

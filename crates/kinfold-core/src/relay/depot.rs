@@ -2,9 +2,11 @@
 
 use std::sync::{Arc, Mutex};
 
+use serde::{Deserialize, Serialize};
+
 use super::lock;
 use crate::rows::Table;
-use crate::{DiskError, JournalId, KeyRange, PeerKey, Row, Store};
+use crate::{DiskError, Hash, JournalId, KeyRange, PeerKey, Row, Store, Time};
 
 /// One set of rows in a [`Depot`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,6 +27,16 @@ impl Bin {
     }
 }
 
+/// One stretch of time in which a [`Depot`] is open. A mailbox that was last used in another may have
+/// missed saves since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stint {
+    /// It changes when the disk turns out to be a copy.
+    pub folder: u64,
+    /// It differs each time.
+    pub id: u64,
+}
+
 /// A relay's disk. Any number of threads use it, but only one has a given bin open at a time.
 ///
 /// A bin's [`Store::commit`] is atomic, and does not wait for the disk: what was committed is durable
@@ -32,6 +44,11 @@ impl Bin {
 pub trait Depot: Send + Sync {
     /// The rows of `bin`. One that has none takes no room. This may wait for the disk.
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError>;
+
+    /// The stint that it is in.
+    fn stint(&self) -> Stint {
+        Stint::default()
+    }
 
     /// Drops all rows of a bin that is not open, even if they are damaged.
     fn forget(&self, bin: Bin) -> Result<(), DiskError>;
@@ -66,7 +83,7 @@ pub trait Depot: Send + Sync {
 
 /// A depot in one [`Store`], for simulators. Each key starts with its bin.
 #[derive(Clone)]
-pub struct StoreDepot(Arc<Mutex<Shared>>);
+pub struct StoreDepot(Arc<Mutex<Shared>>, Stint);
 
 struct Shared {
     store: Box<dyn Store>,
@@ -86,13 +103,23 @@ impl StoreDepot {
     pub fn new(store: Box<dyn Store>) -> Result<Self, DiskError> {
         let mut shared = Shared { store, held_bytes: 0 };
         shared.recount()?;
-        Ok(Self(Arc::new(Mutex::new(shared))))
+        Ok(Self(Arc::new(Mutex::new(shared)), Stint::default()))
+    }
+
+    /// Tells this stint from the others by its time. It cannot tell that its store is a copy.
+    pub(super) fn opened_at(self, now: Time) -> Self {
+        let [a, b, c, d, e, f, g, h, ..] = Hash::of("kinfold 1 stint", &(now.wall_s, now.boot)).0;
+        Self(self.0, Stint { id: u64::from_le_bytes([a, b, c, d, e, f, g, h]), ..self.1 })
     }
 }
 
 impl Depot for StoreDepot {
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
         Ok(Box::new(Prefixed { depot: self.clone(), prefix: prefix(bin) }))
+    }
+
+    fn stint(&self) -> Stint {
+        self.1
     }
 
     fn forget(&self, bin: Bin) -> Result<(), DiskError> {

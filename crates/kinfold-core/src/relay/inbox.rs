@@ -9,7 +9,7 @@ use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
 use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
-use crate::wire::{Awaits, Digest, Message, Refill};
+use crate::wire::{Awaits, Digest, Gap, Message};
 
 /// Past this many pushes, or half of what a link may have unconfirmed, news becomes `Changed`.
 const PUSHES_MAX: usize = 256;
@@ -43,7 +43,7 @@ struct State {
     prompts: BTreeMap<JournalId, Prompt>,
     has_new_prompt: bool,
     /// The mailboxes whose refill has begun, moved on or ended.
-    refills: BTreeMap<JournalId, Refill>,
+    refills: BTreeMap<JournalId, Option<Gap>>,
     /// The sync that must end before the link's next frame leaves.
     awaited_sync: u64,
     idle_since_ms: Option<u64>,
@@ -112,10 +112,10 @@ impl Inbox {
     }
 
     /// Posts whether a mailbox is refilling, which leaves with the link's next frame.
-    pub fn note_refill(&self, id: JournalId, stage: Refill) {
+    pub fn note_refill(&self, id: JournalId, gap: Option<Gap>) {
         let mut state = lock(&self.0);
         let before = state.due_ms();
-        state.refills.insert(id, stage);
+        state.refills.insert(id, gap);
         state.has_new_prompt = true;
         state.wake_if_sooner(before);
     }
@@ -141,8 +141,8 @@ impl Inbox {
     pub fn deliver(&self, session: &mut Session, now_ms: u64) {
         let mut state = lock(&self.0);
         state.has_new_prompt = false;
-        for (id, stage) in std::mem::take(&mut state.refills) {
-            session.send(id, &Message::Refilling(stage));
+        for (id, gap) in std::mem::take(&mut state.refills) {
+            session.send(id, &Message::Refilling(gap));
         }
         // The peer's next confirmation makes room, and brings the visit back here.
         if session.is_crowded() {

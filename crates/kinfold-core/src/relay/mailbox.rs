@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use super::cache::Cache;
 use super::inbox::Prompt;
-use super::{Bin, Inbox, Mailboxes, Waking, refill};
+use super::refill::{Gaps, has_missed};
+use super::{Bin, Inbox, Mailboxes, Waking};
 use crate::journal::{Journal, News};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{
-    Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, named_phones, on_beat,
-    proposed_phones, seatings_of, unnamed_phones,
+    Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, is_source, named_phones,
+    on_beat, proposed_phones, seatings_of, unnamed_phones,
 };
-use crate::wire::{Ask, Chunks, Message, Refill, Witness};
+use crate::wire::{Ask, Chunks, Gap, Message, Witness};
 use crate::{Counters, DiskError, Error, Head, JournalId, Pass, PeerKey, Result, Role, Time};
 
 /// A mailbox is committed at once when its rows in memory have grown by this much.
@@ -67,6 +68,10 @@ pub(super) struct Caller<'a> {
 }
 
 impl Caller<'_> {
+    fn gaps(&self, rows: &mut Rows) -> Result<Gaps> {
+        Gaps::load(rows, self.relay.stint(), self.now)
+    }
+
     fn send_full(&mut self, id: JournalId, is_final: bool) {
         self.counters.full_sent += 1;
         if self.relay.is_disk_full() {
@@ -283,11 +288,11 @@ impl Mailbox {
         {
             caller.session.send(self.id, &Message::Forgotten(heads));
         }
-        if access > Access::None
-            && let stage = refill::stage(journal, rows, now)?
-            && stage != Refill::Over
+        // Also to a phone that it denies, since it may have missed the commit that seats that one.
+        if journal.root.chain > 0
+            && let gap @ Some(_) = caller.gaps(rows)?.worst()
         {
-            caller.session.send(self.id, &Message::Refilling(stage));
+            caller.session.send(self.id, &Message::Refilling(gap));
         }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
@@ -308,19 +313,24 @@ impl Mailbox {
         caller: &mut Caller,
         heads: &[Head],
     ) -> Result<()> {
-        self.is_old = journal.root.chain == 0;
+        // With no pass the genesis that follows is refused, and a founder may bring it again as new.
+        self.is_old = journal.root.chain == 0 && !self.lacks_pass(journal, caller.relay);
         if self.listener(journal, rows, caller)?.reader.access == Access::Full
-            && refill::has_missed(journal, rows, heads)?
+            && has_missed(journal, rows, heads)?
         {
-            self.begin_refill(rows, caller.now)?;
+            let mut gaps = caller.gaps(rows)?;
+            gaps.begin(rows, Gap::Missed, caller.now)?;
+            self.tell_of(&gaps);
+            if is_source(journal, caller.session.peer) {
+                Journal::note_settled(rows, heads)?;
+            }
             self.await_sync(caller.relay);
         }
         Ok(())
     }
 
-    fn begin_refill(&self, rows: &mut Rows, now: Time) -> Result<()> {
-        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, Refill::Begun));
-        refill::begin(rows, now)
+    fn tell_of(&self, gaps: &Gaps) {
+        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, gaps.worst()));
     }
 
     fn on_filled(
@@ -332,12 +342,16 @@ impl Mailbox {
         if self.listener(journal, rows, caller)?.reader.access < Access::Full {
             return Ok(());
         }
-        if let Some(stage) =
-            refill::note_filled((journal, rows), caller.session.peer, witness, caller.now)?
-        {
-            self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, stage));
+        let mut gaps = caller.gaps(rows)?;
+        let before = gaps.worst();
+        gaps.note_filled((journal, rows), caller.session.peer, witness)?;
+        if gaps.worst() != before || before.is_none() {
+            self.tell_of(&gaps);
         }
-        self.await_sync(caller.relay);
+        // A crash is downtime again, so what closes only that need not wait for the disk.
+        if before > Some(Gap::Downtime) {
+            self.await_sync(caller.relay);
+        }
         Ok(())
     }
 
@@ -379,8 +393,12 @@ impl Mailbox {
         if let Some(pass) = self.pass.take_if(|_| journal.root.chain > 0) {
             relay.passes.keep(rows, &pass)?;
         }
-        if journal.root.chain > 0 && std::mem::take(&mut self.is_old) {
-            self.begin_refill(rows, now)?;
+        if chain == 0 && journal.root.chain > 0 {
+            let mut gaps = Gaps::found(rows, relay.stint())?;
+            if std::mem::take(&mut self.is_old) {
+                gaps.begin(rows, Gap::Lost, now)?;
+                self.tell_of(&gaps);
+            }
         }
         if taken.has_stored || taken.has_stored_facts {
             self.await_sync(relay);

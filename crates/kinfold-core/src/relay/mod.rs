@@ -22,10 +22,10 @@ mod visit;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-pub use self::depot::{Bin, Depot, StoreDepot};
+pub use self::depot::{Bin, Depot, Stint, StoreDepot};
 use self::inbox::Inbox;
 pub use self::line::DialRank;
 use self::mailbox::Mailbox;
@@ -59,6 +59,7 @@ pub struct Mailboxes {
     deserted: Mutex<BTreeSet<JournalId>>,
     visits: Mutex<Visits>,
     channels: AtomicUsize,
+    pauses: AtomicU64,
     counters: Mutex<Counters>,
     waking: OnceLock<Arc<Waking>>,
 }
@@ -94,6 +95,7 @@ impl Mailboxes {
             deserted: Default::default(),
             visits: Default::default(),
             channels: Default::default(),
+            pauses: Default::default(),
             counters: Default::default(),
             waking: OnceLock::new(),
         })
@@ -116,6 +118,11 @@ impl Mailboxes {
         self.sweep(now)?;
         self.sync(now)?;
         self.syncs.watch(self.depot.tidy().map_err(Into::into))
+    }
+
+    /// Says that the relay has stood still, for long enough that phones may have saved without it.
+    pub fn note_pause(&self) {
+        self.pauses.fetch_add(1, Relaxed);
     }
 
     /// Whether the disk itself has no room, whatever the limits allow.
@@ -158,6 +165,12 @@ impl Mailboxes {
         let forgotten = lock(&mailbox).forget(self, now);
         self.cache.release(id, mailbox);
         forgotten
+    }
+
+    /// Each pause begins a new one.
+    fn stint(&self) -> Stint {
+        let Stint { folder, id } = self.depot.stint();
+        Stint { folder, id: id.wrapping_add(self.pauses.load(Relaxed)) }
     }
 
     fn quota(&self) -> Quota<'_> {

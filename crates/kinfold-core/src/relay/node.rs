@@ -43,9 +43,8 @@ impl Wake for Alarm {
 impl RelayNode {
     /// Opens a relay. It never dials, and holds no keys.
     pub fn open(store: Box<dyn Store>, limits: Limits, now: Time) -> Result<Self> {
-        let mailboxes =
-            Mailboxes::new(Box::new(StoreDepot::new(store)?), limits, usize::MAX, PLACES);
-        Ok(Self::of(mailboxes, now))
+        let depot = StoreDepot::new(store)?.opened_at(now);
+        Ok(Self::of(Mailboxes::new(Box::new(depot), limits, usize::MAX, PLACES), now))
     }
 
     /// The same on any depot.

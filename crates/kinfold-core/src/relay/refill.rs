@@ -1,46 +1,117 @@
-//! A mailbox that has lost or missed acknowledged facts, until it has caught up.
+//! The gaps in what a mailbox has seen, until phones have closed them.
 //!
-//! It cannot notice that by itself, so the first phone that knows better says so. That phone may be
-//! out of date too, so the mailbox tells all who ask that being level with it proves nothing. That
-//! ends once a quorum of guardians has had nothing more to give, or a phone has made it level with a
-//! sound mailbox. All devices together speak only for themselves, since a recovery needs none of them.
+//! A relay notices by itself that it has been down or paused, or that its folder is a copy. Of any
+//! other gap it hears from the first phone that knows better. That phone may be out of date too, so the mailbox
+//! tells all who ask. `node/sync/refill.rs` has the rule for whose word closes a gap.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::Stint;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::node::clock::Clock;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{Refill, Witness};
-use crate::{Head, PeerKey, Result, Role, Time};
+use crate::wire::{Gap, Witness};
+use crate::{Head, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
 const STORE_EVERY_S: u64 = 3600;
 
-#[derive(Serialize, Deserialize)]
-struct Progress {
-    since: Clock,
-    clock: Clock,
-    /// The members that have had nothing more to give.
-    members: Vec<PeerKey>,
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Gaps {
+    /// The relay's last stint that these take into account.
+    stint: Stint,
+    open: BTreeMap<Gap, Refill>,
 }
 
-impl Progress {
-    fn stage(&self, journal: &Journal) -> Refill {
-        let seats = || journal.epoch.seats().filter(|it| self.members.contains(&it.1.phone()));
-        let count = |role| seats().filter(|it| it.0 == role).count();
-        if count(Role::Guardian) >= journal.epoch.quorum() {
-            Refill::Over
-        } else if count(Role::Device) == journal.epoch.devices.len() {
-            Refill::HasAllDevices
-        } else {
-            Refill::Begun
-        }
+#[derive(Serialize, Deserialize)]
+struct Refill {
+    since: Clock,
+    clock: Clock,
+    /// The guardians that have had nothing more to give, each with the deal that it spoke for.
+    witnesses: BTreeMap<PeerKey, u64>,
+}
+
+impl Refill {
+    fn new(now: Time) -> Self {
+        Self { since: Clock::start(now), clock: Clock::start(now), witnesses: BTreeMap::new() }
     }
 }
 
-pub(super) fn stage(journal: &Journal, rows: &mut Rows, now: Time) -> Result<Refill> {
-    Ok(progress(rows, now)?.map_or(Refill::Over, |it| it.stage(journal)))
+impl Gaps {
+    /// Those of a mailbox that has just got its genesis.
+    pub fn found(rows: &mut Rows, stint: Stint) -> Result<Self> {
+        let gaps = Self { stint, open: BTreeMap::new() };
+        gaps.save(rows).map(|()| gaps)
+    }
+
+    /// It gives up on a gap after 30 days of steady time, or a ward with no quorum left would fail its
+    /// guardians' wakes for good.
+    pub fn load(rows: &mut Rows, stint: Stint, now: Time) -> Result<Self> {
+        let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
+        let before = std::mem::replace(&mut gaps.stint, stint);
+        if before.folder != stint.folder {
+            gaps.begin(rows, Gap::Lost, now)?;
+        } else if before != stint {
+            // What was said before does not cover it. The 30 days do not start again.
+            let oldest =
+                gaps.open.values().max_by_key(|it| it.clock.at(now).seconds_since(it.since));
+            let refill =
+                oldest.map_or(Refill::new(now), |it| Refill { witnesses: BTreeMap::new(), ..*it });
+            gaps.open.insert(Gap::Downtime, refill);
+        }
+        let mut has_changed = before != stint;
+        gaps.open.retain(|_, refill| {
+            let clock = refill.clock.at(now);
+            let is_over = clock.seconds_since(refill.since) > GRACE_S;
+            if is_over || clock.seconds_since(refill.clock) >= STORE_EVERY_S {
+                (refill.clock, has_changed) = (clock, true);
+            }
+            !is_over
+        });
+        if has_changed {
+            gaps.save(rows)?;
+        }
+        Ok(gaps)
+    }
+
+    pub fn worst(&self) -> Option<Gap> {
+        self.open.keys().next_back().copied()
+    }
+
+    /// The witnesses so far must speak again, since they have left something out.
+    pub fn begin(&mut self, rows: &mut Rows, gap: Gap, now: Time) -> Result<()> {
+        self.open.values_mut().for_each(|refill| refill.witnesses.clear());
+        self.open.insert(gap, Refill::new(now));
+        self.save(rows)
+    }
+
+    /// Notes that `phone` has nothing more to give.
+    pub fn note_filled(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        phone: PeerKey,
+        witness: Witness,
+    ) -> Result<()> {
+        if self.open.is_empty() {
+            return Ok(());
+        }
+        let epoch = &journal.epoch;
+        let is_guardian = |it: &PeerKey| epoch.circle.guardians.iter().any(|by| by.phone() == *it);
+        self.open.retain(|_, Refill { witnesses, .. }| {
+            let Witness::Guardian { dealt } = witness else { return false };
+            witnesses.insert(phone, dealt);
+            witnesses.retain(|phone, dealt| *dealt == epoch.dealt && is_guardian(phone));
+            witnesses.len() < epoch.quorum()
+        });
+        self.save(rows)
+    }
+
+    fn save(&self, rows: &mut Rows) -> Result<()> {
+        rows.put(&row(), self)
+    }
 }
 
 /// Whether the mailbox lacks any of these acknowledged `heads`, and does not know. One that has let
@@ -49,46 +120,6 @@ pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> 
     Ok(journal.still_forgotten(rows)?.is_empty() && !journal.not_held(rows, heads)?.is_empty())
 }
 
-/// One that is under way starts again: the mailbox may have been down since its witnesses spoke.
-pub(super) fn begin(rows: &mut Rows, now: Time) -> Result<()> {
-    let clock = Clock::start(now);
-    rows.put(&row(), &Progress { since: clock, clock, members: Vec::new() })
-}
-
-/// Notes that `member` has nothing more to give. Returns the stage, if that has changed it.
-pub(super) fn note_filled(
-    (journal, rows): (&Journal, &mut Rows),
-    member: PeerKey,
-    witness: Witness,
-    now: Time,
-) -> Result<Option<Refill>> {
-    let Some(mut progress) = progress(rows, now)? else { return Ok(Some(Refill::Over)) };
-    let before = progress.stage(journal);
-    let seated = journal.epoch.seats().map(|(_, seat)| seat.phone());
-    progress.members = seated.filter(|it| *it == member || progress.members.contains(it)).collect();
-    match progress.stage(journal) {
-        stage if stage != Refill::Over && witness == Witness::Member => {
-            rows.put(&row(), &progress).map(|()| (stage != before).then_some(stage))
-        }
-        _ => rows.delete(&row()).map(|()| Some(Refill::Over)),
-    }
-}
-
-/// It gives up after 30 days of steady time, or a ward with no quorum left would fail its guardians'
-/// wakes for good.
-fn progress(rows: &mut Rows, now: Time) -> Result<Option<Progress>> {
-    let Some(mut progress) = rows.get::<Progress>(&row())? else { return Ok(None) };
-    let clock = progress.clock.at(now);
-    if clock.seconds_since(progress.since) > GRACE_S {
-        return rows.delete(&row()).map(|()| None);
-    }
-    if clock.seconds_since(progress.clock) >= STORE_EVERY_S {
-        progress.clock = clock;
-        rows.put(&row(), &progress)?;
-    }
-    Ok(Some(progress))
-}
-
 fn row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"refill")
+    RowKey::new(0, Table::Forgotten).bytes(b"gaps")
 }

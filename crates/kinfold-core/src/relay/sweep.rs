@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | Any | A mailbox that no member has asked for in 90 days, or in 21 if the list gives it to other relays, or in 2 if its deletion waits too |
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
-//! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back. |
+//! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back, or it has no room for. |
 
 use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
@@ -85,6 +85,9 @@ impl Mailboxes {
                 let chunks = chunks_to_send(journal, rows, &held, detail.chunks, false)?;
                 if let Some(chunks) = &chunks {
                     unneeded.join(&unwanted(journal, &spare, chunks));
+                }
+                if detail.has_no_room {
+                    unneeded = journal.whole_cut();
                 }
                 if journal.has_forgotten_beyond(&unneeded) {
                     chunks.map_or(Ok(()), |chunks| journal.note_needed(rows, &chunks))?;

@@ -27,7 +27,10 @@ pub(crate) fn describe(
     };
     let items = items(journal, rows, shelves)?;
     let tags = items.iter().map(|item| tag_item(salt, item)).collect();
-    Ok((Detail { chain: journal.root.chain, salt, tips, chunks, shelves, tags }, items))
+    Ok((
+        Detail { chain: journal.root.chain, salt, tips, chunks, has_no_room: false, shelves, tags },
+        items,
+    ))
 }
 
 /// Answers `ask`, or begins to. `wanted` are the chunks that this node's own link allows, and
@@ -83,6 +86,7 @@ pub(crate) fn answer(
         lacks,
         pages,
         chunks: wanted,
+        tells_pending: is_member && detail.chunks == Chunks::None,
         salt: detail.salt,
         tells,
         has_told: false,

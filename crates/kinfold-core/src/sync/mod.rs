@@ -20,9 +20,7 @@ pub(crate) use self::access::{Access, Reader};
 pub(crate) use self::chunks::{chunks_to_send, is_recovering, unwanted};
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
-#[cfg(test)]
-pub(crate) use self::intake::is_source;
-pub(crate) use self::intake::{Intake, PhoneTerms};
+pub(crate) use self::intake::{Intake, PhoneTerms, is_source};
 pub(crate) use self::push::Push;
 pub(crate) use self::quota::Quota;
 pub(crate) use self::seatings::{

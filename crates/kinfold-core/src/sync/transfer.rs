@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 
 use super::Access;
 use crate::journal::{Cut, Journal};
-use crate::limits::{FRAME_BYTES_FULL, SMALL_FACTS_MAX};
+use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
 use crate::statement::{Body, Slot, Statement};
 use crate::wire::{Chunks, Done, Message};
-use crate::{Head, Lane, Result};
+use crate::{Head, Lane, LogId, Result};
 
 /// What is left to send. Between pages the journal may change, or be read from the disk again.
 pub(crate) struct Transfer {
@@ -31,6 +31,7 @@ pub(super) struct Answer {
     pub lacks: Vec<u16>,
     pub pages: Vec<[u8; 8]>,
     pub chunks: Chunks,
+    pub tells_pending: bool,
     pub salt: [u8; 4],
     /// Whether the asker must be told the sender's heads, even if it is sent all that it lacks.
     pub tells: bool,
@@ -128,6 +129,7 @@ impl Transfer {
                 pages: std::mem::take(&mut answer.pages),
                 lacks,
                 chunks: answer.chunks,
+                pending: if answer.tells_pending { first_pending(journal) } else { Vec::new() },
                 salt: answer.salt,
             })
             .write(out);
@@ -153,4 +155,14 @@ impl Transfer {
         });
         lacking.sum()
     }
+}
+
+/// The first position that is not settled in each main log of a current device.
+fn first_pending(journal: &Journal) -> Vec<(LogId, u64)> {
+    let settled = &journal.root.settled;
+    let pending = journal
+        .live_branches()
+        .filter(|(tip, it)| it.tip.log.lane == Lane::Main && !settled.has(*tip));
+    let first = pending.map(|(tip, it)| (it.tip.log, settled.get(tip.branch).max(it.start) + 1));
+    first.take(HEADS_MAX).collect()
 }

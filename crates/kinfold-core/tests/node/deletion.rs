@@ -97,12 +97,15 @@ fn everyone_drops_the_data_after_thirty_days_though_no_device_wakes() {
 fn a_relay_with_no_room_for_the_end_drops_the_data_too() {
     for total_bytes_max in [1_000, 100_000] {
         let mut world = deleting(1);
+        // It may not let this photo go, since the guardians are metered and do not fetch it.
+        world.only(&[OWNER]);
+        world.put(OWNER, "other photo", &bytes(2, 300_000));
+        world.run();
+        for guardian in GUARDIANS {
+            world.peers[guardian].metered = true;
+            world.restart(guardian);
+        }
         world.peers[RELAY].config.limits.total_bytes_max = total_bytes_max;
-        // It may not let the photo go for being held by all, since the friend has no room for it.
-        world.set_online(FRIEND, false);
-        world.peers[FRIEND].disk.wipe();
-        world.peers[FRIEND].config.limits.total_bytes_max = 200_000;
-        world.restart(FRIEND);
         world.restart(RELAY);
         for _ in 0..5 {
             pass_days(&mut world, 5, &ROSTER);

@@ -286,10 +286,45 @@ fn a_refill_is_not_sent_to_the_guardians_whose_base_has_retired_it() {
 }
 
 #[test]
-#[should_panic(expected = "photo ")]
-fn known_issue_a_member_with_no_room_does_not_stop_the_forgetting() {
+fn a_member_with_no_room_does_not_stop_the_forgetting() {
     let mut world = small_relay();
     world.peers[6].config.limits.total_bytes_max = 200_000;
     world.restart(6);
     save_photos(&mut world, &ROSTER.repeat(2), &[]);
+    world.only(&[6]);
+    let outcome = world.call(6, |node| Ok(node.outcome())).unwrap();
+    assert!(
+        matches!(&outcome.shortfalls[..], [it] if (it.cause, &it.peer) == (Cause::Full, &None))
+    );
+    world.peers[6].config.limits.total_bytes_max = 10 * ROOM_BYTES;
+    world.restart(6);
+    wake_in_rounds(&mut world, &ROSTER);
+    world.assert_equal(&ROSTER);
+}
+
+#[test]
+fn a_member_with_no_room_does_not_stop_a_recovery() {
+    let mut world = small_relay();
+    world.peers[6].config.limits.total_bytes_max = 1_000_000;
+    world.restart(6);
+    save_photos(&mut world, &ROSTER.repeat(2), &[]);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    wake_in_rounds(&mut world, &[2, 3, 4, 6, NEW]);
+    assert!(world.done(NEW, recovery));
+    assert_whole(&mut world, NEW);
+}
+
+#[test]
+fn a_guardian_gets_its_copy_back_through_a_wiped_relay_while_the_third_is_metered() {
+    let mut world = with_a_metered_guardian();
+    world.only(&[]);
+    for peer in [5, RELAY] {
+        world.peers[peer].disk.wipe();
+        world.restart(peer);
+    }
+    world.wake(&[4, 5, 6].repeat(2));
+    let recovery = world.recover(NEW, &[4, 5, 6]);
+    wake_in_rounds(&mut world, &[4, 5, 6, NEW].repeat(2));
+    assert!(world.done(NEW, recovery));
+    assert_whole(&mut world, NEW);
 }

@@ -21,6 +21,11 @@ use crate::net::{Credentials, Handshakes, Host, Settings};
 use crate::store::open_mailboxes;
 use crate::{Error, Listener, Result};
 
+/// A sleep between tendings that lasts this much too long shows that the process or its machine stood
+/// still. Tending may be slow while phones are served, so it takes much more of that.
+const SLEEP_LATE_MS: u64 = 1_000;
+const TENDING_MS_MAX: u64 = 10_000;
+
 /// What lasts for as long as the relay runs.
 pub struct Service {
     pub options: RelayOptions,
@@ -124,6 +129,11 @@ impl Keeper {
         self.listener.add(&host, move |reader| {
             Box::pin(guest::attend(shared.clone(), opening.clone(), reader))
         });
+        let mut last_ms = service.clock.now().boot.up_ms;
+        let mut expect_within = |at_most_ms: u64| {
+            let before_ms = std::mem::replace(&mut last_ms, service.clock.now().boot.up_ms);
+            (last_ms.saturating_sub(before_ms) > at_most_ms).then(|| mailboxes.note_pause());
+        };
         let stop = loop {
             service.tended_ms.store(service.clock.monotonic_ms(), Relaxed);
             self.started.take().map(|started| started.send(()));
@@ -132,10 +142,12 @@ impl Keeper {
                 Err(RecvTimeoutError::Disconnected) => break Stop::Close,
                 Err(RecvTimeoutError::Timeout) => {}
             }
+            expect_within(TEND_MS + SLEEP_LATE_MS);
             let followed = admitting.follow(&service, &mailboxes);
             if let Err(error) = followed.and_then(|()| mailboxes.tend(service.clock.now())) {
                 break Stop::Disk(error);
             }
+            expect_within(TENDING_MS_MAX);
         };
         self.listener.remove(&host);
         host.cut();

@@ -21,6 +21,7 @@ use std::path::{Path, PathBuf};
 use kinfold_core::{DiskError, Vault, VaultContents};
 
 use self::halves::Halves;
+pub(crate) use self::origin::{Mark, Origin};
 pub use self::sealed::SealedVault;
 use self::slot::{FORMAT, Slot};
 use crate::folder::{At, Folder, check_name, open_private, unless_full};

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 
 /// How a slot stores an [`Origin`]: three numbers, in little-endian.
-pub(super) type Mark = [u8; 24];
+pub(crate) type Mark = [u8; 24];
 
 /// Copying a vault's file takes less than this.
 const COPYING_NS_MAX: u64 = 40_000_000;
@@ -15,7 +15,7 @@ const COPYING_NS_MAX: u64 = 40_000_000;
 /// ext4 and XFS use a freed inode again at once, so the inode alone proves little there. They
 /// also keep the other two. APFS, F2FS and tmpfs do not soon use an inode again.
 #[derive(Clone, Copy)]
-pub(super) struct Origin {
+pub(crate) struct Origin {
     inode: u64,
     /// Nanoseconds since 1970, or 0 where the platform does not tell.
     birth_ns: u64,
@@ -24,12 +24,12 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    pub(super) fn of(file: &File) -> io::Result<Self> {
+    pub(crate) fn of(file: &File) -> io::Result<Self> {
         let inode = file.metadata()?.ino();
         Ok(Self { inode, birth_ns: birth_ns(file), generation: generation(file) })
     }
 
-    pub(super) fn mark(self) -> Mark {
+    pub(crate) fn mark(self) -> Mark {
         let mut mark = Mark::default();
         let numbers = [self.inode, self.birth_ns, self.generation];
         mark.copy_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
@@ -38,7 +38,7 @@ impl Origin {
 
     /// Whether `mark` was written by this file. An update of the system may start or stop telling
     /// a birth time or a generation, so each counts only if it was known then and is known now.
-    pub(super) fn made(self, mark: Mark) -> bool {
+    pub(crate) fn made(self, mark: Mark) -> bool {
         let [inode, birth_ns, generation] = numbers(mark);
         let agree = |then: u64, now: u64| then == now || then == 0 || now == 0;
         inode == self.inode && agree(birth_ns, self.birth_ns) && agree(generation, self.generation)

@@ -35,11 +35,10 @@ async fn acknowledge(owner: &Phone, guardians: &[Phone]) {
     assert_eq!(owner.save_state(&save).await, Ok(SaveState::Acknowledged));
 }
 
-/// An only device ends the refill of a wiped mailbox for itself, and the third guardian for all.
+/// The third guardian ends the refill of a wiped mailbox.
 async fn refill(owner: &Phone, guardians: &[Phone]) {
-    assert_eq!(causes(owner).await, []);
-    for guardian in &guardians[..2] {
-        assert_eq!(causes(guardian).await, [Cause::Refilling]);
+    for phone in [owner, &guardians[0], &guardians[1]] {
+        assert_eq!(causes(phone).await, [Cause::Refilling]);
     }
     assert_eq!(causes(&guardians[2]).await, []);
 }
@@ -131,8 +130,9 @@ async fn guardians_refill_wiped_and_new_relays_and_a_new_phone_recovers_with_no_
     acknowledge(&new, &guardians[..3]).await;
     assert_eq!(new.history(&"note".into(), None, 9).await.unwrap().len(), 2);
 
-    let _relay = move_to_new_relay(&cluster, 1, &new, false).await;
-    assert_eq!(causes(&new).await, []);
+    let relay = move_to_new_relay(&cluster, 1, &new, false).await;
+    assert_eq!(causes(&new).await, [Cause::Refilling]);
+    assert!(held_bytes(&relay).await > 0);
 }
 
 #[tokio::test]
@@ -186,7 +186,7 @@ async fn a_ban_frees_the_mailbox_and_outlasts_a_wipe_until_it_is_lifted() {
     restart(&mut cluster, true).await;
     assert_eq!(causes(&ann).await, [Cause::Banned]);
     assert_eq!(cluster.relay_options(0).set_banned(journal, false), Ok(true));
-    until(&[]).await;
+    until(&[Cause::Refilling]).await;
     refill(&ann, &guardians).await;
     acknowledge(&ann, &guardians).await;
 }

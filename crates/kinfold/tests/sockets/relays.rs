@@ -55,6 +55,33 @@ async fn each_relay_is_killed_wiped_and_restarted_under_load() {
 }
 
 #[tokio::test]
+async fn a_relay_tells_a_restart_from_a_folder_that_was_put_back() {
+    let mut cluster = Cluster::start(1).await;
+    let (ann, guardians, _) = cluster.family().await;
+    for guardian in &guardians {
+        guardian.close().await.unwrap();
+    }
+    let (folder, backup) =
+        (cluster.relay_options(0).data.join("mailboxes"), cluster.home("backup"));
+    std::fs::create_dir(&backup).unwrap();
+    // The second copy is written over the files that are there. A restart after it changes nothing.
+    let steps =
+        [(Some((&folder, &backup)), true), (Some((&backup, &folder)), false), (None, false)];
+    for (copy, is_current) in steps {
+        cluster.relays[0].close().await.unwrap();
+        if let Some((from, to)) = copy {
+            for file in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+                std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+            }
+        }
+        cluster.relays[0] = Relay::start(cluster.relay_options(0)).await.unwrap();
+        let report = ann.sync(PATIENCE).await.unwrap();
+        let causes = Vec::from_iter(report.shortfalls.iter().map(|it| it.cause));
+        assert_eq!(causes, Vec::from_iter((!is_current).then_some(kinfold::Cause::Refilling)));
+    }
+}
+
+#[tokio::test]
 async fn all_relays_are_replaced_under_load_by_signed_lists() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("relays.toml");

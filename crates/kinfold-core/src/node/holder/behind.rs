@@ -35,8 +35,8 @@ impl Node {
     }
 
     /// Whether an agreement may wait for this guardian, which can do nothing until it is no longer
-    /// behind: for its yes, its vote, its closing or its key shares. Only what is stored decides,
-    /// so that each wake asks a relay that streams the journal for the same.
+    /// behind: for its yes, its vote, its closing or its key shares. A save may too. Only what is stored
+    /// decides, so that each wake asks a relay that streams the journal for the same.
     pub(in crate::node) fn is_awaited_while_behind(&mut self, journal: &Journal) -> Result<bool> {
         let (record, epoch) = (self.keeper.record(journal.id)?, &journal.epoch);
         if !record.behind || record.guardian_in(&epoch.circle).is_none() {
@@ -50,6 +50,9 @@ impl Node {
         let owes_closing = record.guardian.next_closing < epoch.number
             && [epoch.removal, epoch.dealt].contains(&epoch.number);
         let chain = record.chain;
+        if self.has_overdue_save(journal)? {
+            return Ok(true);
+        }
         let poll = journal.poll(&mut self.rows)?;
         if has_said_yes || poll.proposals.keys().any(|id| !id.recovery || poll.approvals(*id) > 0) {
             return Ok(true);

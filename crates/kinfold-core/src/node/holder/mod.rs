@@ -5,6 +5,7 @@ mod closing;
 mod grounds;
 mod key_shares;
 mod leave;
+mod pending;
 mod receipts;
 mod stance;
 mod vote;

@@ -2,10 +2,11 @@
 
 use super::channel::{Channel, Question, State};
 use crate::journal::{Holding, Journal};
+use crate::limits::RUN_BYTES_FULL;
 use crate::node::Node;
 use crate::node::timers::Timer;
-use crate::sync::{Access, BEAT_MS, BUSY_MS, UNHURRIED_MS, describe, next_page};
-use crate::wire::{Ask, Awaits, Chunks, Digest, Done, Message};
+use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
+use crate::wire::{Ask, Awaits, Chunks, Detail, Digest, Done, Message};
 use crate::{Cause, Hash, Head, Lane, LinkId, Result};
 
 /// A journal's turn passes on once the peer that has it has done nothing useful for this long.
@@ -121,10 +122,11 @@ impl Node {
         // This phone's own want of room is reported once, and not for each peer. An orphan that did
         // not fit counts only if it has kept other facts out.
         let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
-        if question.is_full && lacking.iter().any(is_needed) {
+        let is_full = question.is_full || (question.has_no_room && !question.has_stored);
+        if is_full && lacking.iter().any(is_needed) {
             self.net.topics.entry(id).or_default().evidence.is_full = true;
         }
-        lacking.retain(|head| !question.is_full || question.leaves_out(head));
+        lacking.retain(|head| !is_full || question.leaves_out(head));
         let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
         self.note_lacking(id, link, lacking);
         let is_peer_metered = !matches!(done.chunks, Chunks::All | Chunks::OnlyCommits);
@@ -136,6 +138,7 @@ impl Node {
             _ => Cause::Missing,
         });
         self.mark_fetched(id, link);
+        self.note_pending(journal, &done.pending)?;
         let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
         (channel.theirs, channel.trouble) = (Some(done.holds), None);
         channel.effort.refusals = 0;
@@ -166,6 +169,8 @@ impl Node {
         self.note_lacking(journal.id, link, Vec::new());
         let Some(channel) = self.net.channel(journal.id, link) else { return Ok(()) };
         (channel.theirs, channel.trouble) = (None, Some(Cause::Denied));
+        // A phone that does not hold the journal says the highest number.
+        channel.denied_chain = if chain == u64::MAX { 0 } else { chain };
         self.give_commits(journal, link, chain)
     }
 
@@ -210,6 +215,7 @@ impl Node {
         let has_source = sources.any(|source| source.trouble.is_none());
         let claim = self.keeper.own().request_for(id).cloned();
         let (wants_pass, turns) = (self.wants_pass(id, link)?, self.turns_of(link));
+        let has_no_room = self.has_no_room(journal);
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
@@ -226,7 +232,7 @@ impl Node {
             };
             let (salt, rows) = (self.rng.bytes(), &mut self.rows);
             let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
-            (detail, channel.effort.is_exact) = (Some(described), false);
+            (detail, channel.effort.is_exact) = (Some(Detail { has_no_room, ..described }), false);
             channel.state = State::Fetching(Box::new(Question {
                 salt,
                 holds: journal.digest(),
@@ -235,6 +241,7 @@ impl Node {
                 shelves,
                 is_exact,
                 chunks,
+                has_no_room,
                 has: None,
                 has_stored: false,
                 has_missed: false,
@@ -256,6 +263,20 @@ impl Node {
         state.session.send(id, &Message::Ask(Box::new(ask)));
         state.session.await_confirmation(Awaits::Now, now_ms);
         Ok(())
+    }
+
+    /// Whether this phone's disk may have no room for the next run. While it lacks what it has vouched
+    /// for, what closings name or a base, that includes the reserve (R16).
+    fn has_no_room(&self, journal: &Journal) -> bool {
+        let quota = Quota::of_phone(&self.config.limits, self.totals.bytes);
+        let may_use_reserve = journal.root.waiting > 0
+            || journal.based() < journal.epoch.removal
+            || self.keeper.record(journal.id).is_ok_and(|record| record.behind);
+        let room_bytes = match may_use_reserve {
+            true => quota.fact_terms(journal, &self.rows).disk_bytes,
+            false => quota.total_room_bytes(&self.rows),
+        };
+        room_bytes < 2 * RUN_BYTES_FULL as u64
     }
 
     /// Ends the question that `link` was asked, if any, and returns it. A peer whose answers go on

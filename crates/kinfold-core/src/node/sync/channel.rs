@@ -1,11 +1,10 @@
 //! Where one journal stands with one peer.
 
 use super::pace::Contest;
-use super::refill::Refilling;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section};
 use crate::sync::Reader;
-use crate::wire::{Chunks, Digest};
+use crate::wire::{Chunks, Digest, Gap, Witness};
 use crate::{Cause, Hash, Head, Lane, LinkId};
 
 /// One journal on one link.
@@ -26,7 +25,11 @@ pub(super) struct Channel {
     /// Why the last comparison ended short of level.
     pub trouble: Option<Cause>,
     /// Set while the peer is a mailbox that has yet to catch up itself.
-    pub refilling: Option<Refilling>,
+    pub gap: Option<Gap>,
+    /// What this phone has answered to that.
+    pub witnessed: Option<Witness>,
+    /// How many commits the peer held when it last denied this phone, the genesis included.
+    pub denied_chain: u64,
     /// The peer has shown that it may hold more than this phone, and has yet to say what.
     pub may_have_more: bool,
     /// The peer cannot serve as a mailbox: it has no room, or forged a run.
@@ -76,6 +79,8 @@ pub(super) struct Question {
     pub shelves: Option<Section>,
     pub is_exact: bool,
     pub chunks: Chunks,
+    /// It said that it has no room, so a mailbox may have let go of what it lacks.
+    pub has_no_room: bool,
     /// The peer's facts, if it has named them.
     pub has: Option<Holding>,
     pub has_stored: bool,
@@ -128,7 +133,9 @@ impl Channel {
             rests_until_ms: 0,
             theirs: None,
             trouble: None,
-            refilling: None,
+            gap: None,
+            witnessed: None,
+            denied_chain: 0,
             may_have_more: false,
             is_unfit: false,
             is_disk_full: false,
@@ -155,7 +162,7 @@ impl Channel {
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        (self.is_outdated, self.refilling, self.is_disk_full) = (true, None, false);
+        (self.is_outdated, self.gap, self.is_disk_full) = (true, None, false);
         self.effort = Effort::default();
         self.doubt();
     }

@@ -278,18 +278,23 @@ impl Node {
         if link.frame_ms.is_none() {
             return Some(self.standing_unmet(peer));
         }
+        let level = match topic.is_current(channel) {
+            true => Standing::Level,
+            false => Standing::Failed(Cause::Refilling),
+        };
         Some(match channel.trouble {
             _ if channel.is_at_work() => Standing::Working,
             Some(Cause::Busy) => Standing::Failed(Cause::Busy),
             _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
             _ if matches!(channel.state, State::New) => return None,
-            Some(Cause::Denied) if self.is_only_invited(id) => Standing::Level,
+            Some(Cause::Denied)
+                if self.is_only_invited(id) && self.denies_with_reason(id, channel) =>
+            {
+                level
+            }
             Some(Cause::Full) if channel.is_disk_full => Standing::Failed(Cause::DiskFull),
             Some(cause) => Standing::Failed(cause),
-            None if channel.refilling.is_some_and(|it| !it.is_evidence) => {
-                Standing::Failed(Cause::Refilling)
-            }
-            None => Standing::Level,
+            None => level,
         })
     }
 
@@ -314,10 +319,14 @@ impl Node {
 
     /// Whether this phone is only invited, and no peer has answered but to say that it has no seat.
     pub(in crate::node) fn is_turned_away(&self, id: JournalId) -> bool {
-        let troubles = || self.net.channels_of(id).map(|channel| channel.trouble);
+        let has_other_seat = self.keeper.record(id).is_ok_and(|record| record.seats.len() > 1);
+        let denies = |it: &Channel| match has_other_seat {
+            true => self.denies_with_reason(id, it),
+            false => it.trouble == Some(Cause::Denied),
+        };
         self.is_only_invited(id)
-            && troubles().any(|it| it == Some(Cause::Denied))
-            && troubles().all(|it| it.is_some())
+            && self.net.channels_of(id).any(denies)
+            && self.net.channels_of(id).all(|it| it.trouble.is_some())
     }
 
     /// Until the owner uses its acceptance, there is nothing for an invited phone to fetch.

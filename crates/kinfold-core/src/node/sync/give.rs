@@ -96,8 +96,9 @@ impl Node {
             (theirs.is_some(), lacking.iter().any(|log| self.has_written(id, *log)));
         let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
         // During a recovery the author is most likely lost, and the wait may outlast every wake.
-        let stands_in =
-            has_facts && self.own_journal() != Some(id) && is_recovering(journal, &mut self.rows)?;
+        let stands_in = has_facts
+            && (self.net.awaits_any_holder(id, link)
+                || self.own_journal() != Some(id) && is_recovering(journal, &mut self.rows)?);
 
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(false) };
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;

@@ -1,31 +1,79 @@
-//! Telling a mailbox that it is out of date, and that it has caught up. `relay/refill.rs` has its side.
+//! When a mailbox is current, so that being level with it counts as caught up. `relay/refill.rs` keeps
+//! each mailbox's gaps.
+//!
+//! A mailbox is *current* while it has no [`Gap`]. A gap is closed only by those who between them must
+//! have held all that was acknowledged or committed before it ended:
+//!
+//! - A quorum of the guardians of the mailbox's last epoch. Each has taken their deal over, holds all
+//!   that it has vouched for, and has not closed that epoch. One of them is then in each quorum that
+//!   has acknowledged a fact since the deal, and no quorum can have ended the epoch.
+//! - A current mailbox.
+//! - For downtime, all of the journal's mailboxes together, if none has lost anything. What went through
+//!   any of them is still on its disk.
+//!
+//! Devices close no gap, since a recovery replaces them all without their knowing.
 
-use super::channel::Channel;
+use super::channel::{Channel, State};
+use super::{Net, Topic};
 use crate::journal::{Cut, Journal};
 use crate::limits::HEADS_MAX;
 use crate::node::Node;
 use crate::rows::{RowKey, Table};
-use crate::wire::{Message, Refill, Witness};
-use crate::{JournalId, LinkId, Result, Role};
+use crate::wire::{Gap, Message, Witness};
+use crate::{Cause, JournalId, LinkId, PeerKey, Result};
 
-/// A mailbox's word that it is refilling.
-#[derive(Clone, Copy)]
-pub(super) struct Refilling {
-    /// All devices have filled it, and this phone is one. It is no source for another mailbox yet.
-    pub is_evidence: bool,
-    /// What this phone has answered.
-    told: Option<Witness>,
+impl Topic {
+    /// Whether the peer on `channel` has no gap, or what the others have shown closes it.
+    pub(super) fn is_current(&self, channel: &Channel) -> bool {
+        let has_shown_all = |mailbox: &PeerKey| {
+            let mut channels = self.channels.iter().filter(|it| it.reader.peer == *mailbox);
+            channels.any(|it| it.has_shown_all() && it.gap != Some(Gap::Lost))
+        };
+        match channel.gap {
+            None => true,
+            Some(Gap::Downtime) => self.mailboxes.iter().all(has_shown_all),
+            Some(Gap::Missed | Gap::Lost) => false,
+        }
+    }
+}
+
+impl Net {
+    /// Whether the mailbox on `link` has lost the journal, or lacks settled facts as do all others in
+    /// reach. No author is then in the middle of an upload, so a holder need not wait for one.
+    pub(super) fn awaits_any_holder(&self, id: JournalId, link: LinkId) -> bool {
+        let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox);
+        mailboxes().any(|it| it.link == link && it.gap == Some(Gap::Lost))
+            || mailboxes().all(|it| it.effort.lacks_settled)
+    }
+}
+
+impl Channel {
+    /// Whether it holds the journal, and has sent or named in this wake all that this phone may read.
+    fn has_shown_all(&self) -> bool {
+        matches!(self.state, State::Idle)
+            && self.due.is_none()
+            && match self.trouble {
+                None | Some(Cause::Full | Cause::Metered) => true,
+                Some(Cause::Denied) => self.theirs.is_some() || self.denied_chain > 0,
+                Some(_) => false,
+            }
+    }
 }
 
 impl Node {
-    pub(super) fn on_refilling(&mut self, journal: &Journal, link: LinkId, stage: Refill) {
-        let seat = self.keeper.record(journal.id).ok().and_then(|it| it.seat_in(&journal.epoch));
-        let is_device = matches!(seat, Some((Role::Device, _)));
+    pub(super) fn on_refilling(&mut self, journal: &Journal, link: LinkId, gap: Option<Gap>) {
         if let Some(channel) = self.net.channel(journal.id, link).filter(|it| it.is_mailbox) {
-            let is_evidence = stage == Refill::HasAllDevices && is_device;
-            let told = is_evidence.then_some(Witness::Member);
-            channel.refilling = (stage != Refill::Over).then_some(Refilling { is_evidence, told });
+            (channel.gap, channel.witnessed) = (gap, None);
         }
+    }
+
+    /// Whether the peer on `channel` has denied this phone, and holds each commit that this phone has
+    /// held or was invited after. An empty mailbox denies everyone.
+    pub(super) fn denies_with_reason(&self, id: JournalId, channel: &Channel) -> bool {
+        channel.trouble == Some(Cause::Denied)
+            && self.keeper.record(id).is_ok_and(|record| {
+                channel.denied_chain >= record.invited.map_or(0, |it| it.1).max(record.chain)
+            })
     }
 
     /// Notes that no peer has journal `id` yet.
@@ -84,47 +132,36 @@ impl Node {
     pub(super) fn witness_refills(&mut self, journal: &Journal) -> Result<()> {
         let id = journal.id;
         let Some(topic) = self.net.topics.get(&id) else { return Ok(()) };
-        let is_sound = |it: &Channel| it.refilling.is_none();
-        if topic.channels.iter().all(is_sound) {
+        if topic.channels.iter().all(|it| it.gap.is_none()) {
             return Ok(());
         }
         let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
-        let mut sources = topic.channels.iter().filter(|it| has_all(it) && is_sound(it));
+        let mut sources = topic.channels.iter().filter(|it| has_all(it) && topic.is_current(it));
         let has_source = sources.any(|it| topic.mailboxes.contains(&it.reader.peer));
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
-        } else if self.holds_its_part(journal)? {
-            Witness::Member
+        } else if self.speaks_for_guardians(journal) {
+            Witness::Guardian { dealt: journal.epoch.dealt }
         } else {
             return Ok(());
         };
         for link in self.net.links_of(id) {
-            let channel = self.net.channel(id, link).filter(|it| has_all(it));
-            if let Some(Refilling { told, .. }) = channel.and_then(|it| it.refilling.as_mut())
-                && *told < Some(witness)
+            if let Some(channel) = self.net.channel(id, link)
+                && (has_all(channel) && channel.gap.is_some() && channel.witnessed < Some(witness))
             {
-                *told = Some(witness);
+                channel.witnessed = Some(witness);
                 self.send_confirmed(link, Some(id), &Message::Filled(witness));
             }
         }
         Ok(())
     }
 
-    /// A device speaks only if it has all that it wrote, and only for a roster that it is not
-    /// changing, and whose removals have their base.
-    fn holds_its_part(&mut self, journal: &Journal) -> Result<bool> {
-        let Some(record) = self.keeper.record(journal.id).ok().filter(|it| !it.behind) else {
-            return Ok(false);
-        };
-        Ok(match record.seat_in(&journal.epoch) {
-            Some((Role::Guardian, _)) => true,
-            Some((Role::Device, _)) => {
-                let saves = Vec::from_iter(record.device.saves().copied());
-                self.keeper.own().open.is_empty()
-                    && journal.latest_base() >= journal.epoch.removal
-                    && journal.not_held(&mut self.rows, &saves)?.is_empty()
-            }
-            _ => false,
+    fn speaks_for_guardians(&self, Journal { id, epoch, .. }: &Journal) -> bool {
+        self.keeper.record(*id).is_ok_and(|record| {
+            record.guardian_in(&epoch.circle).is_some()
+                && !record.behind
+                && record.guardian.taken_over >= epoch.dealt
+                && record.guardian.next_closing <= epoch.number
         })
     }
 }

@@ -42,6 +42,26 @@ fn phones_that_stay_online_notice_that_a_ban_is_lifted() {
 }
 
 #[test]
+fn a_journal_is_still_new_if_a_wake_began_while_its_pass_was_being_refused() {
+    for frames in 0..8 {
+        let mut world = World::unfounded(1, |_| {});
+        world.only(&[]);
+        forbid_direct_links(&mut world);
+        require_passes(&world, RELAY, Vec::new());
+        world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+        let [wrong, right] = [1, OPERATOR].map(|by| Pass::issue(world.journal, &secret(by)));
+        world.call(OWNER, |node| node.set_pass(&wrong)).unwrap();
+        world.set_online(OWNER, true);
+        world.run_frames(frames);
+        begin(&mut world, OWNER);
+        world.run();
+        world.call(OWNER, |node| node.set_pass(&right)).unwrap();
+        world.run();
+        assert_eq!(sync(&mut world, OWNER), [], "after {frames} frames");
+    }
+}
+
+#[test]
 fn a_guardian_that_had_the_journal_from_its_owner_has_the_pass_too() {
     let mut world = World::unfounded(1, |_| {});
     world.set_online(RELAY, false);

@@ -17,11 +17,7 @@ fn with_sleepers() -> World {
     let mut world = World::new(2);
     world.put(OWNER, "note", b"old");
     world.run();
-    world.only(&[OWNER, 2, 3, 4]);
-    let save = world.put(OWNER, "note", b"new");
-    world.run();
-    assert!(world.acked(OWNER, save));
-    world.only(&[]);
+    save_without_the_second_device(&mut world);
     world
 }
 
@@ -45,18 +41,17 @@ fn a_wiped_mailbox_is_no_evidence_until_a_quorum_has_filled_it() {
 }
 
 #[test]
-fn all_devices_together_can_fill_it_for_themselves() {
+fn not_even_all_devices_together_end_a_refill() {
     let mut world = with_sleepers();
     world.set_online(RELAY + 1, false);
     wipe(&mut world, RELAY);
-    for phone in [SECOND, OWNER] {
+    for phone in [SECOND, OWNER, SECOND, OWNER, 5, 6] {
         assert_eq!(sync(&mut world, phone), REFILLING);
     }
-    for phone in [SECOND, OWNER] {
+    for phone in [2, SECOND] {
         assert_eq!(sync(&mut world, phone), []);
     }
     assert_eq!(world.settled(SECOND, "note"), [b"new"]);
-    assert_eq!(sync(&mut world, 5), REFILLING);
 }
 
 fn with_one_device() -> World {
@@ -72,16 +67,175 @@ fn wipe_both(world: &mut World) {
 }
 
 #[test]
-fn a_device_that_a_recovery_has_replaced_ends_no_refill_for_others() {
+fn a_device_that_a_recovery_has_replaced_ends_no_refill() {
     let mut world = with_one_device();
     world.only(&[SECOND, 2, 3, 4]);
     let recovery = world.recover(SECOND, &[2, 3, 4]);
     world.run();
     assert!(world.done(SECOND, recovery));
     wipe_both(&mut world);
-    world.wake(&[OWNER]);
+    for phone in [OWNER, OWNER, 6] {
+        assert_eq!(sync(&mut world, phone), BOTH, "{phone}");
+    }
+}
+
+fn epoch(world: &mut World, phone: usize) -> u64 {
+    world.view(phone).unwrap().epoch
+}
+
+#[test]
+fn a_guardian_that_has_closed_its_epoch_is_no_witness() {
+    let (mut world, new) = (World::new(2), SPARE[0]);
     world.only(&[]);
-    assert_eq!(sync(&mut world, 6), BOTH);
+    crate::agreement::change_guardians(&mut world, &[2, 3, 4, 5], &[new]);
+    world.wake(&[OWNER, new, 2, 3, 4]);
+    world.approve_all(&[2, 3, 4]);
+    let mut wakes = [2, 3, 4].into_iter().cycle();
+    let last = wakes.by_ref().take(20).find(|phone| {
+        world.wake(&[*phone]);
+        epoch(&mut world, *phone) == 1
+    });
+    let (closer, other) = (wakes.next().unwrap(), wakes.next().unwrap());
+    world.only(&[OWNER, last.unwrap(), other, new]);
+    let save = world.put(OWNER, "note", b"new");
+    world.run();
+    assert!(world.acked(OWNER, save) && epoch(&mut world, closer) == 0);
+    wipe_both(&mut world);
+    for phone in [closer, 5, 6, closer, 5, 6, SECOND] {
+        assert_eq!(sync(&mut world, phone), BOTH, "{phone}");
+    }
+    world.wake(&[other, 5, new, closer]);
+    world.only(&[]);
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited() {
+    for (phone, role) in [(SECOND, Role::Device), (2, Role::Guardian), (SPARE[0], Role::Device)] {
+        let mut world = World::new(2);
+        world.put(OWNER, "note", b"saved");
+        world.run();
+        world.enlist(OWNER, role, &[phone]);
+        world.only(&[]);
+        assert_eq!(sync(&mut world, phone), [], "{phone}");
+        wipe_both(&mut world);
+        wipe(&mut world, phone);
+        assert_ne!(sync(&mut world, phone), [], "{phone}");
+        // Nor can one that a phone which is out of date may have filled.
+        world.wake(&[5]);
+        world.only(&[]);
+        assert_eq!(sync(&mut world, phone), BOTH, "{phone}");
+        world.wake(&[3, 4, 5]);
+        world.only(&[]);
+        assert_eq!(sync(&mut world, phone), [], "{phone}");
+    }
+}
+
+/// The first relay was down during a save that the second device has slept through.
+fn with_a_relay_that_was_down() -> World {
+    let mut world = World::new(2);
+    world.set_online(RELAY, false);
+    save_without_the_second_device(&mut world);
+    world.restart(RELAY);
+    world.set_online(RELAY, true);
+    world
+}
+
+#[test]
+fn a_relay_that_was_down_is_no_evidence_by_itself_until_a_quorum_has_filled_it() {
+    let mut world = with_a_relay_that_was_down();
+    world.set_online(RELAY + 1, false);
+    for phone in [SECOND, 5, 6, SECOND, 2, 5] {
+        assert_eq!(sync(&mut world, phone), REFILLING, "{phone}");
+    }
+    for phone in [6, SECOND] {
+        assert_eq!(sync(&mut world, phone), []);
+    }
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn nor_is_one_that_was_paused() {
+    let mut world = with_sleepers();
+    world.set_online(RELAY + 1, false);
+    assert_eq!(sync(&mut world, SECOND), []);
+    world.peers[RELAY].relay.as_ref().unwrap().mailboxes().note_pause();
+    assert_eq!(sync(&mut world, SECOND), REFILLING);
+}
+
+#[test]
+#[should_panic(expected = "caught up without the save")]
+fn known_issue_a_relay_that_was_cut_off_is_no_evidence() {
+    let mut world = World::new(2);
+    world.set_online(RELAY, false);
+    save_without_the_second_device(&mut world);
+    world.set_online(RELAY, true);
+    world.set_online(RELAY + 1, false);
+    assert_told_no_more_than_it_has(&mut world);
+}
+
+#[test]
+#[should_panic(expected = "caught up without the save")]
+fn known_issue_relays_that_are_put_back_with_their_whole_disks_are_no_evidence() {
+    let mut world = World::new(2);
+    let disks = [RELAY, RELAY + 1].map(|relay| (relay, world.peers[relay].disk.snapshot()));
+    save_without_the_second_device(&mut world);
+    for (relay, disk) in disks {
+        world.peers[relay].disk.restore_data(&disk);
+        world.restart(relay);
+    }
+    assert_told_no_more_than_it_has(&mut world);
+}
+
+fn save_without_the_second_device(world: &mut World) {
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "note", b"new");
+    world.run();
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+}
+
+fn assert_told_no_more_than_it_has(world: &mut World) {
+    let has_caught_up = sync(world, SECOND).is_empty();
+    assert!(
+        !has_caught_up || world.settled(SECOND, "note") == [b"new"],
+        "caught up without the save"
+    );
+}
+
+#[test]
+fn relays_that_were_down_are_evidence_together_and_after_that_each_by_itself() {
+    let mut world = with_a_relay_that_was_down();
+    world.restart(RELAY + 1);
+    assert_eq!(sync(&mut world, SECOND), []);
+    world.set_online(RELAY + 1, false);
+    assert_eq!(sync(&mut world, 5), []);
+    assert_eq!(world.view(5).unwrap().state, world.view(SECOND).unwrap().state);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_relay_that_was_down_does_not_vouch_for_one_that_was_wiped() {
+    let mut world = with_a_relay_that_was_down();
+    wipe(&mut world, RELAY + 1);
+    for _ in 0..2 {
+        assert_eq!(sync(&mut world, SECOND), BOTH);
+    }
+}
+
+#[test]
+fn what_guardians_said_before_a_relay_went_down_does_not_cover_that_time() {
+    let mut world = with_a_relay_that_was_down();
+    world.set_online(RELAY + 1, false);
+    for phone in [2, 5] {
+        assert_eq!(sync(&mut world, phone), REFILLING);
+    }
+    world.restart(RELAY);
+    for phone in [6, 5] {
+        assert_eq!(sync(&mut world, phone), REFILLING);
+    }
+    assert_eq!(sync(&mut world, 2), []);
 }
 
 #[test]

@@ -231,16 +231,49 @@ fn wakes_of_under_a_second_fill_an_empty_mailbox_for_a_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "the note is pending")]
-fn known_issue_a_metered_guardian_fetches_its_lost_copy_for_a_save_that_needs_it() {
+fn wakes_of_under_a_second_fill_an_empty_mailbox_with_no_device_awake() {
+    for relays in [1, 2] {
+        let mut world = World::new(relays);
+        world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+        world.run();
+        world.only(&[]);
+        world.peers[RELAY].disk.wipe();
+        world.restart(RELAY);
+        for phone in [2, 3].repeat(3) {
+            world.set_online(phone, true);
+            world.run_for(900);
+            world.set_online(phone, false);
+        }
+        assert!(world.counters(RELAY).held_bytes > PHOTO_BYTES as u64, "{relays} relays");
+    }
+}
+
+#[test]
+fn a_metered_guardian_fetches_its_lost_copy_for_a_save_that_needs_it() {
+    // It cannot store a save that replaces the photo, nor any receipt for that.
+    for key in ["other note", "photo"] {
+        let mut world = with_a_wiped_metered_guardian(2);
+        world.only(&[]);
+        let save = world.put(OWNER, key, b"small");
+        for _ in 0..3 {
+            world.wake(&[OWNER, 2, 3, 4].repeat(3));
+            world.pass(24 * 3600);
+            world.restart(4);
+        }
+        assert!(world.acked(OWNER, save), "{key} is pending");
+    }
+}
+
+#[test]
+fn a_metered_guardian_leaves_its_lost_copy_while_the_others_acknowledge_each_save() {
     let mut world = with_a_wiped_metered_guardian(2);
     world.only(&[]);
-    let save = world.put(OWNER, "other note", b"small");
-    for _ in 0..3 {
-        world.wake(&[OWNER, 2, 3, 4].repeat(3));
-        world.pass(24 * 3600);
+    for _ in 0..4 {
+        world.put(OWNER, "photo", b"small");
+        world.wake(&[OWNER, 4, 2, 3, 5]);
+        world.pass(2 * 24 * 3600);
     }
-    assert!(world.acked(OWNER, save), "the note is pending");
+    assert!(world.status(4).bytes < 10_000);
 }
 
 #[test]

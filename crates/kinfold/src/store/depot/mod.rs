@@ -10,6 +10,7 @@
 //! | `index` | the index as of some position in the log |
 //! | `unreadable` | where a read failed, until it works or its file has gone |
 //! | `lock` | the lock |
+//! | `origin` | what tells this folder from its copies |
 //! | `reserve` | zeros, which are deleted when the disk is full |
 //! | `purging` | nothing; it says that a purge has yet to end |
 
@@ -22,13 +23,14 @@ mod purge;
 mod reserve;
 mod segments;
 mod snapshot;
+mod stint;
 
 use std::ops::Bound;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
-use kinfold_core::{Bin, Depot, DiskError, JournalId, Store};
+use kinfold_core::{Bin, Depot, DiskError, JournalId, Stint, Store};
 use parking_lot::Mutex;
 
 use self::bin::OpenBin;
@@ -45,6 +47,7 @@ pub struct FileDepot {
     shared: Arc<Shared>,
     /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
+    stint: OnceLock<Stint>,
 }
 
 struct Shared {
@@ -84,13 +87,15 @@ impl FileDepot {
             (Purge::open(&log.folder)?.into(), Default::default());
         let shared = Shared { shards, log, salt, held_bytes, mailbox_count, purge };
         shared.shards.iter().for_each(|shard| shared.take_stock(&mut shard.lock()));
-        Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved) })
+        Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved), stint: OnceLock::new() })
     }
 
     /// Shows that the disk takes writes, which opening does not, and syncs what a killed process left.
     /// From now on it keeps a reserve, with which it can free a full disk.
     pub fn prepare(&self) -> Result<(), DiskError> {
         let log = &self.shared.log;
+        let stint = stint::begin(&log.folder)?;
+        self.stint.get_or_init(|| stint);
         self.shared.lay_reserve(*self.saved.lock())?;
         // A replay steps over it.
         unless_full(log.append(&mut [0], |_, _| {}).map(drop))?;
@@ -101,6 +106,10 @@ impl FileDepot {
 impl Depot for FileDepot {
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
         Ok(Box::new(OpenBin::open(self.shared.clone(), bin)?))
+    }
+
+    fn stint(&self) -> Stint {
+        self.stint.get().copied().unwrap_or_default()
     }
 
     fn forget(&self, bin: Bin) -> Result<(), DiskError> {

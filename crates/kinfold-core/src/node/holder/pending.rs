@@ -1,0 +1,75 @@
+//! How a guardian that waits for an unmetered link to get its copy back learns that a save needs it.
+//!
+//! Nearly every wake sees a pending save, which the other guardians acknowledge when they next wake.
+//! One that is still pending a day later lacks a quorum without this guardian.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::journal::Journal;
+use crate::limits::HEADS_MAX;
+use crate::node::Node;
+use crate::rows::{RowKey, Table};
+use crate::{LogId, Result};
+
+const PATIENCE_S: u64 = 24 * 3600;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Pending {
+    /// For each log, the first position that was last said to be pending, and when that has lasted.
+    logs: BTreeMap<LogId, (u64, u64)>,
+    is_overdue: bool,
+}
+
+impl Node {
+    /// Notes that a peer has just called the saves from these `positions` on pending.
+    pub(in crate::node) fn note_pending(
+        &mut self,
+        journal: &Journal,
+        positions: &[(LogId, u64)],
+    ) -> Result<()> {
+        let record = self.keeper.record(journal.id)?;
+        if positions.is_empty()
+            || !record.behind
+            || record.guardian_in(&journal.epoch.circle).is_none()
+        {
+            return Ok(());
+        }
+        let row = row(journal);
+        let mut pending = self.rows.get::<Pending>(&row)?.unwrap_or_default();
+        let before = (pending.logs.clone(), pending.is_overdue);
+        pending.logs.retain(|log, _| journal.epoch.has_device(log.seat));
+        for &(log, seq) in positions {
+            match pending.logs.get(&log) {
+                // A mailbox that has missed some receipts says a lower position.
+                Some(&(known, _)) if known > seq => {}
+                Some(&(known, due_s)) if known == seq => {
+                    pending.is_overdue |= self.has_waited(journal.id, due_s);
+                }
+                None if pending.logs.len() >= HEADS_MAX => {}
+                _ => _ = pending.logs.insert(log, (seq, self.end_of_wait(PATIENCE_S))),
+            }
+        }
+        if (&pending.logs, pending.is_overdue) != (&before.0, before.1) {
+            self.keeper.keep_clock();
+            self.due.insert(journal.id);
+            self.rows.put(&row, &pending)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_overdue_save(&mut self, journal: &Journal) -> Result<bool> {
+        Ok(self.rows.get::<Pending>(&row(journal))?.is_some_and(|it| it.is_overdue))
+    }
+
+    /// Call it when the phone has caught up.
+    pub(in crate::node) fn forget_pending(&mut self, journal: &Journal) -> Result<()> {
+        let row = row(journal);
+        if self.rows.get::<Pending>(&row)?.is_some() { self.rows.delete(&row) } else { Ok(()) }
+    }
+}
+
+fn row(journal: &Journal) -> RowKey {
+    journal.key(Table::Yeses).bytes(b"pending")
+}
