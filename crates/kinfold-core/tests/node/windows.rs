@@ -1,6 +1,7 @@
 //! Large copies: how much a link has in flight, and whose turn it is.
 
 mod progress;
+mod uploads;
 
 use kinfold_core::*;
 

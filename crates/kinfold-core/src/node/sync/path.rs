@@ -2,7 +2,7 @@
 //!
 //! A frame is of use only once it is whole. If eight links share a slow path, a short wake ends
 //! before any of them has carried one, and so does every later wake. So once in a wake, the first
-//! link that crawls gets the path to itself for a while.
+//! link that crawls gets the path to itself for a while, from those that have carried no frame yet.
 
 use super::link::Link;
 use crate::limits::FRAME_BYTES_FULL;
@@ -14,6 +14,8 @@ use crate::{LinkId, Output, PeerKey};
 const CRAWL_BYTES: usize = FRAME_BYTES_FULL / 2;
 /// The longest that one link has the path to itself.
 const ALONE_MS: u64 = 30_000;
+/// A mailbox confirms a slow frame every 3 s, so an upload has stalled once it says nothing for this long.
+const STALLED_MS: u64 = 5_000;
 
 /// The link that has the path for as long as it owes answers or carries an upload, and the peers that gave way to it.
 pub(super) struct Alone {
@@ -46,8 +48,7 @@ impl Node {
         let now_ms = self.now.monotonic_ms;
         let Some(state) = self.net.links.get_mut(&link) else { return };
         state.session.note_arriving(bytes, now_ms);
-        let peer = state.session.peer;
-        if bytes < CRAWL_BYTES && state.asked > 0 && self.note_crawl(link, peer) {
+        if bytes < CRAWL_BYTES && state.asked > 0 && self.note_crawl(link, bytes) {
             self.reconnect(link);
         }
     }
@@ -55,21 +56,25 @@ impl Node {
     /// The same for an upload, which crawls if a mailbox confirms only the start of a full frame.
     pub(super) fn note_leaving(&mut self, link: LinkId) {
         let Some(Link { session, .. }) = self.net.links.get(&link) else { return };
-        let peer = session.peer;
-        if matches!(session.leaving_bytes(), Some(1..FRAME_BYTES_FULL))
-            && self.is_mailbox(peer)
-            && self.note_crawl(link, peer)
+        if let Some(bytes @ 1..FRAME_BYTES_FULL) = session.leaving_bytes()
+            && self.is_mailbox(session.peer)
+            && self.note_crawl(link, bytes)
         {
             self.outputs.push(Output::Cut(link));
             self.reconnect(link);
         }
     }
 
-    /// Returns whether `link` must give way to one that crawled before it.
-    fn note_crawl(&mut self, link: LinkId, peer: PeerKey) -> bool {
+    /// Returns whether `link` must give way to one that crawled before it. `bytes` of its slow frame
+    /// have crossed.
+    fn note_crawl(&mut self, link: LinkId, bytes: usize) -> bool {
+        let Some(Link { session, .. }) = self.net.links.get(&link) else { return false };
+        // The wake has not been in vain, and this link may be the faster one.
+        let has_carried = session.moved_bytes() >= (bytes + FRAME_BYTES_FULL) as u64;
+        let peer = session.peer;
         let (is_taken, until_ms) = (self.is_path_taken(), self.now.monotonic_ms + ALONE_MS);
         let alone = self.net.alone.get_or_insert(Alone { link, until_ms, waiting: Vec::new() });
-        let gives_way = is_taken && alone.link != link && !alone.waiting.contains(&peer);
+        let gives_way = is_taken && !has_carried && alone.link != link && !alone.waiting.contains(&peer);
         alone.waiting.extend(gives_way.then_some(peer));
         gives_way
     }
@@ -84,6 +89,9 @@ impl Node {
     fn is_path_taken(&self) -> bool {
         let alone = self.net.alone.as_ref().filter(|it| self.now.monotonic_ms < it.until_ms);
         let state = alone.and_then(|it| self.net.links.get(&it.link));
-        state.is_some_and(|it| it.asked > 0 || it.session.leaving_bytes().is_some())
+        state.is_some_and(|Link { session, asked, .. }| match session.leaving_bytes() {
+            Some(_) => self.now.monotonic_ms < session.heard_ms + STALLED_MS,
+            None => *asked > 0,
+        })
     }
 }
