@@ -67,6 +67,42 @@ fn after_a_recovery_all_learn_in_one_wake_though_the_stolen_phone_stays_off() {
     assert_all_learn_in_one_wake(&mut world);
 }
 
+/// Bob's phone takes its seat while the first two of `relays` serve, and Bob recovers on a phone that
+/// came with none, after those two have been replaced. `awake` are online for the change.
+fn revokes_after_new_relays(relays: usize, awake: &[usize]) {
+    let mut world = World::unfounded(relays, |_| {});
+    let all = world.peers[OWNER].config.relays.clone();
+    let give = |world: &mut World, phone: usize, list: &[Contact]| {
+        let config = &mut world.peers[phone].config;
+        (config.relays, config.direct) = (list.to_vec(), Direct::Never);
+        world.restart(phone);
+    };
+    (0..PHONES).for_each(|phone| give(&mut world, phone, &all[..2]));
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    let bob = world.found(STOLEN, &[], &BOBS_GUARDIANS, 0);
+    world.only(&[&ROSTER[..], &BOBS_GUARDIANS].concat());
+    world.only(&[]);
+    (0..PHONES).for_each(|phone| give(&mut world, phone, &all[2..]));
+    give(&mut world, BOBS_OTHER, &[]);
+    world.only(&[&[OWNER], &OTHERS[..], &BOBS_GUARDIANS, awake].concat());
+    world.run_for(30_000);
+    let of = |id: JournalId| mailboxes(&id.0, &all[2..], 2);
+    let are_shared = of(bob).iter().any(|it| of(world.journal).contains(it));
+    assert_eq!(are_shared, awake.is_empty(), "only one way may lead to the ward's mailboxes");
+    recover(&mut world, bob);
+    assert_all_learn_in_one_wake(&mut world);
+}
+
+#[test]
+fn a_note_follows_its_wards_mailboxes_to_new_relays() {
+    revokes_after_new_relays(12, &[STOLEN]);
+}
+
+#[test]
+fn a_note_that_names_only_former_relays_is_taken_to_those_of_the_recovery_link() {
+    revokes_after_new_relays(4, &[]);
+}
+
 #[test]
 fn a_thief_who_has_the_note_deleted_hides_nothing() {
     let (mut world, bob) = world_with_bob(2, &[]);

@@ -22,6 +22,8 @@ use crate::{
 };
 
 const CONTEXT: &str = "kinfold:wards";
+/// The bits of a note's digest that stand for its mailboxes. The others stand for its seats.
+const MAILBOX_BITS: u64 = u32::MAX as u64;
 
 /// What one phone notes about one journal that it holds.
 #[derive(Serialize, Deserialize)]
@@ -55,11 +57,11 @@ impl Node {
         })
     }
 
-    /// Writes a note for each journal in which this phone's seats have changed, and deletes the
-    /// notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
+    /// Writes a note for each journal in which this phone's seats or mailboxes have changed, and
+    /// deletes the notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
     pub(super) fn note_wards(&mut self, journal: &mut Journal) -> Result<()> {
         let records = self.keeper.records().iter().filter(|_| journal.root.chain > 0);
-        let changed = records.filter(|(_, record)| !record.is_noted());
+        let changed = records.filter(|(id, record)| record.noted != self.note_digest(**id, record));
         for id in changed.map(|(id, _)| *id).collect::<Vec<JournalId>>() {
             let record = self.keeper.record(id)?;
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
@@ -67,7 +69,7 @@ impl Node {
             let mailboxes = self.mailboxes_to_name(id);
             let invitation = Invitation { mailboxes, ..record.invitation(id, record.role) };
             let note = encode(&Note { invitation, revocations });
-            let noted = note_digest(record);
+            let noted = self.note_digest(id, record);
             let key = Key::new(CONTEXT, format!("{id}/{}", self.card()?.contact.key));
             let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
             match self.write_mutation(journal, &key, Lane::Main, value, Lost::Dismiss) {
@@ -78,6 +80,13 @@ impl Node {
             }
         }
         self.seal(journal)
+    }
+
+    /// Changes with all that makes it worth writing a journal's note again. It has none once it is left.
+    fn note_digest(&self, id: JournalId, record: &Record) -> Option<u64> {
+        let seats = seats_digest(record)?;
+        let mailboxes = (self.mailboxes_of(id), &record.mailboxes);
+        Some(seats | Hash::of("kinfold 1 ward mailboxes", &mailboxes).short() & MAILBOX_BITS)
     }
 
     /// Has the notes written again, because they may be gone or in another journal.
@@ -145,15 +154,14 @@ impl Note {
 }
 
 impl Record {
-    /// Whether the owner's own journal has a note of this record as it is now.
+    /// Whether the owner's own journal has a note of this record's seats as they are now.
     pub(in crate::node) fn is_noted(&self) -> bool {
-        self.noted == note_digest(self)
+        self.noted.map(|it| it & !MAILBOX_BITS) == seats_digest(self)
     }
 }
 
-/// Changes with all that makes it worth writing a journal's note again. It has none once it is left.
-fn note_digest(record: &Record) -> Option<u64> {
+fn seats_digest(record: &Record) -> Option<u64> {
     let Record { role, owner, contacts, card_key, seats, .. } = record;
     let digest = || Hash::of("kinfold 1 ward note", &(role, owner, contacts, card_key, seats));
-    (*role != Role::Device && !record.retired).then(|| digest().short())
+    (*role != Role::Device && !record.retired).then(|| digest().short() & !MAILBOX_BITS)
 }

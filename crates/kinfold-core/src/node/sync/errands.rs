@@ -33,12 +33,16 @@ impl Node {
         errands: impl Iterator<Item = (Statement, Invitation)>,
     ) {
         let (config, own) = (&self.config, self.keeper.phone().public());
+        // A phone that came with other relays may know of the present ones only through its own journal.
+        let record = self.own_journal().and_then(|id| self.keeper.records().get(&id));
+        let named = record.map_or(&[][..], |record| &record.mailboxes);
         let open = errands.map(|(statement, invitation)| {
             let Invitation { journal, contacts: mut fallback, mailboxes: mut peers, .. } =
                 invitation;
-            for relay in mailboxes(&journal.0, &config.relays, config.mailboxes) {
-                peers.retain(|noted| noted.key != relay.key);
-                peers.push(relay.clone());
+            let listed = mailboxes(&journal.0, &config.relays, config.mailboxes);
+            for relay in listed.into_iter().chain(named) {
+                let is_new = peers.iter().all(|noted| noted.key != relay.key);
+                peers.extend(is_new.then(|| relay.clone()));
             }
             fallback.retain(|phone| config.direct != Direct::Never && phone.key.0 != own);
             if peers.is_empty() || config.direct == Direct::Always {

@@ -74,7 +74,8 @@ impl Node {
         let peer = session.peer;
         let (is_taken, until_ms) = (self.is_path_taken(), self.now.monotonic_ms + ALONE_MS);
         let alone = self.net.alone.get_or_insert(Alone { link, until_ms, waiting: Vec::new() });
-        let gives_way = is_taken && !has_carried && alone.link != link && !alone.waiting.contains(&peer);
+        let gives_way =
+            is_taken && !has_carried && alone.link != link && !alone.waiting.contains(&peer);
         alone.waiting.extend(gives_way.then_some(peer));
         gives_way
     }
