@@ -23,4 +23,21 @@ Links that give way lose up to 3 s of bytes, or 6 s for an upload. An answer wit
 page of shelves: two mailboxes take turns, so that took five round trips, and the case still failed. Not reading from the other links: their sockets take in a whole frame anyway.
 Keeping a gift's turn while its bytes are confirmed: the first confirmation comes after the turn has passed, and one slow relay would keep a save from a fast one.
 
-**Limit.** A wake must last as long as its path needs for one frame, which is up to about 200 KB.
+## A good upload gave way to one that crawled
+
+Case good-upload-yields-to-crawler, found by the tester of small relays and refills (a model). It came with the fix for uploads. With one relay at 4 KB/s, four slow seconds at the other
+cut the upload to it for 30 s. So did a relay that won the path and then stalled.
+
+**Cause.** Any slow frame was taken for a sign of a shared path, and the first link kept the path whatever it did.
+
+**Fix.** The path is reserved only so that a wake carries some frame whole. So a link that has carried one never gives way, in either direction, and an upload that has had no confirmation
+for 5 s holds no path. Tests: `an_upload_that_has_carried_a_frame_is_not_cut` and `an_upload_that_has_stalled_cuts_no_other`.
+
+**Cost.** Links that have each carried a frame share a path that has become slow. If one relay crawls and the other is slow on its very first frame, that looks the same as a shared path,
+and the second still waits for up to 30 s.
+
+## Open: a wake that is shorter than one frame
+
+A wake must last as long as its path needs for one frame, which is up to about 200 KB. Test: `known_issue_wakes_that_are_each_shorter_than_a_frame_keep_a_chunk`.
+Smaller frames are no cure. A frame holds one stored run, whose only signature is on its last fact, so a relay cannot split it and a receiver cannot check a part. Signing each chunk would
+only lower the limit to 64 KiB, for new values. A cure stores unchecked bytes across wakes and resumes amid a run, which needs a new message, and a quota for bytes that nobody has signed.

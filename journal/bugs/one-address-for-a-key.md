@@ -22,5 +22,4 @@ at another address, or when it has failed and a fifth works. A token's relay may
 
 **Cost.** Each dead address ahead of the right one costs a wake one failed dial, until the phone has a newer signed list.
 
-**The load checker's "caught up while it was cut off"** (seeds 884004 and 884006 on 0de4695) is probably this fix at work. The checker gives each phone proxies of its own and cuts those, but a phone now keeps the address
-that a token gave for the same relay, which is another phone's proxy. Each flagged wake did receive bytes, and the first record shows the phone dialling a second port for one relay's key. The checker is unchanged.
+This fix let a token take over a path that worked: see [token-takes-over-a-relays-address.md](token-takes-over-a-relays-address.md).

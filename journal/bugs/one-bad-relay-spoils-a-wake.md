@@ -31,5 +31,6 @@ at 5 KB/s, a wake that had taken 7 s lasted until its limit.
 so news that only the slow one has is still fetched. Test: `a_wake_does_not_wait_for_the_answer_of_a_mailbox_that_has_been_outrun`.
 
 **Cost.** That wake takes 10.4 s, since the slow relay is still tried. One more dial, and other journals on that link ask again.
+Four journals were fetched on five kinds of path, three times each, with and without this fix: shared or not, and with up to 0.6 s for a round trip. On no path was the slowest wake slower with it.
 
 **Given up.** Ending the link as soon as it loses its turn: the new link would be untried, and get the turn again.

@@ -20,4 +20,3 @@ These have no case yet:
 - Outside a recovery, a guardian whose wakes last under a second leaves the refilling of a wiped relay to the devices.
 - A draft whose vault was copied back fails each `sync` until it is abandoned.
 - Parked rows that a repair could not make again outlive a compaction.
-- A wake that is shorter than one frame, of up to about 200 KB, keeps no chunk.

@@ -1,0 +1,18 @@
+# A revocation went only to relays that had been replaced
+
+Case: revocation-goes-to-old-relays. Found by the tester of the core under load and faults (a model), on 0de4695. 0.6.0 has it too.
+
+**How it showed.** Bob's phone guards Cy, and the relays are later replaced. Bob recovers on a phone that came with other relays. His stolen phone kept its seat with Cy for good.
+
+**Cause.** The note with the revocation named the ward's mailboxes of the day on which it was written. The new phone tried only those and its own list.
+
+**Fix.** A phone writes the note again when the ward's mailboxes change. A phone that was stolen before the change cannot, so a device also tries the relays that a token named
+for its own journal. A note's address for a listed relay is now tried too, after the listed one.
+
+**Tests.** `a_note_follows_its_wards_mailboxes_to_new_relays` and `a_note_that_names_only_former_relays_is_taken_to_those_of_the_recovery_link`.
+
+**Cost.** One small save for each ward whose mailboxes change, and one for each ward after the upgrade, which mends stale notes. Each counts among the 1,024 notes of removed phones
+that a device reads, oldest first: with 30 wards, that is about 30 changes of each one's mailboxes in a phone's life. The digest in the vault keeps its size, and half of it now stands for the mailboxes.
+That half does not count when a removed phone asks whether it has noted a seat, since it can write no more notes.
+
+**What remains.** If the note is stale, the new phone's app has none of the present relays, and Bob's and Cy's journals share no mailbox, nothing names Cy's. Bob must then tell Cy.
