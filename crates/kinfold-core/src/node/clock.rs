@@ -74,12 +74,15 @@ impl Node {
     }
 
     /// Whether the wait that ends at `until_s` is over. If not, the phone keeps counting, and does
-    /// its duties for `journal` again in time.
+    /// its duties for `journal` again in time. If so, it must fetch again before it votes or leaves,
+    /// since what peers said during the wait may lack a cancel.
     pub(super) fn has_waited(&mut self, journal: JournalId, until_s: u64) -> bool {
         let left_s = until_s.saturating_sub(self.steady_s());
         if left_s > 0 {
             self.keeper.keep_clock();
             self.arm(Timer::Due(journal), left_s.min(LOOK_EVERY_S) * 1000);
+        } else {
+            self.hear_since(journal, until_s);
         }
         left_s == 0
     }

@@ -71,8 +71,7 @@ impl Node {
                 (_, true) if !node.has_roster_of(journal, &asked)? => Answer::Waiting(UNTIMED),
                 // The wait is for the owner, who cannot see a request until it is passed on.
                 (_, true)
-                    if journal.epoch.circle.wait_s > 0
-                        && journal.poll(&mut node.rows)?.proposal(asked.id()).is_none() =>
+                    if journal.epoch.circle.wait_s > 0 && !node.is_abroad(journal, question)? =>
                 {
                     Answer::Waiting(UNTIMED)
                 }
@@ -109,6 +108,14 @@ impl Node {
         let is_later = |request: &Request| request.generation > journal.epoch.generation;
         Ok(journal.root.chain >= self.keeper.record(journal.id)?.chain.max(1)
             && !matches!(&asked.motion, Motion::Recover(request) if is_later(request)))
+    }
+
+    /// Whether another guardian's stance names this request. Its own may never have left the phone.
+    fn is_abroad(&mut self, journal: &Journal, request: Hash) -> Result<bool> {
+        let own = &self.keeper.record(journal.id)?.seats;
+        let stances = journal.stances(&mut self.rows)?;
+        let others = stances.iter().filter(|(by, _)| !own.contains(by));
+        Ok(others.flat_map(|(_, stance)| &stance.requests).any(|(it, _)| it.id() == request))
     }
 
     /// A yes to a recovery that is given now, with the steady time at which its wait is over.

@@ -23,6 +23,7 @@ mod mailboxes;
 mod moving;
 mod offers;
 mod orphans;
+mod out_of_reach;
 mod outdated;
 mod overload;
 mod phases;

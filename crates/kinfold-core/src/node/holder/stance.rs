@@ -5,7 +5,7 @@ use crate::node::Node;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;
 use crate::statement::{Body, Stance};
-use crate::{Answer, Hash, Result};
+use crate::{Answer, Hash, Request, Result};
 
 impl Node {
     /// Publishes this guardian's stance if it has changed.
@@ -45,9 +45,29 @@ impl Node {
         if guardian.stance.is_some() || stance != Stance::default() {
             let hash = Some(Hash::of("kinfold 1 stance", &(me.1, &stance)));
             if hash != guardian.stance {
+                let is_open = stance.requests.iter().any(|(_, said)| said.is_none());
                 self.say(journal, me.1, 0, Body::Stance(stance))?;
                 self.keeper.record_mut(id)?.guardian.stance = hash;
+                if is_open && journal.epoch.circle.wait_s > 0 {
+                    self.hear_afresh(id);
+                }
             }
+        }
+        self.time_yeses(journal)
+    }
+
+    /// Starts the wait of each yes, once a peer has answered after the stance that names its request.
+    fn time_yeses(&mut self, journal: &Journal) -> Result<()> {
+        let is_untimed = |(request, answer): &(Request, Answer)| {
+            *answer == Answer::Waiting(UNTIMED) && request.generation <= journal.epoch.generation
+        };
+        if self.net.has_fetched(journal.id)
+            && self.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed)
+        {
+            let timed = self.timed_yes(journal);
+            let requests = self.keeper.record_mut(journal.id)?.guardian.requests.iter_mut();
+            requests.filter(|asked| is_untimed(asked)).for_each(|(_, answer)| *answer = timed);
+            self.due.insert(journal.id);
         }
         Ok(())
     }
@@ -93,10 +113,10 @@ impl Node {
                 Answer::Waiting(_) | Answer::Approved if request.generation > generation => {
                     *answer = Answer::Waiting(UNTIMED);
                 }
-                Answer::Waiting(UNTIMED) => {
-                    *answer = self.timed_yes(journal);
-                    self.due.insert(journal.id);
+                Answer::Waiting(UNTIMED) if journal.epoch.circle.wait_s == 0 => {
+                    *answer = Answer::Approved;
                 }
+                Answer::Waiting(UNTIMED) => {}
                 Answer::Waiting(until_s) if self.has_waited(journal.id, until_s) => {
                     *answer = Answer::Approved;
                 }

@@ -126,6 +126,13 @@ impl Node {
         if ended.clone().any(|it| it.left_s(self.steady_s()) > 0) {
             return Ok(true);
         }
+        // A cancel may lie in a mailbox, which other guardians know no more of than this one does.
+        let over_s = ended.clone().map(|it| it.until_s).max().unwrap_or_default();
+        if !self.net.has_fetched_mail(journal.id)
+            && !self.has_waited(journal.id, over_s.saturating_add(GRACE_S))
+        {
+            return Ok(true);
+        }
         // An objection stands across epochs, so a thief cannot outrun it by rotating.
         let opposition = journal.opposition(&mut self.rows)?;
         // Nor must a removal come too late, or a recovery that it has said yes to.
@@ -133,7 +140,9 @@ impl Node {
             |change: &Change| matches!(change, Change::CancelCompactions | Change::RemoveDevice(_));
         Ok(ended.any(|it| opposition.holds_back(it))
             || poll.proposals.values().filter_map(Proposal::change).any(cancels)
-            || self.awaits_recovery(journal)?)
+            || self.awaits_recovery(journal)?
+            // Any of those waits may have ended just now.
+            || !self.net.has_fetched(journal.id))
     }
 
     /// Whether a yes of this guardian's to a recovery is held back, or became final in the last 30

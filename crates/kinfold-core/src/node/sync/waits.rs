@@ -24,6 +24,9 @@ const LAG_MS: u64 = 500;
 
 #[derive(Default)]
 pub(super) struct Waits {
+    /// The steady time from which answers count, and whether earlier ones were set aside.
+    since_s: Option<u64>,
+    hears_afresh: bool,
     /// The mailboxes that have sent the statements that this phone lacked, in this wake.
     answered: Vec<PeerKey>,
     /// Whether no mailbox is still to do so, and whether a vote has waited for that.
@@ -52,6 +55,12 @@ impl Waits {
 impl Net {
     pub fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
+    }
+
+    /// Whether it has fetched from a mailbox, or the journal has none.
+    pub fn has_fetched_mail(&self, id: JournalId) -> bool {
+        let has = |it: &Topic| it.mailboxes.is_empty() || !it.waits.answered.is_empty();
+        self.topics.get(&id).is_some_and(has)
     }
 
     /// Whether it has fetched, and still has a channel on which news would leave.
@@ -97,6 +106,29 @@ impl Net {
 }
 
 impl Node {
+    /// Lets no answer so far count, as in a new wake, and asks each peer again. A link can be dead
+    /// for days before that shows, so only a new answer proves that this phone is in touch.
+    pub(in crate::node) fn hear_afresh(&mut self, id: JournalId) {
+        let since_s = Some(self.steady_s());
+        let Some(Topic { waits, channels, .. }) = self.net.topics.get_mut(&id) else { return };
+        *waits = Waits {
+            since_s,
+            hears_afresh: true,
+            lost_until_ms: waits.lost_until_ms,
+            ..Waits::default()
+        };
+        channels.iter_mut().for_each(Channel::ask_afresh);
+        self.net.stirred.insert(id);
+    }
+
+    /// The same, if any answer that counts may be to a question from before the steady time `at_s`.
+    pub(in crate::node) fn hear_since(&mut self, id: JournalId, at_s: u64) {
+        let since_s = self.net.topics.get(&id).and_then(|topic| topic.waits.since_s);
+        if since_s.is_some_and(|since_s| since_s < at_s) {
+            self.hear_afresh(id);
+        }
+    }
+
     /// The closings with which this phone takes over epoch `number` (R10). After a removal, a late
     /// closing may name what the removed device wrote afterwards. So none stands in for one of the
     /// commit's own while the facts of that may still come.
@@ -159,6 +191,7 @@ impl Node {
         let vote_ms = waits.vote_ms(self.now.monotonic_ms);
         waits.has_put_off_vote |= vote_ms.is_some();
         vote_ms.inspect(|at_ms| self.timers.arm(Timer::Due(id), *at_ms)).is_some()
+            || !waits.has_fetched
     }
 
     /// Whether the slower peers have had their chance in this wake, and no vote waits for them.
@@ -195,16 +228,28 @@ impl Node {
     }
 
     pub(super) fn mark_fetched(&mut self, id: JournalId, link: LinkId) {
-        let peer = self.net.channel(id, link).filter(|it| it.is_mailbox).map(|it| it.reader.peer);
+        let (now_s, channel) = (self.steady_s(), self.net.channel(id, link));
+        if channel.as_ref().is_some_and(|it| it.is_outdated) {
+            return;
+        }
+        let peer = channel.filter(|it| it.is_mailbox).map(|it| it.reader.peer);
         let Some(waits) = self.net.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
             return;
         };
         if let Some(peer) = peer.filter(|peer| !waits.answered.contains(peer)) {
             waits.answered.push(peer);
+            if waits.answered.len() == 1 {
+                self.due.insert(id);
+            }
         }
         if !std::mem::replace(&mut waits.has_fetched, true) {
             waits.fetched_ms = self.now.monotonic_ms;
             self.due.insert(id);
+            // It has been out of reach, so a dial that failed meanwhile says nothing of that mailbox.
+            let waited_s = now_s.saturating_sub(*waits.since_s.get_or_insert(now_s));
+            if waits.hears_afresh && waited_s * 1000 > VOTE_PATIENCE_MS {
+                self.dial_afresh();
+            }
         }
         self.review_mailboxes(id);
     }
@@ -218,7 +263,9 @@ impl Node {
     pub(super) fn review_drained(&mut self, id: JournalId) {
         self.review_mailboxes(id);
         let (now_ms, is_denied) = (self.now.monotonic_ms, self.net.is_denied(id));
+        let now_s = self.steady_s();
         let Some(topic) = self.net.topics.get_mut(&id) else { return };
+        topic.waits.since_s.get_or_insert(now_s);
         if !std::mem::replace(&mut topic.waits.was_denied, is_denied) && is_denied {
             self.due.insert(id);
         }

@@ -1,0 +1,33 @@
+# A phone that stayed online took an old answer for a new one
+
+Cases: cut-off-guardians-outrun-cancel and served-wait-runs-unheard, found by the tester of the core under load and faults (a model). 0.6.0 has both.
+
+**How it showed.** Guardians under `serve` were out of reach when a deletion's wait ended. They approved the end, and the identity was erased although
+the owner's cancel had lain in both mailboxes in time. A recovery's wait ran out in the same way before the request had reached anyone.
+
+**Cause.** "A phone fetches before it signs" was a flag that was set once, and stayed set for as long as the phone was online. Clearing it when the last link ends is
+not enough, since a phone that has slept does not know yet that its link is dead.
+
+**Fix (R12, R17, R18).** `hear_afresh` sets aside all answers so far, and asks each peer again. The phone signs nothing more until one has answered.
+
+| When | So that |
+| --- | --- |
+| Any wait ends, and an answer may be older than that (`has_waited`) | A guardian approves no release or end, and a leaver drops no copy, on old news |
+| A stance names an open request, or a guardian resigns | The wait or the notice begins only once a peer has answered after it |
+
+A release or an end also needs an answer from a mailbox, or 30 more days. Guardians that listen dial each other during an outage, and none of them has the cancel.
+A phone that comes back dials its other mailbox at once, so that a failure from amid the outage does not stand for that mailbox's answer.
+
+**Argument.** Guardians only approve later than before, so agreement is untouched. A cancel that a mailbox stored before the wait's end is in each answer of that mailbox
+to a later question. One question after the end is enough, so a wake that begins after it pays nothing.
+
+**Model check.** `in_each_order_of_outages_a_deletion_ends_unless_a_mailbox_got_a_cancel` plays production nodes through each order of two outages or returns and a cancel, with links that end and links that fall
+silent. Without the first row it finds the bug.
+
+**Tests.** `tests/node/out_of_reach.rs`. Each of the rules has one that fails without it.
+
+**Cost.** One more round trip in the wake in which a wait ends or a request is passed on. A yes that is given offline is timed from the next wake, unless another guardian has passed the request on.
+Phones that reach only each other release and delete 30 days late.
+
+**Given up.** Waiting for every mailbox: one dead relay would then put off each deletion. So a cancel that reached only one mailbox is missed if a quorum cannot reach that one
+from then until the end. That is the [known issue of lost mailboxes](cancel-lost-with-its-mailboxes.md).
