@@ -53,7 +53,8 @@ fn they_hold_on_seeds_that_have_failed() {
     let honest = honest.map(|seed| (Kind::Honest, seed));
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
     let moves = [551, 2659, 51_003_322, 51_008_845].map(|seed| (Kind::Moves, seed));
-    for (kind, seed) in narrow.into_iter().chain(moves).chain(honest).chain(others) {
+    let edits = [7_310_190, 93_000_444].map(|seed| (Kind::Edits, seed));
+    for (kind, seed) in narrow.into_iter().chain(moves).chain(edits).chain(honest).chain(others) {
         let summary = hostile::run(kind, seed..seed + 1, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     }

@@ -14,6 +14,7 @@ use crate::sim::{HostId, Settings};
 
 /// The identity that is checked.
 pub(super) const OWNER: &str = "owner";
+pub(super) const SMALL_QUOTA_BYTES: u64 = 2 << 10;
 /// An identity that only shares the owner's guardians, and so their links, caches and quotas.
 pub(super) const NEIGHBOUR: &str = "neighbour";
 
@@ -267,7 +268,8 @@ impl Plan {
     }
 
     fn limits(&self, roomy: Limits) -> Limits {
-        let journal_bytes_max = if self.small_quota { 2 << 10 } else { roomy.journal_bytes_max };
+        let journal_bytes_max =
+            if self.small_quota { SMALL_QUOTA_BYTES } else { roomy.journal_bytes_max };
         let chain_bytes_max = self.chain_bytes_max.unwrap_or(roomy.chain_bytes_max);
         let roomy = Limits { journal_bytes_max, chain_bytes_max, ..roomy };
         if !self.cramped || self.narrow.is_some() {

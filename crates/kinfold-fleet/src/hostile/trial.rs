@@ -18,7 +18,7 @@ use super::ledger::{Entry, Ledger, Outcome, Values};
 use super::lies::Turned;
 use super::life::Life;
 use super::moving::Change;
-use super::plan::{OWNER, Plan};
+use super::plan::{OWNER, Plan, SMALL_QUOTA_BYTES};
 use super::weather::{Deed, Foul};
 use super::{Kind, truth};
 use crate::actor;
@@ -414,18 +414,24 @@ impl<'a> Trial<'a> {
             return Ok(());
         };
         let open = self.ledger.0.values().filter(|entry| entry.outcome.is_none() && !entry.harmed);
-        // A large orphan stays on its phone, which saves it again or tells its user.
-        let is_large_orphan = |entry: &&Entry| {
+        // An orphan is no pending save. A large one stays on its phone, which saves it again or tells
+        // its user, and so does any in a full journal.
+        let is_full = || {
+            let status = truth::status(self.world.disk(phone), self.journal);
+            self.plan.small_quota && status.is_some_and(|it| it.bytes > SMALL_QUOTA_BYTES)
+        };
+        let is_kept_back = |entry: &&Entry| {
             let history = truth::versions(
                 self.world.disk(phone),
                 entry.key().unwrap_or_default(),
                 Scope::History,
             );
             let version = history.iter().find(|it| Some(it.save.fact) == entry.fact);
-            version
-                .is_some_and(|it| (it.state, it.save.log.lane) == (SaveState::Orphaned, Lane::Bulk))
+            version.is_some_and(|it| {
+                it.state == SaveState::Orphaned && (it.save.log.lane == Lane::Bulk || is_full())
+            })
         };
-        let pending = open.filter(|entry| entry.phone == phone && !is_large_orphan(entry));
+        let pending = open.filter(|entry| entry.phone == phone && !is_kept_back(entry));
         let pending = Vec::from_iter(pending.filter_map(|entry| entry.fact));
         if wake.caught_up(&mut self.world, phone, self.journal, &pending)? {
             self.record("caught_up_checked", phone, format_args!(""));
