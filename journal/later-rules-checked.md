@@ -37,3 +37,31 @@ The model of R13 exempts one history, which the argument had named. An earlier r
 in one change that crashes. The guardian goes on from a backup, receipts that fact in the same epoch, and closes two epochs. Then the crashed folder is put back at the
 upgrade. Its closing stands, though it lacks the fact. That makes no second commit, but a take-over by that commit's closings could miss the fact. The
 vault has only its last closing, so nothing tells this folder from a sound one whose commit may be the last copy.
+
+## The last changes to R16 and R17
+
+These run real nodes, in `tests/node`. Each has an ignored test with the wider bounds in brackets. The wrong rules were put into the production code once, by hand.
+
+| Change | Check | What it tries | Holds in each |
+| --- | --- | --- | --- |
+| R16: when a base is taken back | `agreement/bases.rs` | Every order of up to three of four meetings (four of six, with and without restarts), and then the only source is lost | No base goes that a quorum has vouched for. The recovery ends, and its next save is acknowledged. |
+| R16: deletes in the spare log from half of the quota | `space/spare.rs` | Every two (four) puts and deletes of two keys, with a concurrent put, in a journal with room and in a full one | The values are as R5 says. A write is acknowledged exactly if all up to it fit, and only if it is held. |
+| R17: a no against a request | `cancels/model.rs` | Every order of a cancel, two cancels or an objection, with the yeses and another commit (each kind, and one more wake) | No deletion outlasts the no, and the no stops no later one. |
+| R17: a cancel whose seat ends | `cancels/leaving.rs`, with no wider test | A cancel before each wake of the agreement on a removal or a recovery | The values stay exactly if it was passed on, and later compactions go on. |
+
+| Wrong rule | What fails |
+| --- | --- |
+| Take the first base back at once | A save follows a base that fits nowhere. |
+| Keep it if any guardian has vouched for it | The recovery never ends. |
+| End the recovery while it is in doubt | A save follows a base that fits nowhere. |
+| No spare log below the quota | A delete waits for a later put. |
+| The spare log for every delete | A delete passes a pending put. |
+| A removal leaves a proposed deletion | The deletion outlasts the no. |
+| A cancel leaves another device's request | The same |
+| An objection to the question is no cancel | The same |
+| A cancel counts only once it is committed | The same |
+| A phone's earlier cancel is not done with its later one | The no comes back, and ends a later deletion. |
+| A removed device's cancel does not count, or not after a recovery | The values go early. |
+
+The first three found no fault in the rules. That of bases found one in a test: the lost guardian of `a_base_that_fits_nowhere_is_replaced_though_the_lost_guardian_vouched_for_it`
+had no room for the base, and so had never vouched. It now has room, and the test asserts that it holds the base. The fourth came with [its fix](bugs/removal-sheds-compact-cancel.md).

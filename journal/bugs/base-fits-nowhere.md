@@ -16,7 +16,7 @@ so no save descends from a base that fits nowhere.
 R11 already check for any choice of closings. A device takes a base back only while its seat has written nothing but bases, and nothing descends from it.
 A receipt names every live fact of its lane that the guardian holds, so one for the second base alone shows that its guardian lacked the first after the second
 was signed. With n - t + 1 of those, no quorum had acknowledged the first by then. If a peer brings it later, it returns as a pending fact of an earlier log,
-just as after a lost data folder. The taking back has this argument and tests, but no model of its own.
+just as after a lost data folder. [A model check](../later-rules-checked.md#the-last-changes-to-r16-and-r17) covers the taking back.
 
 **Faults of the first fix.** It took the base back at once, unless some guardian was known to have vouched for it. So a receipt from the very guardian that was
 then lost left the recovery stuck (full-recovery-still-stuck, found by the tester of cancels and restores, a model). And a quorum whose receipts had not arrived

@@ -55,6 +55,10 @@ Test: `known_issue_a_delete_behind_a_put_that_does_not_fit_is_shown_as_acknowled
 **Given up.**
 
 - Calling the original acknowledged with its copy. No guardian holds it (P1), and apps may conclude that the earlier saves of its log are safe.
-- The spare log for a delete behind a pending save. A rename would then lose its old key before the new one is safe.
+- The spare log for a delete behind a pending save. This was built, and the open test then passed. But the model in `tests/node/space/spare.rs` failed at once: after a
+  put of one key and a delete of another, the delete is acknowledged without the put. So a rename would lose its old key before the new one is safe.
 - Starting at four fifths, where devices warn: the seed's journal was 3 bytes short of that. No share is right for all cases, and none at all would give
   nearly every device another log.
+
+**Why there is no fix.** An offline device must return the delete's head without knowing whether holders have room. If that fact descends from the pending put, no guardian
+of a full journal can store it (R1), and "pending" is the truth. If it does not, it can be acknowledged without the put even in a journal with room.

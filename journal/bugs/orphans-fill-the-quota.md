@@ -57,3 +57,30 @@ Orphans stop at half of the reserve and at three quarters of the phone's total, 
 `wakes` excused the facts of any ended seat. It now also asks that the phone holds the base, and that the peer is neither a guardian nor a relay.
 
 **Cost.** A full phone stores orphans that it used to put off until space came back. Past half of the reserve, which takes a thief, `sync` exits with 6.
+
+## The simulator took a kept-back orphan for a pending save
+
+In `edits` 93000444, a device that was added again caught up, and no peer had its save. The save was a small orphan in a full journal, which stays on its phone by the first fix.
+The phone showed it as an orphan, and counted none as pending. The check knew that rule only for large orphans. It now also lets one pass that the phone shows as an orphan
+while its journal is past the quota.
+
+## The attempt to free orphans
+
+For the open case uploaded-orphans-keep-their-room. A survey took an orphan for replaced once a settled write dismissed it, and a compaction named it below the orphan's own head.
+Replicas needed to hold such a head, but not to have settled it. A discarded film of 700 KB was then followed for 400 days on real nodes:
+
+| Who held it | Result |
+| --- | --- |
+| Every phone | Freed everywhere |
+| All but one metered device | Never freed. That device could not check the compaction, so devices cancelled it again and again. Each cancel ends all other waits too. |
+| Only its own phone | Never freed, since no guardian had the head. |
+
+It was given up there, because each way on risks more than space:
+
+- A device that lacks the head could pass the check unseen. A thief could then have an orphan dropped that nobody has discarded, which may be a save's only copy.
+- Everyone could be made to fetch the head. But nothing keeps an orphan through a guardian change or a wipe. A guardian that gets a part of the log without bodies, and never its
+  head, cannot tell it from a stripped rival, and would vouch for nothing again.
+- Settling a discarded orphan, so that it goes like any value, acknowledges a removed device's write (P63).
+- Leaving orphans out of the count frees no disk. A thief makes orphans at will by adding and removing seats, so it needs a bound, and is then just a larger quota.
+
+A sound cure needs orphan heads that are carried like acknowledged facts without being so, which is a change to R9 and R10. Until then, raising `journal_bytes_max` gives the room back.

@@ -18,3 +18,15 @@ sound because what was replaced stays replaced. A check fails or passes only by 
 **What the steps broke.** history-lists-half-dropped-value, found by the tester of relays and full journals (a model). Between two steps, history listed a value whose
 first chunks were gone, because it looked only at the last fact. It now looks at the first chunk too, which costs one chunk's read for each large value once anything
 was released. Test: `history_lists_no_value_that_a_release_has_half_dropped`.
+
+## A survey still took 64 bytes for each replaced write
+
+Found by reading. Within the default quota that could reach over 100 MB (P5).
+
+**Fix.** A survey keeps the replaced, the needed and the released positions as bitmaps, and sums the lengths as it reads. If a replaced write shares a position with a
+needed one, as in a forked log, it reads the index a second time for exact sums. Each step saves the bitmaps, in place of its finds.
+
+**Tests.** `a_survey_holds_bits_for_replaced_writes_however_they_are_scattered` was the expected failure. It now measures bytes, and mixes live writes among the replaced.
+The test of steps above saw a step by the number of the survey's rows, and now by their contents.
+
+**Cost.** About 4 bits for each fact remain, which the quota bounds to 2 MiB. The sums that time a compaction go by what waited at each step, so one may come a look early or late.
