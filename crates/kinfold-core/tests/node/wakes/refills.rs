@@ -111,6 +111,34 @@ fn a_guardian_that_has_closed_its_epoch_is_no_witness() {
 }
 
 #[test]
+fn a_guardian_that_has_not_taken_over_is_no_witness() {
+    let (mut world, new) = (World::new(2), &SPARE[..3]);
+    world.only(&[]);
+    crate::agreement::change_guardians(&mut world, &[5, 6], new);
+    world.wake(&[&[OWNER], new].concat());
+    // Only the leavers get the photo, and the first newcomer gets the commit without it.
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "photo", &bytes(1, 4 * PHOTO_BYTES));
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.acked(OWNER, save) && epoch(&mut world, OWNER) == 1);
+    world.only(&[]);
+    world.set_online(new[0], true);
+    while world.status(new[0]).bytes < PHOTO_BYTES as u64 / 4 {
+        world.run_frames(1);
+    }
+    wipe_both(&mut world);
+    for &phone in [new, new, &[SECOND]].concat().iter() {
+        assert_eq!(sync(&mut world, phone), BOTH, "{phone}");
+    }
+    world.wake(&[&[2], new].concat());
+    world.only(&[]);
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert!(world.settled(SECOND, "photo") == [bytes(1, 4 * PHOTO_BYTES)]);
+}
+
+#[test]
 fn an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited() {
     for (phone, role) in [(SECOND, Role::Device), (2, Role::Guardian), (SPARE[0], Role::Device)] {
         let mut world = World::new(2);
