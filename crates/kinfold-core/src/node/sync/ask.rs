@@ -122,7 +122,9 @@ impl Node {
         // This phone's own want of room is reported once, and not for each peer. An orphan that did
         // not fit counts only if it has kept other facts out.
         let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
-        let is_full = question.is_full || (question.has_no_room && !question.has_stored);
+        // A fork may still fit, and only an exact question brings that.
+        let is_full =
+            question.is_full || (question.has_no_room && question.is_exact && !question.has_stored);
         if is_full && lacking.iter().any(is_needed) {
             self.net.topics.entry(id).or_default().evidence.is_full = true;
         }
