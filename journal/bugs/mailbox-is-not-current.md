@@ -18,7 +18,7 @@ No rule of R1 to R19 changes.
 
 | How it showed | Cause | Fix | Test in `wakes/refills.rs` |
 | --- | --- | --- | --- |
-| Guardians that had slept through a guardian change ended a refill. | One of them had closed the epoch, and had not heard of the commit. | It is no witness. Nor is one that has not taken over, and a word counts only under the deal that it was given for. | `a_guardian_that_has_closed_its_epoch_is_no_witness` |
+| Guardians that had slept through a guardian change ended a refill. | One of them had closed the epoch, and had not heard of the commit. | It is no witness. Nor is one that has not taken over, and a word counts only under the deal that it was given for. | `a_guardian_that_has_closed_its_epoch_is_no_witness`, `a_guardian_that_has_not_taken_over_is_no_witness` |
 | A replaced phone filled wiped relays, and believed them. | All devices together ended a refill for themselves. | Devices close no gap. | `a_device_that_a_recovery_has_replaced_ends_no_refill` |
 | A seated phone with a second acceptance and no data folder took an empty relay's `Denied` for having no seat. | An empty relay denies everyone. | A denial counts only from a current mailbox with each commit that the phone has held or was invited after. | `an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited` |
 | A relay that was down during a save looked current while the other was down. | A restart left no trace. | Each start, and each pause of over a second or two, is a gap in every mailbox. Since nothing was lost, all of a journal's mailboxes together close it. So the restart of an only relay, or of both, fails no wake. | `a_relay_that_was_down_is_no_evidence_by_itself_until_a_quorum_has_filled_it`, and those after it |

@@ -1,6 +1,5 @@
 # Open bugs that have an argument, and no attempt
 
-A member with no room, and a metered guardian that has lost its copy, have their tests and arguments in [small-relay-and-metered-member.md](small-relay-and-metered-member.md).
 
 One more has a test and an argument:
 
@@ -13,7 +12,6 @@ These have no case yet:
 - An upgrade from a data folder whose last change, under an earlier release, closed an epoch, committed and fetched a fact and then crashed, can let a take-over
   miss an acknowledged fact. [later-rules-checked.md](../later-rules-checked.md) has the history, which the model of R13 exempts.
 - A handover that was stored and never recorded in the vault could leave the phone, if the store's last change is damaged too. It is for a deal that has won.
-- Outside a recovery, a guardian whose wakes last under a second leaves the refilling of a wiped relay to the devices.
 - A draft whose vault was copied back fails each `sync` until it is abandoned.
 - Parked rows that a repair could not make again outlive a compaction.
 - A removed device's cancel of a compaction is lost if a guardian change wins before any device has carried it out.
