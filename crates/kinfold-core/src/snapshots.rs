@@ -97,6 +97,10 @@ fn messages() {
         Message::Refilling(Some(crate::wire::Gap::Lost)),
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
+        Message::Former(vec![crate::Contact {
+            key: crate::PeerKey([2; 32]),
+            address: Some("relay:1".into()),
+        }]),
     ];
     insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
 }

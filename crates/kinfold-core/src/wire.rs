@@ -108,7 +108,13 @@ pub(crate) enum Message {
     Filled(Witness),
     /// From a relay, before `Full`: no limit is the cause.
     DiskFull,
+    /// From a relay, before `Unadmitted`: relays that have left the list, and that would sign a pass
+    /// if they held the journal before passes.
+    Former(Vec<crate::Contact>),
 }
+
+/// The most relays in a [`Message::Former`].
+pub(crate) const FORMER_RELAYS_MAX: usize = 4;
 
 /// Why a mailbox may lack acknowledged facts or commits, the worst last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -260,6 +260,9 @@ impl Mailbox {
         let is_banned = relay.passes.is_banned(self.id);
         if is_banned || self.lacks_pass(journal, relay) {
             caller.counters.unadmitted_sent += 1;
+            if let Some(former) = relay.passes.former_mailboxes(self.id).filter(|_| !is_banned) {
+                caller.session.send(self.id, &Message::Former(former));
+            }
             caller.session.send(self.id, &Message::Unadmitted { is_banned });
             return Ok(());
         }

@@ -9,7 +9,8 @@ use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 use super::{Mailboxes, lock};
 use crate::crypto::SigningSecret;
 use crate::rows::{RowKey, Rows, Table};
-use crate::{JournalId, Pass, PeerKey, Result, Time};
+use crate::wire::FORMER_RELAYS_MAX;
+use crate::{Contact, JournalId, Pass, PeerKey, Result, Time, mailboxes};
 
 /// What a relay needs in order to require passes.
 pub struct PassTerms {
@@ -26,6 +27,8 @@ pub(super) struct Passes {
     terms: OnceLock<PassTerms>,
     /// The relays whose passes count.
     relays: RwLock<BTreeSet<PeerKey>>,
+    /// Those of them that phones no longer pick.
+    former: RwLock<Vec<Contact>>,
     banned: RwLock<BTreeSet<JournalId>>,
 }
 
@@ -40,6 +43,11 @@ impl Mailboxes {
     pub fn trust_relays(&self, relays: impl IntoIterator<Item = PeerKey>) {
         *self.passes.relays.write().unwrap_or_else(PoisonError::into_inner) =
             BTreeSet::from_iter(relays);
+    }
+
+    /// Names these relays to the phones that it refuses, in place of the last that it was told of.
+    pub fn name_former_relays(&self, relays: Vec<Contact>) {
+        *self.passes.former.write().unwrap_or_else(PoisonError::into_inner) = relays;
     }
 
     /// Refuses exactly these journals, with or without a pass, and forgets their mailboxes. The
@@ -75,6 +83,13 @@ impl Passes {
 
     pub fn is_needed_by(&self, id: JournalId) -> bool {
         self.terms.get().is_some_and(|terms| terms.admitted.binary_search(&id).is_err())
+    }
+
+    /// The former relays that are the likeliest to have held the journal, if there are any.
+    pub fn former_mailboxes(&self, id: JournalId) -> Option<Vec<Contact>> {
+        let former = read(&self.former);
+        let likeliest = mailboxes(&id.0, &former, FORMER_RELAYS_MAX).into_iter().cloned();
+        (!former.is_empty()).then(|| likeliest.collect())
     }
 
     pub fn accepts(&self, pass: &Pass, id: JournalId) -> bool {

@@ -112,6 +112,9 @@ impl Admitting {
     pub fn follow(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
         let listed = service.settings.directory.relays();
         mailboxes.trust_relays(listed.iter().chain(&service.options.relays).map(|relay| relay.key));
+        let has_left = |relay: &&Contact| listed.iter().all(|it| it.key != relay.key);
+        mailboxes
+            .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
         mailboxes.follow_list(service.credentials.key, &phones_list(&service.settings.directory));
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());

@@ -252,7 +252,7 @@ impl Node {
             _ if topic.mailboxes.is_empty() || topic.mailboxes.contains(peer) => true,
             Standing::Working | Standing::Lagging => true,
             // Other members do not look for the journal on any other relay.
-            _ if self.is_own_relay(*peer) => false,
+            _ if self.is_relay_of(id, *peer) => false,
             // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
             standing => *standing != Standing::Failed(Cause::Unreachable),
         });

@@ -69,6 +69,8 @@ struct Topic {
     wanted: Vec<PeerKey>,
     /// The peers that its founder has given a new journal since it went online.
     founded: Vec<PeerKey>,
+    /// The former relays that each mailbox has named, which are only asked for a pass.
+    former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
     evidence: evidence::TopicEvidence,
 }
@@ -231,6 +233,7 @@ impl Node {
             Message::Done(done) => self.on_done(journal, link, &done)?,
             Message::Denied { chain } => self.on_denied(journal, link, chain)?,
             Message::Unadmitted { is_banned } => self.on_unadmitted(journal, link, is_banned)?,
+            Message::Former(relays) => self.on_former(journal.id, link, relays),
             Message::Pass(pass) => self.on_pass(journal.id, link, pass)?,
             Message::Forgotten(heads) => self.on_forgotten(journal, link, &heads)?,
             Message::Refilling(stage) => self.on_refilling(journal, link, stage),

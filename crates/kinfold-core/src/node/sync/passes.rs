@@ -11,7 +11,7 @@ use crate::limits::MAILBOX_PASSES_MAX;
 use crate::node::Node;
 use crate::rows::{Dirty, RowKey, Table};
 use crate::sync::Access;
-use crate::wire::Message;
+use crate::wire::{FORMER_RELAYS_MAX, Message};
 use crate::{Cause, Config, Contact, Error, JournalId, LinkId, Pass, PeerKey, Result, mailboxes};
 
 /// Each pass with the peer that gave it, or `None` for the app. The newest is last.
@@ -112,9 +112,32 @@ impl Node {
     /// The relays that may have had the journal's mailboxes before passes, and so would sign one.
     pub(super) fn pass_sources(&self, id: JournalId) -> Vec<Contact> {
         let Config { relays, spare_relays, mailboxes: count, .. } = &self.config;
-        let is_old = self.keeper.record(id).is_ok_and(|record| record.genesis.is_none());
         let former = [mailboxes(&id.0, spare_relays, *count), mailboxes(&id.0, relays, 2 * count)];
-        former.into_iter().flatten().filter(|_| is_old).cloned().collect()
+        let all = former.into_iter().flatten().chain(self.former_relays(id));
+        all.filter(|_| self.may_predate_passes(id)).cloned().collect()
+    }
+
+    /// A mailbox that refuses the journal names the relays that it has replaced. No operator has signed
+    /// those, so only a relay of the phone's own list may, and only once while the phone is online.
+    pub(super) fn on_former(&mut self, id: JournalId, link: LinkId, mut relays: Vec<Contact>) {
+        let Some(peer) = self.net.links.get(&link).map(|it| it.session.peer) else { return };
+        if self.is_own_relay(peer)
+            && self.may_predate_passes(id)
+            && let Some(topic) = self.net.topics.get_mut(&id)
+            && topic.mailboxes.contains(&peer)
+        {
+            relays.retain(Contact::is_dialable);
+            let kept = relays.into_iter().take(FORMER_RELAYS_MAX);
+            topic.former.entry(peer).or_insert_with(|| kept.collect());
+        }
+    }
+
+    pub(super) fn former_relays(&self, id: JournalId) -> impl Iterator<Item = &Contact> {
+        self.net.topics.get(&id).into_iter().flat_map(|topic| topic.former.values().flatten())
+    }
+
+    fn may_predate_passes(&self, id: JournalId) -> bool {
+        self.keeper.record(id).is_ok_and(|record| record.genesis.is_none())
     }
 
     fn try_passes_again(&mut self, id: JournalId) {

@@ -146,10 +146,11 @@ impl Node {
         self.config.relays.iter().chain(&self.config.spare_relays)
     }
 
-    /// Whether `peer` is a relay for journal `id`, if only on the word of a token.
+    /// Whether `peer` is a relay for journal `id`, if only on the word of a token or a mailbox.
     pub(super) fn is_relay_of(&self, id: JournalId, peer: PeerKey) -> bool {
-        let mut named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
-        self.is_own_relay(peer) || named.any(|relay| relay.key == peer)
+        let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
+        self.is_own_relay(peer)
+            || named.chain(self.former_relays(id)).any(|relay| relay.key == peer)
     }
 
     /// Whether `peer` is a relay for any journal.

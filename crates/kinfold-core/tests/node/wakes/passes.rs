@@ -79,12 +79,14 @@ fn a_guardian_that_had_the_journal_from_its_owner_has_the_pass_too() {
 
 #[test]
 fn a_journal_from_before_passes_gets_one_from_the_relay_that_it_has_left() {
-    for trusts in [true, false] {
+    for (trusts, is_in_app) in [(true, true), (false, true), (true, false), (false, false)] {
         let mut world = World::new(2);
         world.only(&[]);
+        let left = world.peers[OWNER].config.relays[1..].to_vec();
         for phone in ROSTER {
             let config = &mut world.peers[phone].config;
-            config.spare_relays = config.relays.split_off(1);
+            config.relays.truncate(1);
+            config.spare_relays = if is_in_app { left.clone() } else { config.relays.clone() };
         }
         forbid_direct_links(&mut world);
         world.peers[RELAY].disk.wipe();
@@ -93,6 +95,7 @@ fn a_journal_from_before_passes_gets_one_from_the_relay_that_it_has_left() {
         require_passes(&world, RELAY + 1, vec![world.journal]);
         let former = PeerKey(secret(RELAY + 1).public());
         mailboxes_of(&world, RELAY).trust_relays(trusts.then_some(former));
+        mailboxes_of(&world, RELAY).name_former_relays(if is_in_app { vec![] } else { left });
         let cause = if trusts { Cause::Refilling } else { Cause::NoPass };
         assert_eq!(sync(&mut world, OWNER), [(cause, Some(RELAY))]);
     }
