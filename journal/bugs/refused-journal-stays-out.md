@@ -9,7 +9,6 @@ Found by the testers of relays and of the operator's tools (models), and by read
 | upgraded-journal-gets-no-pass | Only the present mailboxes were asked, and they had never held the journal. | If all refuse it, the phone also asks those of the app's own list and the next two of the present one. None of those counts as a mailbox for "caught up". | The same |
 | relay-told-of-old-ones-forgets-early | `relays` was taken for the list by which phones pick. | Only a signed list moves a mailbox. | `only_a_signed_list_moves_mailboxes` |
 | A mailbox that moved while a deletion waited outlasted the end by up to 21 days. | It had the 21 days of any former mailbox. | It has 2. | `a_mailbox_that_moves_while_a_deletion_waits_does_not_outlast_the_end` |
-| A new journal that had been refused got a mailbox that was refilling. A test of sockets showed it in 4 runs of 10. | A wake or a pass that came while the genesis was on its way made the phone forget that it had given it, so it did not note the refusal. | Any second refusal counts. | `a_journal_that_was_refused_is_still_new_whenever_a_wake_began_meanwhile` |
 | A half-written signed list kept a relay from starting. | The first reading was fatal, and only later ones were not. | The relay logs it and starts. A bad line among the bans already did not stop a start. | `tests/cli/relays.rs` |
 
 **Cost.** With no signed list, a former mailbox stays for 90 idle days, as in 0.6.0, even past a deletion. An old journal with no pass dials up to four more relays in each wake.

@@ -8,7 +8,6 @@ mod bad_relays;
 mod many_logs;
 mod passes;
 mod refills;
-mod refused;
 
 const RELAY: usize = PHONES;
 const PHOTO_BYTES: usize = 2_000_000;

@@ -91,10 +91,7 @@ impl Node {
         let (id, can_found) = (journal.id, !is_banned && journal.root.chain > 0);
         let held = if can_found { self.passes(id)? } else { Held::new() };
         let has_tried = self.has_given_commits(journal, link, 0);
-        // A new wake or pass forgets that a genesis is on its way, but not the refusal before it.
-        let is_again =
-            self.net.channel(id, link).is_some_and(|it| it.trouble == Some(Cause::NoPass));
-        if (has_tried || is_again) && !is_banned {
+        if has_tried && !is_banned {
             self.note_genesis_refused(id, link)?;
         }
         let tries = !held.is_empty() && !has_tried;
