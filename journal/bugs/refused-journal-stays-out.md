@@ -13,9 +13,18 @@ Found by the testers of relays and of the operator's tools (models), and by read
 
 **Cost.** With no signed list, a former mailbox stays for 90 idle days, as in 0.6.0, even past a deletion. An old journal with no pass dials up to four more relays in each wake.
 
-**What remains.** If an app's own list and the signed one both lack every relay that held a journal before passes, its phones know nobody to ask, and the operator must issue the pass
-(new-app-and-relays-get-no-pass). The new relay cannot tell such a journal from a stranger's.
-Only a former relay knows that the journal is older than passes: a genesis bears no date, and anyone can make one in the form of 0.5.0. So admitting it on the phone's word would open the relay to all.
-That leaves two cures, and neither has been built. The new relay could name the former ones to the phone, but then any relay could make phones dial addresses that no operator has signed. Or it could ask
-them itself, but relays have no links to each other, and each stranger's question would cost one. The operator has two ways out: keep one former relay in the app's list, or issue the pass.
-A missing list, or bans that cannot be read at all, still stop a first start: the first is a mistake in the settings, and the second would let banned journals in.
+**What remains.** A missing list, or bans that cannot be read at all, still stop a first start: the first is a mistake in the settings, and the second would let banned journals in.
+
+## The new app named none of the old relays
+
+Case new-app-and-relays-get-no-pass, found by the tester of the operator's tools (a model).
+
+**Cause.** Only a former relay knows that a journal is older than passes. If the app's list and the signed one both lacked those, the phone had nobody to ask.
+
+**Fix.** A relay that refuses a journal names up to four relays that are in its `relays` setting and no longer in the signed list (`Former`, new in wire 4). The operator has put them there so
+that their passes count. The phone asks them as it asks the app's own, and none counts for "caught up". Test: `a_journal_from_before_passes_gets_one_from_the_relay_that_it_has_left`.
+
+**Cost.** A bad relay of the phone's own list can make it dial four addresses that no operator has signed, while all mailboxes refuse the journal, and show those the ciphertext. It could pass that
+on anyway. The names are taken once, and forgotten when the phone goes offline. The former relays must still run.
+
+**Given up.** Admitting the journal on the phone's word: a genesis bears no date, and anyone can make one in the form of 0.5.0. Having the new relay ask the old: relays have no links to each other.
