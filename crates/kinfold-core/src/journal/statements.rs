@@ -184,7 +184,7 @@ impl Journal {
         Ok(match (signer(epoch, statement), &statement.body) {
             // Or a thief could silence a device's warning against his recovery by removing it.
             (None, Body::Objections(_)) => {
-                self.former_device(rows, statement.author)?.map(|device| device.seat.key.0)
+                self.hears_former(rows, statement.author)?.then_some(statement.author.0)
             }
             (key, _) => key,
         })

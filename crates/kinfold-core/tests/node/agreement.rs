@@ -5,6 +5,7 @@ mod changes;
 mod closings;
 mod leavers;
 mod orders;
+mod renewals;
 
 use kinfold_core::*;
 

@@ -96,14 +96,13 @@ impl Journal {
         for mut device in self.epoch.devices.iter().cloned() {
             // It may not have heard of its new key, however long ago that won.
             while device.joined > 0 && said.iter().all(|it| it.author != device.seat.key) {
-                let before = self.epoch_at(rows, device.joined - 1)?;
-                let winner = self.winner(rows, device.joined - 1)?;
-                let Some(former) = renewer(&before, &winner) else { break };
-                if self.former_device(rows, former.seat.key)?.is_none() {
-                    found.unheard_since = found.unheard_since.max(device.joined);
+                let Some(former) = self.renewed(rows, &device)? else { break };
+                let joined = std::mem::replace(&mut device, former).joined;
+                // Its word is kept if it was the last key, but 0.6.0 may have dropped that.
+                if self.former_device(rows, device.seat.key)?.is_none() {
+                    found.unheard_since = found.unheard_since.max(joined);
                     break;
                 }
-                device = former.clone();
             }
             speakers.push(device.seat.key);
         }
@@ -182,6 +181,23 @@ impl Journal {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the objections of `key`, which is no device's now, are kept. A device may not have heard
+    /// of its new key, so its last one can still speak, however many generations ago that was.
+    pub fn hears_former(&self, rows: &mut Rows, key: SeatKey) -> Result<bool> {
+        for device in &self.epoch.devices {
+            if self.renewed(rows, device)?.is_some_and(|former| former.seat.key == key) {
+                return Ok(true);
+            }
+        }
+        Ok(self.former_device(rows, key)?.is_some())
+    }
+
+    /// The seat that `device` had before, if it replaced its own key.
+    fn renewed(&self, rows: &mut Rows, device: &Device) -> Result<Option<Device>> {
+        let Some(closed) = device.joined.checked_sub(1) else { return Ok(None) };
+        Ok(renewer(&self.epoch_at(rows, closed)?, &self.winner(rows, closed)?).cloned())
     }
 
     /// What an objection to a wait may name: the wait, or the question that began it.

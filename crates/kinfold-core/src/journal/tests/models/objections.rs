@@ -9,7 +9,7 @@ use crate::chain::{Beginning, Commit};
 use crate::crypto::{Rng, Signature, SigningSecret, threshold};
 use crate::journal::{Opposition, Waiting};
 use crate::proposal::{Change, Compaction, Motion, Proposal};
-use crate::roster::Seat;
+use crate::roster::{Genesis, Seat};
 use crate::statement::{Body, Statement};
 use crate::{Hash, SeatKey};
 
@@ -156,5 +156,38 @@ fn a_removed_device_can_hold_back_only_the_waits_from_before_its_removal() {
         let opposition = replica.journal.opposition(&mut replica.rows).unwrap();
         let waiting = replica.journal.root.compactions.waiting.iter();
         assert_eq!(Vec::from_iter(waiting.map(|it| opposition.holds_back(it))), [true, false]);
+    }
+}
+
+/// Each order of the owner's new key, a wait, her old key's cancel and one or two guardian changes.
+#[test]
+fn a_cancel_by_the_last_key_outlasts_guardian_changes_and_no_older_key_is_heard() {
+    let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
+    let model = Objections { people: People::new(1), wait: Change::Delete, signature };
+    let Genesis { devices, circle, deal, .. } = model.people.genesis.clone();
+    let deal = Change::Deal { circle, deal, heads: Vec::new() };
+    let renew = |replica: &mut Replica, old: SeatKey, seed: u8| {
+        let fresh = seat(&SigningSecret::from_bytes([seed; 32]));
+        let fresh = Seat { card: devices[1].card.clone(), ..fresh };
+        model.commit(replica, old, Change::SeatDevice(fresh.clone(), Signature::NONE));
+        fresh.key
+    };
+    let cancel = Body::Objections(vec![Opposition::name_of_cancel(0, 1)]);
+    let cancel = Statement::new(devices[1].key, 0, 1, cancel);
+    for order in itertools::Itertools::permutations("kwcdd".chars(), 5) {
+        let (mut replica, mut key) = (model.people.replica(), devices[1].key);
+        for step in &order {
+            match step {
+                'k' => key = renew(&mut replica, key, 1),
+                'w' => drop(model.commit(&mut replica, devices[0].key, Change::Delete)),
+                'c' => drop(replica.journal.keep_statement(&mut replica.rows, &cancel)),
+                _ => drop(model.commit(&mut replica, devices[0].key, deal.clone())),
+            }
+        }
+        let opposition = replica.journal.opposition(&mut replica.rows).unwrap();
+        assert_eq!(opposition.cancel, Some(1), "{order:?}");
+        renew(&mut replica, key, 2);
+        model.commit(&mut replica, devices[0].key, deal.clone());
+        assert_eq!(replica.journal.hears_former(&mut replica.rows, cancel.author), Ok(false));
     }
 }
