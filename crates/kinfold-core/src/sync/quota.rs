@@ -12,11 +12,13 @@
 
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
-use crate::journal::{Admission, Journal, Room};
+use crate::ids::encode;
+use crate::journal::{Admission, Journal, Poll, Room};
 use crate::limits::{
     GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
     UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
 };
+use crate::proposal::Proposal;
 use crate::rows::Rows;
 use crate::statement::{Body, Statement};
 
@@ -24,6 +26,8 @@ use crate::statement::{Body, Statement};
 const ROW_QUOTAS: u64 = 4;
 /// How many quotas the rows of all facts of one journal may take on a relay, besides one base.
 const RELAY_QUOTAS: u64 = SOURCES_MAX as u64 + 1;
+/// More than a new device seat takes, which is the largest of the proposals that must not be kept out.
+const SMALL_PROPOSAL_BYTES_MAX: usize = 1 << 10;
 /// The smallest row for a head that a closing names and a replica lacks.
 const WAITING_ROW_BYTES_MIN: u64 = 159;
 
@@ -34,15 +38,31 @@ pub(crate) struct Quota<'a> {
     /// The bytes of all journals, but for the [growth](Rows::growth_bytes) that is not counted yet.
     held_bytes: u64,
     is_relay: bool,
+    /// How much of the chain does not count.
+    spared_bytes: u64,
 }
 
 impl<'a> Quota<'a> {
     pub fn of_phone(limits: &'a Limits, held_bytes: u64) -> Self {
-        Self { limits, held_bytes, is_relay: false }
+        Self { limits, held_bytes, is_relay: false, spared_bytes: 0 }
     }
 
     pub fn of_relay(limits: &'a Limits, held_bytes: u64) -> Self {
-        Self { limits, held_bytes, is_relay: true }
+        Self { limits, held_bytes, is_relay: true, spared_bytes: 0 }
+    }
+
+    /// The quota for a small proposal, such as a removal. The epoch's proposals go with its commit, so
+    /// they do not count, or a thief's large ones would keep it from being approved.
+    pub fn beside(self, poll: &Poll) -> Self {
+        let stored = poll.proposals.values().filter(|it| it.change().is_some());
+        Self { spared_bytes: stored.map(|it| encode(it).len() as u64).sum(), ..self }
+    }
+
+    /// The quota for `proposal`, which is one of `poll` or is about to be.
+    pub fn for_proposal(self, proposal: &Proposal, poll: &Poll) -> Self {
+        let is_small =
+            proposal.question().is_none() && encode(proposal).len() <= SMALL_PROPOSAL_BYTES_MAX;
+        if is_small { self.beside(poll) } else { self }
     }
 
     /// The terms on which the journal takes facts from a device.
@@ -137,7 +157,11 @@ impl<'a> Quota<'a> {
         Ok(self.has_room_for_commit(journal, rows)
             && (self.is_chain_under(journal, rows, 3)
                 || match &statement.body {
-                    Body::Proposal(proposal) => journal.poll(rows)?.approvals(proposal.id()) > 0,
+                    Body::Proposal(proposal) => {
+                        let poll = journal.poll(rows)?;
+                        poll.approvals(proposal.id()) > 0
+                            || self.for_proposal(proposal, &poll).is_chain_under(journal, rows, 3)
+                    }
                     _ => !journal.is_shelved(statement.slot().section),
                 }))
     }
@@ -156,7 +180,10 @@ impl<'a> Quota<'a> {
         // A new replica takes all commits before any fact, so each head in their closings waits in
         // a row that the guardians never had. It must still get to the end of their chain.
         let waiting_bytes = journal.root.waiting.saturating_mul(WAITING_ROW_BYTES_MIN);
-        journal.size(rows).chain_bytes.saturating_sub(waiting_bytes)
+        journal
+            .size(rows)
+            .chain_bytes
+            .saturating_sub(waiting_bytes.saturating_add(self.spared_bytes))
             < (self.limits.chain_bytes_max / 4).saturating_mul(quarters)
     }
 

@@ -105,7 +105,9 @@ impl Node {
                 }
                 // Half of the quota is kept for what people approve.
                 None => {
-                    self.has_room_for(journal, change)
+                    let quota = self.quota().for_proposal(proposal, poll);
+                    (self.has_room_for(journal, change)
+                        || quota.may_approve_unasked(journal, &self.rows))
                         && eligible.is_empty()
                         && approved.len() < APPROVALS_MAX / 2
                 }

@@ -47,7 +47,7 @@ impl Node {
                 operation,
                 Operation::Compact | Operation::SetHolders(_) | Operation::Delete
             ) && !cancels
-                && !node.may_propose_unasked(journal)
+                && !node.may_propose_unasked(journal)?
             {
                 return Err(Error::Refused(NO_ROOM.into()));
             }
@@ -330,7 +330,7 @@ impl Node {
         }
         if matches!(intent, Intent::CancelCompactions) {
             self.object_to_destruction(journal)?;
-            if journal.root.compactions.waiting.is_empty() && !self.may_propose_unasked(journal) {
+            if journal.root.compactions.waiting.is_empty() && !self.may_propose_unasked(journal)? {
                 let why = "nothing is waiting, and this device objects to all that is proposed";
                 return self.refuse_change(journal, operation, why.into());
             }
@@ -338,7 +338,7 @@ impl Node {
         // Others may have used the room since it was queued. One that is out already may still win.
         if matches!(intent, Intent::Rotate | Intent::SeatDevice(..) | Intent::RemoveDevice(_))
             && operation.proposed.is_none_or(|(number, _)| number < journal.epoch.number)
-            && !self.may_propose_unasked(journal)
+            && !self.may_propose_unasked(journal)?
         {
             return self.refuse_change(journal, operation, NO_ROOM.into());
         }
@@ -347,12 +347,16 @@ impl Node {
         let needs_yes = matches!(intent, Intent::Deal(_) | Intent::Compact | Intent::Delete);
         // Nor may people be asked about a proposal that a rotation is about to void.
         let rotates = poll.made_by(proposer).any(|(_, it)| it.change() == Some(&Change::Rotate));
-        if (needs_yes && rotates && self.quota().may_approve_unasked(journal, &self.rows))
+        if (needs_yes
+            && rotates
+            && self.quota().beside(&poll).may_approve_unasked(journal, &self.rows))
             || (matches!(intent, Intent::Deal(_)) && self.awaits_seal_keys(journal, nonce)?)
         {
             return Ok(());
         }
-        if needs_yes && proposals_left == 1 && self.quota().may_approve_unasked(journal, &self.rows)
+        if needs_yes
+            && proposals_left == 1
+            && self.quota().beside(&poll).may_approve_unasked(journal, &self.rows)
         {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
             return self.say_proposal(
@@ -411,11 +415,13 @@ impl Node {
 
     /// Whether guardians will approve by themselves what this device proposes now. It stops before
     /// they do, since the proposal and its votes take room too.
-    fn may_propose_unasked(&self, journal: &Journal) -> bool {
+    fn may_propose_unasked(&mut self, journal: &Journal) -> Result<bool> {
         let mut limits = self.config.limits.clone();
         let slack_bytes = (limits.chain_bytes_max / 64).max(SLACK_BYTES_MIN);
         limits.chain_bytes_max -= slack_bytes.min(limits.chain_bytes_max / 4);
-        Quota::of_phone(&limits, self.totals.bytes).may_approve_unasked(journal, &self.rows)
+        let quota =
+            Quota::of_phone(&limits, self.totals.bytes).beside(&journal.poll(&mut self.rows)?);
+        Ok(quota.may_approve_unasked(journal, &self.rows))
     }
 
     fn refuse_change(

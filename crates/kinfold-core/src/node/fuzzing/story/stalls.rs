@@ -60,42 +60,50 @@ fn a_fact_under_a_key_that_never_comes_holds_up_no_new_device() -> Result<()> {
 }
 
 #[test]
-#[should_panic = "the rotation neither wins nor is refused"]
-fn known_issue_a_thiefs_large_proposal_keeps_a_rotation_waiting() {
-    assert_eq!(rotation_ends_beside(0), Ok(true));
-    let ends = rotation_ends_beside(CHAIN_BYTES_MAX as usize / 4 * 3).unwrap();
-    assert!(ends, "the rotation neither wins nor is refused");
-}
-
-/// Whether the owner's rotation ends, if the guardians first hear of a thief's deal that wraps `bytes`.
-fn rotation_ends_beside(bytes: usize) -> Result<bool> {
-    let mut stage = Stage::new();
-    stage.found()?;
-    stage.rounds(2)?;
-    (0..RELAY).for_each(|phone| stage.node(phone).config.limits.chain_bytes_max = CHAIN_BYTES_MAX);
-    let id = stage.story.journal;
-    stage.node(OWNER).propose(Operation::Rotate)?;
-    stage.wake(&[OWNER, RELAY])?;
-    let said = stage.node(TABLET).with(id, |node, journal| {
-        let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
-        let (mut deal, _) = node.deal(journal, &circle)?.expect("it has the keys");
-        deal.wrapped = vec![0; bytes];
-        let change = Change::Deal { circle, deal, heads: Vec::new() };
-        let proposer = node.device(journal).expect("it is a device").seat.key;
-        let motion = Motion::Change { proposer, nonce: 0, change };
-        let body = Body::Proposal(Box::new(Proposal { prior, motion }));
-        node.say(journal, proposer, journal.epoch.number, body)
-    })?;
-    for guardian in GUARDIANS {
-        let offered = stage.node(guardian).with(id, |n, it| it.offer_statement(&mut n.rows, &said));
-        assert_eq!(offered, Ok(Verdict::Stored));
+fn a_thiefs_large_proposal_keeps_no_rotation_or_removal_waiting() -> Result<()> {
+    let sizes = [0, CHAIN_BYTES_MAX / 2, CHAIN_BYTES_MAX / 4 * 3];
+    for (bytes, is_first, removes) in itertools::iproduct!(sizes, [false, true], [false, true]) {
+        let mut stage = Stage::new();
+        stage.found()?;
+        stage.rounds(2)?;
+        (0..RELAY).for_each(|it| stage.node(it).config.limits.chain_bytes_max = CHAIN_BYTES_MAX);
+        if is_first {
+            stage.hand_large_deal(bytes as usize, &[OWNER])?;
+        }
+        let removal = Operation::RemoveDevice(stage.key(TABLET));
+        stage.node(OWNER).propose(if removes { removal } else { Operation::Rotate })?;
+        stage.wake(&[OWNER, RELAY])?;
+        if !is_first {
+            stage.hand_large_deal(bytes as usize, &[])?;
+        }
+        stage.wake_all_but_the_thief(6)?;
+        let states = stage.node(OWNER).operations();
+        assert!(matches!(states[..], [(_, OperationState::Done(_))]), "{bytes}: {states:?}");
     }
-    stage.wake_all_but_the_thief(6)?;
-    let states = stage.node(OWNER).operations();
-    Ok(matches!(states[..], [(_, OperationState::Done(_) | OperationState::Refused(_))]))
+    Ok(())
 }
 
 impl Stage {
+    /// The thief gives the guardians and `others` a deal that wraps `bytes`.
+    fn hand_large_deal(&mut self, bytes: usize, others: &[usize]) -> Result<()> {
+        let id = self.story.journal;
+        let said = self.node(TABLET).with(id, |node, journal| {
+            let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
+            let (mut deal, _) = node.deal(journal, &circle)?.expect("it has the keys");
+            deal.wrapped = vec![0; bytes];
+            let change = Change::Deal { circle, deal, heads: Vec::new() };
+            let proposer = node.device(journal).expect("it is a device").seat.key;
+            let motion = Motion::Change { proposer, nonce: 0, change };
+            let body = Body::Proposal(Box::new(Proposal { prior, motion }));
+            node.say(journal, proposer, journal.epoch.number, body)
+        })?;
+        for &phone in GUARDIANS.iter().chain(others) {
+            let offered = self.node(phone).with(id, |n, it| it.offer_statement(&mut n.rows, &said));
+            assert_eq!(offered, Ok(Verdict::Stored));
+        }
+        Ok(())
+    }
+
     fn wake_all_but_the_thief(&mut self, rounds: usize) -> Result<()> {
         let phones = [&GUARDIANS[..], &[OWNER, NEW_PHONE]].concat().repeat(rounds);
         phones.into_iter().try_for_each(|phone| self.wake(&[phone, RELAY]))

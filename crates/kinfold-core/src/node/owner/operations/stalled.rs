@@ -78,7 +78,7 @@ impl Node {
         if made().any(has_stranger)
             && made().count() < DEVICE_PROPOSALS_MAX
             && made().all(|change| *change != Change::Rotate)
-            && self.quota().may_approve_unasked(journal, &self.rows)
+            && self.quota().beside(&poll).may_approve_unasked(journal, &self.rows)
         {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
             self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
