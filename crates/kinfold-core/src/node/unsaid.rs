@@ -41,6 +41,8 @@ impl Sieve<'_> {
         let is_open = match statement.slot().kind {
             Kind::Vote | Kind::Closing => statement.epoch + 1 >= self.chain,
             Kind::KeyShares => statement.epoch >= self.chain,
+            // It does not name its deal, which may have lost. That one's dealer must not get the share.
+            Kind::Handover => true,
             _ => false,
         };
         let is_own = self.record.seats.contains(&statement.author);

@@ -7,6 +7,8 @@ mod dealers;
 #[cfg(test)]
 mod discards;
 #[cfg(test)]
+mod handovers;
+#[cfg(test)]
 mod interleaved;
 #[cfg(test)]
 mod stalls;

@@ -7,6 +7,7 @@ use crate::node::Node;
 use crate::node::shares::{Label, encode_peppered, handover_context, key_shares_context};
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::Epoch;
+use crate::rows::Table;
 use crate::statement::{Body, Kind, Slot};
 use crate::{Result, SeatKey};
 
@@ -60,20 +61,29 @@ impl Node {
         Ok(())
     }
 
-    /// Gives its handover for the last deal, if that was lost while the new guardians take over.
+    /// Gives the handovers that 0.6.0 never gave, as far as it can still open those shares. It gives
+    /// the last deal's again if that is lost while the new guardians take over.
     pub(super) fn hand_over_again(&mut self, journal: &mut Journal) -> Result<()> {
-        let closed = journal.epoch.dealt.checked_sub(1).filter(|_| !journal.root.leavers_free);
-        let Some(closed) = closed else { return Ok(()) };
-        let old = journal.epoch_at(&mut self.rows, closed)?;
-        if let Some(me) = self.keeper.record(journal.id)?.guardian_in(&old.circle)
-            && journal.item(&mut self.rows, Slot::new(closed, Kind::Handover, me.1, 0))?.is_none()
-            && let deal = self.deal_at(journal, old.dealt)?
-            && let Some(share) = self.open_share(journal.id, &deal, me)
-        {
-            let won = journal.winner(&mut self.rows, closed)?.id();
-            self.hand_over(journal, &old, won, (me.1, &share))?;
+        let (mut dealt, row) = (journal.epoch.dealt, journal.key(Table::Handovers).number(0));
+        if dealt == 0 {
+            return Ok(());
         }
-        Ok(())
+        // The last deal that it has looked at.
+        let seen = self.rows.get::<u64>(&row)?.unwrap_or(0);
+        while dealt > seen || (dealt == journal.epoch.dealt && !journal.root.leavers_free) {
+            let old = journal.epoch_at(&mut self.rows, dealt - 1)?;
+            if let Some(me) = self.keeper.record(journal.id)?.guardian_in(&old.circle)
+                && let slot = Slot::new(old.number, Kind::Handover, me.1, 0)
+                && journal.item(&mut self.rows, slot)?.is_none()
+                && let deal = self.deal_at(journal, old.dealt)?
+                && let Some(share) = self.open_share(journal.id, &deal, me)
+            {
+                let won = journal.winner(&mut self.rows, old.number)?.id();
+                self.hand_over(journal, &old, won, (me.1, &share))?;
+            }
+            dealt = old.dealt;
+        }
+        if seen < journal.epoch.dealt { self.rows.put(&row, &journal.epoch.dealt) } else { Ok(()) }
     }
 
     fn share_epoch(&mut self, journal: &mut Journal, epoch: &Epoch) -> Result<()> {

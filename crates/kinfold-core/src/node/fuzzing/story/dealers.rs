@@ -82,7 +82,7 @@ impl Stage {
     }
 
     /// Recovers with only `guardians` left.
-    fn recover_with(&mut self, guardians: &[usize]) -> Result<()> {
+    pub(super) fn recover_with(&mut self, guardians: &[usize]) -> Result<()> {
         let id = self.story.journal;
         let link = self.node(guardians[0]).recovery_link(id)?;
         let (_, request) = self.node(NEW_PHONE).recover(&link)?;

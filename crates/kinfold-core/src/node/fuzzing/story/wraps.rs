@@ -12,6 +12,12 @@ use crate::statement::{Body, Kind, Section, Statement};
 
 impl Stage {
     fn with_a_false_wrap() -> Result<Self> {
+        let mut stage = Self::with_a_false_key()?;
+        stage.deal_again(TABLET).map(|()| stage)
+    }
+
+    /// The tablet has junk in place of the diary's key.
+    pub(super) fn with_a_false_key() -> Result<Self> {
         let mut stage = Self::new();
         stage.found()?;
         stage.node(OWNER).put(&"diary".into(), b"mine")?;
@@ -23,7 +29,6 @@ impl Stage {
             let junk = DataKey::generate(&mut node.rng);
             node.keep_data_key(journal, 1, &junk)
         })?;
-        stage.deal_again(TABLET)?;
         Ok(stage)
     }
 
