@@ -13,6 +13,8 @@ use crate::{exhaust, refute};
 const NO_RIVAL: &str = "no closing for a rival leaves until a quorum has closed for the winner";
 const COVERS: &str =
     "a closing that leaves names the receipted fact, unless the crash fetched that";
+const COVERS_ALWAYS: &str = "a closing that leaves names the receipted fact";
+const KEEPS_SOUND: &str = "a folder that never crashed keeps a commit that the vault has built on";
 const NO_SECOND_SAY: &str = "a vault loses its seat beside a folder with a closing that it forgot";
 const SOUND_KEEPS: &str = "the newest vault keeps its seat";
 const KEEPS_COMMIT: &str = "a folder that is behind keeps a commit with its last change's closing";
@@ -31,7 +33,12 @@ enum Rule {
     IgnoresStatements,
     /// It always does if it counts further.
     CountsAlone,
+    /// A closing goes if the folder has a fact that it does not name.
+    DoubtsLateFacts,
 }
+
+/// A rule, with a property that is not asked of it otherwise.
+struct Also(Rule, &'static str);
 
 /// The guardian's closing of epoch 0. A rival seems to win only by a vote that a crash kept in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -126,6 +133,19 @@ fn each_check_of_an_earlier_releases_folder_is_needed() {
     refute(Rule::CountsAlone, SOUND_KEEPS);
 }
 
+#[test]
+#[should_panic = "a closing that leaves names the receipted fact"]
+fn known_issue_a_crashed_folder_of_an_earlier_release_keeps_a_closing_that_lacks_a_fact() {
+    exhaust(Also(Rule::Present, COVERS_ALWAYS));
+}
+
+#[test]
+fn doubting_that_closing_would_cost_a_sound_folder_its_commit() {
+    exhaust(Also(Rule::DoubtsLateFacts, COVERS_ALWAYS));
+    refute(Also(Rule::DoubtsLateFacts, KEEPS_SOUND), KEEPS_SOUND);
+    exhaust(Also(Rule::Present, KEEPS_SOUND));
+}
+
 impl Folder {
     fn take(&mut self, step: Step) -> Option<()> {
         let Self { last, has_fact, has_commit, .. } = *self;
@@ -165,6 +185,8 @@ impl Rule {
         let holds_all = folder.has_fact || !vault.has_receipted;
         let stands =
             vault.has_closed_next && (holds_all || (repair && self == Self::TrustsRepairs));
+        let stands =
+            stands && (self != Self::DoubtsLateFacts || closing.names_fact || !folder.has_fact);
         // An earlier release's last change is taken to reach back to its last closing.
         let is_last = !folder.last.has_closed_next && !stands;
         let is_open = !(folder.has_commit || (stands && self == Self::TrustsAllClosings));
@@ -195,7 +217,13 @@ impl Rule {
         }
         let is_behind = ![folder.before, folder.last.stamp].contains(&vault.stamp);
         let leaves = is_newest && is_behind && self.keeps_closing(vault, folder, closing, repair);
+        let is_sound = is_newest && is_behind && state.vaults.contains(&folder.last);
+        let is_built_on = vault.has_closed_next && (folder.has_fact || !vault.has_receipted);
+        if is_sound && is_built_on && folder.has_commit && !leaves {
+            return vec![KEEPS_SOUND];
+        }
         let seen = [
+            (COVERS_ALWAYS, vault.has_receipted && !closing.names_fact),
             (NO_RIVAL, closing.is_for_rival && !folder.has_commit),
             (COVERS, vault.has_receipted && !closing.names_fact && !folder.fetched_late),
             (KEEPS_COMMIT, folder.has_commit && vault.has_closed_next),
@@ -271,5 +299,26 @@ impl Model for Rule {
             Property::<Self>::sometimes(KEEPS_COMMIT, |_, state| state.shows(KEEPS_COMMIT)),
             Property::<Self>::sometimes(PASSES, |_, state| state.shows(PASSES)),
         ]
+    }
+}
+
+impl Model for Also {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        self.0.init_states()
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        self.0.actions(state, actions);
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        self.0.next_state(state, action)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::<Self>::always(self.1, |model, state| !state.shows(model.1))]
     }
 }

@@ -266,6 +266,32 @@ fn a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost() {
     assert_eq!(note_after_a_late_receipt(OWNER, b"the thief's"), [b"precious"]);
 }
 
+/// The known issue below, as the three guardians that are left see it. Here the late guardian's fact
+/// was acknowledged, and the lost one is above it. So no rule may leave that fact out.
+#[test]
+fn a_late_closing_restores_an_acknowledged_save_below_a_fact_that_was_lost() {
+    let mut world = with_a_note();
+    let save = world.put(OWNER, "note", &bytes(2, 70_000));
+    world.wake(&[OWNER, 5, 6]);
+    wipe_relays(&mut world);
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    world.wake(&[OWNER, 4, 6, OWNER]);
+    assert!(world.acked(OWNER, save));
+    lose(&mut world, &[OWNER, SECOND, 6]);
+    set_metered(&mut world, 4);
+    wipe_relays(&mut world);
+    world.wake(&[2, 3]);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    until_committed(&mut world, &[2, 3, 4]);
+    lose(&mut world, &[4]);
+    world.wake(&[2, 3]);
+    assert_eq!((world.status(2).epoch, world.status(2).facts), (Some(1), 1));
+    wipe_relays(&mut world);
+    world.wake(&[2, 3, 5, NEW].repeat(5));
+    assert!(world.done(NEW, recovery));
+    assert!(world.settled(NEW, "note") == [bytes(2, 70_000)]);
+}
+
 #[test]
 #[should_panic(expected = "the thief's write has settled")]
 fn known_issue_a_late_closing_settles_a_thiefs_fork_of_a_fact_that_was_lost() {
