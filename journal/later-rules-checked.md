@@ -38,6 +38,10 @@ in one change that crashes. The guardian goes on from a backup, receipts that fa
 upgrade. Its closing stands, though it lacks the fact. That makes no second commit, but a take-over by that commit's closings could miss the fact. The
 vault has only its last closing, so nothing tells this folder from a sound one whose commit may be the last copy.
 
+`known_issue_a_crashed_folder_of_an_earlier_release_keeps_a_closing_that_lacks_a_fact` runs the model without the exemption. A cure was tried in it: a closing goes if its folder has a fact that it does not name.
+That ends the fault, but also drops the commit from a sound backup that has a later save, and a recovery that needs that copy then never ends. That takes no crash, so the rule stays as it is
+(`doubting_that_closing_would_cost_a_sound_folder_its_commit`).
+
 ## The last changes to R16 and R17
 
 These run real nodes, in `tests/node`. Each has an ignored test with the wider bounds in brackets. The wrong rules were put into the production code once, by hand.

@@ -33,6 +33,9 @@ removed (`journal/bases.rs`). This changes R11.
 - **What remains.** The write still settles if the lost fact is in the same log on another fork, which takes a snapshot or altered software, or is of a device that stays. So it does if the late
   guardian makes the commit itself, or a second removal comes before the guardians have the base. On a fork, no rule can do better: a head that nobody holds may be above the write.
   The test is `known_issue_a_late_closing_settles_a_thiefs_fork_of_a_fact_that_was_lost`.
+- **The attempt.** In a removed device's log, a base went by the commit's own closings alone, as far as their facts were held. That cured the known issue, and lost an acknowledged save in
+  `a_late_closing_restores_an_acknowledged_save_below_a_fact_that_was_lost`. In both, the guardians that are left hold the same: one closing with a head that nobody has, and a late one with a lower head in that log.
+  A closing could tell the two apart only by listing every fact below its head that may be unsettled. A thief chooses how many those are, up to a quota's worth, and a statement has a bound.
 
 **A checker changed.** `hostile/check/words.rs` required a closing to name all that its guardian had ever vouched for. For a seat that ended before the closing's epoch it no longer does. In its place, each closing
 must now name all that a quorum of the last epoch's closings name, where it had only to hold that.

@@ -11,6 +11,9 @@ Case: verify-accepts-altered-card-keys (L17). Found by testers (models), the fir
 **Cost.** Exported chains are at version 3. 0.6.0 exported a key even for a card that it does not open, so version 2 is checked as before. Lowering the version or removing the keys
 can hide names, but cannot show a false one.
 
-**Left.** A thief's large proposals can still take the guardians past their bound while an honest one is out. It then waits until it is cancelled, since it may yet win.
-The test is `known_issue_a_thiefs_large_proposal_keeps_a_rotation_waiting`. No cure was built. Guardians could leave an epoch's proposals out of the count, but a full replica would still have to store
-the honest one. And a thief who only rotates uses up the same room, after which the operation is refused. Either way, a recovery or a guardian change goes on.
+**A thief's large proposals** could still take the guardians past their bound while an honest one was out, so that it waited until it was cancelled. A device that held them refused even the thief's removal.
+Those proposals go with the epoch's commit. So for a proposal of up to 1 KiB that needs no yes, devices, guardians and mailboxes now leave them out of the count, both to store it and to approve it. This changes R16.
+
+- **Argument.** What stays after a commit is bounded as before, since a small proposal is approved only while the rest of the chain is under the step, and a large one still counts everything. Meanwhile the
+  last quarter, which is a recovery's, may hold up to 32 small proposals and their votes.
+- **Check.** `a_thiefs_large_proposal_keeps_no_rotation_or_removal_waiting` tries a proposal on each side of both steps, before and after a rotation or removal, on real nodes. It was the expected failure, and now requires that the operation is done.

@@ -54,6 +54,11 @@ which had never replaced a key before the wait began, fails on the old rule for 
 | second-cancel-comes-back | Other devices carry out only a phone's last cancel, so it made the earlier one again. | A cancel is also done once a later one of its phone has won. |
 | removal-sheds-cancel | A cancel goes with its seat, and the deletion was proposed again after the removal. | A removal ends a proposed deletion, as it ends one that waits. It can be asked for again. |
 
+**Across a guardian change,** a cancel by an old key was still lost, and the identity was deleted. A reviewer (a model) suspected it. Replicas kept an old key's objections only for its generation,
+and held only the waits from before the new key in their place. Now they also keep those of each device's last key but one, in any generation (`Journal::hears_former`). That is enough, since a
+device must hear of one new key before it asks for the next, and speaks with it at once. It costs at most one statement for each device. The tests are `a_cancel_by_an_old_key_holds_across_a_guardian_change`,
+and in the model `a_cancel_by_the_last_key_outlasts_guardian_changes_and_no_older_key_is_heard`, which tries every order of a new key, a wait, the cancel and two changes.
+
 upgrade-refuses-queued-deletion is left as it is. 0.6.0 did not record what a phone knew when it queued a deletion, so any cancel may have come later, and in doubt nothing is
 destroyed. The refusal is shown, the request can be made again, and the changelog lists it among the upgrade steps.
 

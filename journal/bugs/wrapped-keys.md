@@ -35,7 +35,15 @@ and recovered again, and its oldest value was read.
 
 **Cost.** A new kind of statement, about 300 bytes for each guardian and deal, and a table of rows. Making a key again takes a few milliseconds.
 
-**What remains.** A deal of 0.6.0 has no handovers, so its false wrap still needs a device with the true keys. `health` stays false after a false wrap until the next deal, though a recovery would work.
+**Deals of 0.6.0** had no handovers. Each guardian now looks once at every past deal, and gives the handover if it can still open its old share, as it always can that of the genesis
+(`guardians_that_stayed_hand_over_for_a_deal_of_an_earlier_release`). That costs one row on each holder.
+
+**An unsaid handover.** A guardian may see a deal win only by its own vote, and crash before its vault has that. The handover in that folder is then for a deal that may lose, and could leave if the folder's
+last change is damaged too. So a folder that is older than the vault gives up all its own handovers, and gets them back from a peer or signs them again. That costs such a folder a rebuild of the journal.
+The test is `an_old_folder_that_cannot_say_what_it_signed_last_gives_up_its_handover`.
+
+**What remains.** If fewer than t of the old guardians can open their shares, a false wrap of 0.6.0 still needs a device with the true keys. No cure is possible: without such a device, nobody has those keys or t shares of them
+(`known_issue_a_false_wrap_of_an_earlier_release_needs_a_quorum_of_the_old_guardians`). `health` stays false after a false wrap until the next deal, though a recovery would work.
 
 **Review.** A model that did not write the handovers read them, and found nothing to change.
 
