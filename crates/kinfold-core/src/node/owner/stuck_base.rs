@@ -9,6 +9,7 @@
 //! alone shows that. It loses nothing: a base holds no data, and its ancestors stay.
 
 use crate::Result;
+use crate::fact::Run;
 use crate::journal::{Cut, Journal, Place, Starter};
 use crate::node::Node;
 use crate::rows::Table;
@@ -58,6 +59,27 @@ impl Node {
     /// Whether a base that it has replaced is neither acknowledged nor taken back.
     pub(super) fn has_base_in_doubt(&mut self, journal: &Journal) -> Result<bool> {
         Ok(self.lone_bases(journal)?.iter().rev().skip(1).any(|it| !journal.root.settled.has(*it)))
+    }
+
+    /// Whether `tip` is a pending base, alone in its log, for which a later log of its seat has a settled
+    /// one. A peer may bring it back after it was taken back, and no save must then wait for it.
+    pub(super) fn is_replaced_base(&mut self, journal: &Journal, tip: Place) -> Result<bool> {
+        if tip.seq > 1 || journal.root.settled.has(tip) {
+            return Ok(false);
+        }
+        let Run { log, base: Some(base), .. } = journal.segment(&mut self.rows, tip)?.run else {
+            return Ok(false);
+        };
+        for place in journal.root.settled.places() {
+            let other = journal.root.branches[place.branch].tip.log;
+            if other.seat == log.seat
+                && other.device_stream() > log.device_stream()
+                && journal.closure(&mut self.rows, place)?.based >= base.epoch
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether each base so far has an ancestor that one with `parents` would not have. Or two

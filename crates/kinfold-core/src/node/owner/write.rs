@@ -283,7 +283,9 @@ impl Node {
     pub(super) fn seen(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
         for (tip, _) in journal.live_branches().filter(|(_, it)| it.tip.log.lane == Lane::Main) {
-            heads.extend(self.last_to_follow(journal, tip)?);
+            if !self.is_replaced_base(journal, tip)? {
+                heads.extend(self.last_to_follow(journal, tip)?);
+            }
         }
         heads.extend(self.adopted(journal)?);
         Ok(heads)

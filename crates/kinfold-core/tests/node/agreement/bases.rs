@@ -20,6 +20,7 @@ fn check(meetings: &[&[usize]], restarts: bool) -> bool {
     let first = older.pop().unwrap();
     // The guardians that have held the first base and no later one, and so have vouched for it.
     let mut vouchers = BTreeSet::from([4]);
+    let mut was_taken_back = false;
     for phones in meetings {
         world.only(phones);
         world.run_for(120_000);
@@ -30,6 +31,7 @@ fn check(meetings: &[&[usize]], restarts: bool) -> bool {
         }
         let is_kept = world.fact_ids(NEW).contains(&first);
         assert!(is_kept || vouchers.len() < 3, "an acknowledged base is gone: {meetings:?}");
+        was_taken_back |= !is_kept;
         if restarts {
             world.restart(NEW);
         }
@@ -43,8 +45,11 @@ fn check(meetings: &[&[usize]], restarts: bool) -> bool {
     world.run_for(120_000);
     assert!(world.acked(NEW, save), "a save follows a base that fits nowhere: {meetings:?}");
     let status = world.status(NEW);
-    assert_eq!((status.pending_facts, status.lost_facts), (0, 0), "{meetings:?}");
-    !world.fact_ids(NEW).contains(&first)
+    let is_held = world.fact_ids(NEW).contains(&first);
+    // A base that the lost guardian brought back is pending until the others have room for it.
+    let is_stranded = was_taken_back && is_held && !world.fact_ids(5).contains(&first);
+    assert_eq!((status.pending_facts > 0, status.lost_facts), (is_stranded, 0), "{meetings:?}");
+    !is_held
 }
 
 /// Every order of up to `most` of `meetings`.
@@ -57,6 +62,11 @@ fn check_orders(meetings: &[&[usize]], most: usize, restarts: bool) {
 #[test]
 fn no_order_of_meetings_takes_an_acknowledged_base_back_or_stalls_the_recovery() {
     check_orders(&[&[NEW, 3], &[NEW, 4], &[NEW, 5], &[4, 2, 3]], 3, false);
+}
+
+#[test]
+fn a_base_that_comes_back_after_it_was_taken_back_holds_up_no_save() {
+    check(&[&[NEW, 5], &[NEW, 2], &[NEW, 3], &[NEW, 4]], false);
 }
 
 #[test]
