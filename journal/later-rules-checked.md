@@ -67,5 +67,5 @@ These run real nodes, in `tests/node`. Each has an ignored test with the wider b
 | A phone's earlier cancel is not done with its later one | The no comes back, and ends a later deletion. |
 | A removed device's cancel does not count, or not after a recovery | The values go early. |
 
-The first three found no fault in the rules. That of bases found one in a test: the lost guardian of `a_base_that_fits_nowhere_is_replaced_though_the_lost_guardian_vouched_for_it`
+The second and third found no fault. The wider check of bases found that [a base which comes back held up saves](bugs/base-fits-nowhere.md#a-base-that-came-back). It also showed a fault in a test: the lost guardian of `a_base_that_fits_nowhere_is_replaced_though_the_lost_guardian_vouched_for_it`
 had no room for the base, and so had never vouched. It now has room, and the test asserts that it holds the base. The fourth came with [its fix](bugs/removal-sheds-compact-cancel.md).

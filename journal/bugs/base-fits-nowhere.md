@@ -33,3 +33,15 @@ abandoning now keeps the third guardian away until the second request, since the
 **Given up.** Taking back any base that is not known to be settled: a quorum may hold it.
 Letting the new device use the guardians' reserve: a thief who has one recovery's phone could fill it for the next. Keeping both bases:
 every later save would descend from the first. Fetching the journal afresh: the device may be the last to hold some of it.
+
+## A base that came back
+
+Found by the model check of the taking back, in its wider bounds.
+
+**How it showed.** The first base was taken back, and the recovery ended. The one guardian that held that base then met the new device, and was lost before it met
+anyone else. Every later save descended from the base again, and stayed pending.
+
+**Fix.** A save does not name a pending base that is alone in its log, if a later log of the same seat has a settled base for that epoch. That leaves out nothing
+that was acknowledged, since the settled base is above it all. Test: `a_base_that_comes_back_after_it_was_taken_back_holds_up_no_save`.
+
+**Left.** The base itself counts as pending until the other guardians have room for what it is above. The model allows that only after such a return.

@@ -11,3 +11,4 @@ These have no case yet:
 - A draft whose vault was copied back fails each `sync` until it is abandoned.
 - Parked rows that a repair could not make again outlive a compaction.
 - A removed device's cancel of a compaction is lost if a guardian change wins before any device has carried it out.
+- A base that was taken back, and that a guardian brings again just before it is lost, counts as pending until the full journal has room. Saves are acknowledged meanwhile.
