@@ -32,6 +32,11 @@ fun main(): Unit = runBlocking {
         watcher.next()
         cancel()
     }.join()
+    // The same with a scope inside it, which ends well.
+    launch {
+        coroutineScope { check(watcher.next() is Event.Changed) { "an event was dropped" } }
+        cancel()
+    }.join()
     check(withTimeout(60_000) { watcher.next() } is Event.Changed) { "an event was dropped" }
     while (withTimeoutOrNull(100) { check(watcher.next() !is Event.Changed) } != null) continue
 

@@ -18,3 +18,8 @@ clients (models), on 6a26ea1.
 **Cost.** After a reboot, a move or the upgrade, `health` is unknown until a quorum has answered again. Time that a device is switched off does not
 count toward a guardian's silence. The vault grows by about 20 bytes. If the original is then put back to before it knew the journal, its `Disown` is no
 new report, and the seat shows as lost only after 7 days.
+
+**After an old data folder** (old-folder-says-recoverable and old-folder-fakes-silence, found by the tester of the core under load and faults, a model). Proofs are in the vault,
+and the reports that void them are in the folder, so `health` went from false back to true. A phone that falls behind, or has shown that no quorum is left, now counts no earlier proof as fresh, as after a reboot.
+The folder also has the start of each silence, which now is never before the guardian's last proof. The cost is that `health` is unknown after a restore or a repair, until a quorum has woken.
+Tests: `a_data_folder_from_before_three_seats_were_lost_does_not_make_it_recoverable` and `an_old_data_folder_makes_no_guardian_silent`.

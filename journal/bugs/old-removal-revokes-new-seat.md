@@ -17,3 +17,6 @@ the testers of agreement and recovery, of the cluster under load, and of upgrade
 **What the fix broke.** A phone that was removed before its first fetch after `accept` had no note, and so did not revoke that seat when it heard
 (unsynced-acceptance-survives-removal, found by the tester of seats, a model). `accept` now marks the seat as one to be noted
 (`a_phone_that_is_removed_before_it_has_noted_a_seat_gives_that_up_when_it_hears`).
+
+**With an unused acceptance from before** (removed-phone-revokes-fresh-seat, found by the tester of the core under load and faults, a model). The phone gave up its seats in a journal only once it held
+that chain, and by then had a fresh key too. It now does so when it hears of its removal. Test: `a_seat_that_a_removed_phone_accepts_is_not_revoked_with_an_unused_one_from_before`.

@@ -11,6 +11,9 @@ So it keeps a locked mark in `run/` while it works, and removes it if all goes w
 lost its lock since `put` began, or is from the second before and fits: it is of that very pipe, its `get` was mistyped, or the pipe was empty.
 The tester of cancels and restores (a model) found the need for two of those. A mark of a named pipe counted for ever (fifo-refused-for-good), and a mistyped
 `get` can fail before `put` has started (quick-failure-passes-filter).
+The tester of the clients and connectors (a model) found two more. A `put` can start long after its `get` has failed (late-put-empties-value), so a pipe with no name counts failures
+from when it was made. And a mistake before `get` or `--home` hid them from the parser (misplaced-option-empties-value), so those words are now looked for anywhere.
+`nothing_is_saved_however_long_after_its_get_has_failed_a_put_starts` shows both, on real processes.
 `admit`, `devices add`, `requests` and `recover` had the same order, and now read their token first.
 
 **Tests.** `local::a_command_that_waits_for_its_token_keeps_no_other_out` and the two in `pipes`, and `an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe`. The first of those also took over the check that a command which holds the phone

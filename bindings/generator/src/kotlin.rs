@@ -60,20 +60,27 @@ const WRITE_OR_CANCEL: &str = r#"
 const NEXT: &str = "override suspend fun `next`() : Event? {";
 
 /// `withTimeout` drops the result of a block that ends just too late. So an event is given again if
-/// the coroutine that took it is cancelled before anyone asks for another.
+/// the coroutine that took it, or one around that, is cancelled before anyone asks for another.
 const NEXT_OR_AGAIN: &str = r#"
-        val context = kotlin.coroutines.coroutineContext
-        context.ensureActive()
-        uniffiTaker.getAndSet(null)?.dispose()
-        val event = uniffiDropped.getAndSet(null) ?: uniffiNext()
-        uniffiTaker.set(context[kotlinx.coroutines.Job]?.invokeOnCompletion { cause ->
-            if (cause is kotlinx.coroutines.CancellationException) uniffiDropped.set(event)
-        })
-        return event
+        uniffiTurn.lock()
+        try {
+            val context = kotlin.coroutines.coroutineContext
+            context.ensureActive()
+            if (uniffiTakers.none { it.isCancelled }) {
+                uniffiTakers = emptyList()
+                uniffiTaken = uniffiNext()
+            }
+            @OptIn(kotlinx.coroutines.ExperimentalCoroutinesApi::class)
+            uniffiTakers = generateSequence(context[kotlinx.coroutines.Job]) { it.parent }.toList()
+            return uniffiTaken
+        } finally {
+            uniffiTurn.unlock()
+        }
     }
 
-    private val uniffiTaker = java.util.concurrent.atomic.AtomicReference<kotlinx.coroutines.DisposableHandle?>()
-    private val uniffiDropped = java.util.concurrent.atomic.AtomicReference<Event?>()
+    private val uniffiTurn = kotlinx.coroutines.sync.Mutex()
+    private var uniffiTaken: Event? = null
+    private var uniffiTakers = emptyList<kotlinx.coroutines.Job>()
 
     private suspend fun uniffiNext() : Event? {"#;
 

@@ -60,10 +60,14 @@ impl Arguments {
         })
     }
 
-    /// If arguments that could not be parsed are those of a `get`, its options before the mistake.
+    /// If arguments that could not be parsed may be those of a `get`, the home that they name.
     pub fn of_mistyped_get() -> Option<Globals> {
-        let matches = Self::command().ignore_errors(true).try_get_matches().ok()?;
-        let home = matches.subcommand_matches("get")?.get_one("home").cloned();
+        std::env::args_os().find(|word| word == "get")?;
+        // Parsing stops at the first mistake, so it gets only the words from `--home` on.
+        let words = std::env::args_os();
+        let words = words.skip_while(|word| !word.as_encoded_bytes().starts_with(b"--home"));
+        let parser = Self::command().no_binary_name(true).ignore_errors(true);
+        let home = parser.try_get_matches_from(words.take(2)).ok()?.get_one("home").cloned();
         Some(Globals { home, timeout: None, output: Output { json: false, quiet: false } })
     }
 }

@@ -81,8 +81,8 @@ impl Import {
         let bar = globals.output.bytes_bar("Importing", files.iter().map(|file| file.bytes).sum());
         let mut run = Importing { bar, failed, tally: Tally::default(), batch: Batch::default() };
         // A file that the phone has already is left alone, so that an import can be run again or
-        // resumed without using more of the quota. Any of several values will do, or two devices
-        // would each replace the other's for ever.
+        // resumed without using more of the quota. Of several values, it must be the one that `get`
+        // prints. If none would do, two devices would each replace the other's for ever.
         let by_name = HashMap::<_, _>::from_iter(files.iter().map(|file| (&*file.name, file)));
         let mut unchanged = HashSet::new();
         while !page.is_empty() {
@@ -90,7 +90,7 @@ impl Import {
             for Entry { key, versions, .. } in page {
                 let name = key.name.strip_prefix(&self.prefix);
                 let Some(&file) = name.and_then(|name| by_name.get(name)) else { continue };
-                let held = versions.into_iter();
+                let held = versions.into_iter().take(1);
                 let held =
                     held.filter(|it| it.bytes == file.bytes && it.state != SaveState::Orphaned);
                 alike.extend(held.map(|version| (file, version)));

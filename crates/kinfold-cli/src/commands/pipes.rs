@@ -6,7 +6,8 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
-use std::os::fd::AsFd;
+use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -46,7 +47,9 @@ pub fn marked(globals: &Globals, read: impl FnOnce() -> Result<()>) -> Result<()
 
 fn make_mark(globals: &Globals) -> Option<(File, PathBuf)> {
     let output = File::from(io::stdout().as_fd().try_clone_to_owned().ok()?).metadata().ok()?;
-    let pipe = output.file_type().is_fifo().then(|| prefix(&output))?;
+    // Some shells and runtimes make their pipes of sockets.
+    let is_pipe = output.file_type().is_fifo() || output.file_type().is_socket();
+    let pipe = is_pipe.then(|| prefix(&output))?;
     let folder = run_folder(&globals.home().ok()?).ok()?;
     // It gets its name only once it is locked.
     let mark = tempfile::Builder::new().prefix("new").tempfile_in(&folder).ok()?;
@@ -88,22 +91,27 @@ struct Fed {
     folder: PathBuf,
     /// How the marks of reads straight into this pipe begin.
     prefix: String,
-    began: SystemTime,
+    /// From when the pipeline surely ran until this command began.
+    start: Range<SystemTime>,
     earlier: Vec<Failed>,
     is_empty: bool,
 }
 
 impl Fed {
     fn new(pipe: Steady, home: &Path) -> Result<Self> {
-        let (folder, prefix) = (run_folder(home)?, prefix(&pipe.metadata()?));
+        let (folder, found) = (run_folder(home)?, pipe.metadata()?);
         let (began, earlier) = (SystemTime::now(), failures(&folder));
-        Ok(Self { pipe, folder, prefix, began, earlier, is_empty: true })
+        // A pipe with no name is as old as its pipeline, in which `put` may start late.
+        let nameless = File::from(OwnedFd::from(io::pipe()?.0)).metadata()?;
+        let made = if found.dev() == nameless.dev() { found.modified()? } else { began };
+        let (prefix, start) = (prefix(&found), made.min(began)..began);
+        Ok(Self { pipe, folder, prefix, start, earlier, is_empty: true })
     }
 
     /// A failure from just before may as well be an earlier command's, which a script has dealt with.
     /// So that counts only with some sign that it is this pipeline's.
     fn may_be_cut(&self) -> bool {
-        let just_before = self.began - START_SPREAD..self.began + START_SPREAD;
+        let just_before = self.start.start - START_SPREAD..self.start.end + START_SPREAD;
         failures(&self.folder).iter().any(|failed| {
             let fits = self.is_empty || failed.is_mistyped || is_named(&failed.path, &self.prefix);
             !self.earlier.contains(failed) || (fits && just_before.contains(&failed.at))
@@ -153,7 +161,7 @@ mod tests {
             fs::write(run_folder(home.path()).unwrap().join(name), content).unwrap();
             let fed = Fed::new(input, home.path()).unwrap();
             let began = fed.earlier[0].at + Duration::from_secs(age_s);
-            Fed { began, is_empty, ..fed }.may_be_cut()
+            Fed { start: began..began, is_empty, ..fed }.may_be_cut()
         };
         let other = Some("read-0-");
         for (pipe, content, is_empty) in [(None, "", false), (other, "x", false), (other, "", true)]

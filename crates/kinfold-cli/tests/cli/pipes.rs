@@ -6,7 +6,7 @@ use std::process::{Child, Stdio};
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::OWNER;
 
-use crate::support::World;
+use crate::support::{World, str};
 
 #[test]
 fn a_pipeline_on_one_home_saves_its_edit_or_nothing() {
@@ -93,5 +93,22 @@ fn nothing_is_saved_of_a_pipe_whose_get_was_killed_or_mistyped() {
         assert_eq!(world.plain(OWNER, &["get", "note", "--setled"], b"").status.code(), Some(2));
         assert_eq!(put.wait().unwrap().code(), Some(5));
         assert_eq!(world.value(OWNER, "note"), b"kept");
+    }
+}
+
+#[test]
+fn nothing_is_saved_however_long_after_its_get_has_failed_a_put_starts() {
+    let world = World::draft();
+    world.ok(OWNER, &["put", "note", "kept"]);
+    let home = world.home(OWNER);
+    let mistakes = [&["--settled", "get", "note"][..], &["get", "--setled", "--home", str(&home)]];
+    for mistake in mistakes {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let mut get = world.command(if mistake.contains(&"--home") { "-" } else { OWNER });
+        assert_eq!(get.args(mistake).stdout(writer).status().unwrap().code(), Some(2));
+        drop(get);
+        std::thread::sleep(std::time::Duration::from_millis(1100));
+        let put = world.command(OWNER).args(["put", "note"]).stdin(reader).status().unwrap();
+        assert_eq!((put.code(), world.value(OWNER, "note")), (Some(5), b"kept".into()));
     }
 }

@@ -185,6 +185,18 @@ fn a_folder_that_two_devices_keep_in_step_settles() {
     let again = import(OWNER);
     assert_eq!([&again["files"], &again["unchanged"]], [1, 1]);
     assert_eq!(again["skipped"][0], "kinfold-set-aside");
+
+    // A file that holds the value which `get` does not print is the user's choice between the two.
+    for device in [OWNER, "laptop"] {
+        world.ok(device, &["put", "report", device]);
+    }
+    for device in ["laptop", OWNER] {
+        world.ok(device, &["sync"]);
+    }
+    let other = if world.value(OWNER, "report") == b"laptop" { OWNER } else { "laptop" };
+    fs::write(folder.join("report"), other).unwrap();
+    import(OWNER);
+    assert_eq!(world.value(OWNER, "report"), other.as_bytes());
 }
 
 #[test]

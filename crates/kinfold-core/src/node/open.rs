@@ -221,6 +221,7 @@ impl Node {
         let device = &mut record.device;
         // Even if nothing seems to be missing: a lost folder may hold facts that the vault never knew.
         device.stream = device.stream.wrapping_add(1);
+        self.outdate_proofs(journal)?;
         self.redraft(journal)?;
         self.remember_held_part(journal)?;
         self.catch_up(journal)

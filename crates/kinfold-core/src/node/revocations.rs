@@ -61,7 +61,7 @@ impl Node {
         }
         self.keep_revocations(journal)?;
         let record = self.keeper.record(journal.id)?;
-        if record.role == Role::Device || journal.root.chain < record.chain.max(1) {
+        if record.role == Role::Device {
             return Ok(());
         }
         let own = self.own_journal().map(|own| self.keeper.record(own)).transpose()?;
@@ -70,7 +70,9 @@ impl Node {
             self.keep_revocations(journal)?;
         }
         let record = self.keeper.record(journal.id)?;
-        let stays = record.unseated.is_some() || record.guardian.resigned_until_s.is_some();
+        let stays = journal.root.chain < record.chain.max(1)
+            || record.unseated.is_some()
+            || record.guardian.resigned_until_s.is_some();
         if !stays && record.role == Role::Guardian && self.is_revoked_in(journal)? {
             self.resign(journal.id)?;
         }

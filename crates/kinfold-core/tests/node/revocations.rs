@@ -264,6 +264,19 @@ fn a_seat_that_a_phone_accepts_before_it_hears_that_it_was_added_again_is_not_re
 }
 
 #[test]
+fn a_seat_that_a_removed_phone_accepts_is_not_revoked_with_an_unused_one_from_before() {
+    let mut world = World::unfounded(2, |_| {});
+    world.journal = world.found(OWNER, &[SECOND], &[3, 4, 5, 6, SPARE[1]], 0);
+    world.found(STOLEN, &[BOBS_OTHER], &BOBS_GUARDIANS, 0);
+    world.only(&Vec::from_iter(0..PHONES));
+    world.enlist(OWNER, Role::Guardian, &[STOLEN]);
+    world.run();
+    remove(&mut world);
+    world.wake(&[STOLEN]);
+    assert_a_fresh_seat_stays(&mut world);
+}
+
+#[test]
 fn a_key_that_a_phone_offered_before_its_removal_is_not_offered_again() {
     let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
     world.enlist(OWNER, Role::Guardian, &[STOLEN]);

@@ -55,6 +55,16 @@ impl Node {
         Ok(last.is_some_and(|it| self.now.boot.continues(it.boot) && it.first_s <= at.steady_s))
     }
 
+    /// Counts no proof so far as fresh. The reports that void proofs are only in the data folder,
+    /// which can be put back.
+    pub(in crate::node) fn outdate_proofs(&mut self, journal: &Journal) -> Result<()> {
+        let device = &mut self.keeper.record_mut(journal.id)?.device;
+        if let Some(setting) = &mut device.setting {
+            setting.first_s = device.challenged.steady_s.saturating_add(1);
+        }
+        Ok(())
+    }
+
     /// Whether a vault has said that `seat` is lost, and no other has lately shown that it is not.
     /// A copy of a vault makes that report, and the original may go on.
     pub(super) fn is_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
@@ -97,10 +107,12 @@ impl Node {
     fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<u64> {
         let challenged = self.keeper.record(journal.id)?.device.challenged;
         let unanswered = self.rows.get::<Unanswered>(&unanswered_key())?.unwrap_or_default();
-        let has_met = self.proved(journal, seat)? == Some(challenged);
+        let proved = self.proved(journal, seat)?;
+        let has_met = proved == Some(challenged);
         let Some(since_s) = time_of(&unanswered, seat).filter(|_| !has_met) else { return Ok(0) };
         let until_s = if self.is_void(journal)? { challenged.steady_s } else { self.steady_s() };
-        Ok(until_s.saturating_sub(since_s))
+        // The row may be from an old data folder.
+        Ok(until_s.saturating_sub(since_s.max(proved.map_or(0, |at| at.steady_s))))
     }
 
     /// Whether the last challenge was made from another seat, or for the shares of another deal.
