@@ -231,6 +231,20 @@ fn a_waiting_period_begins_only_when_the_request_is_passed_on() {
     }
 }
 
+/// A recovery commits. Guardian 4 names the photo in its closing, gives it to nobody, and is lost.
+fn commit_and_lose_the_photo(world: &mut World) -> OperationId {
+    set_metered(world, 4);
+    wipe_relays(world);
+    world.wake(&[2, 3]);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    until_committed(world, &[2, 3, 4]);
+    lose(world, &[4]);
+    world.wake(&[2, 3]);
+    assert_eq!((world.status(2).epoch, world.status(2).facts), (Some(1), 1));
+    wipe_relays(world);
+    recovery
+}
+
 /// What a recovery settles of the note, if a closer is lost with a photo of `author` that only it has,
 /// and a late guardian gives a receipt for what the stolen phone writes after the commit.
 fn note_after_a_late_receipt(author: usize, thiefs: &[u8]) -> Vec<Vec<u8>> {
@@ -241,16 +255,7 @@ fn note_after_a_late_receipt(author: usize, thiefs: &[u8]) -> Vec<Vec<u8>> {
     lose(&mut world, &[SECOND, 6]);
     world.peers[OWNER].disk.restore_blocks(&stolen);
     world.restart(OWNER);
-    // Its closing names the photo, which it gives to nobody.
-    set_metered(&mut world, 4);
-    wipe_relays(&mut world);
-    world.wake(&[2, 3]);
-    let recovery = world.recover(NEW, &[2, 3, 4]);
-    until_committed(&mut world, &[2, 3, 4]);
-    lose(&mut world, &[4]);
-    world.wake(&[2, 3]);
-    assert_eq!((world.status(2).epoch, world.status(2).facts), (Some(1), 1));
-    wipe_relays(&mut world);
+    let recovery = commit_and_lose_the_photo(&mut world);
     world.put(OWNER, "note", thiefs);
     world.wake(&[OWNER, 5, OWNER, 5]);
     assert!(world.status(5).epoch == Some(0) && world.status(5).facts > 1);
@@ -278,15 +283,7 @@ fn a_late_closing_restores_an_acknowledged_save_below_a_fact_that_was_lost() {
     world.wake(&[OWNER, 4, 6, OWNER]);
     assert!(world.acked(OWNER, save));
     lose(&mut world, &[OWNER, SECOND, 6]);
-    set_metered(&mut world, 4);
-    wipe_relays(&mut world);
-    world.wake(&[2, 3]);
-    let recovery = world.recover(NEW, &[2, 3, 4]);
-    until_committed(&mut world, &[2, 3, 4]);
-    lose(&mut world, &[4]);
-    world.wake(&[2, 3]);
-    assert_eq!((world.status(2).epoch, world.status(2).facts), (Some(1), 1));
-    wipe_relays(&mut world);
+    let recovery = commit_and_lose_the_photo(&mut world);
     world.wake(&[2, 3, 5, NEW].repeat(5));
     assert!(world.done(NEW, recovery));
     assert!(world.settled(NEW, "note") == [bytes(2, 70_000)]);
