@@ -27,6 +27,7 @@ No rule of R1 to R19 changes.
 
 **Checks that changed.** `all_devices_together_can_fill_it_for_themselves` asserted the second bug, and now asserts the opposite. Three tests in `sockets/passes.rs` took an only device's wake to succeed on a wiped or new relay.
 They now expect exactly `Refilling` there, and go on as before. One also checks that the new relay holds the journal.
+In the fleet's `people_can_say_no_and_change_roles`, none of the six seeds reached a revocation any more. It runs the same six, and then further ones until one does. Each must pass.
 
 **Cost.** Only the outcome of a wake changes. Saves, votes and recoveries go through a mailbox that is not current.
 

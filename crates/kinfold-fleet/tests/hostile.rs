@@ -40,7 +40,14 @@ fn waits_end_after_months_of_short_wakes() {
 
 #[test]
 fn people_can_say_no_and_change_roles() {
-    hold(Kind::People, 0..6, &["declined_recovery", "cancelled", "hand_on", "revoke"]);
+    hold(Kind::People, 0..6, &["declined_recovery", "cancelled", "hand_on"]);
+    // One seed in ten gets this far, and any change to a frame's size changes which.
+    let revokes = |seed: u64| {
+        let summary = hostile::run(Kind::People, seed..seed + 1, |_, _| {});
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+        summary.counts.contains_key("revoke")
+    };
+    assert!((6..100).any(revokes), "no seed reached revoke");
 }
 
 #[test]
