@@ -221,8 +221,14 @@ BUGS: dict[str, list[Edit]] = {
     "metered-device-never-checks": [
         Edit("node/owner/compact.rs", "&& unchecked.any(|it|", "&& unchecked.any(|it| false &&")
     ],
+    # Either of the two rules is enough to keep the identity.
     "objection-ends-with-its-question": [
-        Edit("journal/compaction/opposition.rs", "if !waiting.unasked {", "if false {")
+        Edit("journal/compaction/opposition.rs", "if !waiting.unasked {", "if false {"),
+        Edit(
+            "node/owner/objections.rs",
+            "if destroys(proposal) &&",
+            "if false && destroys(proposal) &&",
+        ),
     ],
     "declined-recovery-traps-phone": [
         Edit(
