@@ -140,6 +140,7 @@ fn a_copy_from_any_moment_of_a_repair_is_mended_when_it_is_put_back() {
     world.run();
     world.only(&[]);
     let (disk, sound) = (world.peers[OWNER].disk.clone(), world.peers[OWNER].disk.snapshot());
+    let mailbox = world.peers[PHONES].disk.snapshot();
     for (row, after) in (0..sound.rows().count() as u64).flat_map(|row| [(row, 0), (row, 1)]) {
         // The power fails at the repair's first or second sync, which lands.
         let halfway = sound.to_disk();
@@ -151,6 +152,9 @@ fn a_copy_from_any_moment_of_a_repair_is_mended_when_it_is_put_back() {
             Node::open_phone(halfway.store(), halfway.vault(), config, [1; 32], now, true).is_err()
         );
 
+        // The relay goes back too, or it would prove the vault stale by the last round's challenge.
+        world.peers[PHONES].disk.restore_blocks(&mailbox);
+        world.restart(PHONES);
         disk.restore_blocks(&sound);
         disk.rot(row).unwrap();
         world.restart(OWNER);
