@@ -31,3 +31,6 @@ Phones that reach only each other release and delete 30 days late.
 
 **Given up.** Waiting for every mailbox: one dead relay would then put off each deletion. So a cancel that reached only one mailbox is missed if a quorum cannot reach that one
 from then until the end. That is the [known issue of lost mailboxes](cancel-lost-with-its-mailboxes.md).
+
+**Judged right** (listening-guardians-run-wait-unheard, from the tester of waits and cancels, a model). Guardians that listen begin a recovery's wait on each other's answers while the relays are down.
+The owner's device dials them too, and lists the request if it wakes during the wait. The case woke it only afterwards. Waiting for a mailbox would stop every recovery once the relays are gone.
