@@ -20,6 +20,10 @@ count toward a guardian's silence. The vault grows by about 20 bytes. If the ori
 new report, and the seat shows as lost only after 7 days.
 
 **After an old data folder** (old-folder-says-recoverable and old-folder-fakes-silence, found by the tester of the core under load and faults, a model). Proofs are in the vault,
-and the reports that void them are in the folder, so `health` went from false back to true. A phone that falls behind, or has shown that no quorum is left, now counts no earlier proof as fresh, as after a reboot.
-The folder also has the start of each silence, which now is never before the guardian's last proof. The cost is that `health` is unknown after a restore or a repair, until a quorum has woken.
+and the reports that void them are in the folder, so `health` went from false back to true. A phone that falls behind now counts no earlier proof as fresh, as after a reboot.
+Each such report moves the vault on, so a folder without it is behind. The folder also has the start of each silence, and an old folder's is forgotten.
+The cost is that `health` is unknown after a restore or a repair until a quorum has woken, and that a restore begins the 7 days of a silence again.
 Tests: `a_data_folder_from_before_three_seats_were_lost_does_not_make_it_recoverable` and `an_old_data_folder_makes_no_guardian_silent`.
+
+The first fixes acted only when `health` was called, and began a silence at the last proof. The tester of addresses and restores (a model) got round both
+(status-then-old-folder-says-recoverable, old-folder-after-pause-fakes-silence).

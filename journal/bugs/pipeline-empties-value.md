@@ -14,6 +14,8 @@ The tester of cancels and restores (a model) found the need for two of those. A 
 The tester of the clients and connectors (a model) found two more. A `put` can start long after its `get` has failed (late-put-empties-value), so a pipe with no name counts failures
 from when it was made. And a mistake before `get` or `--home` hid them from the parser (misplaced-option-empties-value), so those words are now looked for anywhere.
 `nothing_is_saved_however_long_after_its_get_has_failed_a_put_starts` shows both, on real processes.
+A filter can start late too (late-filter-empties-value, from the tester of addresses and restores, a model). So an empty pipe is refused after a failure of any age, and that uses the mark up:
+`an_empty_pipe_is_refused_once_after_any_get_into_a_pipe_has_failed`.
 `admit`, `devices add`, `requests` and `recover` had the same order, and now read their token first.
 
 **Tests.** `local::a_command_that_waits_for_its_token_keeps_no_other_out` and the two in `pipes`, and `an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe`. The first of those also took over the check that a command which holds the phone

@@ -109,12 +109,15 @@ impl Fed {
     }
 
     /// A failure from just before may as well be an earlier command's, which a script has dealt with.
-    /// So that counts only with some sign that it is this pipeline's.
+    /// So that counts only with some sign that it is this pipeline's. An empty pipe is such a sign
+    /// however old the failure is, but then only once.
     fn may_be_cut(&self) -> bool {
         let just_before = self.start.start - START_SPREAD..self.start.end + START_SPREAD;
         failures(&self.folder).iter().any(|failed| {
             let fits = self.is_empty || failed.is_mistyped || is_named(&failed.path, &self.prefix);
-            !self.earlier.contains(failed) || (fits && just_before.contains(&failed.at))
+            !self.earlier.contains(failed)
+                || (fits && just_before.contains(&failed.at))
+                || (self.is_empty && fs::remove_file(&failed.path).is_ok())
         })
     }
 }
@@ -166,7 +169,8 @@ mod tests {
         let other = Some("read-0-");
         for (pipe, content, is_empty) in [(None, "", false), (other, "x", false), (other, "", true)]
         {
-            assert!(cuts(pipe, content, is_empty, 0) && !cuts(pipe, content, is_empty, 3));
+            assert!(cuts(pipe, content, is_empty, 0));
+            assert_eq!(cuts(pipe, content, is_empty, 3), is_empty);
         }
         assert!(!cuts(other, "", false, 0));
     }

@@ -112,3 +112,15 @@ fn nothing_is_saved_however_long_after_its_get_has_failed_a_put_starts() {
         assert_eq!((put.code(), world.value(OWNER, "note")), (Some(5), b"kept".into()));
     }
 }
+
+#[test]
+fn an_empty_pipe_is_refused_once_after_any_get_into_a_pipe_has_failed() {
+    let world = World::draft();
+    world.ok(OWNER, &["put", "note", "kept"]);
+    assert_eq!(world.plain(OWNER, &["get", "note", "--setled"], b"").status.code(), Some(2));
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    for (code, value) in [(5, "kept"), (0, "")] {
+        let put = world.plain(OWNER, &["put", "note"], b"").status;
+        assert_eq!((put.code(), world.value(OWNER, "note")), (Some(code), value.into()));
+    }
+}

@@ -60,7 +60,7 @@ impl Node {
             let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.now.wall_s);
             let threshold = journal.epoch.quorum();
             let seats = journal.epoch.circle.guardians.iter().zip(&guardians);
-            let left = seats.clone().filter(|(_, guardian)| !has_failed(guardian, wall_s));
+            let left = seats.filter(|(_, guardian)| !has_failed(guardian, wall_s));
             let (mut ages_s, mut fresh) = (Vec::new(), 0);
             for (seat, _) in left.clone().filter(|(_, it)| it.trouble != Some(Trouble::CatchingUp))
             {
@@ -81,15 +81,6 @@ impl Node {
                 Phase::Active if fresh >= threshold => Some(true),
                 _ => None,
             };
-            if recoverable == Some(false) {
-                for (seat, _) in seats.filter(|(_, guardian)| has_failed(guardian, wall_s)) {
-                    if let Some(at) = node.proved(journal, seat.key)?
-                        && node.knows_age_of(journal, at)?
-                    {
-                        node.outdate_proofs(journal)?;
-                    }
-                }
-            }
             Ok(Health { recoverable, evidence_age_s, threshold, guardians })
         })
     }
@@ -251,6 +242,14 @@ impl Node {
             }
         }
         Ok(Some(Hash(hasher.finalize().into())))
+    }
+}
+
+/// Whether a guardian that says this may no longer be what its proofs have shown.
+pub(super) fn voids_proofs(body: &Body) -> bool {
+    match body {
+        Body::Stance(stance) => stance.bad_share || stance.resigned_until_s.is_some(),
+        body => matches!(body, Body::SeatLost | Body::Revoked | Body::Behind(Some(_))),
     }
 }
 

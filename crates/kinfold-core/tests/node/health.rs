@@ -137,44 +137,38 @@ fn troubles(world: &mut World) -> Vec<Trouble> {
 
 #[test]
 fn a_data_folder_from_before_three_seats_were_lost_does_not_make_it_recoverable() {
-    for has_looked in [false, true] {
-        let mut world = World::new(2);
-        let folder = world.peers[OWNER].disk.snapshot();
-        if !has_looked {
-            world.call(OWNER, Node::check_health).unwrap();
-            world.run();
-        }
-        for guardian in [2, 3, 4] {
-            let backup = world.peers[guardian].disk.snapshot();
-            world.peers[guardian].disk.restore_everything(&backup);
-            world.restart(guardian);
-        }
-        world.run();
-        world.only(&[]);
-        if has_looked {
-            assert_eq!(health(&mut world).recoverable, Some(false));
-        }
-        world.peers[OWNER].disk.restore_data(&folder);
-        world.restart(OWNER);
-        assert_eq!(health(&mut world).recoverable, None);
-        world.wake(&[OWNER]);
-        assert_eq!(health(&mut world).recoverable, Some(false));
+    let mut world = World::new(2);
+    let folder = world.peers[OWNER].disk.snapshot();
+    for guardian in [2, 3, 4] {
+        let backup = world.peers[guardian].disk.snapshot();
+        world.peers[guardian].disk.restore_everything(&backup);
+        world.restart(guardian);
     }
+    world.run();
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&folder);
+    world.restart(OWNER);
+    assert_eq!(health(&mut world).recoverable, None);
+    world.wake(&[OWNER]);
+    assert_eq!(health(&mut world).recoverable, Some(false));
 }
 
 #[test]
 fn an_old_data_folder_makes_no_guardian_silent() {
-    let mut world = World::new(1);
-    let folder = world.peers[OWNER].disk.snapshot();
-    for _ in 0..9 {
-        sleep(&mut world, DAY_S);
-        world.wake(&[2, 3, 4, 5, 6, OWNER]);
+    for days_in_use in [0..9, 8..9] {
+        let mut world = World::new(1);
+        let folder = world.peers[OWNER].disk.snapshot();
+        for day in 0..9 {
+            sleep(&mut world, DAY_S);
+            world.wake(&GUARDIANS);
+            world.wake(if days_in_use.contains(&day) { &[OWNER] } else { &[] });
+        }
+        world.only(&[]);
+        world.peers[OWNER].disk.restore_data(&folder);
+        world.restart(OWNER);
+        world.wake(&[OWNER]);
+        assert_eq!(troubles(&mut world), []);
     }
-    world.only(&[]);
-    world.peers[OWNER].disk.restore_data(&folder);
-    world.restart(OWNER);
-    world.wake(&[OWNER]);
-    assert_eq!(troubles(&mut world), []);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::journal::{Journal, News};
 use crate::node::Node;
-use crate::node::health::challenged_at_s;
+use crate::node::health::{challenged_at_s, voids_proofs};
 use crate::statement::{Body, Statement};
 use crate::sync::{Access, Push, UNHURRIED_MS};
 use crate::wire::Awaits;
@@ -121,6 +121,10 @@ impl Node {
                 if let Body::Challenge { nonce, .. } = &statement.body {
                     let at_s = challenged_at_s(nonce).map(|at_s| at_s.min(self.now.wall_s));
                     journal.root.owner_active_s = journal.root.owner_active_s.max(at_s);
+                }
+                if self.own_journal() == Some(id) && voids_proofs(&statement.body) {
+                    // The vault moves on, so that a data folder without this report is known to be old.
+                    self.keeper.record_mut(id)?;
                 }
                 if statement.body == Body::Revoked {
                     self.emit(Event::Revoked(id));

@@ -37,7 +37,8 @@ impl Node {
         self.rows.put(&unanswered_key(), &unanswered)
     }
 
-    /// Forgets the challenges that this phone made before it was last removed, or in another identity.
+    /// Forgets the challenges that this phone made before it was last removed, in another identity,
+    /// or with a data folder that has been put back.
     pub(in crate::node) fn expect_no_answers(&mut self) -> Result<()> {
         self.rows.delete(&unanswered_key())
     }
@@ -107,12 +108,10 @@ impl Node {
     fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<u64> {
         let challenged = self.keeper.record(journal.id)?.device.challenged;
         let unanswered = self.rows.get::<Unanswered>(&unanswered_key())?.unwrap_or_default();
-        let proved = self.proved(journal, seat)?;
-        let has_met = proved == Some(challenged);
+        let has_met = self.proved(journal, seat)? == Some(challenged);
         let Some(since_s) = time_of(&unanswered, seat).filter(|_| !has_met) else { return Ok(0) };
         let until_s = if self.is_void(journal)? { challenged.steady_s } else { self.steady_s() };
-        // The row may be from an old data folder.
-        Ok(until_s.saturating_sub(since_s.max(proved.map_or(0, |at| at.steady_s))))
+        Ok(until_s.saturating_sub(since_s))
     }
 
     /// Whether the last challenge was made from another seat, or for the shares of another deal.
