@@ -134,6 +134,38 @@ fn a_holders_seat_hides_no_orphan() {
 }
 
 #[test]
+fn an_orphan_that_was_replaced_keeps_no_phone_from_a_holders_seat() {
+    let mut world = World::new(2);
+    remove_with_an_orphan(&mut world, SECOND);
+    add_device(&mut world, SECOND);
+    world.run();
+    assert_eq!(world.status(SECOND).orphaned_saves, 1);
+    world.put(SECOND, "note", b"everywhere");
+    world.run();
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    let status = world.status(SECOND);
+    assert_eq!((status.phase, status.pending_facts, status.orphaned_saves), (Phase::Removed, 0, 0));
+    accept(&mut world, SECOND, Role::Friend).unwrap();
+}
+
+#[test]
+fn a_device_is_added_once_a_change_that_waits_for_a_lost_newcomer_is_cancelled() {
+    let mut world = World::new(2);
+    world.set_online(SPARE[1], false);
+    let newcomer = world.enlist(OWNER, Role::Guardian, &[SPARE[1]])[0];
+    let mut holders = world.call(OWNER, |node| node.holders()).unwrap();
+    holders.guardians[0] = newcomer;
+    let change = world.propose(OWNER, Operation::SetHolders(holders));
+    world.run();
+    assert!(matches!(world.operation(OWNER, change), OperationState::Proposed(_)));
+    world.call(OWNER, |node| node.cancel(change)).unwrap();
+    let addition = add_device(&mut world, NEW);
+    world.run();
+    assert!(world.done(OWNER, addition));
+}
+
+#[test]
 fn a_removed_phone_that_waits_for_a_new_seat_still_gives_its_data_as_stale() {
     let mut world = World::new(2);
     remove_with_an_orphan(&mut world, SECOND);

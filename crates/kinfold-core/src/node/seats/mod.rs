@@ -190,10 +190,9 @@ impl Node {
 
     /// Fails if a holder's seat in its own journal would hide saves that no guardian may have.
     fn check_all_settled(&mut self, id: JournalId) -> Result<()> {
-        self.with(id, |_, journal| {
-            if holds_data(journal)
-                && journal.branches().any(|(tip, _)| !journal.root.settled.has(tip))
-            {
+        self.with(id, |node, journal| {
+            let is_pending = journal.live_branches().any(|(tip, _)| !journal.root.settled.has(tip));
+            if holds_data(journal) && (is_pending || node.count_orphans(journal)? > 0) {
                 return Err(Error::Refused(
                     "this phone holds saves of that identity that were never acknowledged, which a \
                      holder's seat would hide: export what you need and abandon the identity first"
