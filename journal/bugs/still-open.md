@@ -12,4 +12,3 @@ These have no case yet:
 - Parked rows that a repair could not make again outlive a compaction.
 - A removed device's cancel of a compaction is lost if a guardian change wins before any device has carried it out.
 - A base that was taken back, and that a guardian brings again just before it is lost, counts as pending until the full journal has room. Saves are acknowledged meanwhile.
-- A relay keeps a vanished link's place for backlog for 30 s, even once the same phone is back. If it has only one such place, wakes of 20 s catch up slowly: `months` seeds 91250135 and 91250171 at 220830f.

@@ -47,6 +47,8 @@ struct State {
     /// The sync that must end before the link's next frame leaves.
     awaited_sync: u64,
     idle_since_ms: Option<u64>,
+    /// When the same phone made its next link.
+    redialled_ms: Option<u64>,
     is_evicted: bool,
     has_ended: bool,
     waker: Option<Waker>,
@@ -127,6 +129,16 @@ impl Inbox {
 
     pub fn awaited_sync(&self) -> u64 {
         lock(&self.0).awaited_sync
+    }
+
+    pub fn note_redial(&self, now_ms: u64) {
+        let mut state = lock(&self.0);
+        state.redialled_ms = Some(now_ms);
+        state.waker.iter().for_each(Waker::wake_by_ref);
+    }
+
+    pub fn redialled_ms(&self) -> Option<u64> {
+        lock(&self.0).redialled_ms
     }
 
     pub fn end(&self) {

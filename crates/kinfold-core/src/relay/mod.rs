@@ -35,7 +35,7 @@ pub use self::visit::{Blocking, Visit};
 pub use self::waking::{PhonePush, PushBudget, PushReason, Turns, Waking};
 use crate::limits::Limits;
 use crate::sync::{Gate, Quota};
-use crate::{Counters, JournalId, Result, Time};
+use crate::{Counters, JournalId, PeerKey, Result, Time};
 
 /// How often a relay is tended. Writes that no phone waits for are synced only then.
 pub const TEND_MS: u64 = 1_000;
@@ -67,6 +67,8 @@ pub struct Mailboxes {
 #[derive(Default)]
 struct Visits {
     inboxes: BTreeMap<u64, Arc<Inbox>>,
+    /// The number of each phone's newest link.
+    newest: BTreeMap<PeerKey, u64>,
     /// The last number given, and where the next search for an idle link starts.
     numbered: u64,
     searched: u64,
@@ -184,7 +186,7 @@ impl Mailboxes {
     }
 
     /// Gives a new link its number, unless there are too many and none is idle.
-    fn enter(&self, inbox: &Arc<Inbox>, now_ms: u64) -> Option<u64> {
+    fn enter(&self, peer: PeerKey, inbox: &Arc<Inbox>, now_ms: u64) -> Option<u64> {
         let mut visits = lock(&self.visits);
         if visits.inboxes.len() >= self.limits.links_max && !visits.make_room(now_ms) {
             return None;
@@ -192,7 +194,18 @@ impl Mailboxes {
         visits.numbered += 1;
         let number = visits.numbered;
         visits.inboxes.insert(number, inbox.clone());
+        if let Some(older) = visits.newest.insert(peer, number) {
+            visits.inboxes.get(&older).inspect(|it| it.note_redial(now_ms));
+        }
         Some(number)
+    }
+
+    fn leave(&self, peer: PeerKey, number: u64) {
+        let mut visits = lock(&self.visits);
+        visits.inboxes.remove(&number);
+        if visits.newest.get(&peer) == Some(&number) {
+            visits.newest.remove(&peer);
+        }
     }
 
     /// Counts one more channel, unless there are too many. Then an idle link ends, for the next try.

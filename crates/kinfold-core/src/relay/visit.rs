@@ -21,6 +21,8 @@ const HURRIED_JOURNALS_MAX: usize = 2;
 /// A link waits in line with no more than this of questions, each of which takes this much besides its bytes.
 const PUT_OFF_BYTES_MAX: usize = 256 << 10;
 const MESSAGE_BYTES: usize = 512;
+/// How long a link has to show that it is alive, once its phone has made another.
+const REDIALLED_STALL_MS: u64 = 5_000;
 
 /// One phone's link to a relay.
 ///
@@ -70,7 +72,7 @@ impl Visit {
         now: Time,
     ) -> Self {
         let (inbox, now_ms) = (Inbox::new(waker.clone()), now.monotonic_ms);
-        let number = relay.enter(&inbox, now_ms);
+        let number = relay.enter(peer, &inbox, now_ms);
         let mut visit = Self {
             number,
             ticket: Ticket::new(&relay.line, (peer, rank), number.unwrap_or(0), waker),
@@ -155,8 +157,8 @@ impl Visit {
         self.ticket.end_work(wants_place, now_ms);
         self.inbox.deliver(session, now_ms);
         let mut frames = session.take_frames(now_ms, &mut self.counters);
-        self.is_over |= session.stall_ms(false).is_some_and(|at_ms| at_ms <= now_ms);
-        let is_idle = session.is_idle() && self.batches.is_empty() && self.put_off.is_empty();
+        self.is_over |= self.stall_ms().is_some_and(|at_ms| at_ms <= now_ms);
+        let is_idle = self.session.is_idle() && self.batches.is_empty() && self.put_off.is_empty();
         if self.inbox.report(is_idle.then_some(self.used_ms)) && !self.is_over {
             self.turn_away(BUSY_MS);
             frames.extend(self.session.take_frames(now_ms, &mut self.counters));
@@ -178,8 +180,7 @@ impl Visit {
 
     /// The monotonic time at which to work again.
     pub fn next_timer(&self) -> Option<u64> {
-        let session = &self.session;
-        [self.inbox.due_ms(), self.ticket.due_ms(), session.confirm_ms(), session.stall_ms(false)]
+        [self.inbox.due_ms(), self.ticket.due_ms(), self.session.confirm_ms(), self.stall_ms()]
             .into_iter()
             .flatten()
             .min()
@@ -188,6 +189,14 @@ impl Visit {
     /// Whether the link must be closed, after the frames that were taken.
     pub fn is_over(&self) -> bool {
         self.is_over
+    }
+
+    /// When to give up on the phone. A link that has been silent since its phone made another is most
+    /// likely dead, and its backlog would keep that one out of the gate.
+    fn stall_ms(&self) -> Option<u64> {
+        let stall_ms = self.session.stall_ms(false)?;
+        let redialled_ms = self.inbox.redialled_ms().filter(|it| self.session.heard_ms <= *it);
+        Some(redialled_ms.map_or(stall_ms, |it| stall_ms.min(it + REDIALLED_STALL_MS)))
     }
 
     /// Takes what is in a hurry or costs next to nothing, and puts off the other questions.
@@ -357,7 +366,7 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         let relay = &self.relay;
-        self.number.and_then(|number| lock(&relay.visits).inboxes.remove(&number));
+        self.number.inspect(|number| relay.leave(self.session.peer, *number));
         relay.channels.fetch_sub(self.channels.len(), Relaxed);
         self.inbox.end();
         for (id, mailbox) in std::mem::take(&mut self.channels) {

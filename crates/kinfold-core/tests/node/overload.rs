@@ -306,3 +306,20 @@ fn a_journal_whose_mailboxes_are_both_busy_does_not_keep_a_phone_from_its_others
     world.run_for(30_000);
     assert!(world.counters(2).busy_received > 0 && world.status(2).bytes > 300_000);
 }
+
+#[test]
+fn a_phone_that_is_back_does_not_spend_its_wake_behind_its_own_dead_link() {
+    let mut world = World::with_limits(1, |limits| limits.transfers_max = 1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.run();
+    world.only(&[]);
+    world.set_online(2, true);
+    while world.status(2).bytes == 0 {
+        world.run_frames(1);
+    }
+    world.vanish(2);
+    world.set_online(2, true);
+    world.run_for(20_000);
+    assert!(world.status(2).bytes > 3_000_000 && is_caught_up(&mut world, 2));
+}
