@@ -64,6 +64,11 @@ In `edits` 93000444, a device that was added again caught up, and no peer had it
 The phone showed it as an orphan, and counted none as pending. The check knew that rule only for large orphans. It now also lets one pass that the phone shows as an orphan
 while its journal is past the quota.
 
+A model that did not write that change (573cb0e) read it and the trace. The old check was wrong: it took each save without an answer for pending, while the phone
+counted 0 pending facts and 4 orphans, and so did not call itself safe. A save that shows as pending is checked as before. But the excuse was wider than the product's rule,
+for large orphans too: a device keeps one back only once a base has left it out. The check now demands that base. By the letter, "a peer holds what the phone does" is
+still untrue of such orphans. That comes with the known issue uploaded-orphans-keep-their-room.
+
 ## The attempt to free orphans
 
 For the open case uploaded-orphans-keep-their-room. A survey took an orphan for replaced once a settled write dismissed it, and a compaction named it below the orphan's own head.

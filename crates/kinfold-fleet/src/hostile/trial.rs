@@ -5,7 +5,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{JournalId, Lane, Phase, SaveState, Scope, Status, tap};
+use kinfold_core::{JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
     Bounded, Durable, Forward, OneCommit, OneSigner, Presence, Recovery, Shown, Shows, Sight,
@@ -414,8 +414,8 @@ impl<'a> Trial<'a> {
             return Ok(());
         };
         let open = self.ledger.0.values().filter(|entry| entry.outcome.is_none() && !entry.harmed);
-        // An orphan is no pending save. A large one stays on its phone, which saves it again or tells
-        // its user, and so does any in a full journal.
+        // An orphan is no pending save. Once a base has left it out, a large one stays on its phone,
+        // which saves it again or tells its user, and so does any in a full journal.
         let is_full = || {
             let status = truth::status(self.world.disk(phone), self.journal);
             self.plan.small_quota && status.is_some_and(|it| it.bytes > SMALL_QUOTA_BYTES)
@@ -428,7 +428,10 @@ impl<'a> Trial<'a> {
             );
             let version = history.iter().find(|it| Some(it.save.fact) == entry.fact);
             version.is_some_and(|it| {
-                it.state == SaveState::Orphaned && (it.save.log.lane == Lane::Bulk || is_full())
+                let is_based = |node: &mut Node| tap::has_base_for(node, self.journal, it.save.log);
+                it.state == SaveState::Orphaned
+                    && (it.save.log.lane == Lane::Bulk || is_full())
+                    && truth::read(self.world.disk(phone), is_based) == Some(true)
             })
         };
         let pending = open.filter(|entry| entry.phone == phone && !is_kept_back(entry));
