@@ -6,13 +6,9 @@ use kinfold_fleet::hostile::{self, Kind};
 
 #[test]
 fn the_promises_hold() {
-    let summary = hostile::run(Kind::Honest, 0..200, |_, _| {});
-    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for kind in
-        ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything", "rot_all"]
-    {
-        assert!(summary.counts.contains_key(kind), "no seed reached {kind}: {summary}");
-    }
+    let moves =
+        ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything", "rot_all"];
+    hold(Kind::Honest, 0..200, &moves);
 }
 
 #[test]
@@ -40,14 +36,7 @@ fn waits_end_after_months_of_short_wakes() {
 
 #[test]
 fn people_can_say_no_and_change_roles() {
-    hold(Kind::People, 0..6, &["declined_recovery", "cancelled", "hand_on"]);
-    // One seed in ten gets this far, and any change to a frame's size changes which.
-    let revokes = |seed: u64| {
-        let summary = hostile::run(Kind::People, seed..seed + 1, |_, _| {});
-        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-        summary.counts.contains_key("revoke")
-    };
-    assert!((6..100).any(revokes), "no seed reached revoke");
+    hold(Kind::People, 0..6, &["declined_recovery", "cancelled", "hand_on", "revoke"]);
 }
 
 #[test]
@@ -61,7 +50,8 @@ fn they_hold_on_seeds_that_have_failed() {
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
     let moves = [551, 2659, 51_003_322, 51_008_845].map(|seed| (Kind::Moves, seed));
     let edits = [7_310_190, 93_000_444].map(|seed| (Kind::Edits, seed));
-    for (kind, seed) in narrow.into_iter().chain(moves).chain(edits).chain(honest).chain(others) {
+    let people = [93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
+    for (kind, seed) in [&narrow[..], &moves, &edits, &people, &honest, &others].concat() {
         let summary = hostile::run(kind, seed..seed + 1, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     }
@@ -78,10 +68,18 @@ fn a_seed_repeats_exactly() {
     assert_ne!(trace(7), trace(8));
 }
 
+/// Runs `seeds`, and then the next ones until each of `moves` has been made. Any change to the
+/// protocol changes which seeds make a rare move.
 fn hold(kind: Kind, seeds: Range<u64>, moves: &[&str]) {
-    let summary = hostile::run(kind, seeds, |_, _| {});
-    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for reached in moves {
-        assert!(summary.counts.contains_key(reached), "no seed reached {reached}: {summary}");
+    let mut missing = moves.to_vec();
+    let more = (seeds.end..seeds.end + 200).map(|seed| seed..seed + 1);
+    for seeds in [seeds].into_iter().chain(more) {
+        let summary = hostile::run(kind, seeds, |_, _| {});
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+        missing.retain(|it| !summary.counts.contains_key(it));
+        if missing.is_empty() {
+            return;
+        }
     }
+    panic!("no seed of {kind} reached {missing:?}");
 }

@@ -4,13 +4,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use kinfold_core::{Holders, Node, Operation, OperationState, Phase, Role, Subject, Trouble};
 
 use super::calm::{self, Calm, WAKE_US};
-use super::ledger::Outcome;
+use super::ledger::{Entry, Outcome};
 use super::life::pass_days;
 use super::plan::{NEIGHBOUR, OWNER};
 use super::storm::{new_device, phones};
 use super::trial::{Harm, Trial};
 use super::{edits, truth};
-use crate::script::Call;
+use crate::script::{Call, Line};
 use crate::sim::{HostId, MILLISECOND_US};
 
 type Story = fn(&mut Trial<'_>, &mut Calm, HostId) -> Result<()>;
@@ -19,12 +19,33 @@ type Story = fn(&mut Trial<'_>, &mut Calm, HostId) -> Result<()>;
 pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     let stories: [Story; 6] = [decline, cancel, cancel, hand_on, demote, revoke];
     for story in trial.dice.sample(&stories, 3) {
-        let devices = calm::sound_devices(trial);
-        let Some(&lead) = trial.dice.sample(&devices, 1).first() else { break };
+        let Some(lead) = free_device(trial, calm)? else { break };
         story(trial, calm, lead)?;
         calm.until(trial, calm::finished)?;
     }
     Ok(())
+}
+
+/// Picks a device that works. Its user first cancels what the storm left waiting for a phone that is
+/// gone, since a device's operations run one at a time.
+fn free_device(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<Option<HostId>> {
+    loop {
+        let devices = calm::sound_devices(trial);
+        let Some(&lead) = trial.dice.sample(&devices, 1).first() else { return Ok(None) };
+        let waits = |it: &Entry| it.phone == lead && it.outcome.is_none() && it.key().is_none();
+        let Some((&line, _)) = trial.ledger.0.iter().find(|(_, entry)| waits(entry)) else {
+            return Ok(Some(lead));
+        };
+        trial.record("give_up", lead, format_args!("line {line}"));
+        must(trial, lead, |node| {
+            let is_open =
+                |it: &_| matches!(it, OperationState::Queued | OperationState::Proposed(_));
+            let mut open = node.operations().into_iter().filter(|(_, state)| is_open(state));
+            open.try_for_each(|(id, _)| node.cancel(id))
+        })?;
+        await_line(trial, calm, line)?;
+        calm.until(trial, calm::finished)?;
+    }
 }
 
 /// Whatever became of a phone that is not a working device, it can give that up and start afresh.
@@ -211,11 +232,15 @@ fn replace_one(trial: &mut Trial<'_>, newcomer: HostId) -> (HostId, Vec<HostId>)
 /// Makes a call that must be done in the end.
 fn achieve(trial: &mut Trial<'_>, calm: &mut Calm, phone: HostId, call: Call) -> Result<()> {
     let line = trial.call(OWNER, phone, call)?;
-    calm.until(trial, |trial| {
-        Ok(trial.ledger.0[&line].outcome.is_none().then(|| format!("line {line} never ends")))
-    })?;
+    await_line(trial, calm, line)?;
     ensure!(trial.ledger.0[&line].outcome == Some(Outcome::Done), "line {line} was refused");
     Ok(())
+}
+
+fn await_line(trial: &mut Trial<'_>, calm: &mut Calm, line: Line) -> Result<()> {
+    calm.until(trial, |trial| {
+        Ok(trial.ledger.0[&line].outcome.is_none().then(|| format!("line {line} never ends")))
+    })
 }
 
 /// Makes a call that must succeed.
