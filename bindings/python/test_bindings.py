@@ -1,5 +1,6 @@
 """What the story does not reach: errors, the app's vault, metered links and operations."""
 
+import array
 import asyncio
 import itertools
 import multiprocessing
@@ -77,6 +78,12 @@ class Data(OnePhone):
             [version] = await self.owner.get(key, Scope.LATEST)
             self.assertEqual((version.bytes, await self.owner.read(version)), (size, value))
         self.assertEqual(await self.owner.contexts(), ["größe"])
+
+    async def test_a_buffer_of_wide_items_or_of_rows_is_saved_as_its_bytes(self) -> None:
+        for value in (array.array("i", [1, 2, 3]), memoryview(b"abcdef").cast("B", (2, 3))):
+            await self.owner.put(NOTE, value)  # type: ignore[arg-type]
+            [version] = await self.owner.get(NOTE, Scope.LATEST)
+            self.assertEqual(await self.owner.read(version), bytes(value))
 
     async def test_a_phone_keeps_to_its_limits_and_warns_before_it_is_full(self) -> None:
         limits = kinfold.Limits(journal_bytes_max=100_000)

@@ -6,7 +6,14 @@ use regex_lite::{Captures, Regex};
 const INTERFACE: &str = "# Public interface members begin here.";
 
 pub fn amend(code: &str) -> String {
-    quicken(&type_errors(&type_enums(&end_cancelled_uploads(code))))
+    quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))))
+}
+
+/// UniFFI takes any buffer for bytes, but counts its items, which may be wider.
+fn count_bytes(code: &str) -> String {
+    let items = "buf.write_i32(len(value))\n        buf.write(value)";
+    assert!(code.contains(items), "UniFFI's Python has changed");
+    code.replace(items, "buf.write_i32(memoryview(value).nbytes)\n        buf.write(value)")
 }
 
 /// Rust never hears of a `write` that is cancelled before its first poll.

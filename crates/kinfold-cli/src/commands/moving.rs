@@ -47,7 +47,12 @@ impl Move {
                 )))
             }
             Self::Out { request, code, parcel } => {
-                move_out(globals, input::token(&request)?, &code, &parcel)
+                move_out(globals, input::token(&request)?, &code, &parcel).map_err(|mut failure| {
+                    if failure.kind == Kind::Failed {
+                        failure.message += ". It is safe to run this `move out` again, and a damaged store is repaired first";
+                    }
+                    failure
+                })
             }
             Self::In { parcel } => move_in(globals, &parcel),
         }

@@ -198,12 +198,27 @@ impl Session {
         self.events = self.phone.events();
         match self.phone.call(call).await {
             Err(Error::Disk(damage @ DiskError::Damaged(_))) => {
-                // The phone repairs its store as it reopens, and then says that events were missed.
-                while let Some(Notice::Event(_)) = self.events.next().await {}
+                self.reopened().await?;
                 Ok(Err(damage.to_string()))
             }
             result => Ok(Ok(result?)),
         }
+    }
+
+    /// Waits until the phone has repaired its store and opened again, or says why it cannot.
+    async fn reopened(&mut self) -> Result<()> {
+        // Together these outlast the longest pause between two tries to open.
+        for _ in 0..60 {
+            // A phone that has opened says that events were missed.
+            if self.notices(Duration::from_millis(100)).await?.iter().any(Option::is_none) {
+                return Ok(());
+            }
+            match self.phone.call(|_| Ok(())).await {
+                Err(Error::Disk(DiskError::Damaged(_))) => {}
+                result => return Ok(result?),
+            }
+        }
+        Ok(self.phone.call(|_| Ok(())).await?)
     }
 
     async fn put_many(&self, items: Vec<(Key, ByteBuf)>) -> Result<Vec<Result<Head>>> {

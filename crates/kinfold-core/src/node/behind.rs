@@ -26,6 +26,10 @@ impl Node {
         self.forget_pending(journal)?;
         self.restore_vote(journal)?;
         self.emit(Event::Settled(journal.id));
+        if self.own_journal() == Some(journal.id) {
+            // Reads were refused until now, also of keys that no fact has changed.
+            self.emit(Event::Changed(None));
+        }
         journal.try_commit(&mut self.rows)
     }
 

@@ -42,6 +42,7 @@ mod unsaid;
 mod upkeep;
 mod waits;
 mod wakes;
+mod watchers;
 mod windows;
 mod world;
 mod years;

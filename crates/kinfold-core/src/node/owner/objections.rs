@@ -89,6 +89,7 @@ impl Node {
         objections.insert(0, id);
         record.device.objections = objections;
         self.due.insert(journal.id);
+        self.emit(crate::Event::Asked(journal.id));
         Ok(())
     }
 

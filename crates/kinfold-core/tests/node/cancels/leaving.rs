@@ -46,11 +46,12 @@ fn a_cancel_that_was_passed_on_outlasts_its_seat_and_stops_no_later_compaction()
 }
 
 #[test]
-fn it_also_ends_the_request_for_a_compaction_that_was_queued_by_then() {
-    for is_proposed in [true, false] {
+fn it_also_ends_the_request_for_a_compaction_or_deletion_that_was_queued_by_then() {
+    let asked = [Operation::Compact, Operation::Delete];
+    for (asked, is_proposed) in asked.iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut world = World::new(1);
         world.set_online(OWNER, is_proposed);
-        let request = world.propose(OWNER, Operation::Compact);
+        let request = world.propose(OWNER, asked.clone());
         world.run();
         world.only(&[]);
         world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
@@ -59,7 +60,7 @@ fn it_also_ends_the_request_for_a_compaction_that_was_queued_by_then() {
         world.wake(&[SECOND]);
         pass_days(&mut world, 0, &[OWNER, 2, 3, 4]);
         assert!(matches!(world.operation(OWNER, request), OperationState::Refused(_)));
-        let later = world.propose(OWNER, Operation::Compact);
+        let later = world.propose(OWNER, asked.clone());
         world.run();
         assert!(matches!(world.operation(OWNER, later), OperationState::Proposed(_)));
     }

@@ -191,3 +191,43 @@ fn a_cancel_by_the_last_key_outlasts_guardian_changes_and_no_older_key_is_heard(
         assert_eq!(replica.journal.hears_former(&mut replica.rows, cancel.author), Ok(false));
     }
 }
+
+/// Each order of a device's new key, a wait, its first key's cancel, its removal and two guardian changes.
+#[test]
+#[should_panic(expected = "left: false")]
+fn known_issue_a_removed_devices_cancel_outlasts_guardian_changes_and_holds_no_later_wait() {
+    let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
+    let wait = Change::Compact(Compaction { terms: Compaction::UNASKED, logs: Vec::new() });
+    let model = Objections { people: People::new(1), wait: wait.clone(), signature };
+    let Genesis { devices, circle, deal, .. } = model.people.genesis.clone();
+    let deal = Change::Deal { circle, deal, heads: Vec::new() };
+    let fresh = seat(&SigningSecret::from_bytes([1; 32]));
+    let fresh = Seat { card: devices[1].card.clone(), ..fresh };
+    let cancel = Body::Objections(vec![Opposition::name_of_cancel(0, 1)]);
+    let cancel = Statement::new(devices[1].key, 0, 1, cancel);
+    for order in itertools::Itertools::permutations("kwcrdd".chars(), 6) {
+        let (mut replica, mut key) = (model.people.replica(), devices[1].key);
+        let is_before_removal =
+            |step| order.iter().take_while(|it| **it != 'r').any(|it| *it == step);
+        for step in &order {
+            match step {
+                'k' if is_before_removal('k') => {
+                    model.commit(
+                        &mut replica,
+                        key,
+                        Change::SeatDevice(fresh.clone(), Signature::NONE),
+                    );
+                    key = fresh.key;
+                }
+                'k' => {}
+                'w' => drop(model.commit(&mut replica, devices[0].key, wait.clone())),
+                'c' => drop(replica.journal.keep_statement(&mut replica.rows, &cancel)),
+                'r' => drop(model.commit(&mut replica, devices[0].key, Change::RemoveDevice(key))),
+                _ => drop(model.commit(&mut replica, devices[0].key, deal.clone())),
+            }
+        }
+        let opposition = replica.journal.opposition(&mut replica.rows).unwrap();
+        let waiting = &replica.journal.root.compactions.waiting[0];
+        assert_eq!(opposition.holds_back(waiting), is_before_removal('w'), "{order:?}");
+    }
+}

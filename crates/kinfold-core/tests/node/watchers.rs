@@ -1,0 +1,32 @@
+//! An app that reads again only when an event says so shows what the phone would answer.
+
+use kinfold_core::*;
+
+use crate::world::*;
+
+#[test]
+fn a_device_says_when_it_can_be_read_again_though_no_key_has_changed() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    assert!(world.get(OWNER, "note", Scope::Latest).is_err());
+    world.peers[OWNER].events.clear();
+    world.only(&ROSTER);
+    world.run_for(120_000);
+    assert!(world.get(OWNER, "note", Scope::Latest).is_ok());
+    assert!(world.peers[OWNER].events.contains(&Event::Changed(None)));
+}
+
+#[test]
+fn a_devices_own_objection_changes_its_questions() {
+    let mut world = World::new(1);
+    world.recover(SPARE[0], &[2]);
+    world.run();
+    world.only(&[]);
+    let question = world.call(OWNER, Node::questions).unwrap()[0].id;
+    world.peers[OWNER].events.clear();
+    world.call(OWNER, |node| node.object(question)).unwrap();
+    world.run();
+    assert!(world.peers[OWNER].events.iter().any(|it| matches!(it, Event::Asked(_))));
+}
