@@ -27,3 +27,6 @@ Tests: `a_data_folder_from_before_three_seats_were_lost_does_not_make_it_recover
 
 The first fixes acted only when `health` was called, and began a silence at the last proof. The tester of addresses and restores (a model) got round both
 (status-then-old-folder-says-recoverable, old-folder-after-pause-fakes-silence).
+
+The first fix also caused endless traffic, in hostile `moves` seed 94001495 at 9b7b5ac. Each call of `health` that said "not recoverable" led to a new challenge, each
+proof to a new report from a copy of that guardian, and so on. `health` no longer has that effect, and the seed passes.

@@ -48,7 +48,7 @@ fn they_hold_on_seeds_that_have_failed() {
     ];
     let honest = honest.map(|seed| (Kind::Honest, seed));
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
-    let moves = [551, 2659, 51_003_322, 51_008_845].map(|seed| (Kind::Moves, seed));
+    let moves = [551, 2659, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
     let edits = [7_310_190, 93_000_444].map(|seed| (Kind::Edits, seed));
     let people = [93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
     for (kind, seed) in [&narrow[..], &moves, &edits, &people, &honest, &others].concat() {

@@ -337,3 +337,21 @@ fn known_issue_a_member_with_a_lower_quota_does_not_stop_the_forgetting() {
     world.restart(6);
     save_photos(&mut world, &ROSTER.repeat(2), &[]);
 }
+
+#[test]
+#[should_panic(expected = "sent the journal")]
+fn known_issue_members_refill_a_small_relay_without_sending_the_journal_again_and_again() {
+    let mut world = small_relay();
+    save_photos(&mut world, &ROSTER, &[]);
+    world.only(&[]);
+    world.peers[RELAY].config.limits.total_bytes_max = 256 << 10;
+    world.peers[RELAY].disk.wipe();
+    world.restart(RELAY);
+    let sent = |world: &World| ROSTER.iter().map(|it| world.counters(*it).bytes_sent).sum::<u64>();
+    let before = sent(&world);
+    world.only(&ROSTER);
+    world.run_for(600_000);
+    assert!(world.call(OWNER, |node| Ok(node.is_caught_up())).unwrap());
+    let times = (sent(&world) - before) / (12 * PHOTO_BYTES as u64);
+    assert!(times <= ROSTER.len() as u64, "they sent the journal {times} times");
+}
