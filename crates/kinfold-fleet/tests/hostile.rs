@@ -32,6 +32,8 @@ fn users_see_what_the_model_does() {
 #[test]
 fn waits_end_after_months_of_short_wakes() {
     hold(Kind::Months, 0..2, &["compacted"]);
+    // Its only relay has no room for the journal.
+    hold(Kind::Months, 94_800_018..94_800_019, &[]);
 }
 
 #[test]
