@@ -90,6 +90,8 @@ pub(crate) enum Table {
     Astray = 43,
     /// Number 0: the journal that this phone has founded, until it first gives the genesis away.
     Ungiven = 44,
+    /// Among parked rows: the tip of each branch that they were numbered by.
+    Legend = 45,
     /// On a device: where the facts are that none of its keys opens.
     Unreadable = 50,
     /// On a device: a draft's first key that the genesis does not wrap.

@@ -9,6 +9,7 @@ mod compaction;
 mod cut;
 mod deletion;
 mod layout_2;
+mod legend;
 mod liars;
 mod logs;
 mod mailbox;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
+pub(crate) use self::legend::Ancestry;
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::mailbox::SILENT_S_CRAMPED;
 pub(crate) use self::poll::Poll;

@@ -54,6 +54,7 @@ impl Node {
     }
 
     pub(super) fn park(&mut self, id: JournalId, number: u64) -> Result<()> {
+        Journal::infer_legend(&mut self.rows, number)?;
         self.rows.put(&list_key(id).number(number), &Offered::None)
     }
 

@@ -90,6 +90,7 @@ impl Node {
     /// Has a journal made again though none of its rows was damaged.
     pub(super) fn make_again(&mut self, journal: &mut Journal) -> Result<()> {
         if journal.root.number != 0 {
+            journal.note_legend(&mut self.rows)?;
             self.park(journal.id, journal.root.number)?;
             journal.set_aside(&mut self.rows)?;
         }
@@ -217,15 +218,16 @@ impl Node {
             from = key.clone().end();
             let id = key.after(&roots).try_into().map(JournalId).ok();
             let journal = id.map(|id| unless_damaged(Journal::load(&mut self.rows, id)));
-            match journal.transpose()?.flatten().filter(|journal| {
-                !lost.iter().any(|range| RowKey::journal(journal.root.number).starts_any_of(range))
-            }) {
-                Some(journal) => {
+            if let Some(journal) = journal.transpose()?.flatten() {
+                let prefix = RowKey::journal(journal.root.number);
+                if !lost.iter().any(|range| prefix.starts_any_of(range)) {
                     self.totals.bytes += journal.total_bytes();
                     sound.insert(journal.root.number, journal.id);
+                    continue;
                 }
-                None => self.rows.delete_range(&key, &from)?,
+                journal.note_legend(&mut self.rows)?;
             }
+            self.rows.delete_range(&key, &from)?;
         }
         Ok(sound)
     }

@@ -44,8 +44,14 @@ impl Node {
             for head in record.device.saves() {
                 let known = journal.branches().map(|(_, b)| &b.tip).chain(&record.shown);
                 let last = known.filter(|known| known.log == head.log).map(|known| known.seq).max();
-                missing += head.seq.saturating_sub(last.unwrap_or(0));
-                lost_tips.extend((head.seq > last.unwrap_or(0)).then_some(*head));
+                // A rescue has lowered such a tip by the facts that it saved. Those may come back
+                // without the lost one, and then pass it.
+                let landmarks = node.keeper.landmarks(journal.id);
+                let real = landmarks.and_then(|it| it.real_tips.get(&head.log)).copied();
+                let is_short = head.fact == FactId::default() && real > last;
+                let lacked = head.seq.saturating_sub(last.unwrap_or(0)).max(is_short.into());
+                missing += lacked;
+                lost_tips.extend((lacked > 0).then_some(*head));
             }
             // Until it has asked its peers, one of them may have these.
             let lost_facts = if record.device.unsure || record.behind { 0 } else { missing };

@@ -90,6 +90,7 @@ impl Node {
             }
         }
         if bytes < COMPACT_STEP_BYTES {
+            self.drop_parked_runs(journal)?;
             self.reader = Default::default();
         }
         self.upkeep.unfinished.extend((bytes == 0).then_some(journal.id));

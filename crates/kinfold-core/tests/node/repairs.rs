@@ -2,6 +2,7 @@
 
 mod model;
 mod returning;
+mod seeded;
 mod twice;
 
 use std::collections::BTreeSet;

@@ -1,11 +1,13 @@
 //! What the vault keeps only to judge an old data folder by (R13, R14). None of it binds the phone,
 //! so the store has no copy.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
 use crate::statement::Statement;
-use crate::{Hash, JournalId};
+use crate::{Hash, JournalId, LogId};
 
 const CLOSINGS_MAX: usize = 16;
 
@@ -13,8 +15,11 @@ const CLOSINGS_MAX: usize = 16;
 pub(in crate::node) struct Landmarks {
     /// Digests of a guardian's last closings, newest first. They take the same room at any age.
     closings: [[u8; 4]; CLOSINGS_MAX],
-    /// A device's seat and a stream. Its parked saves of all before those have been made again.
+    /// A device's seat and a stream. Its parked saves of all before those have been counted as
+    /// made again, so a backup that brings them back hides no loss.
     pub rescued_below: (u32, u32),
+    /// The real last position of each log whose tip a rescue has lowered.
+    pub real_tips: BTreeMap<LogId, u64>,
 }
 
 impl Landmarks {
@@ -32,6 +37,14 @@ impl Keeper {
     /// Commit the copies first, since this reaches the vault ahead of the store's next commit.
     pub fn note_rescued(&mut self, id: JournalId, below: (u32, u32)) {
         self.unbound.landmarks.entry(id).or_default().rescued_below = below;
+        self.unbound_changed = true;
+    }
+
+    pub fn note_real_tip(&mut self, id: JournalId, log: LogId, seq: u64) {
+        let written = self.bound.records.get(&id).map_or(&[][..], |it| &it.device.written);
+        let tips = &mut self.unbound.landmarks.entry(id).or_default().real_tips;
+        tips.retain(|log, _| written.iter().any(|head| head.log == *log));
+        tips.entry(log).or_insert(seq);
         self.unbound_changed = true;
     }
 

@@ -8,7 +8,7 @@ use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
 use crate::proposal::Span;
-use crate::{JournalId, Key, LogId, Result};
+use crate::{Head, JournalId, Key, LogId, Result};
 
 /// The start of a body, in the clear. The ciphertext follows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub(super) struct Mutation<'a> {
     /// It follows the clock, and facts of 0.6.0 end before it.
     #[serde(skip)]
     pub dismissed: Option<Dismissed>,
+    /// It follows that list, in a repair's copy: the write that it stands for (R14).
+    #[serde(skip)]
+    pub original: Option<Head>,
 }
 
 /// The writes of its key that a write replaces though they are not its ancestors: those in each of
@@ -101,7 +104,8 @@ impl<'a> Mutation<'a> {
         dismissed: Option<&Dismissed>,
     ) -> Vec<u8> {
         let (context, name) = (&key.context, &key.name);
-        let mut plain = encode(&Self { context, name, value, saved_s: None, dismissed: None });
+        let mut plain =
+            encode(&Self { context, name, value, saved_s: None, dismissed: None, original: None });
         encode_into(&mut plain, &saved_s);
         dismissed.inspect(|dismissed| encode_into(&mut plain, dismissed));
         plain
@@ -113,16 +117,24 @@ impl<'a> Mutation<'a> {
             return Some(mutation);
         }
         let (saved_s, rest) = postcard::take_from_bytes(rest).ok()?;
-        Some(Self { saved_s: Some(saved_s), dismissed: decode_dismissed(rest)?, ..mutation })
+        let (dismissed, original) = decode_end(rest)?;
+        Some(Self { saved_s: Some(saved_s), dismissed, original, ..mutation })
     }
 }
 
+/// Whether `dismissed` covers that position.
+pub(super) fn lists(dismissed: Option<&Dismissed>, log: LogId, seq: u64) -> bool {
+    dismissed.into_iter().flatten().any(|&(listed, last)| listed == log && seq <= last)
+}
+
 /// Decodes the end of a write, in a fact or in the index.
-pub(super) fn decode_dismissed(rest: &[u8]) -> Option<Option<Dismissed>> {
+pub(super) fn decode_end(rest: &[u8]) -> Option<(Option<Dismissed>, Option<Head>)> {
     if rest.is_empty() {
-        return Some(None);
+        return Some((None, None));
     }
-    decode(rest).filter(|logs: &Dismissed| logs.len() <= DISMISSED_MAX).map(Some)
+    let (logs, rest) = postcard::take_from_bytes::<Dismissed>(rest).ok()?;
+    let original = if rest.is_empty() { None } else { Some(decode(rest)?) };
+    (logs.len() <= DISMISSED_MAX).then_some((Some(logs), original))
 }
 
 impl Node {

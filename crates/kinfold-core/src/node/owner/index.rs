@@ -1,8 +1,8 @@
 //! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
 //!
-//! A write replaces exactly the writes of its key that are its ancestors, or that it dismisses. The
-//! index does not change when facts settle: a read picks, in each branch, the last write that its
-//! scope includes.
+//! A write replaces exactly the writes of its key that are its ancestors, or that it dismisses, and
+//! a repair's copies of those. The index does not change when facts settle: a read picks, in each
+//! branch, the last write that its scope includes.
 
 use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
@@ -171,8 +171,9 @@ impl Node {
         let mut kept = Vec::new();
         for (_, write) in &current {
             let mut is_dismissed = false;
-            for (_, other) in &current {
-                is_dismissed |= other.dismisses(journal, &mut self.rows, write)?;
+            for (cut, other) in &current {
+                is_dismissed |= other.dismisses(journal, &mut self.rows, write)?
+                    || other.replaces_original(journal, &mut self.rows, cut, write)?;
             }
             if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
         }

@@ -204,12 +204,12 @@ impl Indexing {
 
 impl Write {
     fn new(place: Place, fact: FactId, key_number: u64, mutation: Mutation<'_>) -> Self {
-        let Mutation { value, saved_s, dismissed, .. } = mutation;
+        let Mutation { value, saved_s, dismissed, original, .. } = mutation;
         let (bytes, chunks) = match value {
             Value::Deleted => (None, Vec::new()),
             Value::Whole(bytes) => (Some(bytes.len() as u64), Vec::new()),
             Value::Chunks { bytes, spans } => (Some(bytes), spans),
         };
-        Self { place, fact, key_number, bytes, chunks, saved_s, dismissed }
+        Self { place, fact, key_number, bytes, chunks, saved_s, dismissed, original }
     }
 }

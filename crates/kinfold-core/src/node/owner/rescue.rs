@@ -5,6 +5,7 @@
 
 mod again;
 mod astray;
+mod copy;
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,7 @@ use crate::fact::Run;
 use crate::journal::{Journal, Place, Segment};
 use crate::node::Node;
 use crate::rows::RowKey;
-use crate::{Head, Key, LogId, Result};
+use crate::{Head, Key, LogId, PeerKey, Result};
 
 /// A parked put.
 pub(super) struct Stranded {
@@ -86,6 +87,28 @@ impl Node {
                 None => Ok(None),
             },
         }
+    }
+
+    /// Lets a compaction take the parked runs of other phones along, since their values may have been
+    /// saved again and replaced. A phone that has caught up has neither shown nor vouched for them.
+    pub(in crate::node) fn drop_parked_runs(&mut self, journal: &Journal) -> Result<()> {
+        if self.keeper.record(journal.id).map_or(true, |record| record.behind) {
+            return Ok(());
+        }
+        let phone = PeerKey(self.keeper.phone().public());
+        for old in self.parked(journal.id)? {
+            for (start, end) in Journal::branches_under(&mut self.rows, old)? {
+                if let Some((_, Segment { run, .. })) = self.rows.scan(&start, &end, 1)?.pop()
+                    && journal.tenure(&mut self.rows, run.log.seat)?.is_some()
+                    && self.author(journal, run.log.seat)?.0 != phone
+                {
+                    self.rows.delete_range(&start, &end)?;
+                    self.rows.has_dropped = true;
+                }
+            }
+            self.unpark_if_empty(journal.id, old)?;
+        }
+        Ok(())
     }
 
     fn has_chunks(&mut self, journal: &Journal, log: LogId, value: &Value<'_>) -> Result<bool> {

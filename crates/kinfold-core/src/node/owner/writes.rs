@@ -6,9 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::body::{Dismissed, decode_dismissed};
+use super::body::{Dismissed, decode_end, lists};
 use crate::ids::encode_into;
-use crate::journal::{Journal, Place};
+use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
@@ -32,6 +32,9 @@ pub(super) struct Write {
     /// It follows the other fields, if the fact has it.
     #[serde(skip)]
     pub dismissed: Option<Dismissed>,
+    /// It follows that list, in a repair's copy.
+    #[serde(skip)]
+    pub original: Option<Head>,
 }
 
 /// A way through the keys, which only moves forward.
@@ -64,22 +67,47 @@ impl Write {
         Head { log, seq: self.place.seq, fact: self.fact }
     }
 
+    /// Whether it replaces the write that `copy` stands for, and so the copy too. It has `ancestors`.
+    pub fn replaces_original(
+        &self,
+        journal: &Journal,
+        rows: &mut Rows,
+        ancestors: &Cut,
+        copy: &Self,
+    ) -> Result<bool> {
+        let first = self.original.unwrap_or(self.head(journal));
+        let Some(original) = copy.original.filter(|it| *it != first) else { return Ok(false) };
+        // Two devices that both make copies have both lost the facts that would order those.
+        Ok((self.original.is_some() && lists(self.dismissed.as_ref(), original.log, original.seq))
+            || journal.find(rows, &original)?.is_some_and(|place| ancestors.has(place))
+            || self.dismisses_head(journal, rows, original)?)
+    }
+
     /// Whether it replaces `other` without descending from it. It must come after the end of the
     /// other's seat, or descend from a later log of that seat. So it dismisses no write yet to come.
     pub fn dismisses(&self, journal: &Journal, rows: &mut Rows, other: &Self) -> Result<bool> {
-        let Head { log, seq, .. } = other.head(journal);
-        if !self.dismissed.iter().flatten().any(|(listed, last)| *listed == log && seq <= *last) {
+        self.dismisses_head(journal, rows, other.head(journal))
+    }
+
+    /// The same for a write that need not be held.
+    pub fn dismisses_head(&self, journal: &Journal, rows: &mut Rows, other: Head) -> Result<bool> {
+        let Head { log, seq, .. } = other;
+        if !lists(self.dismissed.as_ref(), log, seq) {
             return Ok(false);
         }
         let ancestors = journal.closure(rows, self.place)?.ancestors;
         let mut logs = ancestors.places().map(|it| journal.root.branches[it.branch].tip.log);
         Ok(logs.any(|it| it.seat == log.seat && it.device_stream() > log.device_stream())
-            || self.follows_end_of(journal, rows, other)?)
+            || self.follows_end_of_seat(journal, rows, log.seat)?)
     }
 
     /// Whether its data key is from after the end of the seat that wrote `other`.
     pub fn follows_end_of(&self, journal: &Journal, rows: &mut Rows, other: &Self) -> Result<bool> {
-        let tenure = journal.tenure(rows, other.head(journal).log.seat)?;
+        self.follows_end_of_seat(journal, rows, other.head(journal).log.seat)
+    }
+
+    fn follows_end_of_seat(&self, journal: &Journal, rows: &mut Rows, seat: u32) -> Result<bool> {
+        let tenure = journal.tenure(rows, seat)?;
         Ok(tenure.and_then(|tenure| tenure.left).is_some_and(|left| left < self.key_number))
     }
 }
@@ -167,6 +195,7 @@ impl NewWrites {
         let key_bytes = self.entry.len();
         encode_into(&mut self.entry, write);
         write.dismissed.as_ref().inspect(|dismissed| encode_into(&mut self.entry, dismissed));
+        write.original.inspect(|original| encode_into(&mut self.entry, original));
         let (key, value) = self.entry.split_at(key_bytes);
         self.newest.add(rows, key, value)
     }
@@ -230,7 +259,8 @@ fn visit_from(
 fn read_write(journal: &Journal, value: &[u8]) -> Result<Write> {
     let held = |write: &Write| write.place.seq > 0 && journal.root.local.indexed.has(write.place);
     let (write, rest) = postcard::take_from_bytes(value).map_err(|_| unreadable())?;
-    let write = decode_dismissed(rest).map(|dismissed| Write { dismissed, ..write });
+    let write =
+        decode_end(rest).map(|(dismissed, original)| Write { dismissed, original, ..write });
     write.filter(held).ok_or_else(unreadable)
 }
 

@@ -147,8 +147,7 @@ fn a_folder_that_was_abandoned_without_its_vault_catches_up_with_it() {
 }
 
 #[test]
-#[should_panic = "the copy has outlived the delete"]
-fn known_issue_a_repairs_copy_survives_a_delete_of_its_pending_original() {
+fn a_delete_of_a_pending_original_deletes_its_copy() {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(OWNER, "hit", b"old");
@@ -200,8 +199,7 @@ fn a_copy_replaces_the_phones_own_value_from_before_a_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "the old value is back")]
-fn known_issue_a_copy_stays_beside_another_devices_value_that_only_the_lost_save_named() {
+fn a_copy_replaces_another_devices_value_that_only_the_lost_save_named() {
     assert_eq!(edit_behind_a_lost_start(SECOND), [b"new"], "the old value is back");
 }
 
@@ -226,4 +224,47 @@ fn a_delete_after_a_rescue_dismisses_a_lost_save_beyond_the_copied_ones() {
     world.only(&ROSTER);
     world.run_for(60_000);
     assert_eq!(["hit", "secret"].map(|key| world.settled(SECOND, key).len()), [1, 0]);
+}
+
+/// The backup has the only rows of `pin` once the copy is lost.
+#[test]
+fn parked_saves_that_a_backup_brings_back_are_made_again_if_their_copies_are_gone() {
+    let mut world = World::new(1);
+    parked(&mut world);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    world.only(&[]);
+    assert_eq!(latest(&mut world, OWNER, "pin"), [b"parked"]);
+    wipe_relay(&mut world);
+    for _ in 0..2 {
+        world.peers[OWNER].disk.restore_data(&backup);
+        world.restart(OWNER);
+        world.only(&ROSTER);
+        assert_eq!(world.get(SECOND, "pin", Scope::History).unwrap(), [b"parked"]);
+        assert_eq!(prefixes(&world.peers[OWNER].disk.snapshot()), 1, "rows stay parked");
+    }
+    assert_eq!(world.status(OWNER).lost_facts, 3, "the save that was hit, and the first copies");
+}
+
+#[test]
+fn a_compaction_takes_another_devices_parked_runs_along() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "hit", b"lost");
+    world.wake(&[OWNER, SECOND]);
+    world.put(OWNER, "secret", b"x");
+    world.wake(&[OWNER, SECOND]);
+    world.only(&[]);
+    wipe_relay(&mut world);
+    [OWNER, SECOND].into_iter().for_each(|phone| hit(&mut world, phone, RUNS, 0));
+    world.only(&ROSTER);
+    world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
+    assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 2);
+    for _ in 0..28 + 90 {
+        world.only(&[]);
+        world.pass(24 * 3600);
+        world.only(&ROSTER);
+    }
+    assert!(world.get(SECOND, "secret", Scope::History).unwrap().is_empty());
+    assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 1);
 }

@@ -76,7 +76,7 @@ impl Node {
         below: &mut Cut,
     ) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
-        let Some(Mutation { context, name, value: Value::Deleted, saved_s, dismissed }) =
+        let Some(Mutation { context, name, value: Value::Deleted, saved_s, dismissed, .. }) =
             Mutation::decode(&plain)
         else {
             return Ok(());

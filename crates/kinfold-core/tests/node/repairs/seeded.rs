@@ -1,0 +1,221 @@
+//! R14 and R5 on real nodes, against a plain model of what the users did.
+//!
+//! Two devices put and delete a few keys, amid short wakes, wiped relays, old backups and damage.
+//! The model knows only what each write's device showed before it, and which saves were hit.
+
+use kinfold_core::crypto::Rng;
+
+use super::*;
+
+const KEYS: [&str; 3] = ["one", "two", "three"];
+const DEVICES: [usize; 2] = [OWNER, SECOND];
+
+/// A put or a delete. A put's value starts with its number in the story.
+struct Deed {
+    device: usize,
+    key: &'static str,
+    is_put: bool,
+    /// The puts that it replaces: those that were shown, and those that they replace.
+    replaces: BTreeSet<usize>,
+    /// Those, and any that it replaces if its device held them, or had lost them.
+    may_replace: BTreeSet<usize>,
+    /// The ends of its rows, which are signatures.
+    rows: BTreeSet<Vec<u8>>,
+    may_be_lost: bool,
+}
+
+struct Story {
+    world: World,
+    rng: Rng,
+    deeds: Vec<Deed>,
+    /// Of each device: a data folder, and how many deeds there were by then.
+    backups: [Option<(Snapshot, usize)>; 2],
+    told: Vec<String>,
+}
+
+impl Story {
+    fn pick<T: Copy>(&mut self, among: &[T]) -> T {
+        among[self.rng.below(among.len() as u64) as usize]
+    }
+
+    /// Each row of a run, with its number among all rows.
+    fn runs(&self, device: usize) -> Vec<(u64, Vec<u8>)> {
+        let rows = self.world.peers[device].disk.snapshot();
+        let runs = (0..).zip(rows.rows()).filter(|(_, (key, _))| key[5] == RUNS);
+        runs.map(|(number, (_, row))| (number, row[row.len() - 32..].to_vec())).collect()
+    }
+
+    fn shown(&mut self, device: usize, key: &str, scope: Scope) -> Result<Vec<usize>> {
+        Ok(self.world.get(device, key, scope)?.iter().map(|value| value[0].into()).collect())
+    }
+
+    fn write(&mut self, device: usize) {
+        let (key, kind) = (self.pick(&KEYS), self.pick(&["put", "put", "large", "if", "delete"]));
+        let Ok(shown) = self.shown(device, key, Scope::Latest) else { return };
+        let value = vec![self.deeds.len() as u8; if kind == "large" { 70_000 } else { 1 }];
+        let before = self.runs(device);
+        let saved = self.world.call(device, |node| match kind {
+            "delete" => node.delete(&key.into()),
+            "if" => {
+                let versions = node.get(&key.into(), Scope::Latest)?;
+                node.put_if(&key.into(), &value, &Vec::from_iter(versions.iter().map(|it| it.save)))
+            }
+            _ => node.put(&key.into(), &value),
+        });
+        let Ok(save) = saved else { return };
+        let mut replaces = BTreeSet::from_iter(shown.iter().copied());
+        replaces.extend(shown.iter().flat_map(|put| &self.deeds[*put].replaces));
+        let mut may_replace = BTreeSet::new();
+        for (number, deed) in self.deeds.iter().enumerate().filter(|(_, it)| it.key == key) {
+            let is_own = deed.device == device && kind != "if";
+            if is_own || shown.contains(&number) {
+                may_replace.extend(deed.may_replace.iter().chain([&number]));
+            }
+            replaces.extend(is_own.then_some(number));
+        }
+        let rows = self.runs(device).into_iter().map(|(_, end)| end);
+        let rows = rows.filter(|end| before.iter().all(|it| it.1 != *end)).collect();
+        let (number, is_put) = (self.deeds.len(), kind != "delete");
+        self.told.push(format!("#{number}: {device} {kind} {key} over {shown:?} as {save:?}"));
+        let may_be_lost = false;
+        self.deeds.push(Deed { device, key, is_put, replaces, may_replace, rows, may_be_lost });
+    }
+
+    /// It mostly hits a recent save. A row that is no deed's may be a copy of any.
+    fn damage(&mut self, device: usize) {
+        let mut runs = self.runs(device);
+        if self.rng.below(3) > 0 {
+            let recent = &self.deeds[self.deeds.len().saturating_sub(6)..];
+            runs.retain(|(_, end)| recent.iter().any(|deed| deed.rows.contains(end)));
+        }
+        let Some((row, end)) = runs.get(self.rng.below(runs.len().max(1) as u64) as usize) else {
+            return;
+        };
+        let deed = self.deeds.iter().position(|deed| deed.rows.contains(end));
+        for (number, it) in self.deeds.iter_mut().enumerate() {
+            it.may_be_lost |= it.device == device && deed.is_none_or(|hit| hit == number);
+        }
+        self.told.push(format!("{device} has damage in {deed:?}"));
+        self.world.peers[device].disk.rot(*row).unwrap();
+        self.world.scrub(device);
+        if self.rng.below(2) == 0 {
+            self.wipe();
+        }
+        match self.rng.below(3) {
+            0 => self.wake(&[device, 2, 3, 4]),
+            1 => self.wake(&[device]),
+            _ => {}
+        }
+    }
+
+    fn wipe(&mut self) {
+        self.told.push("the relay is wiped".into());
+        wipe_relay(&mut self.world);
+    }
+
+    fn restore(&mut self, device: usize) {
+        let Some((backup, deeds)) = &self.backups[device] else { return };
+        self.deeds[*deeds..].iter_mut().for_each(|it| it.may_be_lost |= it.device == device);
+        self.told.push(format!("{device} goes back to before #{deeds}"));
+        self.world.peers[device].disk.restore_data(backup);
+        self.world.restart(device);
+    }
+
+    fn wake(&mut self, phones: &[usize]) {
+        let frames = (self.rng.below(4) == 0).then(|| self.rng.below(40) as usize);
+        self.told.push(format!("{phones:?} wake, for {frames:?} frames"));
+        match frames {
+            Some(frames) => {
+                phones.iter().for_each(|phone| self.world.set_online(*phone, true));
+                self.world.run_frames(frames);
+            }
+            None => self.world.only(phones),
+        }
+        self.world.only(&[]);
+    }
+
+    fn step(&mut self) {
+        let device = self.pick(&DEVICES);
+        match self.rng.below(20) {
+            0..8 => (0..=self.rng.below(3)).for_each(|_| self.write(device)),
+            8..11 => self.damage(device),
+            11 => self.wake(&[device]),
+            12..15 => self.wake(&DEVICES),
+            15 => self.wake(&[device, 6]),
+            16 => self.wake(&[device, 2, 3, 4]),
+            17 => self.wipe(),
+            18 => {
+                let backup = self.world.peers[device].disk.snapshot();
+                self.told.push(format!("{device} makes a backup"));
+                self.backups[device] = Some((backup, self.deeds.len()));
+            }
+            _ => self.restore(device),
+        }
+    }
+
+    /// What is wrong once all have met.
+    fn verdict(&mut self) -> Option<String> {
+        self.world.only(&ROSTER);
+        self.world.run_for(120_000);
+        for key in KEYS {
+            let shown = DEVICES.map(|device| self.shown(device, key, Scope::Settled));
+            let [Ok(first), Ok(second)] = &shown else { return Some(format!("stuck: {shown:?}")) };
+            if first != second || BTreeSet::from_iter(first).len() < first.len() {
+                return Some(format!("differs: {key} shows {shown:?}"));
+            }
+            // A lost save that turns up after its seat has left is reported as an orphan.
+            let reports = DEVICES.map(|device| self.world.status(device));
+            let has_lost = reports.map(|it| it.lost_facts + it.orphaned_saves > 0);
+            let puts = self.deeds.iter().enumerate().filter(|(_, it)| it.key == key && it.is_put);
+            for (number, put) in puts {
+                let mut sound = self
+                    .deeds
+                    .iter()
+                    .enumerate()
+                    .filter(|it| !it.1.may_be_lost || first.contains(&it.0));
+                if first.contains(&number) {
+                    if let Some((by, _)) = sound.find(|(_, it)| it.replaces.contains(&number)) {
+                        return Some(format!("back: #{number} shows, though #{by} replaced it"));
+                    }
+                } else if !(put.may_be_lost && has_lost[put.device])
+                    && self.deeds.iter().all(|it| !it.may_replace.contains(&number))
+                {
+                    return Some(format!("lost: #{number} is gone, and {key} shows {first:?}"));
+                }
+            }
+        }
+        None
+    }
+}
+
+fn tell(seed: u64) -> Option<String> {
+    let (mut world, rng) = (World::new(1), Rng::new(Hash::of("story", &seed).0));
+    world.only(&[]);
+    let (deeds, backups, told) = Default::default();
+    let mut story = Story { world, rng, deeds, backups, told };
+    for _ in 0..6 + seed % 4 * 6 {
+        if seed % 5 == 1 && story.rng.below(8) == 0 {
+            let device = story.pick(&DEVICES);
+            let asked = story.world.call(device, |node| node.propose(Operation::ReplaceKey));
+            story.told.push(format!("{device} replaces its key: {}", asked.is_ok()));
+        }
+        story.step();
+    }
+    story.verdict().map(|why| format!("seed {seed}: {why}\n  {}", story.told.join("\n  ")))
+}
+
+/// Stories in which a copy once brought a replaced value back, and one in which it hid a loss.
+const TELLING: [u64; 13] = [123, 202, 342, 475, 562, 587, 759, 802, 878, 1034, 1107, 1343, 2958];
+
+#[test]
+fn each_device_shows_what_its_users_did() {
+    let count = std::env::var("KINFOLD_TEST_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    let seeds = Vec::from_iter((0..count).chain(TELLING));
+    let wrong = std::thread::scope(|scope| {
+        let parts = seeds.chunks(seeds.len().div_ceil(4));
+        let tell_all = |part: &[u64]| Vec::from_iter(part.iter().copied().filter_map(tell));
+        let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || tell_all(part))));
+        Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    assert!(wrong.is_empty(), "{} of {}:\n{}", wrong.len(), seeds.len(), wrong.join("\n"));
+}
