@@ -23,7 +23,7 @@ const FAULTS: [(Errno, u32); 4] =
 
 /// Runs `story` once for each call that it makes and each fault. It is given the disk, and what
 /// starts the fault's count.
-fn fail_each_call(story: impl Fn(&Disk, &dyn Fn())) {
+pub fn fail_each_call(story: impl Fn(&Disk, &dyn Fn())) {
     for (errno, times) in FAULTS {
         for first in 0.. {
             let (disk, hit) = (Disk::new(), Rc::new(Cell::new(None)));

@@ -11,6 +11,8 @@ mod faults;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod faulty;
 mod import;
+#[cfg(target_os = "linux")]
+mod phone;
 mod store;
 mod tampering;
 mod tidy;

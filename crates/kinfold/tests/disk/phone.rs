@@ -1,0 +1,132 @@
+//! A whole phone on the real store and vault. It has a draft, so no peer can make up for a loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+use kinfold::crypto::Rng;
+use kinfold::vault::FileVault;
+use kinfold::{DiskError, Store};
+use kinfold_core::{Config, Error, Key, Node, Phase, Result, Scope, Time};
+use tempfile::tempdir;
+
+use crate::faults::fail_each_call;
+use crate::{flip_bit, length, open, pattern, read_all, shell};
+
+/// The sixth byte of the key of a run's row.
+const RUNS: u8 = 12;
+
+fn open_phone(home: &Path, repair: bool) -> Result<Node> {
+    let store = kinfold::store::FileStore::open(&home.join("data"), 64 << 10)?;
+    let vault = FileVault::open(&home.join("vault"))?;
+    let (config, now) = (Config::default(), Time::at(1_800_000_000));
+    Node::open_phone(Box::new(store), Box::new(vault), config, [1; 32], now, repair)
+}
+
+fn key(number: u64) -> Key {
+    Key::new("", &number.to_string())
+}
+
+fn save(phone: &mut Node, number: u64, value: &[u8]) -> Result<()> {
+    phone.put(&key(number), value)?;
+    phone.flush()?;
+    Ok(())
+}
+
+fn with_draft(home: &Path) -> Node {
+    let mut phone = open_phone(home, false).unwrap();
+    phone.create_identity().unwrap();
+    phone.flush().unwrap();
+    phone
+}
+
+/// How many of `saved` are gone. The rest must be right, and the phone must have its seat.
+fn count_gone(phone: &mut Node, saved: &BTreeMap<u64, Vec<u8>>) -> usize {
+    let mut gone = 0;
+    for (number, value) in saved {
+        match &phone.get(&key(*number), Scope::Latest).unwrap()[..] {
+            [] => gone += 1,
+            [only] => assert!(phone.read(only).unwrap() == *value),
+            _ => panic!("save {number} is there twice"),
+        }
+    }
+    let status = phone.status(phone.own_journal().unwrap()).unwrap();
+    assert_eq!(status.phase, Phase::Draft);
+    assert!(gone == 0 || status.lost_facts > 0, "a loss is not reported");
+    gone
+}
+
+fn seeds() -> impl Iterator<Item = Rng> {
+    let seeds = std::env::var("KINFOLD_TEST_SEEDS").map_or(1, |seeds| seeds.parse().unwrap());
+    (0..seeds).map(|seed| Rng::new([seed; 32]))
+}
+
+#[test]
+fn an_error_in_any_call_costs_no_save_that_has_returned() {
+    for mut rng in seeds() {
+        let lengths = [30, 70_000, 3000].map(|bytes| (bytes + rng.below(bytes)) as usize);
+        fail_each_call(|disk, start| {
+            let (home, mut saved) = (tempdir().unwrap(), BTreeMap::new());
+            drop(with_draft(home.path()));
+            start();
+            let mut held = None;
+            for (number, bytes) in (0..).zip(lengths) {
+                let (phone, value) = (held.take(), pattern(number, bytes));
+                let phone = phone.map_or_else(|| open_phone(home.path(), false), Ok);
+                match phone.and_then(|mut it| save(&mut it, number, &value).map(|()| it)) {
+                    Ok(phone) => (held, _) = (Some(phone), saved.insert(number, value)),
+                    Err(Error::Disk(DiskError::Full | DiskError::Failed(_))) => {}
+                    Err(other) => panic!("{other}"),
+                }
+            }
+            drop(held);
+            disk.set_fault(None);
+            ["data", "vault"].iter().for_each(|folder| disk.lose_power(&home.path().join(folder)));
+            assert_eq!(count_gone(&mut open_phone(home.path(), false).unwrap(), &saved), 0);
+        });
+    }
+}
+
+#[test]
+fn damage_to_any_page_costs_only_the_saves_in_it() {
+    for mut rng in seeds() {
+        let (home, mut saved) = (tempdir().unwrap(), BTreeMap::new());
+        let (home, mut tables) = (home.path(), BTreeSet::new());
+        let mut phone = with_draft(home);
+        for number in 0..12 {
+            let bytes = if number % 6 == 5 { 66_000 } else { rng.below(2000) as usize };
+            saved.insert(number, pattern(number, bytes));
+            save(&mut phone, number, &saved[&number]).unwrap();
+        }
+        drop(phone);
+        let rows = read_all(&mut open(&home.join("data"))).unwrap();
+        shell(
+            home,
+            "cp -r data sound; cp vault/vault.* bytes; ln vault/vault.* file; ls vault >name",
+        );
+        let tree = home.join("data/store-tree");
+        for block in 2..length(&tree).div_ceil(4096) {
+            // As a snapshot of the disk would put them back.
+            shell(home, "rm -r data vault/vault.*; cp -r sound data; cat bytes >file");
+            shell(home, "ln file vault/$(grep vault name)");
+            // Near the start, since a page need not fill its block.
+            flip_bit(&tree, block * 4096 * 8 + rng.below(64 * 8));
+            shell(home, "cp -r data probe");
+            let mut probe = open(&home.join("probe"));
+            let is_damaged = read_all(&mut probe).is_err();
+            drop(probe);
+            let mut probe = open(&home.join("probe"));
+            probe.salvage().unwrap();
+            let left = read_all(&mut probe).unwrap();
+            let hit = Vec::from_iter(rows.keys().filter(|key| !left.contains_key(*key)));
+            tables.extend(hit.iter().map(|key| key[5]));
+            drop(probe);
+            fs::remove_dir_all(home.join("probe")).unwrap();
+
+            drop(read_all(&mut open(&home.join("data"))));
+            let gone = count_gone(&mut open_phone(home, is_damaged).unwrap(), &saved);
+            assert!(gone <= hit.iter().filter(|key| key[5] == RUNS).count(), "block {block}");
+        }
+        assert_eq!(tables, rows.keys().map(|key| key[5]).collect(), "a kind of row was never hit");
+    }
+}
