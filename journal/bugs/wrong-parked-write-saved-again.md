@@ -17,7 +17,4 @@
 
 **Given up.** Telling from a parked write's parents whether it descends from another: the facts between them may be the lost ones.
 
-**Left open** (copied-edit-loses-to-old-value, `known_issue_a_copy_stays_beside_another_devices_value_that_only_the_lost_save_named`). A run names only the parents that
-its log does not have yet. If only the damaged run named another device's value, the copy of a later edit or delete does not replace that value, and nothing reports it.
-Following every value that the phone holds would destroy writes that the original never saw. A cure is for each write to name the writes that it replaces, even if they are
-its ancestors already. That has not been tried.
+A copy's ancestors are now exact: see [copy-did-not-stand-for-its-original.md](copy-did-not-stand-for-its-original.md).

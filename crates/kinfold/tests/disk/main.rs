@@ -11,7 +11,7 @@ mod faults;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod faulty;
 mod import;
-#[cfg(target_os = "linux")]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod phone;
 mod store;
 mod tampering;
