@@ -24,7 +24,7 @@ fn open_phone(home: &Path, repair: bool) -> Result<Node> {
 }
 
 fn key(number: u64) -> Key {
-    Key::new("", &number.to_string())
+    Key::new("", number.to_string())
 }
 
 fn save(phone: &mut Node, number: u64, value: &[u8]) -> Result<()> {
