@@ -123,8 +123,10 @@ pub(crate) enum Gap {
     Downtime,
     /// A phone has had acknowledged facts that it lacked.
     Missed,
-    /// It has been wiped, forgotten or put back, or is new to an old journal.
+    /// It has been wiped, forgotten, put back or off the list, or is new to an old journal.
     Lost,
+    /// Its relay's list gives the journal to others. No phone's word changes that.
+    Moved,
 }
 
 /// Why it matters that a phone has nothing more to give.

@@ -68,8 +68,8 @@ pub(super) struct Caller<'a> {
 }
 
 impl Caller<'_> {
-    fn gaps(&self, rows: &mut Rows) -> Result<Gaps> {
-        Gaps::load(rows, self.relay.stint(), self.now)
+    fn gaps(&self, id: JournalId, rows: &mut Rows) -> Result<Gaps> {
+        Gaps::load(rows, self.relay, id, self.now)
     }
 
     fn send_full(&mut self, id: JournalId, is_final: bool) {
@@ -293,7 +293,7 @@ impl Mailbox {
         }
         // Also to a phone that it denies, since it may have missed the commit that seats that one.
         if journal.root.chain > 0
-            && let gap @ Some(_) = caller.gaps(rows)?.worst()
+            && let gap @ Some(_) = caller.gaps(self.id, rows)?.worst()
         {
             caller.session.send(self.id, &Message::Refilling(gap));
         }
@@ -321,7 +321,7 @@ impl Mailbox {
         if self.listener(journal, rows, caller)?.reader.access == Access::Full
             && has_missed(journal, rows, heads)?
         {
-            let mut gaps = caller.gaps(rows)?;
+            let mut gaps = caller.gaps(self.id, rows)?;
             gaps.begin(rows, Gap::Missed, caller.now)?;
             self.tell_of(&gaps);
             if is_source(journal, caller.session.peer) {
@@ -345,7 +345,7 @@ impl Mailbox {
         if self.listener(journal, rows, caller)?.reader.access < Access::Full {
             return Ok(());
         }
-        let mut gaps = caller.gaps(rows)?;
+        let mut gaps = caller.gaps(self.id, rows)?;
         let before = gaps.worst();
         gaps.note_filled((journal, rows), caller.session.peer, witness)?;
         if gaps.worst() != before || before.is_none() {
@@ -397,7 +397,7 @@ impl Mailbox {
             relay.passes.keep(rows, &pass)?;
         }
         if chain == 0 && journal.root.chain > 0 {
-            let mut gaps = Gaps::found(rows, relay.stint())?;
+            let mut gaps = Gaps::found(rows, relay, self.id, now)?;
             if std::mem::take(&mut self.is_old) {
                 gaps.begin(rows, Gap::Lost, now)?;
                 self.tell_of(&gaps);

@@ -4,6 +4,7 @@
 //! disk holds up only those who want the same journal. A mailbox is a cache: it counts toward no
 //! promise, it may be forgotten, and phones refill it.
 
+mod absence;
 mod cache;
 mod depot;
 mod inbox;
@@ -22,7 +23,7 @@ mod visit;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub use self::depot::{Bin, Depot, Stint, StoreDepot};
@@ -59,7 +60,7 @@ pub struct Mailboxes {
     deserted: Mutex<BTreeSet<JournalId>>,
     visits: Mutex<Visits>,
     channels: AtomicUsize,
-    pauses: AtomicU64,
+    absences: Mutex<absence::Absences>,
     counters: Mutex<Counters>,
     waking: OnceLock<Arc<Waking>>,
 }
@@ -97,7 +98,7 @@ impl Mailboxes {
             deserted: Default::default(),
             visits: Default::default(),
             channels: Default::default(),
-            pauses: Default::default(),
+            absences: Default::default(),
             counters: Default::default(),
             waking: OnceLock::new(),
         })
@@ -120,11 +121,6 @@ impl Mailboxes {
         self.sweep(now)?;
         self.sync(now)?;
         self.syncs.watch(self.depot.tidy().map_err(Into::into))
-    }
-
-    /// Says that the relay has stood still, for long enough that phones may have saved without it.
-    pub fn note_pause(&self) {
-        self.pauses.fetch_add(1, Relaxed);
     }
 
     /// Whether the disk itself has no room, whatever the limits allow.
@@ -167,12 +163,6 @@ impl Mailboxes {
         let forgotten = lock(&mailbox).forget(self, now);
         self.cache.release(id, mailbox);
         forgotten
-    }
-
-    /// Each pause begins a new one.
-    fn stint(&self) -> Stint {
-        let Stint { folder, id } = self.depot.stint();
-        Stint { folder, id: id.wrapping_add(self.pauses.load(Relaxed)) }
     }
 
     fn quota(&self) -> Quota<'_> {

@@ -1,6 +1,6 @@
 //! The gaps in what a mailbox has seen, until phones have closed them.
 //!
-//! A relay notices by itself that it has been down or paused, or that its folder is a copy. Of any
+//! A relay notices by itself that it has been down, paused or off the list, or that its folder is a copy. Of any
 //! other gap it hears from the first phone that knows better. That phone may be out of date too, so the mailbox
 //! tells all who ask. `node/sync/refill.rs` has the rule for whose word closes a gap.
 
@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Stint;
+use super::absence::Listing;
+use super::{Mailboxes, Stint};
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::node::clock::Clock;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{Gap, Witness};
-use crate::{Head, PeerKey, Result, Time};
+use crate::{Head, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
 const STORE_EVERY_S: u64 = 3600;
@@ -23,6 +24,9 @@ const STORE_EVERY_S: u64 = 3600;
 pub(super) struct Gaps {
     /// The relay's last stint that these take into account.
     stint: Stint,
+    /// The same for its lists, and whether that one gives the journal to others.
+    listing: u64,
+    has_moved: bool,
     open: BTreeMap<Gap, Refill>,
 }
 
@@ -42,27 +46,27 @@ impl Refill {
 
 impl Gaps {
     /// Those of a mailbox that has just got its genesis.
-    pub fn found(rows: &mut Rows, stint: Stint) -> Result<Self> {
-        let gaps = Self { stint, open: BTreeMap::new() };
+    pub fn found(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
+        let Listing { number: listing, has_moved, .. } = relay.listing(id, 0);
+        let gaps = Self { stint: relay.stint(now), listing, has_moved, open: BTreeMap::new() };
         gaps.save(rows).map(|()| gaps)
     }
 
     /// It gives up on a gap after 30 days of steady time, or a ward with no quorum left would fail its
     /// guardians' wakes for good.
-    pub fn load(rows: &mut Rows, stint: Stint, now: Time) -> Result<Self> {
+    pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
+        let (stint, listing) = (relay.stint(now), relay.listing(id, gaps.listing));
+        let is_back = !listing.has_moved && (gaps.has_moved || listing.had_moved);
         let before = std::mem::replace(&mut gaps.stint, stint);
-        if before.folder != stint.folder {
+        let mut has_changed = before != stint || gaps.listing != listing.number;
+        (gaps.listing, gaps.has_moved) = (listing.number, listing.has_moved);
+        if before.folder != stint.folder || is_back {
             gaps.begin(rows, Gap::Lost, now)?;
         } else if before != stint {
-            // What was said before does not cover it. The 30 days do not start again.
-            let oldest =
-                gaps.open.values().max_by_key(|it| it.clock.at(now).seconds_since(it.since));
-            let refill =
-                oldest.map_or(Refill::new(now), |it| Refill { witnesses: BTreeMap::new(), ..*it });
-            gaps.open.insert(Gap::Downtime, refill);
+            // Neither what was said before covers it, nor the days that an earlier gap has lasted.
+            gaps.open.insert(Gap::Downtime, Refill::new(now));
         }
-        let mut has_changed = before != stint;
         gaps.open.retain(|_, refill| {
             let clock = refill.clock.at(now);
             let is_over = clock.seconds_since(refill.since) > GRACE_S;
@@ -78,7 +82,7 @@ impl Gaps {
     }
 
     pub fn worst(&self) -> Option<Gap> {
-        self.open.keys().next_back().copied()
+        if self.has_moved { Some(Gap::Moved) } else { self.open.keys().next_back().copied() }
     }
 
     /// The witnesses so far must speak again, since they have left something out.

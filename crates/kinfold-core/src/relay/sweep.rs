@@ -13,7 +13,7 @@ use crate::limits::GRACE_S;
 use crate::rows::{Rows, missing};
 use crate::sync::{Access, Reader, chunks_to_send, unwanted};
 use crate::wire::{Ask, Chunks, Tips};
-use crate::{Config, Contact, DiskError, Error, Hash, JournalId, PeerKey, Result, Time, mailboxes};
+use crate::{DiskError, Error, Hash, JournalId, PeerKey, Result, Time};
 
 const DAY_S: u64 = 24 * 3600;
 const UNASKED_S_MAX: u64 = 90 * DAY_S;
@@ -32,8 +32,6 @@ pub(super) struct Sweep {
     /// The last mailbox that it looked at.
     last: Option<JournalId>,
     has_begun: bool,
-    /// This relay's key, and the list by which phones pick mailboxes.
-    list: (PeerKey, Vec<Contact>),
     /// Whether the disk has been nearly full since this round began.
     is_whole_round: bool,
     rests_until_ms: u64,
@@ -42,11 +40,6 @@ pub(super) struct Sweep {
 }
 
 impl Mailboxes {
-    /// Tells the relay with this `key` by which list phones pick their mailboxes.
-    pub fn follow_list(&self, key: PeerKey, relays: &[Contact]) {
-        lock(&self.sweep).list = (key, relays.to_vec());
-    }
-
     /// Notes what a member holds, and lets go of what all do. If this one lacks what was let go,
     /// the mailbox starts again, and this returns true.
     pub(super) fn serve_member(
@@ -187,13 +180,6 @@ impl Mailboxes {
         }
         self.forget(id, now)?;
         if has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
-    }
-
-    /// Whether the list gives the journal's mailboxes to other relays.
-    fn has_moved(&self, id: JournalId) -> bool {
-        let (key, relays) = &lock(&self.sweep).list;
-        let listed = mailboxes(&id.0, relays, Config::default().mailboxes);
-        !listed.is_empty() && listed.iter().all(|relay| relay.key != *key)
     }
 
     pub(super) fn trim(&self, journal: &mut Journal, rows: &mut Rows, now: Time) -> Result<()> {

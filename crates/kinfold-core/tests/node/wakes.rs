@@ -8,6 +8,7 @@ mod bad_relays;
 mod many_logs;
 mod passes;
 mod refills;
+mod vouching;
 
 const RELAY: usize = PHONES;
 const PHOTO_BYTES: usize = 2_000_000;

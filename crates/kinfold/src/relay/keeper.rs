@@ -129,12 +129,9 @@ impl Keeper {
         self.listener.add(&host, move |reader| {
             Box::pin(guest::attend(shared.clone(), opening.clone(), reader))
         });
-        let mut last_ms = service.clock.now().boot.up_ms;
-        let mut expect_within = |at_most_ms: u64| {
-            let before_ms = std::mem::replace(&mut last_ms, service.clock.now().boot.up_ms);
-            (last_ms.saturating_sub(before_ms) > at_most_ms).then(|| mailboxes.note_pause());
-        };
+        let expect_within = |within_ms| mailboxes.expect_within(within_ms, service.clock.now());
         let stop = loop {
+            expect_within(TEND_MS + SLEEP_LATE_MS);
             service.tended_ms.store(service.clock.monotonic_ms(), Relaxed);
             self.started.take().map(|started| started.send(()));
             match self.stops.recv_timeout(Duration::from_millis(TEND_MS)) {
@@ -142,12 +139,11 @@ impl Keeper {
                 Err(RecvTimeoutError::Disconnected) => break Stop::Close,
                 Err(RecvTimeoutError::Timeout) => {}
             }
-            expect_within(TEND_MS + SLEEP_LATE_MS);
+            expect_within(TENDING_MS_MAX);
             let followed = admitting.follow(&service, &mailboxes);
             if let Err(error) = followed.and_then(|()| mailboxes.tend(service.clock.now())) {
                 break Stop::Disk(error);
             }
-            expect_within(TENDING_MS_MAX);
         };
         self.listener.remove(&host);
         host.cut();

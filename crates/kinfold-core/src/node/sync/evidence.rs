@@ -278,7 +278,7 @@ impl Node {
         if link.frame_ms.is_none() {
             return Some(self.standing_unmet(peer));
         }
-        let level = match topic.is_current(channel) {
+        let level = match self.is_current(id, topic, channel) {
             true => Standing::Level,
             false => Standing::Failed(Cause::Refilling),
         };
@@ -288,7 +288,9 @@ impl Node {
             _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
             _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied)
-                if self.is_only_invited(id) && self.denies_with_reason(id, channel) =>
+                if self.is_only_invited(id)
+                    && (self.denies_with_reason(id, channel)
+                        || self.is_invited_to_nothing(id, topic)) =>
             {
                 level
             }

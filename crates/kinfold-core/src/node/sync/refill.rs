@@ -7,8 +7,8 @@
 //! - A quorum of the guardians of the mailbox's last epoch. Each has taken their deal over, holds all
 //!   that it has vouched for, and has not closed that epoch. One of them is then in each quorum that
 //!   has acknowledged a fact since the deal, and no quorum can have ended the epoch.
-//! - A current mailbox.
-//! - For downtime, all of the journal's mailboxes together, if none has lost anything. What went through
+//! - A current mailbox that the other members use too.
+//! - For downtime, all the mailboxes that they may use, if none has lost anything. What went through
 //!   any of them is still on its disk.
 //!
 //! Devices close no gap, since a recovery replaces them all without their knowing.
@@ -21,21 +21,6 @@ use crate::node::Node;
 use crate::rows::{RowKey, Table};
 use crate::wire::{Gap, Message, Witness};
 use crate::{Cause, JournalId, LinkId, PeerKey, Result};
-
-impl Topic {
-    /// Whether the peer on `channel` has no gap, or what the others have shown closes it.
-    pub(super) fn is_current(&self, channel: &Channel) -> bool {
-        let has_shown_all = |mailbox: &PeerKey| {
-            let mut channels = self.channels.iter().filter(|it| it.reader.peer == *mailbox);
-            channels.any(|it| it.has_shown_all() && it.gap != Some(Gap::Lost))
-        };
-        match channel.gap {
-            None => true,
-            Some(Gap::Downtime) => self.mailboxes.iter().all(has_shown_all),
-            Some(Gap::Missed | Gap::Lost) => false,
-        }
-    }
-}
 
 impl Net {
     /// Whether the mailbox on `link` has lost the journal, or lacks settled facts as do all others in
@@ -61,6 +46,28 @@ impl Channel {
 }
 
 impl Node {
+    /// Whether the peer on `channel` has no gap, or what the others have shown closes it.
+    pub(super) fn is_current(&self, id: JournalId, topic: &Topic, channel: &Channel) -> bool {
+        if !channel.is_mailbox || topic.channels.iter().all(|it| it.gap.is_none()) {
+            return true;
+        }
+        let shared = self.shared_mailboxes(id, topic).possibly;
+        let is_shared = |it: &Channel| shared.contains(&it.reader.peer);
+        let has_shown_all = |mailbox: &PeerKey| {
+            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
+            channels.any(|it| it.has_shown_all() && it.gap < Some(Gap::Lost))
+        };
+        match channel.gap {
+            // A spare, or a relay of this phone alone, does not make up for a gap in the shared ones.
+            None => {
+                is_shared(channel)
+                    || !topic.channels.iter().any(|it| is_shared(it) && it.gap.is_some())
+            }
+            Some(Gap::Downtime) => shared.iter().all(has_shown_all),
+            Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
+        }
+    }
+
     pub(super) fn on_refilling(&mut self, journal: &Journal, link: LinkId, gap: Option<Gap>) {
         if let Some(channel) = self.net.channel(journal.id, link).filter(|it| it.is_mailbox) {
             (channel.gap, channel.witnessed) = (gap, None);
@@ -74,6 +81,20 @@ impl Node {
             && self.keeper.record(id).is_ok_and(|record| {
                 channel.denied_chain >= record.invited.map_or(0, |it| it.1).max(record.chain)
             })
+    }
+
+    /// Whether this phone has never been let into the journal, and none of its mailboxes has it. Its
+    /// founder has then yet to wake, or its circle is gone, and nobody may ever fill them.
+    pub(super) fn is_invited_to_nothing(&self, id: JournalId, topic: &Topic) -> bool {
+        let Ok(record) = self.keeper.record(id) else { return false };
+        let is_empty = |mailbox: &PeerKey| {
+            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
+            channels.any(|it| it.trouble == Some(Cause::Denied) && it.denied_chain == 0)
+        };
+        let shared = self.shared_mailboxes(id, topic).possibly;
+        let has_resigned = record.guardian.resigned_until_s.is_some();
+        (record.seats.len() == 1 && record.chain == 0)
+            && (has_resigned || (!shared.is_empty() && shared.iter().all(is_empty)))
     }
 
     /// Notes that no peer has journal `id` yet.
@@ -136,8 +157,9 @@ impl Node {
             return Ok(());
         }
         let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
-        let mut sources = topic.channels.iter().filter(|it| has_all(it) && topic.is_current(it));
-        let has_source = sources.any(|it| topic.mailboxes.contains(&it.reader.peer));
+        let shared = self.shared_mailboxes(id, topic).surely;
+        let mut sources = topic.channels.iter().filter(|it| shared.contains(&it.reader.peer));
+        let has_source = sources.any(|it| has_all(it) && self.is_current(id, topic, it));
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
         } else if self.speaks_for_guardians(journal) {

@@ -4,14 +4,42 @@
 //! given another list, so invitations and recovery links name the mailboxes too. And all relays of a
 //! signed list may be gone before a phone has heard of the next, so it keeps the app's as spares.
 
+use std::collections::BTreeSet;
+
+use super::Topic;
 use crate::limits::NAME_BYTES_MAX;
 use crate::node::Node;
+use crate::wire::Gap;
 use crate::{Contact, Error, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
 
 /// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
 const MAILBOXES_MAX: usize = 4;
 
+/// Which of a phone's mailboxes for a journal the other members use. No spare is among them.
+pub(super) struct Shared {
+    pub surely: Vec<PeerKey>,
+    pub possibly: Vec<PeerKey>,
+}
+
 impl Node {
+    /// They use this phone's list, unless a token has named other relays, which have not said since that
+    /// the journal has moved. A record leaves out the token's relays that were listed too, so if it has
+    /// fewer than a full set, any listed one may be among them.
+    pub(super) fn shared_mailboxes(&self, id: JournalId, topic: &Topic) -> Shared {
+        let listed = Vec::from_iter(self.listed_mailboxes(id).iter().map(|relay| relay.key));
+        let has_moved = |key: &PeerKey| {
+            topic.channels.iter().any(|it| it.reader.peer == *key && it.gap == Some(Gap::Moved))
+        };
+        let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
+        let named = BTreeSet::from_iter(named.map(|it| it.key).filter(|key| !has_moved(key)));
+        let others = Vec::from_iter(named.iter().copied().filter(|key| !listed.contains(key)));
+        let possibly = match others.len() < self.config.mailboxes {
+            true => [&others[..], &listed].concat(),
+            false => Vec::from_iter(named.iter().copied()),
+        };
+        Shared { surely: if others.is_empty() { listed } else { Vec::from_iter(named) }, possibly }
+    }
+
     /// The mailboxes of journal `id`: those of this phone's list, and those that a token named.
     pub(in crate::node) fn mailboxes_of(&self, id: JournalId) -> Vec<Contact> {
         let mut all = self.listed_mailboxes(id);

@@ -2,12 +2,12 @@
 
 use super::*;
 
-const REFILLING: [(Cause, Option<usize>); 2] =
+pub(super) const REFILLING: [(Cause, Option<usize>); 2] =
     [(Cause::Refilling, Some(RELAY)), (Cause::Unreachable, Some(RELAY + 1))];
-const BOTH: [(Cause, Option<usize>); 2] =
+pub(super) const BOTH: [(Cause, Option<usize>); 2] =
     [(Cause::Refilling, Some(RELAY)), (Cause::Refilling, Some(RELAY + 1))];
 
-fn wipe(world: &mut World, relay: usize) {
+pub(super) fn wipe(world: &mut World, relay: usize) {
     world.peers[relay].disk.wipe();
     world.restart(relay);
 }
@@ -61,7 +61,7 @@ fn with_one_device() -> World {
     world
 }
 
-fn wipe_both(world: &mut World) {
+pub(super) fn wipe_both(world: &mut World) {
     world.only(&[]);
     [RELAY, RELAY + 1].into_iter().for_each(|relay| wipe(world, relay));
 }
@@ -149,7 +149,8 @@ fn an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited() {
         assert_eq!(sync(&mut world, phone), [], "{phone}");
         wipe_both(&mut world);
         wipe(&mut world, phone);
-        assert_ne!(sync(&mut world, phone), [], "{phone}");
+        // To one that never had a seat, that looks like a circle that is gone.
+        assert_eq!(sync(&mut world, phone).is_empty(), phone == SPARE[0], "{phone}");
         // Nor can one that a phone which is out of date may have filled.
         world.wake(&[5]);
         world.only(&[]);
@@ -161,7 +162,7 @@ fn an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited() {
 }
 
 /// The first relay was down during a save that the second device has slept through.
-fn with_a_relay_that_was_down() -> World {
+pub(super) fn with_a_relay_that_was_down() -> World {
     let mut world = World::new(2);
     world.set_online(RELAY, false);
     save_without_the_second_device(&mut world);
@@ -188,7 +189,10 @@ fn nor_is_one_that_was_paused() {
     let mut world = with_sleepers();
     world.set_online(RELAY + 1, false);
     assert_eq!(sync(&mut world, SECOND), []);
-    world.peers[RELAY].relay.as_ref().unwrap().mailboxes().note_pause();
+    // The question is the first thing that it sees after the pause.
+    let now = world.time(RELAY);
+    world.peers[RELAY].relay.as_ref().unwrap().mailboxes().expect_within(2_000, now);
+    world.pass(3);
     assert_eq!(sync(&mut world, SECOND), REFILLING);
 }
 
@@ -216,7 +220,7 @@ fn known_issue_relays_that_are_put_back_with_their_whole_disks_are_no_evidence()
     assert_told_no_more_than_it_has(&mut world);
 }
 
-fn save_without_the_second_device(world: &mut World) {
+pub(super) fn save_without_the_second_device(world: &mut World) {
     world.only(&[OWNER, 2, 3, 4]);
     let save = world.put(OWNER, "note", b"new");
     world.run();
@@ -224,7 +228,7 @@ fn save_without_the_second_device(world: &mut World) {
     world.only(&[]);
 }
 
-fn assert_told_no_more_than_it_has(world: &mut World) {
+pub(super) fn assert_told_no_more_than_it_has(world: &mut World) {
     let has_caught_up = sync(world, SECOND).is_empty();
     assert!(
         !has_caught_up || world.settled(SECOND, "note") == [b"new"],
@@ -365,11 +369,10 @@ fn relays_can_be_wiped_in_turn_with_one_wake_between() {
 #[test]
 fn a_ward_with_no_quorum_left_fails_its_guardians_wakes_only_for_30_days() {
     let mut world = with_sleepers();
-    world.set_online(RELAY + 1, false);
-    wipe(&mut world, RELAY);
+    wipe_both(&mut world);
     for _ in 0..2 {
-        assert_eq!(sync(&mut world, 2), REFILLING);
-        world.reboot(&[RELAY], 0);
+        assert_eq!(sync(&mut world, 2), BOTH);
+        world.reboot(&[RELAY, RELAY + 1], 0);
         world.pass(16 * 24 * 3600);
     }
     assert_eq!(sync(&mut world, 2), []);

@@ -1,0 +1,161 @@
+//! Which relays have a say in whether a phone has caught up.
+
+use super::refills::*;
+use super::*;
+
+const THIRD: usize = RELAY + 2;
+
+fn invited() -> World {
+    let mut world = World::new(2);
+    world.enlist(OWNER, Role::Guardian, &[SPARE[0]]);
+    world.only(&[]);
+    world
+}
+
+#[test]
+fn an_unused_acceptance_fails_no_wake_once_no_mailbox_has_the_journal() {
+    let mut world = invited();
+    wipe_both(&mut world);
+    assert_eq!(sync(&mut world, SPARE[0]), []);
+    // The other one may know of a seat, which does not matter to a phone that has resigned.
+    world.set_online(RELAY + 1, false);
+    assert!(sync(&mut world, SPARE[0]).contains(&(Cause::Denied, Some(RELAY))));
+    let journal = world.journal;
+    world.call(SPARE[0], |node| node.resign(journal)).unwrap();
+    assert_eq!(sync(&mut world, SPARE[0]), []);
+}
+
+#[test]
+fn nor_does_one_from_before_the_founders_first_wake() {
+    let mut world = World::unfounded(2, |_| {});
+    world.only(&[]);
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    world.enlist(OWNER, Role::Friend, &[SPARE[0]]);
+    assert_eq!(sync(&mut world, SPARE[0]), []);
+}
+
+#[test]
+#[should_panic(expected = "caught up without its seat")]
+fn known_issue_a_phone_that_was_seated_in_its_sleep_takes_wiped_relays_for_no_seat() {
+    let (mut world, new) = (World::new(2), SPARE[0]);
+    world.only(&ROSTER);
+    let phone = world.enlist(OWNER, Role::Device, &[new])[0];
+    let addition = world.propose(OWNER, Operation::AddDevice(phone));
+    world.run();
+    assert!(world.done(OWNER, addition));
+    wipe_both(&mut world);
+    assert!(!sync(&mut world, new).is_empty(), "caught up without its seat");
+}
+
+/// Three relays. Each phone's list has the first two, but for what `change` does with all three.
+fn with_a_third_relay(change: impl Fn(usize, &mut Config, &[Contact])) -> World {
+    let mut world = World::unfounded(3, |_| {});
+    let all = world.peers[OWNER].config.relays.clone();
+    for phone in ROSTER {
+        let config = &mut world.peers[phone].config;
+        config.relays.truncate(2);
+        config.direct = Direct::Never;
+        change(phone, config, &all);
+        world.restart(phone);
+    }
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&ROSTER);
+    world.only(&[]);
+    world
+}
+
+fn with_a_guardians_own_relay() -> World {
+    with_a_third_relay(|phone, config, all| {
+        if phone == 6 {
+            config.relays = all[2..].to_vec();
+        }
+    })
+}
+
+#[test]
+fn a_relay_that_only_one_guardian_uses_vouches_for_nothing() {
+    let mut world = with_a_guardians_own_relay();
+    save_without_the_second_device(&mut world);
+    wipe_both(&mut world);
+    for phone in [6, SECOND] {
+        assert!(sync(&mut world, phone).starts_with(&BOTH), "{phone}");
+    }
+}
+
+#[test]
+fn nor_is_it_needed_after_a_restart() {
+    let mut world = with_a_guardians_own_relay();
+    world.set_online(THIRD, false);
+    [RELAY, RELAY + 1].into_iter().for_each(|relay| world.restart(relay));
+    assert_eq!(sync(&mut world, 6), []);
+}
+
+#[test]
+fn a_dead_spare_is_not_needed_after_a_restart() {
+    let mut world = with_a_third_relay(|_, config, all| config.spare_relays = all[2..].to_vec());
+    [RELAY, RELAY + 1, THIRD].into_iter().for_each(|relay| world.set_online(relay, false));
+    world.set_online(OWNER, true);
+    world.run_for(2_000);
+    for relay in [RELAY, RELAY + 1] {
+        world.restart(relay);
+        world.set_online(relay, true);
+    }
+    assert_eq!(sync(&mut world, OWNER), []);
+}
+
+fn tell_list(world: &World, relay: usize, list: &[usize]) {
+    let contact = |it: &usize| Contact { key: world.peers[*it].key, address: None };
+    let mailboxes = world.peers[relay].relay.as_ref().unwrap().mailboxes();
+    mailboxes.follow_list(world.peers[relay].key, &Vec::from_iter(list.iter().map(contact)));
+}
+
+#[test]
+fn a_relay_that_is_off_the_list_is_no_evidence_whoever_fills_it() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    tell_list(&world, RELAY, &[RELAY + 1]);
+    world.wake(&ROSTER);
+    world.only(&[]);
+    world.set_online(RELAY + 1, false);
+    assert_eq!(sync(&mut world, SECOND), REFILLING);
+}
+
+#[test]
+fn time_off_the_list_is_a_gap_and_another_change_of_the_list_is_none() {
+    for (between, left) in [(RELAY, &[][..]), (RELAY + 1, &REFILLING)] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        tell_list(&world, RELAY, &[between]);
+        tell_list(&world, RELAY, &[RELAY, RELAY + 1]);
+        world.set_online(RELAY + 1, false);
+        assert_eq!(sync(&mut world, SECOND), left);
+        for is_other_up in [true, false] {
+            world.set_online(RELAY + 1, is_other_up);
+            assert_eq!(sync(&mut world, SECOND), []);
+        }
+    }
+}
+
+#[test]
+fn new_downtime_has_30_days_of_its_own() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.set_online(RELAY + 1, false);
+    for _ in 0..2 {
+        world.restart(RELAY);
+        assert_eq!(sync(&mut world, SECOND), REFILLING);
+        world.pass(31 * 24 * 3600);
+    }
+}
+
+#[test]
+fn a_wiped_relay_with_no_room_does_not_help_to_close_downtime() {
+    for total_bytes_max in [0, 2_000, 20_000] {
+        let mut world = with_a_relay_that_was_down();
+        world.peers[RELAY + 1].config.limits.total_bytes_max = total_bytes_max;
+        wipe(&mut world, RELAY + 1);
+        for _ in 0..2 {
+            assert_told_no_more_than_it_has(&mut world);
+        }
+    }
+}
