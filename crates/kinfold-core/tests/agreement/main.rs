@@ -8,6 +8,7 @@
 mod closings;
 mod epochs;
 mod folders;
+mod handovers;
 mod mailbox;
 mod model;
 mod moves;

@@ -48,7 +48,7 @@ fn is_revoked(world: &mut World, viewer: usize) -> bool {
 fn assert_all_learn_in_one_wake(world: &mut World) {
     for viewer in [OWNER, SECOND].into_iter().chain(OTHERS) {
         world.wake(&[viewer]);
-        assert!(is_revoked(world, viewer), "phone {viewer}");
+        assert!(is_revoked(world, viewer), "phone {viewer} sees no revocation");
         assert!(world.peers[viewer].events.contains(&Event::Revoked(world.journal)));
     }
 }
@@ -69,7 +69,7 @@ fn after_a_recovery_all_learn_in_one_wake_though_the_stolen_phone_stays_off() {
 
 /// Bob's phone takes its seat while the first two of `relays` serve, and Bob recovers on a phone that
 /// came with none, after those two have been replaced. `awake` are online for the change.
-fn revokes_after_new_relays(relays: usize, awake: &[usize]) {
+fn revokes_after_new_relays(relays: usize, awake: &[usize], share_a_mailbox: bool) {
     let mut world = World::unfounded(relays, |_| {});
     let all = world.peers[OWNER].config.relays.clone();
     let give = |world: &mut World, phone: usize, list: &[Contact]| {
@@ -88,19 +88,25 @@ fn revokes_after_new_relays(relays: usize, awake: &[usize]) {
     world.run_for(30_000);
     let of = |id: JournalId| mailboxes(&id.0, &all[2..], 2);
     let are_shared = of(bob).iter().any(|it| of(world.journal).contains(it));
-    assert_eq!(are_shared, awake.is_empty(), "only one way may lead to the ward's mailboxes");
+    assert_eq!(are_shared, share_a_mailbox, "only one way may lead to the ward's mailboxes");
     recover(&mut world, bob);
     assert_all_learn_in_one_wake(&mut world);
 }
 
 #[test]
 fn a_note_follows_its_wards_mailboxes_to_new_relays() {
-    revokes_after_new_relays(12, &[STOLEN]);
+    revokes_after_new_relays(12, &[STOLEN], false);
 }
 
 #[test]
 fn a_note_that_names_only_former_relays_is_taken_to_those_of_the_recovery_link() {
-    revokes_after_new_relays(4, &[]);
+    revokes_after_new_relays(4, &[], true);
+}
+
+#[test]
+#[should_panic(expected = "sees no revocation")]
+fn known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_mailboxes() {
+    revokes_after_new_relays(12, &[], false);
 }
 
 #[test]

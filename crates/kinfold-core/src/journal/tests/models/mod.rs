@@ -7,6 +7,7 @@
 mod bases;
 mod deletion;
 mod objections;
+mod proposals;
 mod room;
 pub(super) mod stage;
 mod stripped;

@@ -31,6 +31,10 @@ enum Step {
     /// The thief proposes a seat that claims her phone, and signs that it has no objection.
     Unseat,
     Rotate,
+    /// A guardian change wins.
+    Deal,
+    /// She cancels with her last key, not having heard of the new one.
+    CancelUnaware,
 }
 
 struct Objections {
@@ -65,6 +69,7 @@ impl Objections {
         let [thief, owner] = [0, 1].map(|device| &self.people.genesis.devices[device]);
         let (replica, mut names) = (self.people.replica(), [Hash([0; 32]); 2]);
         let mut play = Play { replica, key: owner.key, objections: Vec::new() };
+        let mut last_key = owner.key;
         for (version, step) in (1..).zip(steps) {
             match step {
                 Step::Begin => {
@@ -73,14 +78,21 @@ impl Objections {
                 }
                 Step::Object => play.objections = vec![names[0]],
                 Step::ObjectToQuestion => play.objections = vec![names[1]],
-                Step::Cancel => play.objections = vec![Opposition::name_of_cancel(0, 0)],
+                Step::Cancel | Step::CancelUnaware => {
+                    play.objections = vec![Opposition::name_of_cancel(0, 0)];
+                }
+                Step::Deal => {
+                    let Genesis { circle, deal, .. } = self.people.genesis.clone();
+                    let deal = Change::Deal { circle, deal, heads: Vec::new() };
+                    self.commit(&mut play.replica, thief.key, deal);
+                }
                 Step::Speak => {}
                 Step::Rotate => drop(self.commit(&mut play.replica, thief.key, Change::Rotate)),
                 Step::NewKey | Step::Unseat => {
                     let fresh = seat(&SigningSecret::from_bytes([version as u8; 32]));
                     let fresh = Seat { card: owner.card.clone(), ..fresh };
                     let proposer = if *step == Step::NewKey { play.key } else { thief.key };
-                    play.key = fresh.key;
+                    last_key = std::mem::replace(&mut play.key, fresh.key);
                     self.commit(
                         &mut play.replica,
                         proposer,
@@ -88,11 +100,12 @@ impl Objections {
                     );
                 }
             }
-            if !matches!(step, Step::Begin | Step::Rotate | Step::NewKey) {
+            if !matches!(step, Step::Begin | Step::Rotate | Step::NewKey | Step::Deal) {
                 let is_hers = !steps[..version as usize].contains(&Step::Unseat);
                 let body =
                     Body::Objections(if is_hers { play.objections.clone() } else { Vec::new() });
-                play.replica.hear(&Statement::new(play.key, 0, version, body));
+                let key = if *step == Step::CancelUnaware { last_key } else { play.key };
+                play.replica.hear(&Statement::new(key, 0, version, body));
             }
         }
         play
@@ -128,6 +141,59 @@ impl Model for Objections {
         let has_cause = !objections.is_empty() || is_unseated;
         require(has_cause || !is_held, "a wait that nobody opposes ends")?;
         then(&[Object, ObjectToQuestion, Cancel, NewKey, Speak, Unseat, Rotate])
+    }
+}
+
+/// The same, with guardian changes and a device that has not heard of its new key.
+struct AcrossDeals(Objections);
+
+impl Model for AcrossDeals {
+    type State = Vec<Step>;
+    type Key = Vec<Step>;
+
+    fn key(&self, steps: &Vec<Step>) -> Vec<Step> {
+        steps.clone()
+    }
+
+    fn visit(&mut self, steps: &Vec<Step>) -> Result<Vec<Vec<Step>>, Broken> {
+        use Step::*;
+        let last = steps.iter().rfind(|it| matches!(it, NewKey | Cancel | Speak));
+        let is_unaware = last == Some(&NewKey);
+        let mut next = vec![Cancel, NewKey, Speak, Deal];
+        next.extend(is_unaware.then_some(CancelUnaware));
+        if steps.contains(&Begin) {
+            let Play { replica: Replica { mut rows, journal, .. }, objections, .. } =
+                self.0.play(steps);
+            let opposition = journal.opposition(&mut rows).unwrap();
+            let is_held = opposition.holds_back(&journal.root.compactions.waiting[0]);
+            require(is_held || objections.is_empty(), "an objection is never lost")?;
+            let may_be_unheard = is_unaware && steps.contains(&Deal);
+            let has_cause = !objections.is_empty() || may_be_unheard;
+            require(has_cause || !is_held, "a wait that nobody opposes ends")?;
+            // How many keys she has had since the one that spoke last.
+            let age = steps.iter().fold(0, |age, step| match step {
+                NewKey => age + 1,
+                Cancel | Speak => 0,
+                CancelUnaware => 1,
+                _ => age,
+            });
+            let is_heard = opposition.cancel.is_some() || objections.is_empty() || age > 1;
+            require(is_heard, "the cancel of her last key is heard")?;
+        } else {
+            next.push(Begin);
+        }
+        let next = next.into_iter().filter(|_| steps.len() < STEPS_MAX);
+        Ok(next.map(|step| [steps, &[step][..]].concat()).collect())
+    }
+}
+
+#[test]
+fn no_guardian_change_takes_the_last_keys_objection_with_it() {
+    let compaction = Compaction { terms: Compaction::ASKED, logs: Vec::new() };
+    for wait in [Change::Delete, Change::Compact(compaction)] {
+        let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
+        let model = Objections { people: People::new(1), wait, signature };
+        assert_eq!(search(AcrossDeals(model)), Ok(()));
     }
 }
 
