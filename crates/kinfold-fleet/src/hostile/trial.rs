@@ -450,11 +450,19 @@ impl<'a> Trial<'a> {
         }
         let before = self.durable.held(phone).disk.clone();
         let mut gone = self.durable.synced(phone, disk.clone(), self.journal);
-        // A new device takes back a base that fits nowhere (R16). No quorum can have held that.
+        // A new device takes back a base that fits nowhere, once it has signed another (R16). No quorum
+        // can have held the first.
         if let [fact] = gone[..]
             && self.plan.small_quota
             && self.devices.contains(&phone)
-            && truth::run_of(&before, fact).is_some_and(|run| run.is_base)
+            && let Some(first) = truth::run_of(&before, fact).filter(|run| run.is_base)
+            && self.durable.held(phone).now.iter().filter_map(|it| truth::run_of(&disk, *it)).any(
+                |run| {
+                    run.is_base
+                        && run.log.seat == first.log.seat
+                        && run.log.stream > first.log.stream
+                },
+            )
             && self.durable.shown(&self.world, fact).is_err()
         {
             self.record("base_taken_back", phone, format_args!("{fact:?}"));

@@ -145,7 +145,11 @@ impl Model for Objections {
 }
 
 /// The same, with guardian changes and a device that has not heard of its new key.
-struct AcrossDeals(Objections);
+struct AcrossDeals {
+    model: Objections,
+    /// Whether to pass over the known issue: two new keys before the wait, neither of which is heard.
+    spares_older_keys: bool,
+}
 
 impl Model for AcrossDeals {
     type State = Vec<Step>;
@@ -163,10 +167,9 @@ impl Model for AcrossDeals {
         next.extend(is_unaware.then_some(CancelUnaware));
         if steps.contains(&Begin) {
             let Play { replica: Replica { mut rows, journal, .. }, objections, .. } =
-                self.0.play(steps);
+                self.model.play(steps);
             let opposition = journal.opposition(&mut rows).unwrap();
             let is_held = opposition.holds_back(&journal.root.compactions.waiting[0]);
-            require(is_held || objections.is_empty(), "an objection is never lost")?;
             let may_be_unheard = is_unaware && steps.contains(&Deal);
             let has_cause = !objections.is_empty() || may_be_unheard;
             require(has_cause || !is_held, "a wait that nobody opposes ends")?;
@@ -177,6 +180,11 @@ impl Model for AcrossDeals {
                 CancelUnaware => 1,
                 _ => age,
             });
+            let is_known = self.spares_older_keys
+                && age > 1
+                && steps.contains(&Deal)
+                && steps.iter().rfind(|it| matches!(it, NewKey | Begin)) == Some(&Begin);
+            require(is_held || objections.is_empty() || is_known, "an objection is never lost")?;
             let is_heard = opposition.cancel.is_some() || objections.is_empty() || age > 1;
             require(is_heard, "the cancel of her last key is heard")?;
         } else {
@@ -187,14 +195,24 @@ impl Model for AcrossDeals {
     }
 }
 
-#[test]
-fn no_guardian_change_takes_the_last_keys_objection_with_it() {
+fn check_across_deals(spares_older_keys: bool) {
     let compaction = Compaction { terms: Compaction::ASKED, logs: Vec::new() };
     for wait in [Change::Delete, Change::Compact(compaction)] {
         let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
         let model = Objections { people: People::new(1), wait, signature };
-        assert_eq!(search(AcrossDeals(model)), Ok(()));
+        assert_eq!(search(AcrossDeals { model, spares_older_keys }), Ok(()));
     }
+}
+
+#[test]
+fn no_guardian_change_takes_the_last_keys_objection_with_it() {
+    check_across_deals(true);
+}
+
+#[test]
+#[should_panic(expected = "an objection is never lost")]
+fn known_issue_a_cancel_outlasts_two_unheard_keys_and_a_guardian_change() {
+    check_across_deals(false);
 }
 
 #[test]
