@@ -84,3 +84,25 @@ The three reports that [recovery-room-counted-twice.md](bugs/recovery-room-count
 - The missing put was replaced by the same device's later put of that key, as R5 says.
 - Saves that pass the quota together are durable and shown as pending. P50 cannot bind a device to refuse for saves that it has not heard of.
 - With every holder wiped and the last relay stopped, `busy` is the answer that P21 demands.
+
+## From 28c1944 to ebae260
+
+A model that wrote none of these changes read them.
+
+| Test or checker | Change | Verdict and reason |
+| --- | --- | --- |
+| 0f8ed3a, three tests in `sockets/passes.rs` | The owner's wake says `Refilling` where it said nothing. | The old ones were wrong: an only device may itself have been replaced. Each still demands the exact causes, and `refill` that the third guardian ends it. |
+| 0f8ed3a, `all_devices_together…` and `a_device_that_a_recovery_has_replaced…` | Devices end no refill. | Stricter on what counts as evidence. The sleeping device must still get the save. |
+| 0f8ed3a, `a_relay_with_no_room_for_the_end…` | Metered guardians keep a photo on the relay, and not a full friend. | As strict. A full member no longer stops the forgetting, and the test still checks that the relay has the photo before the end. |
+| `hostile/check/wakes.rs` | A full phone is excused an orphan only with its base, and only if a device or friend shows it. | Stricter. |
+| 573cb0e and 3db4fb9, `hostile/trial.rs` | A small orphan of a full journal need not be sent. | Weaker, rightly (R16): it is shown as orphaned, and not as pending. 573cb0e was too wide, and 3db4fb9 asks for the base, also of large orphans. |
+| `hostile/trial.rs`, `base_taken_back` | From 00e85df. | **Too wide, and narrowed.** The device must hold another base of the same seat. It still does not check that a peer was full. |
+| `hostile/people.rs` | A device's user cancels what waits before a story. | As strict. The calm has already failed any call that waits without a reason, and the cancel must end. |
+| `tests/hostile.rs`, `hold` | Up to 200 more seeds may run until each rare move is made. | As strict on promises: the same seeds run, and each further one must pass. Weaker on how often a move is made, which is no promise. |
+| b676007, the dealer's expected failure | Now `a_thief_who_has_dealt_reads_nothing_after_a_recovery`. | Stricter. It tries to decrypt a real save, and first shows that this works while the thief has its seat. |
+| 71ff6a9, copies amid a repair in `node/upkeep.rs` | The relay goes back with the phone in each round. | The old one was wrong: it put back a vault that the relay could prove stale (R15). The rows, crashes and assertion are the same. |
+| 731df12, `objection-ends-with-its-question` | It takes out two rules, and not one. | Weaker, rightly, since either rule keeps the identity. With only the first taken out, `no_end_of_a_seat_takes_an_objection_with_it` fails, which was run. |
+| The case revoked-receipt-acknowledges (read, not run) | One `sync` may exit with 5. | Rightly, since the relays were wiped. Both assertions are the same. Its control needs no such excuse. |
+| `story/stalls.rs`, `story/compactions.rs`, `node/forgetting.rs`, `windows/progress.rs` | Expected failures are plain tests. | Stricter. The test of two crawling uploads has moved to `windows/uploads.rs` with its assertions. |
+| `agreement/changes.rs`, `space/full.rs` | The vouching guardian must hold the base. Full phones must hold the same facts. | Stricter. The old bound on a guardian's bytes now has its own test, for an orphan that only a device offers. |
+| `node/space.rs`, `agreement/closings.rs`, `wakes/passes.rs`, `net/tests.rs`, `cli/pipes.rs`, `models/objections.rs` | A survey's step is seen by its rows' bytes. Shared set-up, and more cases. | As strict. |

@@ -49,6 +49,18 @@ The first four run real nodes through every case within their bounds, in `crates
 | R15 | `agreement/orders.rs` | 27 ways in which one mailbox has missed a vote, is slow or is down | A snapshot is noticed exactly if a mailbox that answers has its vote. |
 | R19 | `tests/agreement/moves.rs` | A phone that was put back may now make a new request. | One signer, who remembers all. |
 
+## Handovers, a device's last key and a small proposal (R13, R17, R16)
+
+| Rule | Model | Every state of | Holds in each | With the rule taken out |
+| --- | --- | --- | --- | --- |
+| R13 | `tests/agreement/handovers.rs` | Two deals and five changes or openings, each of which may crash, of any folder, sound or damaged | Only a handover for the deal that wins leaves. | A damaged folder sends the handover of a closing that the vault never had. |
+| R17 | `models/objections.rs`, `AcrossDeals` | Five steps of cancels, new keys, guardian changes and a wait | The last key's cancel is heard, and a wait that nobody opposes ends. | A cancel, a new key, a guardian change and a wait lose the cancel. |
+| R16 | `models/proposals.rs` | Up to four deals of a thief, of four sizes, in any order with its removal | The removal is stored and may be approved, and the deals go with the commit. | Four deals keep the removal out. |
+
+The first restates its rule, and takes from R7 that no rival wins while a crashed folder can still be bound. The other two run a production replica, and their rules were taken out by hand.
+The third has one thief's seat, a short chain and no proposal above a quarter of the room, which the default limits ensure. The second found
+[a cancel that is still lost](bugs/two-unheard-keys-shed-a-cancel.md), and passes over exactly those orders.
+
 ## What they do not show
 
 - The first runs the production `Closings` and `Vote::step`. The other two restate their rules, so

@@ -16,3 +16,4 @@ that a device reads, oldest first: with 30 wards, that is about 30 changes of ea
 That half does not count when a removed phone asks whether it has noted a seat, since it can write no more notes.
 
 **What remains.** If the note is stale, the new phone's app has none of the present relays, and Bob's and Cy's journals share no mailbox, nothing names Cy's. Bob must then tell Cy.
+Test: `known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_mailboxes`.

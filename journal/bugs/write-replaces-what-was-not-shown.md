@@ -33,4 +33,3 @@ epoch's key, so it still shows all of those. The test is `a_fact_under_a_key_tha
 Answering `busy` to conditional saves after a loss: a loss can last for good.
 
 **Left.** A plain put or delete still replaces the phone's own earlier saves that it cannot show, or those would undo it when they turn up.
-A `get` that fails on its arguments leaves no mark for the `put` in its pipeline.

@@ -456,13 +456,13 @@ impl<'a> Trial<'a> {
             && self.plan.small_quota
             && self.devices.contains(&phone)
             && let Some(first) = truth::run_of(&before, fact).filter(|run| run.is_base)
-            && self.durable.held(phone).now.iter().filter_map(|it| truth::run_of(&disk, *it)).any(
-                |run| {
-                    run.is_base
-                        && run.log.seat == first.log.seat
-                        && run.log.stream > first.log.stream
-                },
-            )
+            && self
+                .durable
+                .held(phone)
+                .now
+                .iter()
+                .filter_map(|it| truth::run_of(&disk, *it))
+                .any(|run| run.is_base && run.log.seat == first.log.seat)
             && self.durable.shown(&self.world, fact).is_err()
         {
             self.record("base_taken_back", phone, format_args!("{fact:?}"));
