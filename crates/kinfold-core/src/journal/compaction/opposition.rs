@@ -94,10 +94,11 @@ impl Journal {
             found.unseated_in.max(self.removal_of_objector(rows, first)?.unwrap_or(0));
         let mut speakers = Vec::new();
         for mut device in self.epoch.devices.iter().cloned() {
+            let joined = device.joined;
             // It may not have heard of its new key, however long ago that won.
             while device.joined > 0 && said.iter().all(|it| it.author != device.seat.key) {
                 let Some(former) = self.renewed(rows, &device)? else { break };
-                let joined = std::mem::replace(&mut device, former).joined;
+                device = former;
                 // Its word is kept if it was the last key, but 0.6.0 may have dropped that.
                 if self.former_device(rows, device.seat.key)?.is_none() {
                     found.unheard_since = found.unheard_since.max(joined);
