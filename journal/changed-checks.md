@@ -85,7 +85,7 @@ The three reports that [recovery-room-counted-twice.md](bugs/recovery-room-count
 - Saves that pass the quota together are durable and shown as pending. P50 cannot bind a device to refuse for saves that it has not heard of.
 - With every holder wiped and the last relay stopped, `busy` is the answer that P21 demands.
 
-## From 28c1944 to ebae260
+## From 28c1944 to 69802d5
 
 A model that wrote none of these changes read them.
 
@@ -106,3 +106,5 @@ A model that wrote none of these changes read them.
 | `story/stalls.rs`, `story/compactions.rs`, `node/forgetting.rs`, `windows/progress.rs` | Expected failures are plain tests. | Stricter. The test of two crawling uploads has moved to `windows/uploads.rs` with its assertions. |
 | `agreement/changes.rs`, `space/full.rs` | The vouching guardian must hold the base. Full phones must hold the same facts. | Stricter. The old bound on a guardian's bytes now has its own test, for an orphan that only a device offers. |
 | `node/space.rs`, `agreement/closings.rs`, `wakes/passes.rs`, `net/tests.rs`, `cli/pipes.rs`, `models/objections.rs` | A survey's step is seen by its rows' bytes. Shared set-up, and more cases. | As strict. |
+| 62a686d, `hostile/months.rs` | 30 more days if the relays are small and none holds a fact. | The old one was wrong: R17 demands that wait where no mailbox answers. Other seeds keep their limit. |
+| 9f2691b, `repairs/returning.rs` | Two expected failures are plain tests. | Stricter. |
