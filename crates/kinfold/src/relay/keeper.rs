@@ -18,7 +18,7 @@ use super::waits::Waits;
 use super::{RelayOptions, guest};
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
 use crate::net::{Credentials, Handshakes, Host, Settings};
-use crate::store::open_mailboxes;
+use crate::store::open_noted_mailboxes;
 use crate::{Error, Listener, Result};
 
 /// A sleep between tendings that lasts this much too long shows that the process or its machine stood
@@ -161,7 +161,8 @@ fn open(options: &RelayOptions) -> Result<Arc<Mailboxes>> {
     let places = options.disk_threads_max.div_ceil(2);
     let links_max = options.limits.links_max.min(options.connections_max);
     let limits = Limits { links_max, ..options.limits.clone() };
-    open_mailboxes(&options.data, limits, options.cache_bytes, places)
+    let note = options.key_file.with_added_extension("folder");
+    open_noted_mailboxes(&options.data, Some(&note), limits, options.cache_bytes, places)
 }
 
 #[cfg(test)]

@@ -38,6 +38,7 @@ use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor};
 
 use self::blocks::{BLOCK_BYTES, readable};
 use self::changes::Recent;
+pub(crate) use self::depot::open_noted_mailboxes;
 pub use self::depot::{FileDepot, open_mailboxes};
 use self::import::Import;
 use self::log::Log;

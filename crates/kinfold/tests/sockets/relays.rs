@@ -82,6 +82,33 @@ async fn a_relay_tells_a_restart_from_a_folder_that_was_put_back() {
 }
 
 #[tokio::test]
+async fn a_relay_notices_a_folder_from_before_its_upgrade_or_its_wipe() {
+    for is_from_before_upgrade in [true, false] {
+        let mut cluster = Cluster::start(1).await;
+        let (ann, guardians, _) = cluster.family().await;
+        for guardian in &guardians {
+            guardian.close().await.unwrap();
+        }
+        let (options, aside) = (cluster.relay_options(0), cluster.home("aside"));
+        let run_once = async || Relay::start(options.clone()).await.unwrap().close().await.unwrap();
+        cluster.relays[0].close().await.unwrap();
+        run_once().await;
+        if is_from_before_upgrade {
+            std::fs::remove_file(options.data.join("mailboxes/origin")).unwrap();
+        } else {
+            std::fs::rename(&options.data, &aside).unwrap();
+            run_once().await;
+            std::fs::remove_dir_all(&options.data).unwrap();
+            std::fs::rename(&aside, &options.data).unwrap();
+        }
+        cluster.relays[0] = Relay::start(options).await.unwrap();
+        let report = ann.sync(PATIENCE).await.unwrap();
+        let causes = Vec::from_iter(report.shortfalls.iter().map(|it| it.cause));
+        assert_eq!(causes, [kinfold::Cause::Refilling]);
+    }
+}
+
+#[tokio::test]
 async fn all_relays_are_replaced_under_load_by_signed_lists() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("relays.toml");

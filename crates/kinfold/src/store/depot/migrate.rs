@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kinfold_core::limits::Limits;
 use kinfold_core::{DiskError, Error, Mailboxes, Result, Store};
 
-use super::FileDepot;
+use super::{FileDepot, stint};
 use crate::folder::At;
 use crate::store::FileStore;
 
@@ -23,10 +23,22 @@ pub fn open_mailboxes(
     cache_bytes: usize,
     places: usize,
 ) -> Result<Arc<Mailboxes>> {
-    let folder = data.join(FOLDER);
+    open_noted_mailboxes(data, None, limits, cache_bytes, places)
+}
+
+/// The same, with a `note` outside the folder, by which an earlier one that is put back is noticed.
+/// It is first written once there are mailboxes.
+pub(crate) fn open_noted_mailboxes(
+    data: &Path,
+    note: Option<&Path>,
+    limits: Limits,
+    cache_bytes: usize,
+    places: usize,
+) -> Result<Arc<Mailboxes>> {
+    let (folder, noted) = (data.join(FOLDER), note.and_then(stint::noted));
     let open = || -> Result<_> {
         let depot = FileDepot::open(&folder)?;
-        depot.prepare()?;
+        depot.prepare(noted)?;
         Ok(Mailboxes::new(Box::new(depot), limits.clone(), cache_bytes, places))
     };
     let mut mailboxes = open()?;
@@ -49,6 +61,11 @@ pub fn open_mailboxes(
             result => result?,
         }
         FileStore::remove(data)?;
+    }
+    if let Some(note) = note
+        && (noted.is_some() || mailboxes.journal_count()? > 0)
+    {
+        stint::note(note, &folder);
     }
     Ok(mailboxes)
 }

@@ -36,6 +36,7 @@ use parking_lot::Mutex;
 use self::bin::OpenBin;
 use self::index::{Action, CHECKSUM_BYTES, Commit, Header, Name, Piece, SHARDS, Shard};
 pub use self::migrate::open_mailboxes;
+pub(crate) use self::migrate::open_noted_mailboxes;
 use self::purge::Purge;
 use self::segments::{Segment, Segments};
 use self::snapshot::{Saved, Snapshot};
@@ -91,10 +92,11 @@ impl FileDepot {
     }
 
     /// Shows that the disk takes writes, which opening does not, and syncs what a killed process left.
-    /// From now on it keeps a reserve, with which it can free a full disk.
-    pub fn prepare(&self) -> Result<(), DiskError> {
+    /// From now on it keeps a reserve, with which it can free a full disk. `noted` is the number of
+    /// the folder that the relay had last.
+    pub fn prepare(&self, noted: Option<u64>) -> Result<(), DiskError> {
         let log = &self.shared.log;
-        let stint = stint::begin(&log.folder)?;
+        let stint = stint::begin(&log.folder, noted)?;
         self.stint.get_or_init(|| stint);
         self.shared.lay_reserve(*self.saved.lock())?;
         // A replay steps over it.
