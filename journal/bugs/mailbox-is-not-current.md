@@ -14,7 +14,7 @@ Say that a quorum W of the guardians of the mailbox's last epoch E have each giv
 - A fact that was acknowledged since the last deal is held by a quorum of the same guardians, which meets W. No witness was behind.
 - A fact that was acknowledged before that deal is held by each guardian that has taken it over (R10), as each witness had.
 
-No rule of R1 to R19 changes.
+No rule of R1 to R19 changes. [wrong-relays-vouch.md](wrong-relays-vouch.md) has what this fix broke or missed.
 
 | How it showed | Cause | Fix | Test in `wakes/refills.rs` |
 | --- | --- | --- | --- |
