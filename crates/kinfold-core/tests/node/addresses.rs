@@ -174,3 +174,109 @@ fn a_tokens_address_that_says_busy_or_drops_its_link_does_not_keep_the_phone() {
         assert!(outputs.any(|it| matches!(it, Output::Dial(relay) if relay == own)));
     }
 }
+
+/// Wakes `phone` alone until it says that the wake is over, with the relays in reach but at
+/// `old` addresses, where each dial ends in `fail`. Returns when the wake first had no shortfall.
+fn short_wake(
+    world: &mut World,
+    phone: usize,
+    old: &[Contact],
+    fail: fn(&mut Node, PeerKey),
+) -> u64 {
+    world.only(&[]);
+    let (start, key) = (world.time(phone), world.peers[phone].key);
+    let (phones, relays) = world.peers.split_at_mut(PHONES);
+    let node = phones[phone].node.as_mut().unwrap();
+    let (mut links, mut caught_up_ms) = (Vec::new(), None);
+    node.set_online(true);
+    for waited_ms in (0..60_000).step_by(10) {
+        node.set_time(Time { monotonic_ms: start.monotonic_ms + waited_ms, ..start });
+        let outputs = node.flush().unwrap();
+        let outcome = node.outcome();
+        caught_up_ms = caught_up_ms.or(outcome.shortfalls.is_empty().then_some(waited_ms));
+        if outcome.is_over && outputs.is_empty() {
+            node.set_online(false);
+            return caught_up_ms.unwrap();
+        }
+        for output in outputs {
+            match output {
+                Output::Dial(relay) if old.contains(&relay) => fail(node, relay.key),
+                Output::Dial(relay) => {
+                    let index = relays.iter().position(|it| it.key == relay.key).unwrap();
+                    let link = LinkId(u64::MAX - links.len() as u64);
+                    relays[index].relay.as_mut().unwrap().link_up(link, key);
+                    node.link_up(link, relay.key);
+                    links.push((link, index));
+                }
+                Output::Send(link, frame) => {
+                    let index = links.iter().find(|it| it.0 == link).unwrap().1;
+                    let relay = relays[index].relay.as_mut().unwrap();
+                    relay.handle_frame(link, &frame).unwrap();
+                    for output in relay.flush().unwrap() {
+                        if let Output::Send(link, frame) = output {
+                            node.handle_frame(link, &frame).unwrap();
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the wake never ends");
+}
+
+fn give(world: &mut World, phone: usize, relays: &[Contact]) {
+    let config = &mut world.peers[phone].config;
+    (config.relays, config.direct) = (relays.to_vec(), Direct::Never);
+    world.restart(phone);
+}
+
+fn at_old_address(relay: &Contact) -> Contact {
+    Contact { key: relay.key, address: Some(cluster::address(SPARE[6])) }
+}
+
+#[test]
+fn a_relay_that_the_ward_does_not_use_excuses_no_untried_address() {
+    let mut world = World::unfounded(2, |_| {});
+    let all = world.peers[OWNER].config.relays.clone();
+    let old = [at_old_address(&all[0])];
+    (0..PHONES).for_each(|phone| give(&mut world, phone, &all[..1]));
+    give(&mut world, 2, &[old[0].clone(), all[1].clone()]);
+    world.only(&[]);
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    let save = world.put(OWNER, "note", b"hello");
+    world.wake(&[OWNER, 3, 4]);
+    assert!(short_wake(&mut world, 2, &old, Node::dial_hung_up) > 10_000);
+    world.wake(&[OWNER]);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_wake_lasts_until_a_revocation_has_tried_the_addresses_of_its_note() {
+    for fail in [Node::dial_failed, Node::dial_hung_up] {
+        let (stolen, tablet, bobs_guardians) = (GUARDIANS[0], SPARE[0], [9, 10, 11, 12, 13]);
+        let mut world = World::unfounded(4, |_| {});
+        let all = world.peers[OWNER].config.relays.clone();
+        let old = Vec::from_iter(all[..2].iter().map(at_old_address));
+        (0..PHONES).for_each(|phone| give(&mut world, phone, &all[..2]));
+        for phone in bobs_guardians.into_iter().chain([stolen]) {
+            give(&mut world, phone, &all[2..]);
+        }
+        give(&mut world, tablet, &old);
+        world.found(stolen, &[tablet], &bobs_guardians, 0);
+        world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+        world.only(&[&[OWNER, tablet][..], &GUARDIANS, &bobs_guardians].concat());
+        world.only(&[]);
+        let removed = world.peers[stolen].key;
+        world.propose(tablet, Operation::RemoveDevice(removed));
+        for _ in 0..4 {
+            short_wake(&mut world, tablet, &old, fail);
+            world.only(&bobs_guardians);
+        }
+        world.wake(&[OWNER]);
+        let members = world.status(OWNER).members;
+        assert!(
+            members.iter().any(|it| it.phone == removed && it.trouble == Some(Trouble::Revoked))
+        );
+    }
+}

@@ -4,9 +4,14 @@
 //! one that knows where it is. But anyone can write a token, so its address is dialled last, and only
 //! if the relay seems to have left the phone's own. One that takes a call and hangs up has not been
 //! left: that is what a load balancer does while its relay restarts.
+//!
+//! A wake does not give up on a relay that it needs until each of its addresses has failed.
 
+use std::collections::BTreeSet;
+
+use super::outcome::Standing;
 use crate::node::Node;
-use crate::{Contact, PeerKey};
+use crate::{Cause, Contact, JournalId, PeerKey};
 
 /// How long a relay's own address may hang up before a token's is tried.
 const HANGING_UP_MS: u64 = 10_000;
@@ -28,7 +33,63 @@ impl Round {
     }
 }
 
+/// Where the present wake has looked for one peer.
+#[derive(Default)]
+pub(super) struct Tries {
+    /// The peer has given a link or said `busy`, so its other addresses do not matter.
+    pub is_found: bool,
+    /// The address of the last dial.
+    pub dialled: Option<String>,
+    /// Where errands expect it.
+    pub asked: BTreeSet<String>,
+    failed: BTreeSet<String>,
+}
+
+impl Tries {
+    pub fn begin_wake(&mut self, is_found: bool) {
+        *self = Self { is_found, dialled: self.dialled.take(), ..Self::default() };
+    }
+
+    pub fn owes_errand(&self) -> bool {
+        self.asked.iter().any(|address| self.is_open(address))
+    }
+
+    /// Whether the peer may yet be found at `address`.
+    fn is_open(&self, address: &str) -> bool {
+        !self.is_found && !self.failed.contains(address)
+    }
+}
+
 impl Node {
+    /// The relays that a token named for journal `id`, and that may yet be found at a second address.
+    /// A level peer excuses them, unless it is a mailbox only by this phone's own list: the other
+    /// members may never use that one.
+    pub(super) fn still_sought(
+        &self,
+        id: JournalId,
+        peers: &[(PeerKey, Standing)],
+    ) -> Vec<(Option<PeerKey>, Cause)> {
+        let (Some(record), Some(topic)) =
+            (self.keeper.records().get(&id), self.net.topics.get(&id))
+        else {
+            return Vec::new();
+        };
+        let is_named = |key: &PeerKey| record.mailboxes.iter().any(|it| it.key == *key);
+        let level = Vec::from_iter(peers.iter().filter(|(_, it)| *it == Standing::Level));
+        let excuses = |key| is_named(key) || !topic.mailboxes.contains(key);
+        // With no level peer, each mailbox is waited for and named anyway.
+        if level.is_empty() || level.iter().any(|(key, _)| excuses(key)) {
+            return Vec::new();
+        }
+        let is_sought = |key: &&PeerKey| {
+            let tries = self.net.peers.get(key).map(|state| &state.tries);
+            let mut later = self.addresses_of(**key).into_iter().skip(1);
+            is_named(key) && tries.is_some_and(|tries| later.any(|it| tries.is_open(it)))
+        };
+        let sought = topic.mailboxes.iter().filter(is_sought);
+        sought.map(|key| (Some(*key), Cause::Unreachable)).collect()
+    }
+
     pub(super) fn address_of(&self, peer: PeerKey) -> Option<String> {
         let (state, all) = (self.net.peers.get(&peer)?, self.addresses_of(peer));
         all.get(state.round.turn).or(all.first()).map(|address| address.to_string())
@@ -49,15 +110,20 @@ impl Node {
             round.put_off_ms = due_ms.filter(|_| !(0..all.len()).all(|turn| may_dial(&turn)));
         }
         round.turn = next.unwrap_or(0);
-        self.net.peers.entry(peer).or_default().round = round;
+        let state = self.net.peers.entry(peer).or_default();
+        state.round = round;
+        state.tries.failed.extend(state.tries.dialled.take());
         next.is_some()
     }
 
     fn addresses_of(&self, peer: PeerKey) -> Vec<&str> {
-        let wanted = self.net.peers.get(&peer).and_then(|state| state.address.as_deref());
+        let state = self.net.peers.get(&peer);
+        let wanted = state.and_then(|state| state.address.as_deref());
+        let asked = state.into_iter().flat_map(|state| &state.tries.asked).map(String::as_str);
         let named = self.keeper.records().values().flat_map(|record| &record.mailboxes);
         let mut all = Vec::new();
-        for address in at(peer, self.own_relays()).chain(wanted).chain(at(peer, named)) {
+        for address in at(peer, self.own_relays()).chain(wanted).chain(at(peer, named)).chain(asked)
+        {
             all.extend((!all.contains(&address)).then_some(address));
         }
         all

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Net;
-use super::addresses::Round;
+use super::addresses::{Round, Tries};
 use super::channel::Channel;
 use super::evidence::PeerEvidence;
 use crate::journal::Journal;
@@ -25,6 +25,7 @@ pub(super) struct Peer {
     /// Where the journal or errand that wants it expects it.
     pub address: Option<String>,
     pub round: Round,
+    pub tries: Tries,
     links: Vec<LinkId>,
     dialling: bool,
     /// Dials that failed since a link last worked.
@@ -34,7 +35,7 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn is_idle(&self) -> bool {
-        !self.dialling || self.failures > 0 || !self.links.is_empty()
+        !self.tries.owes_errand() && (!self.dialling || self.failures > 0 || !self.links.is_empty())
     }
 }
 
@@ -223,7 +224,8 @@ impl Node {
     }
 
     pub(in crate::node) fn redial(&mut self, peer: PeerKey) {
-        if !self.wanting(peer).is_empty() {
+        let owes_errand = self.net.peers.get(&peer).is_some_and(|it| it.tries.owes_errand());
+        if owes_errand || !self.wanting(peer).is_empty() {
             self.dial(peer);
         }
         self.run_errands();
@@ -234,6 +236,7 @@ impl Node {
         let state = self.net.peers.entry(peer).or_default();
         state.links.push(link);
         state.round.note_link();
+        state.tries.is_found = true;
         // Whatever a relay has for a phone that only called, such as a list, comes before its answer.
         if std::mem::take(&mut state.dialling)
             && wanting.is_empty()
@@ -297,7 +300,7 @@ impl Node {
 
     fn leave_alone(&mut self, peer: PeerKey, retry_ms: u64) {
         if let Some(state) = self.net.peers.get_mut(&peer) {
-            state.evidence.fault = Some(Cause::Busy);
+            (state.evidence.fault, state.tries.is_found) = (Some(Cause::Busy), true);
             self.timers.cancel(Timer::Dial(peer));
             let wait_ms = retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX);
             let wait_ms = wait_ms + self.rng.below(2 * wait_ms);
@@ -312,6 +315,7 @@ impl Node {
             if peer.links.is_empty() && peer.evidence.fault == Some(Cause::Busy) {
                 peer.evidence.has_answered = true;
             } else {
+                peer.tries.begin_wake(!peer.links.is_empty());
                 peer.evidence = PeerEvidence::default();
                 unlinked.extend(peer.links.is_empty().then_some(*key));
             }
@@ -319,9 +323,12 @@ impl Node {
         unlinked.into_iter().for_each(|peer| self.arm(Timer::Dial(peer), 0));
     }
 
-    /// Dials a relay that no journal may want, unless it must be left alone for now.
+    /// Dials a relay that no journal may want, unless it must be left alone for now. The wake goes
+    /// on until the relay is found or has failed at `address`.
     pub(super) fn dial_once(&mut self, Contact { key, address }: Contact) {
-        self.net.peers.entry(key).or_default().address = address;
+        let state = self.net.peers.entry(key).or_default();
+        state.tries.asked.extend(address.clone());
+        state.address = address;
         if !self.timers.is_armed(Timer::Dial(key)) {
             self.dial(key);
         }
@@ -342,7 +349,9 @@ impl Node {
             && peer.links.is_empty()
             && !std::mem::replace(&mut peer.dialling, true)
         {
-            self.outputs.push(Output::Dial(Contact { key, address: self.address_of(key) }));
+            let address = self.address_of(key);
+            self.net.peers.entry(key).or_default().tries.dialled = address.clone();
+            self.outputs.push(Output::Dial(Contact { key, address }));
         }
     }
 

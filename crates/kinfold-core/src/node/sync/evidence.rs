@@ -256,6 +256,7 @@ impl Node {
             // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
             standing => *standing != Standing::Failed(Cause::Unreachable),
         });
+        lacks.extend(self.still_sought(id, &peers));
         lacks.extend(is_full.then_some((None, Cause::Full)));
         let has_work = self.due.contains(&id) || self.net.stirred.contains(&id);
         lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
