@@ -21,13 +21,36 @@ gains little: it can already replace any write that it holds, and a write that d
 
 **Model check.** `seeded.rs` plays two devices' puts, large puts, conditional puts and deletes amid damage, short wakes, wiped relays, old backups and new keys. Its
 model knows only what each device showed before a write. The old rules failed 13 of 1,500 stories, which had no new keys yet. The new ones pass 3,000.
-`model.rs` and `twice.rs` try every short history. `returning.rs` has one test for each of the first two, the fourth and the fifth rows.
+`model.rs` and `twice.rs` try every short history.
+
+**Second reading** (another model). It took out each fix in turn, and saw these fail:
+
+| Without | Fails |
+| --- | --- |
+| The row's lineage | `a_copy_replaces_another_devices_value_that_only_the_lost_save_named`, `a_kill_between_two_large_copies…`, six stories |
+| The original's name | `a_delete_of_a_pending_original_deletes_its_copy`, five stories |
+| The wait for the other device | Story 562 |
+| Saving a backup's parked rows again | `parked_saves_that_a_backup_brings_back…` |
+| The drop at a compaction | `a_compaction_takes_another_devices_parked_runs_along` |
+| The real tip | Story 2958 |
+| Counting the last copy before a kill | `a_kill_between_two_large_copies…`, with 21 lost facts where one was lost |
+
+The model first let any orphan excuse any loss, which was too wide. With only `lost_facts` as a report, stories 726, 2361 and 2991 fail. In each, damage hits a pending
+save that a peer holds, its device replaces its key, and the save comes back. A new key adopts only what its phone knows to be its own (R11), so the save is
+an orphan: it is held, no longer lost, and listed for `keep_orphan`. The product is right, and the model now demands that its device lists that very save.
 
 **Cost.** About 40 bytes in a copy, a row for each parked prefix, and a number in the vault for each rescued log. Saves behind another device's lost pending
 fact stay parked, and count as lost, until that device wakes. If it has lost that fact too, they wait for its next save. `export-stale` reads them meanwhile.
 
-**What is left.** If damage takes a journal's summary and also every row of a log, or the list of retired logs, the lineage is known only in part. The copy then follows what
-the runs name and the phone's own earlier writes, as before. A phone keeps its own parked runs from a seat that was removed, since they are the only copy.
+**What is left.** Each has an expected failure in `tests/node/repairs/remainders.rs`. No fix was tried.
+
+- If damage takes a journal's summary and also every row of a log, or the list of retired logs, the lineage is known only in part. The copy then follows what
+  the runs name and the phone's own earlier writes, as before, so another device's value that the original had replaced is back beside it. No row
+  says any more which log the number stood for, and a guess could replace a value that the user never saw.
+- Both devices lose a pending value that the original had replaced, and a sleeping holder brings it back. The copy dismisses it only by descending from a later log of
+  its device. If that log starts with a conditional save of the same key, the copy cannot, or it would replace that save too. The old value is then back beside both.
+- A phone keeps its own parked runs from a seat that was removed, since they are the only copy. They outlive a delete of their key and a compaction, and
+  `export-stale` still reads them.
 
 **Given up.** Asking the user, as for orphans: parked rows have no place in the index, so `get` could not show them, and damage would cost more than the rows that
 it hit. Having every write name all that it replaces: that costs each save a look-up and bytes, and does not help rows that are already stored.

@@ -1,6 +1,7 @@
 //! A repair deletes no sound row, and works in small steps (R14).
 
 mod model;
+mod remainders;
 mod returning;
 mod seeded;
 mod twice;
@@ -22,6 +23,10 @@ fn hit(world: &mut World, phone: usize, table: u8, nth: usize) {
     let found = rows.rows().enumerate().filter(|(_, (key, _))| key[5] == table).nth(nth);
     world.peers[phone].disk.rot(found.unwrap().0 as u64).unwrap();
     world.scrub(phone);
+}
+
+fn runs(world: &World, phone: usize) -> usize {
+    world.peers[phone].disk.snapshot().rows().filter(|(key, _)| key[5] == RUNS).count()
 }
 
 fn prefixes(rows: &Snapshot) -> usize {

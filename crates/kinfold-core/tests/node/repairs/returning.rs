@@ -99,18 +99,19 @@ fn what_a_backup_has_of_a_removed_seat_is_an_orphan_and_is_not_pending() {
     assert_eq!((status.lost_facts, status.pending_facts, status.orphaned_saves), (1, 0, 1));
 }
 
-#[test]
-fn a_kill_amid_the_copies_hides_no_lost_fact() {
+/// Damages the first of the owner's `saves`, and kills the wake that saves the rest again at each of
+/// its commits in turn. Exactly one fact must count as lost.
+fn kill_amid_the_copies(saves: impl Fn(&mut World), check: impl Fn(&mut World)) {
     for after in 0.. {
         let mut world = World::new(1);
+        for key in ["theirs", "later"] {
+            world.put(SECOND, key, &bytes(0, 100_000));
+        }
+        world.run();
         world.only(&[]);
-        world.put(OWNER, "hit", b"lost");
-        world.put(OWNER, "edited", b"old");
-        world.put(OWNER, "replaced", b"old");
-        world.put(OWNER, "photo", &bytes(1, 1_200_000));
-        world.put(OWNER, "edited", b"new");
-        world.put(OWNER, "replaced", b"new");
-        hit(&mut world, OWNER, RUNS, 0);
+        let held = runs(&world, OWNER);
+        saves(&mut world);
+        hit(&mut world, OWNER, RUNS, held);
         world.wake(&[OWNER, 2, 3, 4]);
         world.peers[OWNER].failures.clear();
         let error = DiskError::Failed("power".into());
@@ -123,11 +124,43 @@ fn a_kill_amid_the_copies_hides_no_lost_fact() {
         world.restart(OWNER);
         world.only(&ROSTER);
         assert_eq!(world.status(OWNER).lost_facts, 1, "after {after}");
-        assert_eq!(world.settled(SECOND, "edited"), [b"new"]);
+        check(&mut world);
         if !was_killed {
             return assert!(after > 2);
         }
     }
+}
+
+#[test]
+fn a_kill_amid_the_copies_hides_no_lost_fact() {
+    let saves = |world: &mut World| {
+        world.put(OWNER, "hit", b"lost");
+        world.put(OWNER, "edited", b"old");
+        world.put(OWNER, "replaced", b"old");
+        world.put(OWNER, "photo", &bytes(1, 1_200_000));
+        world.put(OWNER, "edited", b"new");
+        world.put(OWNER, "replaced", b"new");
+    };
+    kill_amid_the_copies(saves, |world| assert_eq!(world.settled(SECOND, "edited"), [b"new"]));
+}
+
+#[test]
+fn a_kill_between_two_large_copies_counts_neither_as_lost_and_undoes_no_delete() {
+    let saves = |world: &mut World| {
+        world.put(OWNER, "hit", b"lost");
+        // Only this run names the other device's log.
+        world.call(OWNER, |node| node.delete(&"later".into())).unwrap();
+        world.put(OWNER, "first", &bytes(1, 1_200_000));
+        world.put(OWNER, "caption", b"small");
+        world.put(OWNER, "second", &bytes(2, 1_200_000));
+        world.call(OWNER, |node| node.delete(&"theirs".into())).unwrap();
+    };
+    kill_amid_the_copies(saves, |world| {
+        assert_eq!(
+            ["first", "second", "theirs"].map(|it| world.settled(SECOND, it).len()),
+            [1, 1, 0]
+        );
+    });
 }
 
 #[test]
@@ -165,8 +198,7 @@ fn a_delete_of_a_pending_original_deletes_its_copy() {
 
 /// Damages the last run but `after`.
 fn hit_from_the_end(world: &mut World, after: usize) {
-    let runs = world.peers[OWNER].disk.snapshot().rows().filter(|it| it.0[5] == RUNS).count();
-    hit(world, OWNER, RUNS, runs - 1 - after);
+    hit(world, OWNER, RUNS, runs(world, OWNER) - 1 - after);
 }
 
 /// An acknowledged `pin` by `author`, and then a copy of the owner's edit, whose log has lost its start.

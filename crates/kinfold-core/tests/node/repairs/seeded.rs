@@ -15,6 +15,7 @@ struct Deed {
     device: usize,
     key: &'static str,
     is_put: bool,
+    save: Head,
     /// The puts that it replaces: those that were shown, and those that they replace.
     replaces: BTreeSet<usize>,
     /// Those, and any that it replaces if its device held them, or had lost them.
@@ -78,7 +79,8 @@ impl Story {
         let (number, is_put) = (self.deeds.len(), kind != "delete");
         self.told.push(format!("#{number}: {device} {kind} {key} over {shown:?} as {save:?}"));
         let may_be_lost = false;
-        self.deeds.push(Deed { device, key, is_put, replaces, may_replace, rows, may_be_lost });
+        let deed = Deed { device, key, is_put, save, replaces, may_replace, rows, may_be_lost };
+        self.deeds.push(deed);
     }
 
     /// It mostly hits a recent save. A row that is no deed's may be a copy of any.
@@ -163,9 +165,13 @@ impl Story {
             if first != second || BTreeSet::from_iter(first).len() < first.len() {
                 return Some(format!("differs: {key} shows {shown:?}"));
             }
-            // A lost save that turns up after its seat has left is reported as an orphan.
-            let reports = DEVICES.map(|device| self.world.status(device));
-            let has_lost = reports.map(|it| it.lost_facts + it.orphaned_saves > 0);
+            let has_lost = DEVICES.map(|device| self.world.status(device).lost_facts > 0);
+            // A lost save that turns up after its seat has left is an orphan, for its user to keep.
+            let orphans =
+                DEVICES.map(|device| self.world.call(device, |it| it.orphans(None, 99)).unwrap());
+            let is_reported = |put: &Deed| {
+                has_lost[put.device] || orphans[put.device].iter().any(|it| it.save == put.save)
+            };
             let puts = self.deeds.iter().enumerate().filter(|(_, it)| it.key == key && it.is_put);
             for (number, put) in puts {
                 let mut sound = self
@@ -177,7 +183,7 @@ impl Story {
                     if let Some((by, _)) = sound.find(|(_, it)| it.replaces.contains(&number)) {
                         return Some(format!("back: #{number} shows, though #{by} replaced it"));
                     }
-                } else if !(put.may_be_lost && has_lost[put.device])
+                } else if !(put.may_be_lost && is_reported(put))
                     && self.deeds.iter().all(|it| !it.may_replace.contains(&number))
                 {
                     return Some(format!("lost: #{number} is gone, and {key} shows {first:?}"));
@@ -204,8 +210,10 @@ fn tell(seed: u64) -> Option<String> {
     story.verdict().map(|why| format!("seed {seed}: {why}\n  {}", story.told.join("\n  ")))
 }
 
-/// Stories in which a copy once brought a replaced value back, and one in which it hid a loss.
-const TELLING: [u64; 13] = [123, 202, 342, 475, 562, 587, 759, 802, 878, 1034, 1107, 1343, 2958];
+/// Stories in which a copy once brought a replaced value back, one in which it hid a loss, and
+/// three in which a lost save returns as an orphan.
+const TELLING: [u64; 16] =
+    [123, 202, 342, 475, 562, 587, 759, 802, 878, 1034, 1107, 1343, 2958, 726, 2361, 2991];
 
 #[test]
 fn each_device_shows_what_its_users_did() {
