@@ -1,6 +1,6 @@
 //! A relay that is short of disk keeps only what some member lacks.
 
-use kinfold_core::Cause;
+use kinfold_core::{Cause, Contact, PeerKey};
 
 use crate::world::*;
 
@@ -351,4 +351,45 @@ fn a_phone_whose_listed_relays_are_gone_turns_to_those_of_its_app() {
     let save = world.put(OWNER, "note", b"hello");
     world.wake(&[&[OWNER], &GUARDIANS[..], &[OWNER]].concat());
     assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_guardian_on_other_relays_keeps_those_of_its_ward_through_an_outage() {
+    let mut world = World::unfounded(2, |_| {});
+    for phone in ROSTER {
+        let config = &mut world.peers[phone].config;
+        config.relays.remove(usize::from(![2, 3].contains(&phone)));
+        config.direct = kinfold_core::Direct::Never;
+        world.restart(phone);
+    }
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&[]);
+    // Guardian 2 copies this to its app's relay, where guardian 3 finds it during the outage.
+    world.put(OWNER, "note", b"old");
+    world.wake(&[OWNER, 2]);
+    world.set_online(RELAY, false);
+    world.wake(&[3]);
+    world.only(&[]);
+    world.set_online(RELAY, true);
+    let save = world.put(OWNER, "note", b"new");
+    world.wake(&[OWNER, 3, 4, 5, OWNER]);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn relays_that_are_gone_do_not_crowd_a_guardians_own_out_of_its_recovery_link() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    for first in [100, 102] {
+        let gone = |key| Contact { key: PeerKey([key; 32]), address: Some("gone:1".into()) };
+        world.peers[SECOND].config.relays = vec![gone(first), gone(first + 1)];
+        world.restart(SECOND);
+        world.enlist(SECOND, kinfold_core::Role::Guardian, &[2]);
+    }
+    world.peers[NEW].config.relays.clear();
+    world.peers[NEW].config.direct = kinfold_core::Direct::Never;
+    world.restart(NEW);
+    let recovery = world.recover(NEW, &GUARDIANS[..3]);
+    world.only(&[&GUARDIANS[..], &[NEW]].concat());
+    assert!(world.done(NEW, recovery));
 }

@@ -21,9 +21,6 @@ impl Node {
         let (id, news) = (journal.id, std::mem::take(&mut journal.news));
         news.iter().try_for_each(|news| self.report(journal, news, source.is_some()))?;
         self.due.insert(id);
-        if let Some(link) = source.and_then(|link| self.net.links.get(&link)) {
-            self.forget_dead_mailboxes(id, link.session.peer)?;
-        }
         let Some(topic) = self.net.topics.get_mut(&id) else { return Ok(()) };
         topic.evidence.parted = None;
         if news.iter().any(News::may_change_access) {

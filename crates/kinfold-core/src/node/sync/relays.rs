@@ -56,6 +56,13 @@ impl Node {
     /// The mailboxes for a token to name.
     pub(in crate::node) fn mailboxes_to_name(&self, id: JournalId) -> Vec<Contact> {
         let mut all = self.mailboxes_of(id);
+        // Those of earlier tokens may all be gone, so the last place is for one of this phone's list.
+        let first = self.listed_mailboxes(id).into_iter().find(Contact::is_dialable);
+        if let Some(at) = all.iter().position(|it| Some(it) == first.as_ref())
+            && at >= MAILBOXES_MAX
+        {
+            all.swap(at, MAILBOXES_MAX - 1);
+        }
         // Then the other addresses of the same relays, unless the first one has worked.
         if let Some(record) = self.keeper.records().get(&id) {
             for relay in &record.mailboxes {
@@ -78,7 +85,8 @@ impl Node {
         Ok(())
     }
 
-    /// Keeps those of a token's mailboxes that this phone would not dial anyway.
+    /// Keeps those of a token's mailboxes that this phone would not dial anyway. Only later tokens
+    /// displace them: failed dials cannot tell a relay that is gone from an outage.
     pub(in crate::node) fn learn_mailboxes(
         &mut self,
         id: JournalId,
@@ -133,19 +141,6 @@ impl Node {
         if !is_full(&reached) || listed.contains(&relay) {
             reached.push(relay);
             self.keeper.record_mut(id)?.reached = reached;
-        }
-        Ok(())
-    }
-
-    /// Other members write to `source`. If that is a mailbox of this phone's own list, then the
-    /// relays that a token named and that no longer answer are not needed. One that is in that list too
-    /// may only be restarting, and keeps the token's address as a second one.
-    pub(super) fn forget_dead_mailboxes(&mut self, id: JournalId, source: PeerKey) -> Result<()> {
-        let named = self.keeper.records().get(&id).map_or(&[][..], |record| &record.mailboxes);
-        let is_dead = |key: &PeerKey| self.has_failed(*key) && !self.is_own_relay(*key);
-        let dead = Vec::from_iter(named.iter().map(|it| it.key).filter(is_dead));
-        if !dead.is_empty() && self.listed_mailboxes(id).iter().any(|own| own.key == source) {
-            self.keeper.record_mut(id)?.mailboxes.retain(|relay| !dead.contains(&relay.key));
         }
         Ok(())
     }
