@@ -73,15 +73,35 @@ fn guardians_that_reach_only_each_other_wait_for_a_mailbox() {
 }
 
 #[test]
-fn a_deletion_ends_a_month_late_if_no_mailbox_comes_back() {
-    let mut world = founded(1, true);
+fn guardians_wait_for_the_mailbox_that_still_has_the_cancel() {
+    let mut world = founded(2, false);
     agree(&mut world, Operation::Delete);
-    world.only(&GUARDIANS);
-    world.set_online(RELAYS[0], false);
-    for phase in [Phase::Active, Phase::Deleted] {
-        world.pass(31 * DAY_S);
-        world.run_for(2 * HOUR_MS);
-        assert_eq!(world.status(2).phase, phase);
+    world.only(&[]);
+    world.propose(OWNER, Operation::CancelDeletion);
+    world.wake(&[OWNER]);
+    world.peers[RELAYS[0]].disk.wipe();
+    world.restart(RELAYS[0]);
+    world.pass(31 * DAY_S);
+    for is_up in [false, true] {
+        world.set_online(RELAYS[1], is_up);
+        world.only(&GUARDIANS);
+        world.run_for(HOUR_MS);
+        assert_eq!(world.status(2).phase, Phase::Active);
+    }
+}
+
+#[test]
+fn a_deletion_ends_two_weeks_late_if_a_mailbox_never_comes_back() {
+    for relays in [1, 2] {
+        let mut world = founded(relays, true);
+        agree(&mut world, Operation::Delete);
+        world.only(&GUARDIANS);
+        world.set_online(RELAYS[0], false);
+        for (days, phase) in [(43, Phase::Active), (2, Phase::Deleted)] {
+            world.pass(days * DAY_S);
+            world.run_for(2 * HOUR_MS);
+            assert_eq!(world.status(2).phase, phase);
+        }
     }
 }
 

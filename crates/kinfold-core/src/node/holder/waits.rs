@@ -6,7 +6,7 @@
 
 use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, GRACE_S};
-use crate::node::Node;
+use crate::node::{DAY_S, Node};
 use crate::proposal::{Change, Proposal};
 use crate::rows::Table;
 use crate::statement::{Body, Kind, Section, Slot};
@@ -14,6 +14,8 @@ use crate::{Answer, Hash, Result, SeatKey};
 
 /// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
 const STALE_S: u64 = 3600;
+/// A mailbox that does not answer puts a release or an end off by this long.
+const MAILBOX_PATIENCE_S: u64 = 14 * DAY_S;
 
 impl Node {
     /// Starts the waits that are new, and shortens each to what a quorum has left.
@@ -126,10 +128,10 @@ impl Node {
         if ended.clone().any(|it| it.left_s(self.steady_s()) > 0) {
             return Ok(true);
         }
-        // A cancel may lie in a mailbox, which other guardians know no more of than this one does.
+        // A cancel may lie in just the mailbox that is out of reach.
         let over_s = ended.clone().map(|it| it.until_s).max().unwrap_or_default();
-        if !self.net.has_fetched_mail(journal.id)
-            && !self.has_waited(journal.id, over_s.saturating_add(GRACE_S))
+        if !self.has_heard_each_mailbox(journal.id)
+            && !self.has_waited(journal.id, over_s.saturating_add(MAILBOX_PATIENCE_S))
         {
             return Ok(true);
         }

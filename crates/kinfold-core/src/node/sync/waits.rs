@@ -24,9 +24,10 @@ const LAG_MS: u64 = 500;
 
 #[derive(Default)]
 pub(super) struct Waits {
-    /// The steady time from which answers count, and whether earlier ones were set aside.
+    /// The steady time from which answers count.
     since_s: Option<u64>,
-    hears_afresh: bool,
+    /// Whether an approval waits for the answer of each mailbox.
+    needs_all: bool,
     /// The mailboxes that have sent the statements that this phone lacked, in this wake.
     answered: Vec<PeerKey>,
     /// Whether no mailbox is still to do so, and whether a vote has waited for that.
@@ -55,12 +56,6 @@ impl Waits {
 impl Net {
     pub fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
-    }
-
-    /// Whether it has fetched from a mailbox, or the journal has none.
-    pub fn has_fetched_mail(&self, id: JournalId) -> bool {
-        let has = |it: &Topic| it.mailboxes.is_empty() || !it.waits.answered.is_empty();
-        self.topics.get(&id).is_some_and(has)
     }
 
     /// Whether it has fetched, and still has a channel on which news would leave.
@@ -111,12 +106,7 @@ impl Node {
     pub(in crate::node) fn hear_afresh(&mut self, id: JournalId) {
         let since_s = Some(self.steady_s());
         let Some(Topic { waits, channels, .. }) = self.net.topics.get_mut(&id) else { return };
-        *waits = Waits {
-            since_s,
-            hears_afresh: true,
-            lost_until_ms: waits.lost_until_ms,
-            ..Waits::default()
-        };
+        *waits = Waits { since_s, lost_until_ms: waits.lost_until_ms, ..Waits::default() };
         channels.iter_mut().for_each(Channel::ask_afresh);
         self.net.stirred.insert(id);
     }
@@ -127,6 +117,23 @@ impl Node {
         if since_s.is_some_and(|since_s| since_s < at_s) {
             self.hear_afresh(id);
         }
+    }
+
+    /// Whether each mailbox has answered, or has said that it keeps no such journal. A spare stands
+    /// in for none.
+    pub(in crate::node) fn has_heard_each_mailbox(&mut self, id: JournalId) -> bool {
+        let mailboxes = self.mailboxes_of(id);
+        let Some(Topic { waits, channels, .. }) = self.net.topics.get_mut(&id) else {
+            return false;
+        };
+        let refuses = |it: &Channel| {
+            matches!(it.trouble, Some(Cause::NoPass | Cause::Banned)) && !it.is_outdated
+        };
+        waits.needs_all = true;
+        mailboxes.iter().all(|mailbox| {
+            waits.answered.contains(&mailbox.key)
+                || channels.iter().any(|it| it.reader.peer == mailbox.key && refuses(it))
+        })
     }
 
     /// The closings with which this phone takes over epoch `number` (R10). After a removal, a late
@@ -238,18 +245,14 @@ impl Node {
         };
         if let Some(peer) = peer.filter(|peer| !waits.answered.contains(peer)) {
             waits.answered.push(peer);
-            if waits.answered.len() == 1 {
+            if waits.needs_all {
                 self.due.insert(id);
             }
         }
         if !std::mem::replace(&mut waits.has_fetched, true) {
             waits.fetched_ms = self.now.monotonic_ms;
             self.due.insert(id);
-            // It has been out of reach, so a dial that failed meanwhile says nothing of that mailbox.
-            let waited_s = now_s.saturating_sub(*waits.since_s.get_or_insert(now_s));
-            if waits.hears_afresh && waited_s * 1000 > VOTE_PATIENCE_MS {
-                self.dial_afresh();
-            }
+            waits.since_s.get_or_insert(now_s);
         }
         self.review_mailboxes(id);
     }
