@@ -91,13 +91,13 @@ fn guardians_wait_for_the_mailbox_that_still_has_the_cancel() {
 }
 
 #[test]
-fn a_deletion_ends_two_weeks_late_if_a_mailbox_never_comes_back() {
+fn a_deletion_ends_a_week_late_if_a_mailbox_never_comes_back() {
     for relays in [1, 2] {
         let mut world = founded(relays, true);
         agree(&mut world, Operation::Delete);
         world.only(&GUARDIANS);
         world.set_online(RELAYS[0], false);
-        for (days, phase) in [(43, Phase::Active), (2, Phase::Deleted)] {
+        for (days, phase) in [(36, Phase::Active), (2, Phase::Deleted)] {
             world.pass(days * DAY_S);
             world.run_for(2 * HOUR_MS);
             assert_eq!(world.status(2).phase, phase);

@@ -11,13 +11,10 @@ use super::edits;
 use super::life::pass_days;
 use super::storm::{self, phones};
 use super::trial::Trial;
-use super::truth;
 use crate::sim::{HostId, MILLISECOND_US};
 
 /// The manual's 118 days for a replaced value to go, and the days between the wakes that it takes.
 const DAYS: u64 = 130;
-/// A guardian that no mailbox answers must wait for this much longer (R17).
-const NO_MAILBOX_DAYS: u64 = 30;
 const GAP_DAYS: u64 = 3;
 
 /// Wakes end amid large values, for longer than any wait. One device hardly gets a wake at all.
@@ -67,8 +64,7 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     }
     (0..4).try_for_each(|_| calm.round(trial))?;
     let mut replaced = read_history(trial, lead)?;
-    let days = DAYS + if lacks_mailbox(trial) { NO_MAILBOX_DAYS } else { 0 };
-    for _ in 0..days.div_ceil(GAP_DAYS) {
+    for _ in 0..DAYS.div_ceil(GAP_DAYS) {
         pass_days(trial, GAP_DAYS)?;
         phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, true));
         trial.run_for(calm::WAKE_US, 0)?;
@@ -79,18 +75,11 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     // A release names positions, so in a forked log it spares those that the other branch needs.
     ensure!(
         replaced.is_empty() || !trial.forward.deceived.is_empty(),
-        "stuck: {days} days after they were replaced, {} still holds {replaced:?}",
+        "stuck: {DAYS} days after they were replaced, {} still holds {replaced:?}",
         trial.name(lead)
     );
     trial.record("compacted", lead, format_args!(""));
     trial.devices.clone().into_iter().try_for_each(|phone| read_history(trial, phone).map(drop))
-}
-
-/// Whether there are relays, and each is too full to hold any fact of the journal.
-fn lacks_mailbox(trial: &Trial<'_>) -> bool {
-    let is_empty =
-        |relay| truth::holdings(trial.world.disk(relay), trial.journal, 0).facts.is_empty();
-    trial.plan.relays > 0 && trial.plan.may_fill_relays() && trial.plan.relay_hosts().all(is_empty)
 }
 
 const PHOTOS: &str = "photos";

@@ -46,6 +46,13 @@ pub(super) struct Waits {
 }
 
 impl Waits {
+    /// Notes that `mailbox` has answered. Returns whether an approval was waiting for that.
+    fn note_answer(&mut self, mailbox: PeerKey) -> bool {
+        let is_new = !self.answered.contains(&mailbox);
+        self.answered.extend(is_new.then_some(mailbox));
+        is_new && self.needs_all
+    }
+
     /// Until when a vote waits for a mailbox, if it does.
     fn vote_ms(&self, now_ms: u64) -> Option<u64> {
         let until_ms = self.fetched_ms + VOTE_PATIENCE_MS;
@@ -126,8 +133,9 @@ impl Node {
         let Some(Topic { waits, channels, .. }) = self.net.topics.get_mut(&id) else {
             return false;
         };
-        let refuses = |it: &Channel| {
-            matches!(it.trouble, Some(Cause::NoPass | Cause::Banned)) && !it.is_outdated
+        let refuses = |it: &Channel| match it.trouble.filter(|_| !it.is_outdated) {
+            Some(Cause::Denied) => it.denied_chain == 0,
+            trouble => matches!(trouble, Some(Cause::NoPass | Cause::Banned)),
         };
         waits.needs_all = true;
         mailboxes.iter().all(|mailbox| {
@@ -212,7 +220,14 @@ impl Node {
 
     /// Notes when each mailbox has answered or failed. One with the digest of another has too.
     fn review_mailboxes(&mut self, id: JournalId) {
-        let Some(topic) = self.net.topics.get(&id) else { return };
+        let Some(topic) = self.net.topics.get_mut(&id) else { return };
+        // One that was only asked for its digest is level once this phone has fetched the same elsewhere.
+        for it in topic.channels.iter().filter(|it| it.is_mailbox && it.is_level()) {
+            if topic.waits.note_answer(it.reader.peer) {
+                self.due.insert(id);
+            }
+        }
+        let topic = &*topic;
         let has_answered = |it: &Channel| topic.waits.answered.contains(&it.reader.peer);
         let is_heard = |it: &Channel| {
             let mut answered = topic.channels.iter().filter(|other| has_answered(other));
@@ -243,11 +258,8 @@ impl Node {
         let Some(waits) = self.net.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
             return;
         };
-        if let Some(peer) = peer.filter(|peer| !waits.answered.contains(peer)) {
-            waits.answered.push(peer);
-            if waits.needs_all {
-                self.due.insert(id);
-            }
+        if peer.is_some_and(|peer| waits.note_answer(peer)) {
+            self.due.insert(id);
         }
         if !std::mem::replace(&mut waits.has_fetched, true) {
             waits.fetched_ms = self.now.monotonic_ms;
