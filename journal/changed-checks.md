@@ -106,7 +106,7 @@ A model that wrote none of these changes read them.
 | `story/stalls.rs`, `story/compactions.rs`, `node/forgetting.rs`, `windows/progress.rs` | Expected failures are plain tests. | Stricter. The test of two crawling uploads has moved to `windows/uploads.rs` with its assertions. |
 | `agreement/changes.rs`, `space/full.rs` | The vouching guardian must hold the base. Full phones must hold the same facts. | Stricter. The old bound on a guardian's bytes now has its own test, for an orphan that only a device offers. |
 | `node/space.rs`, `agreement/closings.rs`, `wakes/passes.rs`, `net/tests.rs`, `cli/pipes.rs`, `models/objections.rs` | A survey's step is seen by its rows' bytes. Shared set-up, and more cases. | As strict. |
-| 62a686d, `hostile/months.rs` | 30 more days if the relays are small and none holds a fact. | The old one was wrong: R17 demands that wait where no mailbox answers. Other seeds keep their limit. |
+| 62a686d, `hostile/months.rs` | 30 more days if the relays are small and none holds a fact. | Undone since: a mailbox that holds no such journal now counts as heard, so the product meets the old limit. The seed stays as a test. |
 | 9f2691b, `repairs/returning.rs` | Two expected failures are plain tests. | Stricter. |
 | 9f2691b, `repairs/seeded.rs` | Any orphan counted as the report of a lost save. | **Too wide, and narrowed.** Its device must list that very save as an orphan. |
 | 695bcbd, `an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited` | A phone that never had a seat now catches up on empty mailboxes. | **Weaker, and the old one was not shown wrong.** That phone holds no data and gets no save wrong, but its `sync` succeeds without evidence. Phones that had a seat are checked as before. |

@@ -15,8 +15,11 @@ not enough, since a phone that has slept does not know yet that its link is dead
 | Any wait ends, and an answer may be older than that (`has_waited`) | A guardian approves no release or end, and a leaver drops no copy, on old news |
 | A stance names an open request, or a guardian resigns | The wait or the notice begins only once a peer has answered after it |
 
-A release or an end also needs an answer from a mailbox, or 30 more days. Guardians that listen dial each other during an outage, and none of them has the cancel.
-A phone that comes back dials its other mailbox at once, so that a failure from amid the outage does not stand for that mailbox's answer.
+A release or an end also needs an answer from each of the guardian's mailboxes, or 7 more days. One that holds no such journal has answered. And while a device's cancel
+is open, its wake has caught up only with a mailbox that the members share.
+
+The first fix took any one relay's answer. The tester of space and cancels (a model) then had identities erased through a spare, a guardian's own relay and a wiped mailbox
+(spare-relay-outruns-cancel, own-relay-outruns-cancel, wiped-relay-outruns-cancel), and by a `sync` that succeeded with the cancel in no mailbox (cancel-reaches-only-spare, cancel-reaches-only-laptop).
 
 **Argument.** Guardians only approve later than before, so agreement is untouched. A cancel that a mailbox stored before the wait's end is in each answer of that mailbox
 to a later question. One question after the end is enough, so a wake that begins after it pays nothing.
@@ -27,10 +30,10 @@ silent. Without the first row it finds the bug.
 **Tests.** `tests/node/out_of_reach.rs`. Each of the rules has one that fails without it.
 
 **Cost.** One more round trip in the wake in which a wait ends or a request is passed on. A yes that is given offline is timed from the next wake, unless another guardian has passed the request on.
-Phones that reach only each other release and delete 30 days late.
+While one of a journal's relays is dead, or of a guardian's own app, that guardian approves releases and deletions 7 days late.
 
-**Given up.** Waiting for every mailbox: one dead relay would then put off each deletion. So a cancel that reached only one mailbox is missed if a quorum cannot reach that one
-from then until the end. That is the [known issue of lost mailboxes](cancel-lost-with-its-mailboxes.md).
+**Given up.** Waiting for each mailbox without end: one dead relay would then stop every deletion. So a cancel is missed if a quorum can reach no mailbox that has it, from
+the cancel until 7 days after the wait. That is the [known issue of lost mailboxes](cancel-lost-with-its-mailboxes.md).
 
 **Judged right** (listening-guardians-run-wait-unheard, from the tester of waits and cancels, a model). Guardians that listen begin a recovery's wait on each other's answers while the relays are down.
 The owner's device dials them too, and lists the request if it wakes during the wait. The case woke it only afterwards. Waiting for a mailbox would stop every recovery once the relays are gone.

@@ -91,6 +91,22 @@ fn guardians_wait_for_the_mailbox_that_still_has_the_cancel() {
 }
 
 #[test]
+fn a_wake_that_takes_a_cancel_only_to_another_phone_has_not_caught_up() {
+    let mut world = World::new(1);
+    agree(&mut world, Operation::Delete);
+    world.only(&[]);
+    world.set_online(RELAYS[0], false);
+    for cancels in [false, true] {
+        if cancels {
+            world.propose(OWNER, Operation::CancelDeletion);
+        }
+        world.only(&[OWNER, SECOND]);
+        world.run_for(60_000);
+        assert_eq!(world.call(OWNER, |node| Ok(node.is_caught_up())), Ok(!cancels));
+    }
+}
+
+#[test]
 fn a_deletion_ends_a_week_late_if_a_mailbox_never_comes_back() {
     for relays in [1, 2] {
         let mut world = founded(relays, true);

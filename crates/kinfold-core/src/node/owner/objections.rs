@@ -33,7 +33,7 @@ impl Node {
     }
 
     /// The owner's last cancel, unless that has won.
-    pub(super) fn open_cancel(&self) -> Option<&OpenOperation> {
+    pub(in crate::node) fn open_cancel(&self) -> Option<&OpenOperation> {
         let mut open = self.keeper.own().open.iter();
         open.rfind(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
     }

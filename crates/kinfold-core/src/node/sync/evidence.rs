@@ -257,6 +257,12 @@ impl Node {
             standing => *standing != Standing::Failed(Cause::Unreachable),
         });
         lacks.extend(self.still_sought(id, &peers));
+        // Guardians look for a cancel only in the mailboxes that they share.
+        if self.own_journal() == Some(id) && self.open_cancel().is_some() {
+            let shared = self.shared_mailboxes(id, topic).surely;
+            let counts = |peer: &PeerKey| shared.is_empty() || shared.contains(peer);
+            peers.retain(|(peer, standing)| *standing != Standing::Level || counts(peer));
+        }
         lacks.extend(is_full.then_some((None, Cause::Full)));
         let has_work = self.due.contains(&id) || self.net.stirred.contains(&id);
         lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
