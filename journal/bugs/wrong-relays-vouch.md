@@ -13,6 +13,9 @@ resumed-relay-answers-too-soon, old-backup-looks-current and second-restart-fail
 | By reading: new downtime could be over at once. | It took over the 30 days of an older gap. | It has its own. | `new_downtime_has_30_days_of_its_own` |
 | A backup from before the upgrade passed for a restart, as did a folder that was set aside and moved back. | Only the folder knew its number. | The number is noted beside the key too, from the first start that finds mailboxes. | `a_relay_notices_a_folder_from_before_its_upgrade_or_its_wipe`, in `sockets/relays.rs` |
 
+The mailboxes are told of a list as soon as the relay adopts it. At first they heard at the next tending, so one that phones filled within that second counted as lost. By reading, that is why the control of spare-fails-restart failed
+once. That race has no test in the suite.
+
 Ruled out: a wiped relay with no room does not help to close downtime. It either denies with no chain, or has taken the genesis and is lost (`a_wiped_relay_with_no_room_does_not_help_to_close_downtime`).
 
 **Checks that changed.**
@@ -25,6 +28,7 @@ Ruled out: a wiped relay with no room does not help to close downtime. It either
 
 - A phone that reaches only relays that are off the list fails each `sync`. That includes an app that has no operator key, and so never follows the list.
 - With one relay down for good and no quorum left, each restart of the other fails wakes for another 30 days.
+- A relay that gets a list after phones have filled it counts as lost until their next wake.
 - A relay that goes back to 0.6.0 with a new data folder counts as wiped at its next upgrade.
 - `Gap` has one more value within wire version 4. A relay has one more file, and keeps in memory each list that it has had since its start.
 

@@ -115,7 +115,7 @@ impl Admitting {
         let has_left = |relay: &&Contact| listed.iter().all(|it| it.key != relay.key);
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
-        mailboxes.follow_list(service.credentials.key, &phones_list(&service.settings.directory));
+        tell_list(service, mailboxes);
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());
         match read {
@@ -143,6 +143,11 @@ impl Admitting {
         self.seen = Some(found);
         Ok(true)
     }
+}
+
+/// Call it as soon as the relay hands out a list, or the phones that follow it find their mailbox off it.
+pub(super) fn tell_list(service: &Service, mailboxes: &Mailboxes) {
+    mailboxes.follow_list(service.credentials.key, &phones_list(&service.settings.directory));
 }
 
 /// The list by which phones pick mailboxes, if that is known. The setting may name stopped relays.

@@ -184,6 +184,9 @@ async fn follow_list(relay: Weak<Service>, path: PathBuf, operator: PeerKey) {
         }
         match loaded {
             Ok(list) if relay.settings.directory.adopt(&list) => {
+                if let Ok(opening) = relay.opening() {
+                    admission::tell_list(&relay, &opening.mailboxes);
+                }
                 tracing::info!(
                     version = list.version,
                     relays = list.relays.len(),
