@@ -20,7 +20,7 @@ replaced, since ancestors and lists never change, and a later write inherits bot
 gains little: it can already replace any write that it holds, and a write that descends from the thief's is never dismissed by it. Facts of 0.6.0 name no original.
 
 **Model check.** `seeded.rs` plays two devices' puts, large puts, conditional puts and deletes amid damage, short wakes, wiped relays, old backups and new keys. Its
-model knows only what each device showed before a write. The old rules failed 13 of 1,500 stories, which had no new keys yet. The new ones pass 3,000.
+model knows only what each device showed before a write. The old rules failed 13 of 1,500 stories, which had no new keys yet. The new ones pass the first 3,000, and fail 4 of the first 8,000 (see below).
 `model.rs` and `twice.rs` try every short history.
 
 **Second reading** (another model). It took out each fix in turn, and saw these fail:
@@ -51,6 +51,13 @@ fact stay parked, and count as lost, until that device wakes. If it has lost tha
   its device. If that log starts with a conditional save of the same key, the copy cannot, or it would replace that save too. The old value is then back beside both.
 - A phone keeps its own parked runs from a seat that was removed, since they are the only copy. They outlive a delete of their key and a compaction, and
   `export-stale` still reads them.
+
+The four stories that fail are expected failures in `seeded.rs`. No fix was tried for them either.
+
+- 3139, 5742 and 7629 are the wait under "Cost": both devices have lost a pending fact, and its author saves no more. The loss is reported, and one save on each
+  device ends it. A likely cure is for a device that finds a loss to save a marker, which begins its later stream.
+- In 4866 a device asks for a new key, goes back to a backup, and has the backup's saves parked by damage. They come back, but as orphans, and are listed so.
+  By reading, `remember_held_part` forgets the backup's tip while it is parked, and does not note it again once the seat has left.
 
 **Given up.** Asking the user, as for orphans: parked rows have no place in the index, so `get` could not show them, and damage would cost more than the rows that
 it hit. Having every write name all that it replaces: that costs each save a look-up and bytes, and does not help rows that are already stored.

@@ -194,7 +194,7 @@ impl Story {
     }
 }
 
-fn tell(seed: u64) -> Option<String> {
+fn play(seed: u64) -> Story {
     let (mut world, rng) = (World::new(1), Rng::new(Hash::of("story", &seed).0));
     world.only(&[]);
     let (deeds, backups, told) = Default::default();
@@ -207,6 +207,11 @@ fn tell(seed: u64) -> Option<String> {
         }
         story.step();
     }
+    story
+}
+
+fn tell(seed: u64) -> Option<String> {
+    let mut story = play(seed);
     story.verdict().map(|why| format!("seed {seed}: {why}\n  {}", story.told.join("\n  ")))
 }
 
@@ -226,4 +231,28 @@ fn each_device_shows_what_its_users_did() {
         Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
     });
     assert!(wrong.is_empty(), "{} of {}:\n{}", wrong.len(), seeds.len(), wrong.join("\n"));
+}
+
+#[test]
+#[should_panic = "sound saves stay parked"]
+fn known_issue_saves_behind_a_fact_that_both_devices_lost_return_without_another_save() {
+    let wrong = [3139, 5742, 7629].map(|seed| {
+        let mut story = play(seed);
+        let wrong = story.verdict();
+        let lost_facts = DEVICES.map(|device| story.world.status(device).lost_facts);
+        assert!(wrong.is_none() || !lost_facts.contains(&0), "seed {seed} reports no loss");
+        DEVICES.into_iter().for_each(|device| _ = story.world.put(device, "other", b"any"));
+        assert_eq!(story.verdict(), None, "seed {seed}");
+        wrong
+    });
+    assert!(wrong.iter().all(Option::is_none), "sound saves stay parked: {wrong:?}");
+}
+
+#[test]
+#[should_panic = "back: #5 shows, though #8 replaced it"]
+fn known_issue_a_new_key_adopts_a_backups_saves_that_were_parked_when_it_won() {
+    let mut story = play(4866);
+    let (wrong, lost_facts) = (story.verdict(), story.world.status(OWNER).lost_facts);
+    let orphans = story.world.call(OWNER, |node| node.orphans(None, 99)).unwrap();
+    assert_eq!(wrong, None, "{lost_facts} facts are lost, and the orphans are {orphans:?}");
 }
