@@ -111,3 +111,10 @@ A model that wrote none of these changes read them.
 | 9f2691b, `repairs/seeded.rs` | Any orphan counted as the report of a lost save. | **Too wide, and narrowed.** Its device must list that very save as an orphan. |
 | 695bcbd, `an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited` | A phone that never had a seat now catches up on empty mailboxes. | **Weaker, and the old one was not shown wrong.** That phone holds no data and gets no save wrong, but its `sync` succeeds without evidence. Phones that had a seat are checked as before. |
 | 695bcbd, `nor_is_one_that_was_paused` and `a_ward_with_no_quorum_left…` | The relay notices the pause itself. Both relays are wiped, and not one with the other down. | The first is stricter. The second keeps its 30 days, but no longer tries a relay that stays down. |
+
+These have had no second reader:
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `sockets/waits.rs` | The guardian stays online until its yes is timed. The checks are the same. | R12 now begins the wait once a peer has answered, and the test closed the phone in a race with that. |
+| `node/out_of_reach.rs` | A deletion ends 7 days late without a mailbox, and not 30. One silent mailbox of two is enough. | R17 changed. |

@@ -18,3 +18,7 @@
 **Given up.** Telling from a parked write's parents whether it descends from another: the facts between them may be the lost ones.
 
 A copy's ancestors are now exact: see [copy-did-not-stand-for-its-original.md](copy-did-not-stand-for-its-original.md).
+
+**Two parts of one log** (second-repair-in-one-log, found by the tester of repairs, a model, and caused by the exact lineage). A second repair earlier in a log parks it under two prefixes. The parts were
+taken in turns, so an earlier write inherited a later one's ancestors, and the later one was dropped as replaced. Each log's runs are now taken in order.
+Test: `a_second_repair_earlier_in_the_same_log_keeps_the_later_writes`.

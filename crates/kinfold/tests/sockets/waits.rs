@@ -29,6 +29,12 @@ async fn a_yes_is_held_back_for_its_wait_while_the_app_restarts_and_the_clock_is
     let (_, request) = cluster.phone("new").await.recover(&link).await.unwrap();
     let (question, start) = (guardian.hand_request(&request).await.unwrap(), Instant::now());
     guardian.answer(journal, question, true).await.unwrap();
+    // The wait begins once the relay has heard of the request.
+    let is_timed = async || {
+        let answer = guardian.questions().await.ok()?[0].answer;
+        (answer != Answer::Waiting(u64::MAX)).then_some(())
+    };
+    eventually("the wait to begin", is_timed).await;
     for wake in 0.. {
         guardian.close().await.unwrap();
         // Nearly all of the wait passes while the app is not running.

@@ -77,3 +77,25 @@ fn nor_do_the_lengths_of_the_logs_or_of_the_values() {
         check(later, twice, [early, late], bytes);
     }
 }
+
+#[test]
+fn a_second_repair_earlier_in_the_same_log_keeps_the_later_writes() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let earlier = put_one_to_hit(&mut world);
+    for key in ["first", "second", "pin", "secret"] {
+        world.put(OWNER, key, b"old");
+    }
+    let later = put_one_to_hit(&mut world);
+    world.put(OWNER, "pin", b"new");
+    world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
+    world.put(OWNER, "note", b"kept");
+    hit(&mut world, OWNER, RUNS, later);
+    // The rows that the first repair has parked come before those of the journal.
+    hit(&mut world, OWNER, RUNS, 3 + earlier);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).lost_facts, 2);
+    assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
+    assert!(world.settled(OWNER, "secret").is_empty());
+}

@@ -274,7 +274,10 @@ pub(super) fn is_own_seat(
 /// Which of `runs` was written first: the one of the earliest stream that names none of the others.
 fn earliest<'a>(runs: impl Iterator<Item = &'a Run> + Clone) -> Option<usize> {
     let is_ahead = |head: &Head| runs.clone().any(|it| head.log == it.log && head.seq >= it.first);
-    let ready = runs.clone().enumerate().filter(|(_, run)| !run.parents.iter().any(is_ahead));
+    // Two repairs may each have parked a part of one log.
+    let is_first = |run: &Run| runs.clone().all(|it| it.log != run.log || it.first >= run.first);
+    let is_ready = |run: &Run| is_first(run) && !run.parents.iter().any(is_ahead);
+    let ready = runs.clone().enumerate().filter(|(_, run)| is_ready(run));
     ready.min_by_key(|(_, run)| order(run.log)).map(|(index, _)| index)
 }
 
