@@ -107,6 +107,7 @@ pub(crate) enum Table {
     /// By hash: a fact that came without its body, though no release names it.
     Stripped = 70,
     /// On a device: a digest of the handovers with which it last made its older keys again.
+    /// On a guardian: the last deal for which it has given its handover.
     Handovers = 71,
 }
 
@@ -165,7 +166,7 @@ impl Growth {
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
         let chain = [
             Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
-            Liar, Released, Retired, Yeses,
+            Liar, Released, Retired, Yeses, Handovers,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),
