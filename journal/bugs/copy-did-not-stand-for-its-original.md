@@ -61,3 +61,18 @@ The four stories that fail are expected failures in `seeded.rs`. No fix was trie
 
 **Given up.** Asking the user, as for orphans: parked rows have no place in the index, so `get` could not show them, and damage would cost more than the rows that
 it hit. Having every write name all that it replaces: that costs each save a look-up and bytes, and does not help rows that are already stored.
+
+## Found since, by the tester of repairs (a model)
+
+**Fixed:** second-rescue-undoes-delete, which this rule caused. A backup brought parked rows back after their rescue, and a later delete dismissed only the lost copy. A write now dismisses
+its phone's logs up to their real tips. Test: `a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_its_rescue`. If none of such a log is held, the vault forgets it, and the cure misses it.
+
+**Open, with no attempt yet:**
+
+| Case | Cause | Cure to try |
+| --- | --- | --- |
+| copied-film-overfills-journal, copied-photo-never-frees-quota | Chunks name no parents, so only a value's last run is parked. Its copy writes every chunk again, and nothing releases the first ones. | Let the copy name the chunks that are held. |
+| returned-save-stays-lost (caused by this rule) | A fact counts as lost until the log's real tip is held, and that tip may be a rescued original that no peer had. | Keep the last position that was really lost. |
+| two-copies-both-show (caused by this rule) | Two copies of one original never replace each other. | Keep the one in the latest log. |
+
+The rule stays, since the bugs that it cured undid deletes and erased edits.

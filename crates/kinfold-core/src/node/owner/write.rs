@@ -325,14 +325,17 @@ impl Node {
         own: Lost,
     ) -> Result<Option<Dismissed>> {
         let mut lost = Vec::new();
+        let real_tips = self.keeper.landmarks(journal.id).map(|it| &it.real_tips);
         for head in &self.keeper.record(journal.id)?.device.written {
+            // A backup may bring back the parked saves for which a rescue has lowered the tip.
+            let seq = head.seq.max(real_tips.and_then(|it| it.get(&head.log)).map_or(0, |it| *it));
             if own == Lost::Dismiss
-                && journal.highest(head.log) < head.seq
+                && journal.highest(head.log) < seq
                 && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
             {
                 // A rescue has lowered such a tip, so a lost save may be at any later position.
                 let is_lowered = head.fact == crate::FactId::default();
-                lost.push((head.log, if is_lowered { u32::MAX.into() } else { head.seq }));
+                lost.push((head.log, if is_lowered { u32::MAX.into() } else { seq }));
             }
         }
         let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));

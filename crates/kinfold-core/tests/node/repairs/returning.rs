@@ -300,3 +300,26 @@ fn a_compaction_takes_another_devices_parked_runs_along() {
     assert!(world.get(SECOND, "secret", Scope::History).unwrap().is_empty());
     assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 1);
 }
+
+#[test]
+fn a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_its_rescue() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let held = runs(&world, OWNER);
+    world.put(OWNER, "hit", b"lost");
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    hit(&mut world, OWNER, RUNS, held);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    world.only(&[]);
+    assert_eq!(latest(&mut world, OWNER, "photo").len(), 1);
+    wipe_relay(&mut world);
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    world.wake(&[2, 3, 4, OWNER]);
+    world.only(&[]);
+    world.call(OWNER, |node| node.delete(&"photo".into())).unwrap();
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(latest(&mut world, OWNER, "photo").is_empty());
+}
