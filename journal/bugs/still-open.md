@@ -1,4 +1,4 @@
-# Open bugs that have an argument, and no attempt
+# Open bugs that have no expected failure
 
 These have no case yet:
 
@@ -8,3 +8,5 @@ These have no case yet:
 - If damage destroys an old folder's copy of its last change, a receipt that the vault never had can leave ([unsaid-words-came-back.md](unsaid-words-came-back.md)).
 - A hard link to a vault file that 0.6.0 had replaced can pass for the vault ([vault-comes-back-unnoticed.md](vault-comes-back-unnoticed.md)).
 - A draft that has invited a device cannot tell its acceptance from a friend's edited one ([request-shows-the-wrong-owner.md](request-shows-the-wrong-owner.md)).
+- Wakes that are always under 10 s never deliver a revocation past an address of the phone's own that hangs up, and report no shortfall for it.
+- `scrub --json` gives `damage: null` for damage that the phone met while it opened. The text output names the journals that are catching up.
