@@ -73,6 +73,7 @@ its phone's logs up to their real tips. Test: `a_delete_stands_against_a_parked_
 | --- | --- | --- |
 | copied-film-overfills-journal, copied-photo-never-frees-quota | Chunks name no parents, so only a value's last run is parked. Its copy writes every chunk again, and nothing releases the first ones. | Let the copy name the chunks that are held. |
 | returned-save-stays-lost (caused by this rule) | A fact counts as lost until the log's real tip is held, and that tip may be a rescued original that no peer had. | Keep the last position that was really lost. |
+| stand-in-revives-replaced-value | A later save stands in for a parked edit, and knows nothing of what that had replaced. | Save a delete that dismisses just those ancestors. |
 | two-copies-both-show (caused by this rule) | Two copies of one original never replace each other. | Keep the one in the latest log. |
 
 The rule stays, since the bugs that it cured undid deletes and erased edits.
