@@ -86,6 +86,13 @@ impl Journal {
         }
     }
 
+    /// Notes that a member `holds` these facts too, without its having asked again.
+    pub fn add_to_member(&mut self, phone: PeerKey, holds: &Cut) {
+        for member in self.root.mailbox.members.iter_mut().filter(|it| it.phone == phone) {
+            self.dirty |= member.holds.join(holds);
+        }
+    }
+
     /// The members that have no seat in the roster.
     pub fn unseated_members(&self) -> Vec<PeerKey> {
         let phones = self.root.mailbox.members.iter().map(|member| member.phone);

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use super::cache::Cache;
 use super::inbox::Prompt;
+use super::offers::Offers;
 use super::refill::{Gaps, has_missed};
 use super::{Bin, Inbox, Mailboxes, Waking};
 use crate::journal::{Journal, News};
+use crate::limits::RUN_BYTES_FULL;
 use crate::rows::{Dirty, Rows};
 use crate::sync::{
     Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, is_source, named_phones,
@@ -37,6 +39,7 @@ pub(super) struct Mailbox {
 pub(super) struct Replica {
     pub journal: Journal,
     pub rows: Rows,
+    offers: Offers,
     memory_bytes: usize,
     /// Its size when it was last saved, if it has changed since.
     saved_bytes: Option<u64>,
@@ -114,7 +117,8 @@ impl Mailbox {
                 if !std::mem::replace(&mut self.is_in_line, true) {
                     relay.cache.note_loaded(self.id);
                 }
-                Box::new(Replica { journal, rows, memory_bytes: 0, saved_bytes: None, uses: 0 })
+                let (offers, memory_bytes, saved_bytes, uses) = Default::default();
+                Box::new(Replica { journal, rows, offers, memory_bytes, saved_bytes, uses })
             }
         };
         let bytes_before = replica.journal.total_bytes();
@@ -140,7 +144,7 @@ impl Mailbox {
             let mut messages = messages.into_iter().peekable();
             while let Some(message) = messages.next() {
                 match message {
-                    Message::Ask(ask) => mailbox.answer(replica, caller, &ask)?,
+                    Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Filled(witness) => mailbox.on_filled(replica, caller, witness)?,
                     Message::Full { is_final: false } => {}
@@ -249,8 +253,9 @@ impl Mailbox {
         Ok(())
     }
 
-    fn answer(&mut self, replica: &mut Replica, caller: &mut Caller, ask: &Ask) -> Result<()> {
-        let (Replica { journal, rows, .. }, relay, now) = (replica, caller.relay, caller.now);
+    fn answer(&mut self, replica: &mut Replica, caller: &mut Caller, ask: Ask) -> Result<()> {
+        let (Replica { journal, rows, offers, .. }, relay, now) =
+            (replica, caller.relay, caller.now);
         let listener = self.listener(journal, rows, caller)?;
         (listener.is_live, listener.is_asked) = (ask.is_live, false);
         listener.reader.claim(journal, rows, ask.claim.as_ref())?;
@@ -276,7 +281,7 @@ impl Mailbox {
             Waking::keep_turns((journal, rows), caller.session.peer, ask.turns)?;
         }
         if access == Access::Full
-            && relay.serve_member(journal, rows, caller.session.peer, ask, now)?
+            && relay.serve_member(journal, rows, caller.session.peer, &ask, now)?
         {
             self.tell_all(journal, now);
         }
@@ -303,11 +308,13 @@ impl Mailbox {
         }
         answer(
             (journal, rows),
-            (ask, access),
+            (&ask, access),
             (Chunks::All, caller.takes_backlog),
             caller.session,
             caller.counters,
-        )
+        )?;
+        offers.note(journal, caller.session.peer, ask.detail.filter(|_| access == Access::Full));
+        Ok(())
     }
 
     fn on_outdated(
@@ -366,7 +373,7 @@ impl Mailbox {
 
     fn take(
         &mut self,
-        Replica { journal, rows, .. }: &mut Replica,
+        Replica { journal, rows, offers, .. }: &mut Replica,
         caller: &mut Caller,
         goods: impl Iterator<Item = Message>,
     ) -> Result<()> {
@@ -407,8 +414,17 @@ impl Mailbox {
             self.await_sync(relay);
         }
         let mut may_have_room = false;
-        if relay.is_cramped() {
-            let held_bytes = relay.depot.held_bytes();
+        let held_bytes = relay.depot.held_bytes();
+        if taken.has_stored_facts && relay.is_half_full() && !offers.is_empty() {
+            for listener in self.listeners.iter().filter(|it| it.reader.access == Access::Full) {
+                offers.apply(journal, rows, listener.reader.peer)?;
+            }
+            relay.trim(journal, rows, now)?;
+            may_have_room = relay.depot.held_bytes() < held_bytes;
+        }
+        // A small relay has no room for a run long before it is nearly full.
+        let fits_run = relay.quota().total_room_bytes(rows) > RUN_BYTES_FULL as u64;
+        if relay.is_cramped() || (taken.is_short_of_room && relay.is_half_full() && !fits_run) {
             relay.trim(journal, rows, now)?;
             self.ask_listeners(journal);
             may_have_room = relay.depot.held_bytes() < held_bytes;
@@ -548,7 +564,9 @@ impl Mailbox {
 
     fn weigh(&mut self, cache: &Cache) {
         if let Some(replica) = &mut self.replica {
-            let bytes = replica.rows.memory_bytes() + replica.journal.branch_memory_bytes();
+            let bytes = replica.rows.memory_bytes()
+                + replica.journal.branch_memory_bytes()
+                + replica.offers.memory_bytes();
             cache.charge(std::mem::replace(&mut replica.memory_bytes, bytes), bytes);
         }
     }

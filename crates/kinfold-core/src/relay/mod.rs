@@ -12,6 +12,7 @@ mod line;
 mod mailbox;
 mod migrate;
 mod node;
+mod offers;
 mod passes;
 mod refill;
 mod seats;

@@ -12,7 +12,7 @@ use crate::journal::{Cut, Journal, SILENT_S_CRAMPED};
 use crate::limits::GRACE_S;
 use crate::rows::{Rows, missing};
 use crate::sync::{Access, Reader, chunks_to_send, unwanted};
-use crate::wire::{Ask, Chunks, Tips};
+use crate::wire::{Ask, Chunks};
 use crate::{DiskError, Error, Hash, JournalId, PeerKey, Result, Time};
 
 const DAY_S: u64 = 24 * 3600;
@@ -60,7 +60,7 @@ impl Mailboxes {
             return Err(missing());
         }
         journal.note_member(member, None, now.wall_s);
-        if !self.is_over(4) && !journal.has_forgotten_any() {
+        if !self.is_half_full() && !journal.has_forgotten_any() {
             return Ok(false);
         }
         let holds = match &ask.detail {
@@ -68,12 +68,7 @@ impl Mailboxes {
             None => return Ok(false),
             Some(detail) => {
                 let held = detail.held(journal, rows)?.0;
-                let mut spare = journal.spare_for(&held, &detail.positions());
-                let latest_base = match &detail.tips {
-                    Tips::Marked { latest_base, .. } => *latest_base,
-                    Tips::Exact(holding) => holding.latest_base,
-                };
-                journal.add_retired(rows, &mut spare, latest_base)?;
+                let mut spare = detail.spare(journal, rows, &held)?;
                 let mut unneeded = spare.clone();
                 let chunks = chunks_to_send(journal, rows, &held, detail.chunks, false)?;
                 if let Some(chunks) = &chunks {
@@ -163,7 +158,7 @@ impl Mailboxes {
         let (has_moved, is_cramped) = (self.has_moved(id), self.is_cramped());
         let is_unasked = self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
             self.trim(journal, rows, now)?;
-            if self.is_over(4) {
+            if self.is_half_full() {
                 mailbox.ask_listeners(journal);
             }
             mailbox.call_refused(self);
@@ -189,7 +184,11 @@ impl Mailboxes {
             }
         }
         let silent_s = if self.is_cramped() { SILENT_S_CRAMPED } else { GRACE_S };
-        if self.is_over(4) { journal.forget_held(rows, now.wall_s, silent_s) } else { Ok(()) }
+        if self.is_half_full() { journal.forget_held(rows, now.wall_s, silent_s) } else { Ok(()) }
+    }
+
+    pub(super) fn is_half_full(&self) -> bool {
+        self.is_over(4)
     }
 
     /// Whether the disk is nearly full.

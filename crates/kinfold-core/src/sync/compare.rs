@@ -119,6 +119,16 @@ impl Detail {
         Ok((held, is_known))
     }
 
+    /// What a mailbox may forget for the asker, which seems to hold `held`.
+    pub fn spare(&self, journal: &Journal, rows: &mut Rows, held: &Cut) -> Result<Cut> {
+        let mut spare = journal.spare_for(held, &self.positions());
+        let latest_base = match &self.tips {
+            Tips::Marked { latest_base, .. } => *latest_base,
+            Tips::Exact(holding) => holding.latest_base,
+        };
+        journal.add_retired(rows, &mut spare, latest_base).map(|()| spare)
+    }
+
     /// The log and position of each of the asker's tips.
     pub fn positions(&self) -> Vec<(crate::LogId, u64)> {
         match &self.tips {
@@ -128,7 +138,7 @@ impl Detail {
     }
 
     /// Whether the asker has more new facts than a small transfer takes.
-    fn offers_backlog(&self, journal: &Journal) -> bool {
+    pub fn offers_backlog(&self, journal: &Journal) -> bool {
         self.positions().into_iter().any(|(log, seq)| {
             let small = if log.lane == Lane::Main { SMALL_FACTS_MAX } else { 0 };
             seq.saturating_sub(journal.highest(log)) > small

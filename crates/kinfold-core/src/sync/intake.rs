@@ -11,7 +11,7 @@ use crate::limits::{PARKED_HEADS_MAX, PARKED_RECEIPTS_MAX};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Statement};
 use crate::wire::Message;
-use crate::{Head, IdentityId, JournalId, PeerKey, Result};
+use crate::{Head, IdentityId, JournalId, Lane, PeerKey, Result};
 
 /// The terms on which one journal takes what one peer sends.
 pub(crate) struct Intake<'a> {
@@ -80,13 +80,14 @@ impl Intake<'_> {
                 }
                 Message::Run(_) if taken.is_full => Verdict::Full,
                 Message::Run(run) if self.access == Access::Full => {
+                    let ends_gift = self.ends_gift(&run);
                     let verdict = self.take_run(run)?;
                     taken.has_stored_facts |= verdict == Verdict::Stored;
                     taken.is_forged |= verdict == Verdict::Refused;
                     // Later runs may still be ones that the reserve is for.
                     let (root, epoch) = (&self.journal.root, &self.journal.epoch);
                     let hopes = root.waiting > 0 || self.journal.based() < epoch.removal;
-                    if verdict == Verdict::Full && hopes {
+                    if verdict == Verdict::Full && hopes && !ends_gift {
                         taken.is_short_of_room = true;
                         taken.lacks_needed_room |= is_needed;
                         continue;
@@ -172,6 +173,14 @@ impl Intake<'_> {
         };
         let ids = run.ids(self.journal.id);
         self.journal.offer_run(self.rows, run, ids, terms)
+    }
+
+    /// Whether these are chunks for which not even a relay's reserve has room. Chunks go after the
+    /// small facts that need none, so the phone would send all the rest in vain.
+    fn ends_gift(&self, run: &Run) -> bool {
+        self.phone.is_none()
+            && run.log.lane == Lane::Bulk
+            && run.weight_bytes() > self.quota.fact_terms(self.journal, self.rows).disk_bytes
     }
 
     fn is_from_source(&self) -> bool {

@@ -338,20 +338,58 @@ fn known_issue_a_member_with_a_lower_quota_does_not_stop_the_forgetting() {
     save_photos(&mut world, &ROSTER.repeat(2), &[]);
 }
 
-#[test]
-#[should_panic(expected = "sent the journal")]
-fn known_issue_members_refill_a_small_relay_without_sending_the_journal_again_and_again() {
+fn sent_bytes(world: &World) -> u64 {
+    ROSTER.iter().map(|it| world.counters(*it).bytes_sent).sum()
+}
+
+fn with_a_wiped_relay_that_fits_one_run() -> World {
     let mut world = small_relay();
     save_photos(&mut world, &ROSTER, &[]);
     world.only(&[]);
     world.peers[RELAY].config.limits.total_bytes_max = 256 << 10;
     world.peers[RELAY].disk.wipe();
     world.restart(RELAY);
-    let sent = |world: &World| ROSTER.iter().map(|it| world.counters(*it).bytes_sent).sum::<u64>();
-    let before = sent(&world);
+    world
+}
+
+#[test]
+fn members_refill_a_small_relay_without_sending_the_journal_again_and_again() {
+    let mut world = with_a_wiped_relay_that_fits_one_run();
+    let before = sent_bytes(&world);
     world.only(&ROSTER);
     world.run_for(600_000);
     assert!(world.call(OWNER, |node| Ok(node.is_caught_up())).unwrap());
-    let times = (sent(&world) - before) / (12 * PHOTO_BYTES as u64);
+    let times = (sent_bytes(&world) - before) / (12 * PHOTO_BYTES as u64);
     assert!(times <= ROSTER.len() as u64, "they sent the journal {times} times");
+}
+
+#[test]
+fn a_pending_value_does_not_keep_a_refill_out_of_a_relay_that_is_only_half_full() {
+    let mut world = with_a_wiped_relay_that_fits_one_run();
+    world.only(&ROSTER);
+    world.run_for(600_000);
+    world.only(&[OWNER]);
+    let save = world.put(OWNER, "scan", &bytes(20, 170_000));
+    world.run();
+    world.only(&[]);
+    world.peers[2].disk.wipe();
+    world.restart(2);
+    world.only(&[2, 3, 4]);
+    world.run_for(600_000);
+    world.only(&ROSTER);
+    world.run_for(600_000);
+    assert!(world.acked(OWNER, save));
+    world.assert_equal(&ROSTER);
+}
+
+#[test]
+fn a_recovery_through_a_small_relay_costs_each_guardian_only_a_few_copies() {
+    let mut world = with_a_wiped_relay_that_fits_one_run();
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    let before = sent_bytes(&world);
+    world.only(&[2, 3, 4, NEW]);
+    world.run_for(600_000);
+    assert!(world.done(NEW, recovery));
+    let times = (sent_bytes(&world) - before) / (12 * PHOTO_BYTES as u64);
+    assert!(times <= 3 * 3, "three guardians sent the journal {times} times");
 }
