@@ -110,9 +110,14 @@ impl Node {
             && !matches!(&asked.motion, Motion::Recover(request) if is_later(request)))
     }
 
-    /// Whether another guardian's stance names this request. Its own may never have left the phone.
+    /// Whether another guardian's stance names this request. Its own may never have left the phone,
+    /// and one that came through a spare may be in no mailbox.
     fn is_abroad(&mut self, journal: &Journal, request: Hash) -> Result<bool> {
-        let own = &self.keeper.record(journal.id)?.seats;
+        let record = self.keeper.record(journal.id)?;
+        if record.guardian.unheard_until_s.is_some() {
+            return Ok(false);
+        }
+        let own = &record.seats;
         let stances = journal.stances(&mut self.rows)?;
         let others = stances.iter().filter(|(by, _)| !own.contains(by));
         Ok(others.flat_map(|(_, stance)| &stance.requests).any(|(it, _)| it.id() == request))

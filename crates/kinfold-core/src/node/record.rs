@@ -30,6 +30,8 @@ pub(super) struct Record {
     pub mailboxes: Vec<Contact>,
     /// Where each of their relays last gave it a link. No token pushes those out.
     pub reached: Vec<Contact>,
+    /// Those of them that tokens named only behind the shared ones, as their senders' own.
+    pub fallbacks: Vec<PeerKey>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
     /// A digest of the cards, its own too, that this record is in line with.
@@ -97,6 +99,8 @@ pub(super) struct GuardianRecord {
     /// Its closings before `closing` that a take-over may need, oldest first (R10).
     pub late_closings: Vec<Statement>,
     pub earlier: EarlierSeats,
+    /// Set while only relays answer that the owner may never dial: from when those will do.
+    pub unheard_until_s: Option<u64>,
 }
 
 /// The seats that a guardian had when it got a fresh one while it was behind. They may still owe
@@ -239,6 +243,7 @@ impl Record {
             contacts: Vec::new(),
             mailboxes: Vec::new(),
             reached: Vec::new(),
+            fallbacks: Vec::new(),
             card_key: None,
             cards: 0,
             seats: Vec::new(),

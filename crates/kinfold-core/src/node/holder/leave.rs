@@ -39,7 +39,7 @@ impl Node {
             && record.seat_in(&journal.epoch).is_none();
         let is_seatless = is_seatless && (record.version == 0 || self.net.is_denied(id));
         if record.guardian.resigned_until_s == Some(UNTIMED)
-            && (is_seatless || self.net.is_in_touch(id))
+            && (is_seatless || (self.is_heard(id)? && self.net.is_in_touch(id)))
         {
             self.keeper.record_mut(id)?.guardian.resigned_until_s = Some(self.end_of_wait(GRACE_S));
         }

@@ -1,11 +1,12 @@
 //! What a guardian says across epochs: its answers to requests, its take-over and its share.
 
+use super::waits::MAILBOX_PATIENCE_S;
 use crate::journal::Journal;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;
 use crate::statement::{Body, Stance};
-use crate::{Answer, Hash, Request, Result};
+use crate::{Answer, Hash, JournalId, Request, Result};
 
 impl Node {
     /// Publishes this guardian's stance if it has changed.
@@ -56,12 +57,27 @@ impl Node {
         self.time_yeses(journal)
     }
 
-    /// Starts the wait of each yes, once a peer has answered after the stance that names its request.
+    /// Whether a peer has answered through which this guardian's news reaches the owner. A spare or a
+    /// relay of its own app will do only after some patience, so that lost mailboxes stop nothing.
+    pub(super) fn is_heard(&mut self, id: JournalId) -> Result<bool> {
+        if !self.net.has_fetched(id) {
+            return Ok(false);
+        }
+        let before = self.keeper.record(id)?.guardian.unheard_until_s;
+        let until_s = before.unwrap_or(self.end_of_wait(MAILBOX_PATIENCE_S));
+        let unheard = (!self.has_heard_shared_peer(id)).then_some(until_s);
+        if unheard != before {
+            self.keeper.record_mut(id)?.guardian.unheard_until_s = unheard;
+        }
+        Ok(unheard.is_none() || (self.has_waited(id, until_s) && self.net.has_fetched(id)))
+    }
+
+    /// Starts the wait of each yes, once it is heard after the stance that names its request.
     fn time_yeses(&mut self, journal: &Journal) -> Result<()> {
         let is_untimed = |(request, answer): &(Request, Answer)| {
             *answer == Answer::Waiting(UNTIMED) && request.generation <= journal.epoch.generation
         };
-        if self.net.has_fetched(journal.id)
+        if (journal.epoch.circle.wait_s > 0 && self.is_heard(journal.id)?)
             && self.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed)
         {
             let timed = self.timed_yes(journal);

@@ -15,7 +15,7 @@ use crate::{Answer, Hash, Result, SeatKey};
 /// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
 const STALE_S: u64 = 3600;
 /// A mailbox that does not answer puts a release or an end off by this long.
-const MAILBOX_PATIENCE_S: u64 = 7 * DAY_S;
+pub(super) const MAILBOX_PATIENCE_S: u64 = 7 * DAY_S;
 
 impl Node {
     /// Starts the waits that are new, and shortens each to what a quorum has left.

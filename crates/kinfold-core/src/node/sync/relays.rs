@@ -24,14 +24,18 @@ pub(super) struct Shared {
 impl Node {
     /// They use this phone's list, unless a token has named other relays, which have not said since that
     /// the journal has moved. A record leaves out the token's relays that were listed too, so if it has
-    /// fewer than a full set, any listed one may be among them.
+    /// fewer than a full set, any listed one may be among them. A fallback counts only once all the
+    /// others have moved.
     pub(super) fn shared_mailboxes(&self, id: JournalId, topic: &Topic) -> Shared {
         let listed = Vec::from_iter(self.listed_mailboxes(id).iter().map(|relay| relay.key));
         let has_moved = |key: &PeerKey| {
             topic.channels.iter().any(|it| it.reader.peer == *key && it.gap == Some(Gap::Moved))
         };
         let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
-        let named = BTreeSet::from_iter(named.map(|it| it.key).filter(|key| !has_moved(key)));
+        let mut named = BTreeSet::from_iter(named.map(|it| it.key).filter(|key| !has_moved(key)));
+        if named.iter().chain(&listed).any(|key| !has_moved(key) && !self.is_fallback(id, *key)) {
+            named.retain(|key| !self.is_fallback(id, *key));
+        }
         let others = Vec::from_iter(named.iter().copied().filter(|key| !listed.contains(key)));
         let possibly = match others.len() < self.config.mailboxes {
             true => [&others[..], &listed].concat(),
@@ -40,7 +44,8 @@ impl Node {
         Shared { surely: if others.is_empty() { listed } else { Vec::from_iter(named) }, possibly }
     }
 
-    /// The mailboxes of journal `id`: those of this phone's list, and those that a token named.
+    /// The mailboxes of journal `id`: those of this phone's list, and those that a token named. The
+    /// ones that the members most likely share come first.
     pub(in crate::node) fn mailboxes_of(&self, id: JournalId) -> Vec<Contact> {
         let mut all = self.listed_mailboxes(id);
         let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
@@ -50,7 +55,12 @@ impl Node {
             others.extend(is_new.then(|| relay.clone()));
         }
         all.splice(..0, others);
+        all.sort_by_key(|relay| self.is_fallback(id, relay.key));
         all
+    }
+
+    fn is_fallback(&self, id: JournalId, relay: PeerKey) -> bool {
+        self.keeper.records().get(&id).is_some_and(|record| record.fallbacks.contains(&relay))
     }
 
     /// The mailboxes for a token to name.
@@ -106,8 +116,18 @@ impl Node {
         for relay in record.reached.iter().filter(|it| record.mailboxes.contains(it)) {
             kept.extend((!kept.contains(relay)).then(|| relay.clone()));
         }
-        if kept != record.mailboxes {
-            self.keeper.record_mut(id)?.mailboxes = kept;
+        // A token names the shared ones first. Once any token has, a relay stays among those.
+        let first = Vec::from_iter(named.iter().take(self.config.mailboxes).map(|it| it.key));
+        let was_first = |key: &PeerKey| {
+            !record.fallbacks.contains(key) && record.mailboxes.iter().any(|it| it.key == *key)
+        };
+        let is_listed = |key: &PeerKey| listed.iter().any(|it| it.key == *key);
+        let keys = kept.iter().map(|it| it.key);
+        let fallbacks =
+            keys.filter(|key| !first.contains(key) && !was_first(key) && !is_listed(key)).collect();
+        if kept != record.mailboxes || fallbacks != record.fallbacks {
+            let record = self.keeper.record_mut(id)?;
+            (record.mailboxes, record.fallbacks) = (kept, fallbacks);
             self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.mailboxes.clear());
             self.due.insert(id);
         }

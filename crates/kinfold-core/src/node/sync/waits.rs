@@ -36,6 +36,8 @@ pub(super) struct Waits {
     /// Whether a peer has sent the statements that this phone lacked, in this wake, and when.
     has_fetched: bool,
     fetched_ms: u64,
+    /// Whether one of those peers was a phone.
+    has_met_phone: bool,
     has_drained: bool,
     was_denied: bool,
     /// Until when the facts of a peer that has gone are awaited.
@@ -124,6 +126,16 @@ impl Node {
         if since_s.is_some_and(|since_s| since_s < at_s) {
             self.hear_afresh(id);
         }
+    }
+
+    /// Whether a peer has answered that the owner's devices dial too: a shared mailbox, or a phone.
+    pub(in crate::node) fn has_heard_shared_peer(&mut self, id: JournalId) -> bool {
+        let Some(topic) = self.net.topics.get(&id) else { return false };
+        let shared = self.shared_mailboxes(id, topic).possibly;
+        let has_heard = topic.waits.has_met_phone
+            || topic.waits.answered.iter().any(|mailbox| shared.contains(mailbox));
+        self.net.topics.entry(id).or_default().waits.needs_all |= !has_heard;
+        has_heard
     }
 
     /// Whether each mailbox has answered, or has said that it keeps no such journal. A spare stands
@@ -254,10 +266,15 @@ impl Node {
         if channel.as_ref().is_some_and(|it| it.is_outdated) {
             return;
         }
-        let peer = channel.filter(|it| it.is_mailbox).map(|it| it.reader.peer);
+        let peer = channel.map(|it| (it.reader.peer, it.is_mailbox));
+        let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(id, peer));
+        let peer = peer.and_then(|(peer, is_mailbox)| is_mailbox.then_some(peer));
         let Some(waits) = self.net.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
             return;
         };
+        if is_phone && !std::mem::replace(&mut waits.has_met_phone, true) && waits.needs_all {
+            self.due.insert(id);
+        }
         if peer.is_some_and(|peer| waits.note_answer(peer)) {
             self.due.insert(id);
         }

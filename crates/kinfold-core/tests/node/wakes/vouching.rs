@@ -159,3 +159,62 @@ fn a_wiped_relay_with_no_room_does_not_help_to_close_downtime() {
         }
     }
 }
+
+/// Four relays. The apps of `others` have the last two, and all the rest the first two.
+fn with_another_app(others: &[usize], wait_s: u64) -> World {
+    let mut world = World::unfounded(4, |_| {});
+    for phone in 0..PHONES {
+        let config = &mut world.peers[phone].config;
+        config.relays.drain(if others.contains(&phone) { 0..2 } else { 2..4 });
+        config.direct = Direct::Never;
+        world.restart(phone);
+    }
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, wait_s);
+    world.only(&ROSTER);
+    world.only(&[]);
+    world
+}
+
+fn set_shared_online(world: &mut World, online: bool) {
+    [RELAY, RELAY + 1].into_iter().for_each(|relay| world.set_online(relay, online));
+}
+
+#[test]
+fn the_relays_of_the_guardian_that_gave_a_link_do_not_become_the_shared_ones() {
+    let (mut world, new) = (with_another_app(&[6], 0), SPARE[0]);
+    let recovery = world.recover(new, &[6, 2, 3]);
+    world.only(&[&GUARDIANS[..], &[new]].concat());
+    assert!(world.done(new, recovery));
+    world.only(&[]);
+    world.propose(new, Operation::CancelDeletion);
+    set_shared_online(&mut world, false);
+    assert!(!sync(&mut world, new).is_empty(), "the cancel is in no shared mailbox");
+    set_shared_online(&mut world, true);
+    [THIRD, THIRD + 1].into_iter().for_each(|relay| world.set_online(relay, false));
+    assert_eq!(sync(&mut world, new), []);
+}
+
+#[test]
+fn a_recoverys_wait_begins_at_a_guardians_own_relay_only_after_a_week() {
+    const DAY_S: u64 = 24 * 3600;
+    // The third guardian is handed the request only by the other two.
+    for (comes_back, days) in [(true, &[3, 3][..]), (false, &[3, 5, 3])] {
+        let (mut world, new) = (with_another_app(&[2, 3, 4, SPARE[0]], 2 * DAY_S), SPARE[0]);
+        let awake = [2, 3, 4, new];
+        set_shared_online(&mut world, false);
+        let recovery = world.recover(new, &[2, 3]);
+        world.wake(&awake);
+        world.only(&[]);
+        world.approve_all(&[4]);
+        world.wake(&awake);
+        for days in days {
+            assert!(!world.done(new, recovery));
+            world.only(&[]);
+            world.pass(days * DAY_S);
+            set_shared_online(&mut world, comes_back);
+            awake.into_iter().for_each(|phone| world.set_online(phone, true));
+            world.run_for(60_000);
+        }
+        assert!(world.done(new, recovery));
+    }
+}
