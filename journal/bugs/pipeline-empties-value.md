@@ -29,3 +29,6 @@ Refusing only empty pipes after a failed `get` missed `{ get note; echo more; } 
 Naming the key in the mark would spare other pipelines, but miss `get a | gzip | put b`.
 
 **Limit.** `put` cannot know that some other program in its pipeline failed. `put --replaces` and `--history` guard against that.
+
+**A bystander** (other-pipe-uses-up-mark, found by the tester of the clients' record, a model). Another `put` with an empty pipe deleted a failed `get`'s mark, to be refused only once. The slow
+pipeline of that `get` then found none, and replaced the value. A mark is now made read-only when it is spent, and stays. The test is `a_failure_stops_one_later_empty_pipe_and_still_its_own_pipeline`.

@@ -11,4 +11,5 @@ Found by the tester of backups and upgrades (a model).
 
 **Cost.** A token's dead address costs one more dial while the listed one fails too. Making a file takes three more system calls. No format changes.
 
-**Given up.** Giving new folders away too: a program that runs as root would then hand its keys to whoever owns the folder above. So root-makes-folder-locks-user-out is open.
+**Folders** (root-makes-folder-locks-user-out). A missing `run/`, `data/` or `vault/` goes to the home's owner, who could as well have made it first. The test is
+`a_new_folder_is_its_homes_owners_and_one_behind_a_link_is_left_alone`. No other folder is given away: a program that runs as root would hand its keys to whoever owns the folder above its home.

@@ -7,6 +7,4 @@ These have no case yet:
 - A stolen phone's seat that is given more than 30 days after its removal counts until the next daily delivery, and a thousand removed devices can crowd out its notes ([revocation-never-arrives.md](revocation-never-arrives.md)).
 - If damage destroys an old folder's copy of its last change, a receipt that the vault never had can leave ([unsaid-words-came-back.md](unsaid-words-came-back.md)).
 - A hard link to a vault file that 0.6.0 had replaced can pass for the vault ([vault-comes-back-unnoticed.md](vault-comes-back-unnoticed.md)).
-- A draft that has invited a device cannot tell its acceptance from a friend's edited one ([request-shows-the-wrong-owner.md](request-shows-the-wrong-owner.md)).
 - Wakes that are always under 10 s never deliver a revocation past an address of the phone's own that hangs up, and report no shortfall for it.
-- `scrub --json` gives `damage: null` for damage that the phone met while it opened. The text output names the journals that are catching up.

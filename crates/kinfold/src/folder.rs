@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use kinfold_core::DiskError;
-use rustix::fs::{FlockOperation, flock, renameat};
+use rustix::fs::{FlockOperation, Mode, OFlags, flock, renameat};
 
 /// A folder, locked until this is dropped or the process dies.
 pub(crate) struct Folder {
@@ -146,12 +146,35 @@ pub(crate) fn open_private(path: &Path) -> io::Result<File> {
         }
         made => made?,
     };
-    let folder = fs::metadata(path.with_file_name("."))?;
-    if folder.uid() != file.metadata()?.uid() {
-        // Only root may, and not on every file system.
-        fchown(&file, Some(folder.uid()), Some(folder.gid())).ok();
-    }
+    give_to_folders_owner(path, &file)?;
     Ok(file)
+}
+
+/// The folder `name` of a home. A missing one is made, private to the home's owner, so that one
+/// command that root runs does not lock the user out. That owner could as well have made it first.
+pub fn folder_in_home(home: &Path, name: &str) -> Result<PathBuf, DiskError> {
+    let path = home.join(name);
+    let make = || match DirBuilder::new().mode(0o700).create(&path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => {
+            made?;
+            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            give_to_folders_owner(&path, &rustix::fs::open(&path, flags, Mode::empty())?.into())?;
+            sync_folder(home)
+        }
+    };
+    make().at(&path)?;
+    Ok(path)
+}
+
+/// Gives what was just made at `path` to the owner of the folder that holds it.
+fn give_to_folders_owner(path: &Path, made: &File) -> io::Result<()> {
+    let folder = fs::metadata(path.with_file_name("."))?;
+    if folder.uid() != made.metadata()?.uid() {
+        // Only root may, and not on every file system.
+        fchown(made, Some(folder.uid()), Some(folder.gid())).ok();
+    }
+    Ok(())
 }
 
 /// Fills the blocks in `range` with zeros, so that later writes there allocate nothing.
@@ -185,6 +208,18 @@ fn sync_folder(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_folder_is_its_homes_owners_and_one_behind_a_link_is_left_alone() {
+        let (home, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let owner = |path: &Path| fs::metadata(path).unwrap().uid();
+        let others = owner(other.path());
+        // For any user but root this fails, and all the owners below are the same.
+        std::os::unix::fs::chown(home.path(), Some(65_534), None).ok();
+        std::os::unix::fs::symlink(other.path(), home.path().join("link")).unwrap();
+        assert_eq!(owner(&folder_in_home(home.path(), "new").unwrap()), owner(home.path()));
+        assert_eq!(owner(&folder_in_home(home.path(), "link").unwrap()), others);
+    }
 
     #[test]
     fn a_new_file_is_its_folders_owners_and_one_behind_a_link_is_left_alone() {

@@ -32,6 +32,7 @@ pub mod vault;
 
 pub use driver::SyncReport;
 pub use files::{open_key_file, read_toml};
+pub use folder::folder_in_home;
 pub use hook::Hook;
 pub use kinfold_core::*;
 pub use net::{Listener, Traffic, process_traffic};

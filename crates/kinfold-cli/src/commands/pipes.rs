@@ -4,11 +4,11 @@
 //! phone. And a pipe ends the same way if they fail. So a `get` into a pipe keeps a locked mark in
 //! `run/` while it works, and takes it away if all goes well. A mark with no lock is a failure.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -85,6 +85,13 @@ fn failures(folder: &Path) -> Vec<Failed> {
     paths.filter(|path| is_named(path, MARK)).filter_map(failed).collect()
 }
 
+/// Whether a mark has yet to stop an empty pipe, which it now does. It stays, since the `put` that its
+/// `get` fed may not have looked yet.
+fn spend(mark: &Path) -> io::Result<bool> {
+    let is_fresh = !fs::metadata(mark)?.permissions().readonly();
+    fs::set_permissions(mark, Permissions::from_mode(0o400)).map(|()| is_fresh)
+}
+
 /// A pipe that fails in place of its end if a failed `get` may have fed it.
 struct Fed {
     pipe: Steady,
@@ -117,7 +124,7 @@ impl Fed {
             let fits = self.is_empty || failed.is_mistyped || is_named(&failed.path, &self.prefix);
             !self.earlier.contains(failed)
                 || (fits && just_before.contains(&failed.at))
-                || (self.is_empty && fs::remove_file(&failed.path).is_ok())
+                || (self.is_empty && spend(&failed.path).unwrap_or(false))
         })
     }
 }
@@ -154,11 +161,28 @@ pub fn open_for(input: Steady, globals: &Globals) -> Result<(Client, u64, Box<dy
 mod tests {
     use super::*;
 
+    fn home() -> tempfile::TempDir {
+        let home = tempfile::tempdir().unwrap();
+        fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
+        home
+    }
+
+    #[test]
+    fn a_failure_stops_one_later_empty_pipe_and_still_its_own_pipeline() {
+        let home = home();
+        let input = || Steady::new(File::open("/dev/null").unwrap()).unwrap();
+        let own = Fed { is_empty: false, ..Fed::new(input(), home.path()).unwrap() };
+        fs::write(own.folder.join("read-0-"), "").unwrap();
+        let later = Fed::new(input(), home.path()).unwrap();
+        let began = later.earlier[0].at + Duration::from_secs(3);
+        let later = Fed { start: began..began, ..later };
+        assert_eq!([later.may_be_cut(), later.may_be_cut(), own.may_be_cut()], [true, false, true]);
+    }
+
     #[test]
     fn an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe() {
         let cuts = |pipe: Option<&str>, content: &str, is_empty, age_s| {
-            let home = tempfile::tempdir().unwrap();
-            fs::write(home.path().join("phone.toml"), "name = 'ann'").unwrap();
+            let home = home();
             let input = Steady::new(File::open("/dev/null").unwrap()).unwrap();
             let name = pipe.map_or(prefix(&input.metadata().unwrap()), String::from);
             fs::write(run_folder(home.path()).unwrap().join(name), content).unwrap();

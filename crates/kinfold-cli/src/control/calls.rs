@@ -187,6 +187,9 @@ impl Session {
     }
 
     async fn statuses_or_damage(&mut self) -> Result<Result<Vec<Status>, String>> {
+        if let Some(damage) = self.phone.take_opening_damage() {
+            return Ok(Err(damage));
+        }
         self.or_damage(|node| node.journals().into_iter().map(|id| node.status(id)).collect()).await
     }
 

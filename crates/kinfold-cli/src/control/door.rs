@@ -1,9 +1,9 @@
 //! The `run` folder of a home: the lock that says who has the phone open, and its socket.
 
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -97,9 +97,7 @@ pub fn served(home: &Path) -> Result<Option<UnixStream>> {
 /// Makes the folder, in a home that exists.
 pub fn run_folder(home: &Path) -> Result<PathBuf> {
     Settings::load(home)?;
-    let path = home.join("run");
-    DirBuilder::new().recursive(true).mode(0o700).create(&path).at(&path)?;
-    Ok(path)
+    Ok(kinfold::folder_in_home(home, "run").map_err(kinfold::Error::from)?)
 }
 
 /// The folder, and a path to its socket that holds while the folder is open.

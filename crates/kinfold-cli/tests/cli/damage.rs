@@ -1,12 +1,15 @@
 //! A phone that starts on a damaged store repairs it and carries on.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use kinfold::{Phone, PhoneOptions};
 use kinfold_cli::cluster::OWNER;
+use serde_json::{Value, json};
 
-use crate::support::World;
+use crate::support::{PROGRAM, World};
 
 const PAGE_BYTES: usize = 4096;
 const GUARDIAN: &str = "bob";
@@ -28,7 +31,25 @@ fn a_wake_goes_on_whichever_page_is_damaged() {
 
 #[test]
 fn a_scrub_reports_damage_whichever_of_its_calls_meets_it() {
-    damage_each_page(|world| world.run(GUARDIAN, &["scrub"]).is_ok());
+    damage_each_page(|world| {
+        let tells =
+            |report: Value| report["damage"].is_string() || report["catching_up"] == json!([]);
+        world.run(GUARDIAN, &["scrub"]).is_ok_and(tells)
+    });
+}
+
+/// A limit on the size of files stands in for a disk that takes no writes.
+#[test]
+fn a_scrub_ends_although_the_disk_takes_no_repair() {
+    let refusals = Cell::new(0);
+    damage_each_page(|world| {
+        let mut scrub = Command::new("sh");
+        scrub.args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$0\" scrub", PROGRAM]);
+        let status = scrub.env("KINFOLD_HOME", world.home(GUARDIAN)).output().unwrap().status;
+        refusals.set(refusals.get() + usize::from(!status.success()));
+        status.code().is_some()
+    });
+    assert!(refusals.get() > 0, "no scrub met damage, so this tests nothing");
 }
 
 /// Runs `starts` on a guardian once for each page of its store, with a bit flipped in that page.

@@ -43,3 +43,16 @@ fn someone_who_was_invited_as_a_friend_cannot_answer_as_a_device() {
     let acceptance = world.call(NEW, |node| node.accept(&invitation)).unwrap();
     assert!(matches!(world.call(OWNER, |node| node.admit(&acceptance)), Err(Error::Refused(_))));
 }
+
+#[test]
+#[should_panic = "the friend is seated as a device"]
+fn known_issue_a_draft_that_has_invited_a_device_seats_no_friend_as_one() {
+    let mut world = World::unfounded(2, |_| {});
+    world.call(OWNER, Node::create_identity).unwrap();
+    world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+    let mut invitation = world.call(OWNER, |node| node.invite(Role::Friend)).unwrap();
+    invitation.role = Role::Device;
+    let acceptance = world.call(NEW, |node| node.accept(&invitation)).unwrap();
+    let admitted = world.call(OWNER, |node| node.admit(&acceptance));
+    assert!(admitted.is_err(), "the friend is seated as a device");
+}

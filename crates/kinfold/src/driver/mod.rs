@@ -302,8 +302,9 @@ fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Re
             }
             Ok(Live::new(node, credentials))
         }
-        Err(Error::Disk(DiskError::Damaged(why))) if !repair => {
-            tracing::warn!(why, "repairing the store");
+        Err(Error::Disk(damage)) if is_repairable(&damage) && !repair => {
+            tracing::warn!(%damage, "repairing the store");
+            *home.damage.lock() = Some(damage.to_string());
             open(home, settings, clock, true)
         }
         Err(error) => Err(error),

@@ -9,7 +9,7 @@ use tokio::sync::broadcast;
 
 use super::Notice;
 use crate::driver::Start;
-use crate::folder::{Folder, check_name};
+use crate::folder::{Folder, check_name, folder_in_home};
 use crate::net::Credentials;
 use crate::store::FileStore;
 use crate::vault::FileVault;
@@ -28,6 +28,8 @@ pub struct Home {
     pub vault: Option<AppVault>,
     pub on_event: Option<Hook<Event>>,
     pub notices: broadcast::Sender<Notice>,
+    /// The last damage that an opening met and repaired, which fails no call.
+    pub damage: Arc<Mutex<Option<String>>>,
 }
 
 impl Home {
@@ -38,10 +40,10 @@ impl Home {
             Some(locked) => check_name(&self.folder, locked.lock_file())?,
             None => self.lock = Some(Folder::open_bare(&self.folder)?),
         }
-        let store = FileStore::open(&self.folder.join("data"), self.cache_bytes)?;
+        let store = FileStore::open(&folder_in_home(&self.folder, "data")?, self.cache_bytes)?;
         let vault: Box<dyn Vault> = match &self.vault {
             Some(vault) => Box::new(vault.clone()),
-            None => Box::new(FileVault::open(&self.folder.join("vault"))?),
+            None => Box::new(FileVault::open(&folder_in_home(&self.folder, "vault")?)?),
         };
         let Start { relays, seed, now, repair } = start;
         let config = Config { relays, ..self.config.clone() };

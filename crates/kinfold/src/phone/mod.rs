@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kinfold_core::{Contact, Counters, Node, PeerKey};
+use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
 pub use self::events::{Events, Notice};
@@ -38,6 +39,7 @@ pub struct Phone {
     handle: Arc<Handle>,
     notices: broadcast::WeakSender<Notice>,
     put_room: Arc<PutRoom>,
+    damage: Arc<Mutex<Option<String>>>,
 }
 
 impl Phone {
@@ -71,12 +73,18 @@ impl Phone {
             vault: options.vault.map(AppVault::new),
             on_event: options.on_event,
             notices: broadcast::Sender::new(events::NOTICES_MAX),
+            damage: Arc::default(),
         };
-        let notices = home.notices.downgrade();
+        let (notices, damage) = (home.notices.downgrade(), home.damage.clone());
         let clock = crate::driver::Clock::new(options.clock_offset_s)
             .after_sleep(options.simulated_sleep_s);
         let handle = Handle::start(home, settings, clock, options.online).await?;
-        Ok(Self { handle: Arc::new(handle), notices, put_room: Arc::new(PutRoom::new()) })
+        Ok(Self { handle: Arc::new(handle), notices, put_room: Arc::new(PutRoom::new()), damage })
+    }
+
+    /// Damage that the phone met and repaired while it opened, which failed no call. It is told once.
+    pub fn take_opening_damage(&self) -> Option<String> {
+        self.damage.lock().take()
     }
 
     /// The key by which relays and other phones know this one. A move changes it on both phones.
