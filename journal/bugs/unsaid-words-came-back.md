@@ -48,8 +48,9 @@ guardian help a rival: the two lost guardians may have closed too, and there wou
 
 **Given up.** Telling exactly whether a change reached the vault: that takes a list of all openings, or a third sync for each change.
 
-**Left.** If damage also destroys the store's copy of the last change, only the other two rules and the versions apply: an unsaid receipt can
-then leave, but no rival vote or closing.
+**A folder whose copy of its last change is damaged** cannot say what that signed, so an unsaid receipt could leave (found by reading). Such a folder now gives up all its own receipts
+(`a_receipt_stays_in_though_the_folders_copy_of_its_last_change_is_damaged`). That is less than a lost folder gives up, which the model covers. It costs that guardian a rebuild of each journal,
+and a wake before it shows a view. Its other statements stay: none of them settles a fact or decides a commit.
 
 **Phones that 0.6.0 has run on a second genesis** drop it at the upgrade, and save again under the right key each value that nobody has written since
 (`saves_under_a_second_genesis_are_made_again_under_the_right_key`). The originals stay, and are reported as facts that no key opens. A recovery that

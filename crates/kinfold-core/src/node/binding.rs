@@ -58,6 +58,8 @@ pub(super) struct Keeper {
     own_named: Option<JournalId>,
     /// The store's copy of the last change is still that of an earlier release.
     has_old_binding: bool,
+    /// The store had no copy of its last change when it was opened.
+    had_no_binding: bool,
     unbound_changed: bool,
     /// The clock as the vault holds it, and whether it waits for the vault's next write.
     clock_stored: Clock,
@@ -235,6 +237,7 @@ impl Keeper {
     pub fn compare(&mut self, rows: &mut Rows) -> Result<(Standing, Doubts)> {
         // Another vault's store says nothing about this vault, however many changes it has seen.
         let Some(Binding { before, after, parts: Some(parts) }) = self.read_binding(rows)? else {
+            self.had_no_binding = true;
             return Ok((Standing::StoreBehind, Doubts::new()));
         };
         let Parts { records, own, versions, reached } = parts;
@@ -371,6 +374,11 @@ impl Keeper {
         self.has_old_binding
     }
 
+    /// Whether the store could not say what its last change signed, as after damage to that row.
+    pub fn had_no_binding(&self) -> bool {
+        self.had_no_binding
+    }
+
     pub fn old_repair(&self) -> OldRepair {
         self.unbound.repair
     }
@@ -494,6 +502,7 @@ impl Keeper {
             changed: BTreeMap::new(),
             own_changed: false,
             has_old_binding: false,
+            had_no_binding: false,
             unbound_changed: false,
             clock_changed: false,
             is_spent: false,

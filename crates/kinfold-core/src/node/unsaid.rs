@@ -23,6 +23,8 @@ struct Sieve<'a> {
     landmarks: Option<&'a Landmarks>,
     /// The seats of the folder's last change, and their last version before it.
     doubt: Option<&'a Doubt>,
+    /// Nothing says what the last change signed.
+    is_unbound: bool,
     /// Its closings of earlier epochs than this stand, though the last change may have signed them.
     built_on: u64,
     /// How many of the genesis and commits the folder keeps.
@@ -37,12 +39,14 @@ impl Sieve<'_> {
             let stands = statement.closing().is_some() && statement.epoch < self.built_on;
             seats.contains(&statement.author) && statement.version > *before && !stands
         };
-        // These could help a proposal that no commit here has decided, whatever their versions.
+        // These could help a proposal or a fact that the phone never helped, whatever their versions.
         let is_open = match statement.slot().kind {
             Kind::Vote | Kind::Closing => statement.epoch + 1 >= self.chain,
             Kind::KeyShares => statement.epoch >= self.chain,
             // It does not name its deal, which may have lost. That one's dealer must not get the share.
             Kind::Handover => true,
+            // The phone may have closed the epoch without its facts.
+            Kind::Receipt => self.is_unbound,
             _ => false,
         };
         let is_own = self.record.seats.contains(&statement.author);
@@ -65,9 +69,10 @@ impl Node {
         // 0.6.0 may have gone on from such a genesis, and saved under its key.
         let has_gone_on = self.keeper.has_old_binding() && record.identity.is_some();
         let astray = has_gone_on.then(|| super::owner::astray_key(journal.id));
-        let landmarks = self.keeper.landmarks(journal.id);
+        let (landmarks, is_unbound) =
+            (self.keeper.landmarks(journal.id), self.keeper.had_no_binding());
         let (mut sieve, mut has_cut) =
-            (Sieve { record, landmarks, doubt, built_on, chain: u64::MAX }, false);
+            (Sieve { record, landmarks, doubt, is_unbound, built_on, chain: u64::MAX }, false);
         let mut chain = 0;
         for &number in &prefixes {
             has_cut |= drop_other_genesis(rows, record, number, astray.as_ref())?;

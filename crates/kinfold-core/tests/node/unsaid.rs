@@ -100,8 +100,9 @@ fn key_shares_for_a_proposal_that_lost_do_not_replace_the_real_ones() {
     assert!(recoveries > 0);
 }
 
-#[test]
-fn a_receipt_stays_in_though_the_guardian_has_closed_its_epoch_without_that_fact() {
+/// The victim is killed as it gives a receipt, and closes the epoch from a backup. Then the crashed
+/// folder comes back, and `harm` is done to it.
+fn keeps_a_receipt_in(harm: impl FnOnce(&mut World)) {
     let mut world = World::new(1);
     world.only(&[]);
     let backup = world.peers[VICTIM].disk.snapshot();
@@ -112,12 +113,30 @@ fn a_receipt_stays_in_though_the_guardian_has_closed_its_epoch_without_that_fact
     wipe_relay(&mut world);
     world.propose(OWNER, Operation::Rotate);
     world.only(&[OWNER, 2, 3, VICTIM]);
-    put_back(&mut world, VICTIM, &crashed);
+    world.only(&[]);
+    world.peers[VICTIM].disk.restore_data(&crashed);
+    harm(&mut world);
+    world.restart(VICTIM);
     world.frames.clear();
     world.wake(&[VICTIM]);
     let said = world.frames.iter().flat_map(|(.., frame)| tap::said(frame, world.journal));
     let receipts = said.filter(|said| matches!(said.word, tap::Word::Receipt(_)));
     assert_eq!(Vec::from_iter(receipts.map(|said| said.epoch).max_by_key(|it| *it == 0)), [1]);
+}
+
+#[test]
+fn a_receipt_stays_in_though_the_guardian_has_closed_its_epoch_without_that_fact() {
+    keeps_a_receipt_in(|_| {});
+}
+
+#[test]
+fn a_receipt_stays_in_though_the_folders_copy_of_its_last_change_is_damaged() {
+    const BINDING: [u8; 6] = [0, 0, 0, 0, 0, 2];
+    keeps_a_receipt_in(|world| {
+        let disk = &world.peers[VICTIM].disk;
+        let row = disk.snapshot().rows().position(|(key, _)| key.starts_with(&BINDING));
+        disk.rot(row.unwrap() as u64);
+    });
 }
 
 fn drafted() -> (World, Holders) {
