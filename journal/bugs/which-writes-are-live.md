@@ -52,3 +52,10 @@ came after it and before the upgrade is replaced too. 0.6.0 never showed that on
 any device that holds it is upgraded is a concurrent value, as it was in 0.6.0.
 
 **Given up.** Saving the key again: that undoes any edit or delete that another device makes at the same time.
+
+**That delete could erase an acknowledged value** (upgrade-deletes-acknowledged-value, found by the tester of upgrades, a model). Its list reaches the earlier writes in the orphan's log too. The device
+had checked only that its own latest view had replaced those. If the edit that did so was pending, the delete settled without it, and the key had no value.
+
+The device now saves the delete only if a settled write in a main lane has replaced all of the key that is live in that log (`an_acknowledged_value_below_an_orphan_stays_while_its_edit_is_pending`).
+Otherwise the orphan stays hidden as in 0.6.0, and is a concurrent value if it ever settles (`known_issue_an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced`).
+Waiting for a large edit to settle was given up, since a metered device would still get the delete without it. A list that names one position alone would change R5 for every write.

@@ -11,6 +11,11 @@ impl Stage {
     /// A third device has been removed with a pending value of each key. The owner holds those, and so
     /// does the tablet, which has not heard of the removal.
     fn with_orphans(keys: &[&str]) -> Result<Self> {
+        Self::with_orphans_above(keys, None)
+    }
+
+    /// The same, where that device had first saved the `acknowledged` value under each key.
+    fn with_orphans_above(keys: &[&str], acknowledged: Option<&[u8]>) -> Result<Self> {
         let mut stage = Self::new();
         stage.found()?;
         stage.seat(NEWCOMER, Role::Device)?;
@@ -18,6 +23,12 @@ impl Stage {
         stage.node(OWNER).propose(Operation::AddDevice(stolen))?;
         stage.finish_operations(OWNER)?;
         stage.rounds(2)?;
+        if let Some(value) = acknowledged {
+            for &key in keys {
+                stage.node(NEWCOMER).put(&key.into(), value)?;
+            }
+            stage.rounds(2)?;
+        }
         stage.node(OWNER).propose(Operation::RemoveDevice(stolen))?;
         stage.wake_all_but_the_tablet()?;
         for &key in keys {
@@ -39,6 +50,30 @@ impl Stage {
             }
         }
         Ok(stage)
+    }
+
+    /// The owner has edited an acknowledged value, with an orphan above it, as 0.6.0 did.
+    fn with_an_old_edit(lane: Lane) -> Result<Self> {
+        let mut stage = Self::with_orphans_above(&["note"], Some(b"safe"))?;
+        let (id, owner) = (stage.story.journal, stage.node(OWNER));
+        let replaced = vec![owner.get(&"note".into(), Scope::Settled)?[0].save];
+        let plain = encode(&("", "note", 1u8, &b"mine"[..], 0u8));
+        owner.with(id, |node, it| node.write_fact(it, lane, false, &plain, replaced, 0))?;
+        Ok(stage)
+    }
+
+    fn upgrade_owner(&mut self) -> Result<()> {
+        let id = self.story.journal;
+        self.node(OWNER).keeper.record_mut(id)?.device.has_old_discards = true;
+        self.wake_all_but_the_tablet()
+    }
+
+    /// The note's values, once the tablet has settled the orphan after the owner's upgrade.
+    fn note_once_the_orphan_settles(mut self) -> Result<Vec<Vec<u8>>> {
+        self.upgrade_owner()?;
+        self.node(TABLET).put(&"other".into(), b"")?;
+        self.rounds(3)?;
+        self.values(OWNER, "note")
     }
 
     fn wake_all_but_the_tablet(&mut self) -> Result<()> {
@@ -125,4 +160,30 @@ fn whatever_is_written_around_an_old_discard_only_the_orphan_goes() -> Result<()
         }
     }
     Ok(())
+}
+
+#[test]
+fn an_acknowledged_value_below_an_orphan_stays_while_its_edit_is_pending() -> Result<()> {
+    let mut stage = Stage::with_an_old_edit(Lane::Bulk)?;
+    stage.node(OWNER).set_metered(true);
+    stage.upgrade_owner()?;
+    assert_eq!(stage.values(OWNER, "note")?, [b"safe"]);
+    stage.recover_with(&GUARDIANS)?;
+    assert_eq!(stage.values(NEW_PHONE, "note")?, [b"safe"]);
+    Ok(())
+}
+
+#[test]
+fn an_orphan_above_a_value_that_a_settled_edit_has_replaced_is_dismissed() -> Result<()> {
+    let mut stage = Stage::with_an_old_edit(Lane::Main)?;
+    stage.wake_all_but_the_tablet()?;
+    assert_eq!(stage.note_once_the_orphan_settles()?, [b"mine"]);
+    Ok(())
+}
+
+#[test]
+#[should_panic = "the orphan is back"]
+fn known_issue_an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced() {
+    let stage = Stage::with_an_old_edit(Lane::Bulk).unwrap();
+    assert_eq!(stage.note_once_the_orphan_settles().unwrap(), [b"mine"], "the orphan is back");
 }

@@ -4,13 +4,13 @@
 //! the upgrade, a device therefore saves a delete of the key that dismisses the orphan. That delete
 //! descends from no other write of the key, so it replaces nothing else, and every put survives it.
 
-use crate::journal::{Journal, Place, Starter};
+use crate::journal::{Cut, Journal, Place, Starter};
 use crate::limits::DELETE_BYTES_MAX;
 use crate::node::Node;
 use crate::node::owner::body::{DISMISSED_MAX, Mutation, Value};
 use crate::node::owner::writes::Write;
 use crate::roster::Device;
-use crate::{Error, Key, Lane, Result, SaveState, Scope};
+use crate::{Error, Key, Lane, LogId, Result, SaveState, Scope};
 
 impl Node {
     /// Does it once. An orphan that comes later is one that nobody can have discarded here.
@@ -65,24 +65,46 @@ impl Node {
     fn hidden_orphans(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
         let (newest, mut hidden) = (self.newest(journal, key)?, Vec::new());
         let (current, _) = self.current(journal, key, newest.clone(), Scope::Latest)?;
-        for orphan in newest {
+        for orphan in newest.clone() {
             let log = orphan.head(journal).log;
             let (mut is_hidden, mut is_open) = (false, true);
             for write in &current {
                 is_hidden |= write.dismissed.is_none()
                     && write.follows_end_of(journal, &mut self.rows, &orphan)?;
-                // A list reaches the earlier writes of that log too, and this one is a value.
-                is_open &= write.head(journal).log != log
-                    && !write.dismisses(journal, &mut self.rows, &orphan)?;
+                is_open &= !write.dismisses(journal, &mut self.rows, &orphan)?;
             }
             if is_hidden
                 && is_open
                 && self.state_at(journal, orphan.place)? == SaveState::Orphaned
                 && journal.removal_of(&mut self.rows, log.seat)?.is_some()
+                && self.has_no_value_in(journal, key, &newest, log)?
             {
                 hidden.push(orphan);
             }
         }
         Ok(hidden)
+    }
+
+    /// Whether a small, settled write has replaced all that is live of `key` in `log`. A list reaches
+    /// those too, and the delete may settle without a pending write, or arrive without a large one.
+    fn has_no_value_in(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: &[Write],
+        log: LogId,
+    ) -> Result<bool> {
+        let (live, mut reached, mut replaced) = (self.live(journal)?, Vec::new(), Cut::default());
+        for write in newest {
+            let its_log = write.head(journal).log;
+            if its_log == log {
+                reached.extend(self.write_within(journal, key, write, &live)?);
+            } else if its_log.lane == Lane::Main
+                && let Some(settled) = self.settled_write(journal, key, write)?
+            {
+                replaced.join(&journal.closure(&mut self.rows, settled.place)?.ancestors);
+            }
+        }
+        Ok(reached.iter().all(|write| replaced.has(write.place)))
     }
 }
