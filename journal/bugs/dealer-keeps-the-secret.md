@@ -37,11 +37,12 @@ on a real save, which it opens while the thief has its seat. The others cover a 
 
 **What remains.**
 
-- A dealer that also has one guardian's vault, or an old copy of it, can read the saves that use that guardian's pepper, until a new deal.
+- A dealer that also has one guardian's vault, or an old copy of it, can read the saves that use that guardian's pepper, until a new deal
+  (`known_issue_a_thief_who_has_dealt_and_has_one_guardians_vault_reads_nothing_after_a_recovery`). No use of peppers can cure that. A writer may hear only three of five guardians, and a
+  recovery only one of those and the other two. What that one guardian gives must then open the save, and the thief has its vault and all that came from the deal. It takes a new deal,
+  or a round in which the guardians make a key among themselves, which is a new protocol. The deals that were tried are below.
 - An epoch whose key shares 0.6.0 gave has no peppers. The next commit ends it.
-- **Open, and caused by this fix** (recovery-done-without-peppers, found by the tester of the peppers, a model). In such an epoch a guardian that has lost its folder gives its share again, with a
-  pepper. One device then writes with peppers, and another deals without them, so the count above fails. A recovery can say `done` and show an older value until the handovers have come. It mends itself,
-  and `unreadable_facts` shows it meanwhile. By reading, a thief's stripped wrap opens the same window. The cure to try is for a recovery to fetch the old epochs' handovers before it ends. None has been tried.
+- In such an epoch a dealer can lack a writer's peppers, so the count above fails. A new device then [waits for the handovers](done-before-the-handovers.md).
 - Peppers stop changing 16,384 epochs after a deal. Guardians approve nothing by themselves after 9,000.
 
 ## Given up, on paper

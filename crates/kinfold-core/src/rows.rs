@@ -106,7 +106,8 @@ pub(crate) enum Table {
     Survey = 61,
     /// By hash: a fact that came without its body, though no release names it.
     Stripped = 70,
-    /// On a device: a digest of the handovers with which it last made its older keys again.
+    /// On a device: a digest of the handovers with which it last made its older keys again,
+    /// and the last deal for whose handovers it no longer waits.
     /// On a guardian: the last deal for which it has given its handover.
     Handovers = 71,
 }

@@ -111,7 +111,7 @@ impl Node {
             if device {
                 node.check_readable(journal)?;
                 // Its values must be those of every device with the same state.
-                if !journal.root.local.indexed.covers(&journal.root.settled) {
+                if node.lacks_keys(journal)? {
                     return Err(Error::Busy(Busy::Keys));
                 }
             } else {

@@ -232,9 +232,9 @@ fn a_file_of_format_1_outlives_new_metadata_and_still_notices_a_copy() {
     }
 }
 
-/// 0.6.0 replaced a file that had become too small, and left it whole.
-#[test]
-fn a_link_to_a_file_of_format_2_that_was_replaced_is_a_copy() {
+/// 0.6.0 replaced a file that had become too small, and left it whole. This is what a snapshot of
+/// hard links from before that gives, if it comes back after the upgrade or before.
+fn link_to_a_replaced_file(is_upgraded: bool) -> Found {
     let home = tempdir().unwrap();
     let dir = home.path().join("vault");
     let store_in_format_2 = |blob: &[u8]| {
@@ -253,9 +253,24 @@ fn a_link_to_a_file_of_format_2_that_was_replaced_is_a_copy() {
     store_in_format_2(b"older");
     shell(home.path(), "cp -al vault backup");
     store_in_format_2(b"newer");
-    assert_eq!(load(&dir), Found::Current(b"newer".into()));
+    if is_upgraded {
+        assert_eq!(load(&dir), Found::Current(b"newer".into()));
+    }
     shell(home.path(), "rm -r vault; mv backup vault");
-    assert_eq!(load(&dir), Found::Copied(b"older".into()));
+    load(&dir)
+}
+
+#[test]
+fn a_link_to_a_file_of_format_2_that_was_replaced_is_a_copy() {
+    assert_eq!(link_to_a_replaced_file(true), Found::Copied(b"older".into()));
+}
+
+/// The folder is just what it would be if 0.6.0 had never stored the newer blob.
+#[test]
+#[should_panic(expected = "the link passes for the vault")]
+fn known_issue_a_link_to_a_replaced_vault_that_comes_back_before_the_upgrade_is_a_copy() {
+    let found = link_to_a_replaced_file(false);
+    assert_eq!(found, Found::Copied(b"older".into()), "the link passes for the vault");
 }
 
 /// The snapshot is the live file under another name, and nothing shows which name is the live one.

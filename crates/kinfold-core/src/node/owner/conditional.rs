@@ -42,7 +42,12 @@ impl Node {
     /// Fails while a write would replace some that wait for their data key, which no read shows yet.
     pub(in crate::node) fn check_all_opened(&mut self, journal: &Journal) -> Result<()> {
         let followed = self.followed(journal)?;
-        self.has_opened(journal, &followed)?.then_some(()).ok_or(Error::Busy(Busy::Keys))
+        self.can_show(journal, &followed)?.then_some(()).ok_or(Error::Busy(Busy::Keys))
+    }
+
+    /// Whether it [has opened](Self::has_opened) all of `cut`, and waits for no better keys.
+    pub(super) fn can_show(&mut self, journal: &Journal, cut: &Cut) -> Result<bool> {
+        Ok(self.has_opened(journal, cut)? && !self.awaits_handovers(journal, cut)?)
     }
 
     /// Whether the index has all of `cut` that is under the keys of epochs which have begun here.

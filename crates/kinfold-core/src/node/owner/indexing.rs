@@ -47,12 +47,14 @@ impl Node {
     pub(in crate::node) fn lacks_keys(&mut self, journal: &mut Journal) -> Result<bool> {
         let batch = self.indexing.as_ref().filter(|it| it.number == journal.root.number);
         let opened = batch.map_or(&journal.root.local.indexed, |it| &it.opened);
-        if opened.covers(&journal.root.settled) {
-            return Ok(false);
+        if !opened.covers(&journal.root.settled) {
+            // An upgrade or a kill may have left facts unopened whose keys are here.
+            self.index_waiting(journal)?;
+            if !journal.root.local.indexed.covers(&journal.root.settled) {
+                return Ok(true);
+            }
         }
-        // An upgrade or a kill may have left facts unopened whose keys are here.
-        self.index_waiting(journal)?;
-        Ok(!journal.root.local.indexed.covers(&journal.root.settled))
+        self.awaits_handovers(journal, &journal.root.settled)
     }
 
     /// Adds the new facts to the index.

@@ -124,7 +124,7 @@ impl Node {
         let (root, needs_base) = (&journal.root, record.needs_base);
         if record.ready
             || root.local.keys < device.joined + 2
-            || !self.has_opened(journal, &root.settled)?
+            || !self.can_show(journal, &root.settled)?
         {
             return Ok(());
         }

@@ -98,6 +98,7 @@ impl Node {
         }
         self.index_waiting(journal)?;
         if self.reader(journal).key_check == KeyCheck::Due
+            || !self.reader(journal).has_all_shown
             || !journal.root.local.indexed.covers(&journal.root.settled)
         {
             self.gather_keys(journal)?;
@@ -124,7 +125,7 @@ impl Node {
         if !self.reader(journal).has_all_shown {
             if self.rows.get::<()>(&row)?.is_none() {
                 // It has shown nothing from an epoch whose commit it lacks, or it would be behind.
-                if !self.has_opened(journal, &journal.root.settled)? {
+                if !self.can_show(journal, &journal.root.settled)? {
                     return Ok(false);
                 }
                 self.rows.put(&row, &())?;

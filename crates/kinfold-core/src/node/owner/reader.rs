@@ -25,6 +25,8 @@ pub(in crate::node) struct Reader {
     pub(super) key_check: KeyCheck,
     /// A digest of the key shares whose peppers were last tried, and of the facts that did not open.
     pub(super) peppers_tried: Option<Hash>,
+    /// Whether the last duties left a fact waiting for handovers.
+    pub(super) awaits_handovers: bool,
     /// Whether the store is known to have the mark that the index has all that reads have shown.
     pub(super) has_all_shown: bool,
     /// Facts of seats that have left, among which no orphan remains, and the epoch in which that

@@ -157,6 +157,7 @@ impl Node {
                 node.review_withdrawn(journal)?;
                 node.witness_refills(journal)?;
                 node.review_drained(id);
+                node.review_handovers(journal);
                 Ok(())
             })?;
             return Ok(true);

@@ -19,6 +19,7 @@ use crate::journal::{Cut, Journal};
 use crate::limits::HEADS_MAX;
 use crate::node::Node;
 use crate::rows::{RowKey, Table};
+use crate::sync::Access;
 use crate::wire::{Gap, Message, Witness};
 use crate::{Cause, JournalId, LinkId, PeerKey, Result};
 
@@ -66,6 +67,18 @@ impl Node {
             Some(Gap::Downtime) => shared.iter().all(has_shown_all),
             Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
         }
+    }
+
+    /// Whether a peer that has no gap has sent all of its statements, which ends with those of old
+    /// epochs, and no other is still sending.
+    pub(in crate::node) fn has_heard_old_epochs(&self, id: JournalId) -> bool {
+        let Some(topic) = self.net.topics.get(&id) else { return false };
+        let is_heard = |it: &Channel| {
+            (it.reader.access == Access::Full && it.trouble != Some(Cause::Denied))
+                && it.has_shown_all()
+                && self.is_current(id, topic, it)
+        };
+        self.net.has_drained(id) && topic.channels.iter().any(is_heard)
     }
 
     pub(super) fn on_refilling(&mut self, journal: &Journal, link: LinkId, gap: Option<Gap>) {

@@ -18,7 +18,7 @@ impl Stage {
     }
 
     /// Lets `device` deal and keep the secret. With `strips`, it wraps the true keys without peppers.
-    fn deal_and_keep(&mut self, device: usize, strips: bool) -> Result<GroupSecret> {
+    pub(super) fn deal_and_keep(&mut self, device: usize, strips: bool) -> Result<GroupSecret> {
         let id = self.story.journal;
         let (secret, number) = self.node(device).with(id, |node, journal| {
             let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
@@ -42,7 +42,7 @@ impl Stage {
         Ok(secret)
     }
 
-    fn operate_on(&mut self, device: usize, operation: Operation) -> Result<()> {
+    pub(super) fn operate_on(&mut self, device: usize, operation: Operation) -> Result<()> {
         self.node(device).propose(operation)?;
         self.finish_operations(device)?;
         self.rounds(1)
@@ -53,7 +53,7 @@ impl Stage {
         self.rounds(2).map(|()| head)
     }
 
-    fn reads(&mut self, device: usize, name: &str) -> Result<bool> {
+    pub(super) fn reads(&mut self, device: usize, name: &str) -> Result<bool> {
         let phone = self.node(device);
         let values = phone.get(&name.into(), Scope::Settled)?;
         Ok(values.len() == 1 && phone.read(&values[0])? == name.as_bytes())
@@ -83,6 +83,12 @@ impl Stage {
 
     /// Recovers with only `guardians` left.
     pub(super) fn recover_with(&mut self, guardians: &[usize]) -> Result<()> {
+        self.ask_to_recover(guardians)?;
+        let phones = [guardians, &[NEW_PHONE]].concat().repeat(6);
+        phones.into_iter().try_for_each(|phone| self.wake(&[phone, RELAY]))
+    }
+
+    pub(super) fn ask_to_recover(&mut self, guardians: &[usize]) -> Result<()> {
         let id = self.story.journal;
         let link = self.node(guardians[0]).recovery_link(id)?;
         let (_, request) = self.node(NEW_PHONE).recover(&link)?;
@@ -90,8 +96,7 @@ impl Stage {
             self.node(guardian).hand_request(&request)?;
             self.node(guardian).answer(id, request.id(), true)?;
         }
-        let phones = [guardians, &[NEW_PHONE]].concat().repeat(6);
-        phones.into_iter().try_for_each(|phone| self.wake(&[phone, RELAY]))
+        Ok(())
     }
 }
 
@@ -104,6 +109,24 @@ fn a_thief_who_has_dealt_reads_nothing_after_a_recovery() -> Result<()> {
     stage.recover()?;
     assert!(!stage.opens(NEW_PHONE, &secret, peppers)?);
     Ok(())
+}
+
+#[test]
+#[should_panic = "the thief reads a later save"]
+fn known_issue_a_thief_who_has_dealt_and_has_one_guardians_vault_reads_nothing_after_a_recovery() {
+    let opens = || -> Result<bool> {
+        let mut stage = Stage::founded()?;
+        let secret = stage.deal_and_keep(TABLET, false)?;
+        stage.recover_with(&GUARDIANS[..3])?;
+        let id = stage.story.journal;
+        let pepper = stage.node(GUARDIANS[0]).with(id, |node, journal| {
+            let record = node.keeper.record(id)?;
+            let (index, seat) = record.guardian_in(&journal.epoch.circle).expect("it is one");
+            Ok(node.pepper(journal, &journal.epoch, seat)?.map(|pepper| (index, pepper)))
+        })?;
+        stage.opens(NEW_PHONE, &secret, Peppers::new(pepper))
+    };
+    assert!(!opens().unwrap(), "the thief reads a later save");
 }
 
 #[test]
@@ -125,7 +148,7 @@ fn the_peppers_that_a_dealer_got_in_a_later_seat_open_nothing_after_its_removal(
 }
 
 /// The founder is a dealer too. Its tablet removes it, and saves in two epochs.
-fn without_the_founder() -> Result<Stage> {
+pub(super) fn without_the_founder() -> Result<Stage> {
     let mut stage = Stage::founded()?;
     assert!(stage.newest_key(TABLET)?.peppers.all().is_empty());
     let removal = Operation::RemoveDevice(stage.key(OWNER));

@@ -1,8 +1,11 @@
-//! Handovers that 0.6.0 never gave, and those that a vault may not have recorded.
+//! Handovers that 0.6.0 never gave, that come late, or that a vault may not have recorded.
 
+use super::dealers::without_the_founder;
 use super::*;
-use crate::Scope;
+use crate::ids::encode;
+use crate::rows::Table;
 use crate::statement::{Kind, Section};
+use crate::{Busy, Error, Scope};
 
 impl Stage {
     /// Leaves no trace of any handover, as if 0.6.0 had committed the last deal.
@@ -10,23 +13,62 @@ impl Stage {
         let id = self.story.journal;
         for phone in 0..NEW_PHONE {
             if self.node(phone).keeper.record(id).is_ok() {
+                self.drop_handovers(phone)?;
                 self.node(phone).with(id, |node, journal| {
-                    let recent = &mut journal.root.recent;
-                    for item in
-                        Vec::from_iter(recent.extract_if(.., |it| it.slot.kind == Kind::Handover))
-                    {
-                        node.rows.delete(&journal.slot_key(item.slot))?;
-                    }
-                    journal.dirty = true;
-                    let table = journal.key(crate::rows::Table::Handovers);
+                    let table = journal.key(Table::Handovers);
                     node.rows.delete_range(&table, &table.clone().end())
                 })?;
                 assert_eq!(self.handovers(phone)?, 0);
             }
         }
+        self.wipe_relay();
+        Ok(())
+    }
+
+    /// Deletes those of the last deal, which must be the last commit.
+    fn drop_handovers(&mut self, phone: usize) -> Result<()> {
+        let id = self.story.journal;
+        self.node(phone).with(id, |node, journal| {
+            let recent = &mut journal.root.recent;
+            for item in Vec::from_iter(recent.extract_if(.., |it| it.slot.kind == Kind::Handover)) {
+                node.rows.delete(&journal.slot_key(item.slot))?;
+            }
+            journal.dirty = true;
+            Ok(())
+        })
+    }
+
+    fn wipe_relay(&mut self) {
         self.cluster.peers[RELAY].disk.wipe();
         self.cluster.restart(RELAY);
         self.cluster.disconnect(RELAY, true);
+    }
+
+    /// Two saves open only with the handovers of the last deal.
+    fn with_a_stripped_wrap() -> Result<Self> {
+        let mut stage = without_the_founder()?;
+        stage.deal_and_keep(TABLET, true).map(|_| stage)
+    }
+
+    /// Wakes the new phone until a frame with one of the last deal's handovers is about to arrive.
+    fn wake_until_handovers(&mut self) -> Result<()> {
+        let id = self.story.journal;
+        let said = self.node(GUARDIANS[0]).with(id, |node, journal| {
+            journal.statements(&mut node.rows, Section::of(journal.epoch.dealt - 1), Kind::Handover)
+        })?;
+        let bodies = Vec::from_iter(said.iter().map(|it| encode(&it.body)));
+        let has_one = |frame: &[u8]| {
+            bodies.iter().any(|body| frame.windows(body.len()).any(|part| part == body))
+        };
+        self.sleep(60);
+        [RELAY, NEW_PHONE].into_iter().for_each(|host| self.cluster.connect(host));
+        let until_us = self.cluster.now_us() + 2 * SECOND_US;
+        while let Some((node, arrival)) = self.cluster.next_before(until_us)
+            && !matches!(&arrival, Arrival::Frame(_, frame) if node == NEW_PHONE && has_one(frame))
+        {
+            self.cluster.arrive(node, arrival);
+        }
+        [NEW_PHONE, RELAY].into_iter().for_each(|host| self.cluster.disconnect(host, true));
         Ok(())
     }
 
@@ -78,4 +120,76 @@ fn an_old_folder_that_cannot_say_what_it_signed_last_gives_up_its_handover() -> 
     stage.rounds(2)?;
     assert_eq!(stage.handovers(guardian)?, GUARDIANS.len());
     Ok(())
+}
+
+#[test]
+fn a_recovery_that_holds_facts_which_do_not_open_waits_for_the_handovers() -> Result<()> {
+    let mut stage = Stage::with_a_stripped_wrap()?;
+    stage.ask_to_recover(&GUARDIANS[2..])?;
+    for _ in 0..8 {
+        GUARDIANS[2..].iter().try_for_each(|guardian| stage.wake(&[*guardian, RELAY]))?;
+        stage.wake_until_handovers()?;
+    }
+    let id = stage.story.journal;
+    assert!(stage.node(NEW_PHONE).status(id)?.unreadable_facts > 0);
+    let read = stage.reads(NEW_PHONE, "first");
+    assert!(matches!(read, Err(Error::Busy(Busy::Recovering(_)))), "{read:?}");
+
+    stage.wake(&[NEW_PHONE, RELAY])?;
+    assert!(stage.reads(NEW_PHONE, "first")? && stage.reads(NEW_PHONE, "second")?);
+    Ok(())
+}
+
+#[test]
+fn a_device_that_has_lost_its_folder_waits_for_the_handovers_though_its_relay_is_wiped()
+-> Result<()> {
+    let mut stage = Stage::with_a_stripped_wrap()?;
+    stage.recover_with(&GUARDIANS[2..])?;
+    assert!(stage.reads(NEW_PHONE, "first")?);
+    stage.cluster.peers[NEW_PHONE].disk.restore_data(&MemoryDisk::default().snapshot());
+    stage.cluster.restart(NEW_PHONE);
+    stage.cluster.disconnect(NEW_PHONE, true);
+    (0..3).try_for_each(|_| stage.wake_until_handovers())?;
+    assert_eq!(stage.reads(NEW_PHONE, "first"), Err(Error::Busy(Busy::Keys)));
+    let id = stage.story.journal;
+    assert!(stage.node(NEW_PHONE).status(id)?.keys_wait);
+
+    stage.wipe_relay();
+    stage.wake(&[NEW_PHONE, RELAY])?;
+    assert_eq!(stage.reads(NEW_PHONE, "first"), Err(Error::Busy(Busy::Keys)));
+    stage.wake(&[GUARDIANS[2], RELAY])?;
+    stage.wake(&[NEW_PHONE, RELAY])?;
+    assert!(stage.reads(NEW_PHONE, "first")? && !stage.node(NEW_PHONE).status(id)?.keys_wait);
+    Ok(())
+}
+
+/// Recovers through a relay that has no handovers, though two sleeping guardians have them.
+fn recovered_without_handovers() -> Result<Stage> {
+    let mut stage = Stage::with_a_stripped_wrap()?;
+    GUARDIANS[2..].iter().try_for_each(|guardian| stage.drop_handovers(*guardian))?;
+    stage.wipe_relay();
+    stage.recover_with(&GUARDIANS[2..]).map(|()| stage)
+}
+
+#[test]
+fn facts_that_no_handover_opens_do_not_stop_a_recovery() -> Result<()> {
+    let mut stage = recovered_without_handovers()?;
+    let id = stage.story.journal;
+    assert!(stage.node(NEW_PHONE).status(id)?.unreadable_facts > 0);
+    // It does not wait again, even offline.
+    stage.cluster.restart(NEW_PHONE);
+    stage.cluster.disconnect(NEW_PHONE, true);
+    stage.node(NEW_PHONE).put_if(&"third".into(), b"third", &[])?;
+
+    stage.wake(&[GUARDIANS[0], RELAY])?;
+    stage.wake(&[NEW_PHONE, RELAY])?;
+    assert!(stage.reads(NEW_PHONE, "first")?);
+    Ok(())
+}
+
+#[test]
+#[should_panic = "a save is left out"]
+fn known_issue_a_recovery_waits_for_handovers_that_its_relay_does_not_offer() {
+    let read = recovered_without_handovers().unwrap().reads(NEW_PHONE, "first");
+    assert_ne!(read, Ok(false), "a save is left out");
 }

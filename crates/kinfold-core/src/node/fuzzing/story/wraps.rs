@@ -1,7 +1,6 @@
 //! Guardian changes whose keys are false or too many, which no call of today's device makes.
 
 use super::*;
-use crate::Scope;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
@@ -9,6 +8,7 @@ use crate::node::shares::{Label, Wrapped, derive_key, first_wrapped};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Table;
 use crate::statement::{Body, Kind, Section, Statement};
+use crate::{Busy, Error, Scope};
 
 impl Stage {
     fn with_a_false_wrap() -> Result<Self> {
@@ -160,8 +160,9 @@ fn every_quorum_of_handovers_gives_the_true_key_and_no_fewer_give_any() -> Resul
         })?;
         phone.resume_repairs()?;
         (0..3).try_for_each(|_| phone.tend(id))?;
-        let shown = phone.get(&"diary".into(), Scope::Settled)?.len();
-        assert_eq!(shown, usize::from(sound.count_ones() >= 3), "{sound:05b}");
+        let shown = phone.get(&"diary".into(), Scope::Settled).map(|all| all.len());
+        let expected = if sound.count_ones() >= 3 { Ok(1) } else { Err(Error::Busy(Busy::Keys)) };
+        assert_eq!(shown, expected, "{sound:05b}");
     }
     Ok(())
 }

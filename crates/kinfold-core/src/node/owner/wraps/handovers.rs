@@ -6,20 +6,75 @@
 
 use std::collections::BTreeMap;
 
+use super::super::body::Envelope;
 use super::super::keys::key_row;
 use crate::crypto::threshold::{GroupSignature, Share};
-use crate::journal::Journal;
+use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
 use crate::node::shares::{Label, Latest, decode_peppered, derive_key, handover_context};
 use crate::roster::Epoch;
-use crate::rows::Table;
+use crate::rows::{RowKey, Table};
 use crate::statement::{Body, Kind, Section};
 use crate::{Hash, Result};
 
 impl Node {
+    /// Mends the keys that the wraps gave, and ends the wait for handovers once no more are to come.
+    ///
+    /// A deal of 0.6.0 may never get a quorum of them, and a thief can write a fact that no key opens.
+    /// So a device that has caught up goes on with those that it has.
+    pub(in crate::node::owner) fn mend_keys(&mut self, journal: &mut Journal) -> Result<()> {
+        self.make_keys_again(journal)?;
+        let mut awaits = self.awaits_handovers(journal, &journal.whole_cut())?;
+        if awaits && self.has_heard_old_epochs(journal.id) {
+            self.end_wait_for_handovers(journal)?;
+            awaits = false;
+        }
+        self.reader(journal).awaits_handovers = awaits;
+        Ok(())
+    }
+
+    /// Whether a fact of `cut` does not open, and handovers may yet give its key or its peppers.
+    pub(in crate::node) fn awaits_handovers(
+        &mut self,
+        journal: &Journal,
+        cut: &Cut,
+    ) -> Result<bool> {
+        let dealt = journal.epoch.dealt;
+        if dealt == 0 || self.device(journal).is_none() {
+            return Ok(false);
+        }
+        // A branch's first such fact has the oldest key.
+        for (branch, (seq, _)) in self.unreadable(journal)? {
+            let place = Place { branch, seq };
+            if cut.has(place)
+                && self.rows.get(&waited_row(journal))? != Some(dealt)
+                && let body = journal.body(&mut self.rows, place)?
+                && Envelope::split(body.bytes()).is_some_and(|(it, _)| it.key_number <= dealt)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Makes the duties due if they were waiting for handovers, and no more are to come.
+    pub(in crate::node) fn review_handovers(&mut self, journal: &Journal) {
+        if self.own_journal() == Some(journal.id)
+            && self.reader(journal).awaits_handovers
+            && self.has_heard_old_epochs(journal.id)
+        {
+            self.reader(journal).awaits_handovers = false;
+            self.due.insert(journal.id);
+        }
+    }
+
+    fn end_wait_for_handovers(&mut self, journal: &Journal) -> Result<()> {
+        self.rows.put(&waited_row(journal), &journal.epoch.dealt)
+    }
+
     /// Puts the true keys in the place of those that the wraps gave, if a key is missing or a fact
     /// does not open. It tries once for each set of handovers.
-    pub(in crate::node::owner) fn mend_keys(&mut self, journal: &mut Journal) -> Result<()> {
+    fn make_keys_again(&mut self, journal: &mut Journal) -> Result<()> {
         let (mut dealt, row) = (journal.epoch.dealt, journal.key(Table::Handovers));
         let doubts_all = dealt > 0 && !self.unreadable(journal)?.is_empty();
         if dealt == 0
@@ -54,6 +109,9 @@ impl Node {
             has_changed |= self.take_wrapped(journal, dealt)?;
         }
         self.rows.put(&row, &held)?;
+        if doubts_all && dealt == 0 {
+            self.end_wait_for_handovers(journal)?;
+        }
         if has_changed { self.forget_index(journal) } else { Ok(()) }
     }
 
@@ -121,4 +179,9 @@ impl Node {
         }
         Ok(!wrapped.is_empty())
     }
+}
+
+/// The last deal for whose handovers this device no longer waits.
+fn waited_row(journal: &Journal) -> RowKey {
+    journal.key(Table::Handovers).number(1)
 }
