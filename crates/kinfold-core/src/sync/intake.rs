@@ -64,7 +64,7 @@ pub(crate) struct Taken {
 
 impl Intake<'_> {
     pub fn take(mut self, goods: impl IntoIterator<Item = Message>) -> Result<Taken> {
-        let mut taken = Taken::default();
+        let (mut taken, mut has_known_run) = (Taken::default(), false);
         for message in goods {
             // A base has all that can be acknowledged of the seats before it.
             let is_orphan =
@@ -83,6 +83,7 @@ impl Intake<'_> {
                     let ends_gift = self.ends_gift(&run);
                     let verdict = self.take_run(run)?;
                     taken.has_stored_facts |= verdict == Verdict::Stored;
+                    has_known_run |= verdict == Verdict::Known;
                     taken.is_forged |= verdict == Verdict::Refused;
                     // Later runs may still be ones that the reserve is for.
                     let (root, epoch) = (&self.journal.root, &self.journal.epoch);
@@ -114,7 +115,8 @@ impl Intake<'_> {
                 Verdict::Refused => taken.refused += 1,
             }
         }
-        if taken.has_stored_facts {
+        // A repair may have taken in the facts that a receipt waits for, ahead of this peer's.
+        if taken.has_stored_facts || has_known_run {
             self.unpark()?;
         }
         Ok(taken)
