@@ -111,6 +111,7 @@ A model that wrote none of these changes read them.
 | 9f2691b, `repairs/seeded.rs` | Any orphan counted as the report of a lost save. | **Too wide, and narrowed.** Its device must list that very save as an orphan. |
 | 695bcbd, `an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited` | A phone that never had a seat now catches up on empty mailboxes. | **Weaker, and the old one was not shown wrong.** That phone holds no data and gets no save wrong, but its `sync` succeeds without evidence. Phones that had a seat are checked as before. |
 | 695bcbd, `nor_is_one_that_was_paused` and `a_ward_with_no_quorum_left…` | The relay notices the pause itself. Both relays are wiped, and not one with the other down. | The first is stricter. The second keeps its 30 days, but no longer tries a relay that stays down. |
+| 1aa9bd7 and d2e7288, `repairs/seeded.rs` (a further reader, who also ran it) | The narrowing of that check, and `play` split from `tell`. | Stricter. A listed orphan implies `orphaned_saves > 0`, which was asserted over 7,000 stories, so all that the new check excuses the old one did. Seeds, steps and the other checks are the same. As before, one lost fact excuses each save of that device that may have been hit. |
 
 These have had no second reader:
 
@@ -118,3 +119,6 @@ These have had no second reader:
 | --- | --- | --- |
 | `sockets/waits.rs` | The guardian stays online until its yes is timed. The checks are the same. | R12 now begins the wait once a peer has answered, and the test closed the phone in a race with that. |
 | `node/out_of_reach.rs` | A deletion ends 7 days late without a mailbox, and not 30. One silent mailbox of two is enough. | R17 changed. |
+| `node/upkeep.rs`, `a_long_repair_goes_on…` | It expects exactly one more fact. | A device now marks a loss (bugs/loss-was-not-told.md). |
+| `a_copy_replaces_a_value_that_both_devices_lost…` | The second device makes its save before the others wake. | The copy is now made at once, so the later conditional save was a conflict. It still fails without the fix. |
+| `repairs/seeded.rs` | More stories, in which damage hits both devices. In those only, a hit on a run that a peer gave back counts for each save in it. | Such a run joins several saves, so they are really lost together. |

@@ -20,7 +20,8 @@ replaced, since ancestors and lists never change, and a later write inherits bot
 gains little: it can already replace any write that it holds, and a write that descends from the thief's is never dismissed by it. Facts of 0.6.0 name no original.
 
 **Model check.** `seeded.rs` plays two devices' puts, large puts, conditional puts and deletes amid damage, short wakes, wiped relays, old backups and new keys. Its
-model knows only what each device showed before a write. The old rules failed 13 of 1,500 stories, which had no new keys yet. The new ones pass the first 3,000, and fail 4 of the first 8,000 (see below).
+model knows only what each device showed before a write. The old rules failed 13 of 1,500 stories, which had no new keys yet. The new ones pass the first 3,000, and failed 4 of the first 8,000
+(loss-was-not-told.md, new-key-missed-parked-part.md).
 `model.rs` and `twice.rs` try every short history.
 
 **Second reading** (another model). It took out each fix in turn, and saw these fail:
@@ -40,24 +41,20 @@ save that a peer holds, its device replaces its key, and the save comes back. A 
 an orphan: it is held, no longer lost, and listed for `keep_orphan`. The product is right, and the model now demands that its device lists that very save.
 
 **Cost.** About 40 bytes in a copy, a row for each parked prefix, and a number in the vault for each rescued log. Saves behind another device's lost pending
-fact stay parked, and count as lost, until that device wakes. If it has lost that fact too, they wait for its next save. `export-stale` reads them meanwhile.
+fact stay parked, and count as lost, until that device wakes. `export-stale` reads them meanwhile.
 
-**What is left.** Each has an expected failure in `tests/node/repairs/remainders.rs`. No fix was tried.
+**A lineage that is known only in part.** Damage may take a journal's summary and every row of a log, or the list of retired logs. Another device's value that the original had
+replaced was then back beside the copy. In the first case the copy now looks its key up in the parked index, whose hash finds the log (`rescue/unnamed.rs`). In the second it uses
+the branches that the row lists by themselves. Tests: `a_copy_replaces_a_value_whose_log_was_lost_with_the_summary` and `or_with_the_list_of_retired_logs`, each seen to fail.
 
-- If damage takes a journal's summary and also every row of a log, or the list of retired logs, the lineage is known only in part. The copy then follows what
-  the runs name and the phone's own earlier writes, as before, so another device's value that the original had replaced is back beside it. No row
-  says any more which log the number stood for, and a guess could replace a value that the user never saw.
-- Both devices lose a pending value that the original had replaced, and a sleeping holder brings it back. The copy dismisses it only by descending from a later log of
-  its device. If that log starts with a conditional save of the same key, the copy cannot, or it would replace that save too. The old value is then back beside both.
+**What is left.** Each has an expected failure in `tests/node/repairs/remainders.rs`.
+
+- If the index is hit as well, or no peer has that last write, the old value can still be back. With the index gone, no cure is possible from these rows. Take two histories. In one, branch 1
+  is the other device's main log, and the user has edited its value. In the other, branch 1 is a third device's log, and the value came after the edit. The same rows are left of both, and
+  replacing the value would lose a concurrent put in the second. Only a format in which each row names its logs would tell them apart.
 - A phone keeps its own parked runs from a seat that was removed, since they are the only copy. They outlive a delete of their key and a compaction, and
-  `export-stale` still reads them.
-
-The four stories that fail are expected failures in `seeded.rs`. No fix was tried for them either.
-
-- 3139, 5742 and 7629 are the wait under "Cost": both devices have lost a pending fact, and its author saves no more. The loss is reported, and one save on each
-  device ends it. A likely cure is for a device that finds a loss to save a marker, which begins its later stream.
-- In 4866 a device asks for a new key, goes back to a backup, and has the backup's saves parked by damage. They come back, but as orphans, and are listed so.
-  By reading, `remember_held_part` forgets the backup's tip while it is parked, and does not note it again once the seat has left.
+  `export-stale` still reads them. Two cures were weighed, and neither was coded. Dropping a run once the phone has written its keys again loses data: no read has shown those values, a fact does not say
+  whether its write was conditional, and a write after a removal dismisses no lost save. Hiding them from `export-stale` leaves the bytes on the disk.
 
 **Given up.** Asking the user, as for orphans: parked rows have no place in the index, so `get` could not show them, and damage would cost more than the rows that
 it hit. Having every write name all that it replaces: that costs each save a look-up and bytes, and does not help rows that are already stored.
@@ -73,7 +70,6 @@ its phone's logs up to their real tips. Test: `a_delete_stands_against_a_parked_
 | --- | --- | --- |
 | copied-film-overfills-journal, copied-photo-never-frees-quota | Chunks name no parents, so only a value's last run is parked. Its copy writes every chunk again, and nothing releases the first ones. | Let the copy name the chunks that are held. |
 | returned-save-stays-lost (caused by this rule) | A fact counts as lost until the log's real tip is held, and that tip may be a rescued original that no peer had. | Keep the last position that was really lost. |
-| stand-in-revives-replaced-value | A later save stands in for a parked edit, and knows nothing of what that had replaced. | Save a delete that dismisses just those ancestors. |
 | two-copies-both-show (caused by this rule) | Two copies of one original never replace each other. | Keep the one in the latest log. |
 
 The rule stays, since the bugs that it cured undid deletes and erased edits.

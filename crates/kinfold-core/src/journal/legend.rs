@@ -27,6 +27,8 @@ pub(crate) struct Ancestry {
     pub lacked: BTreeMap<LogId, u64>,
     /// There may be more: the damage also hit the rows that would tell.
     pub is_partial: bool,
+    /// By prefix and number: the last position in each branch whose log is unknown for that reason.
+    pub unnamed: BTreeMap<(u64, usize), u64>,
 }
 
 impl Ancestry {
@@ -66,6 +68,13 @@ impl Journal {
         rows.put(&key, &legend)
     }
 
+    /// The tip that `log` had under the parked prefix `old`, unless it had forked there.
+    pub fn parked_tip(rows: &mut Rows, old: u64, log: LogId) -> Result<Option<Head>> {
+        let Legend(tips) = rows.get(&RowKey::new(old, Table::Legend))?.unwrap_or_default();
+        let mut tips = tips.into_values().filter(|tip| tip.log == log);
+        Ok(tips.next().filter(|_| tips.next().is_none()))
+    }
+
     /// Adds to `ancestry` that of `segment`, which is parked under prefix `old`.
     pub fn trace(
         &self,
@@ -78,11 +87,15 @@ impl Journal {
         let retired = Retired::under(rows, old)?;
         let cut = retired.unfold(&index.ancestors, JOURNAL_BRANCHES_MAX).ok();
         ancestry.is_partial |= cut.is_none();
+        let cut = cut.or_else(|| index.ancestors.listed(JOURNAL_BRANCHES_MAX));
         let mut named = Vec::from_iter(run.parents.iter().map(|head| (*head, head.seq)));
         named.push((Head { log: run.log, seq: run.first - 1, fact: run.previous }, run.first - 1));
         for Place { branch, seq } in cut.iter().flat_map(Cut::places) {
             named.extend(tips.get(&branch).map(|tip| (*tip, seq)));
-            ancestry.is_partial |= !tips.contains_key(&branch);
+            if !tips.contains_key(&branch) {
+                ancestry.is_partial = true;
+                ancestry.unnamed.insert((old, branch), seq);
+            }
         }
         for (known, seq) in named.into_iter().filter(|(_, seq)| *seq > 0) {
             // In a log that has forked, only a hash tells the branch.

@@ -1,10 +1,12 @@
 //! Making a journal again from its own rows, as if they came from a peer.
 
+use std::collections::BTreeMap;
+
 use super::{Admission, Journal, Segment, Verdict};
 use crate::chain::Beginning;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Statement};
-use crate::{JournalId, Result};
+use crate::{Head, JournalId, Result};
 
 /// What it costs to check and store a row, in units of about 50 µs.
 const COMMIT_UNITS: u64 = 100;
@@ -124,8 +126,9 @@ impl Journal {
         rows.delete_range(&table, &table.clone().number(self.root.chain))
     }
 
-    pub fn take_runs(&mut self, rows: &mut Rows, old: u64, work: &mut Work) -> Result<()> {
-        let mut cursors = Self::branches_under(rows, old)?;
+    /// Returns the last fact that it took of each log.
+    pub fn take_runs(&mut self, rows: &mut Rows, old: u64, work: &mut Work) -> Result<Vec<Head>> {
+        let (mut cursors, mut taken) = (Self::branches_under(rows, old)?, BTreeMap::new());
         // A branch waits at a run whose parents are in another, until no branch moves.
         let (mut moved, terms) = (true, Admission { owed: true, ..Admission::UNLIMITED });
         while std::mem::take(&mut moved) {
@@ -134,16 +137,19 @@ impl Journal {
                     && let Some((key, Segment { run, .. })) = rows.scan(from, to, 1)?.pop()
                     && run.is_well_formed()
                     && let (ids, bytes) = (run.ids(self.id), run.weight_bytes())
+                    && let Some(&fact) = ids.last()
+                    && let last = (Head { log: run.log, seq: run.last(), fact })
                     && let Verdict::Stored | Verdict::Known =
                         self.offer_run(rows, run, ids, terms)?
                 {
+                    taken.insert(last.log, last);
                     (*from, moved) = (key.clone().next(), true);
                     rows.delete_range(&key, from)?;
                     work.spend(RUN_UNITS, bytes);
                 }
             }
         }
-        Ok(())
+        Ok(taken.into_values().collect())
     }
 
     /// One that is refused may rest on something that is still to come, unless the journal `is_whole`.

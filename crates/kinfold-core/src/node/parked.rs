@@ -32,6 +32,7 @@ impl Node {
         }
         self.with(id, |node, journal| {
             node.do_duties(journal)?;
+            node.mark_loss(journal)?;
             node.forget_spread_genesis(journal)?;
             node.erase_parked(journal)
         })?;
@@ -40,6 +41,7 @@ impl Node {
 
     /// Takes in what has become placeable, and saves again what never will be.
     pub(super) fn mend(&mut self, id: JournalId) -> Result<()> {
+        self.with(id, Self::note_still_seated)?;
         self.offer_all_parked(id)?;
         self.rescue_saves(id)
     }
@@ -111,7 +113,8 @@ impl Node {
                 let dirty = self.rows.dirty;
                 journal.take_commits(&mut self.rows, old, || self.totals.allocate(), work)?;
                 self.take_keys(journal, old)?;
-                journal.take_runs(&mut self.rows, old, work)?;
+                let taken = journal.take_runs(&mut self.rows, old, work)?;
+                self.remember_unparked(journal, old, &taken)?;
                 journal.take_statements(&mut self.rows, old, !is_behind, work)?;
                 if !work.is_left() {
                     return Ok(false);

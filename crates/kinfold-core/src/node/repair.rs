@@ -234,7 +234,7 @@ impl Node {
 }
 
 /// `None` for a row that is missing or cannot be decoded.
-fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+pub(super) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(Error::Disk(DiskError::Damaged(_))) => Ok(None),
         result => result.map(Some),

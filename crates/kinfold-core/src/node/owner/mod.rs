@@ -154,7 +154,12 @@ impl Node {
             let log = journal.root.branches[place.branch].tip.log;
             record.device.written.iter().any(|head| head.log == log) && !shown(log, place.seq)
         });
-        let done = |head: &crate::Head| head.log.seat != device.number && shown(head.log, head.seq);
+        // A tip that a rescue has lowered has no hash, and may stand for a lost save beyond it.
+        let done = |head: &crate::Head| {
+            head.log.seat != device.number
+                && head.fact != crate::FactId::default()
+                && shown(head.log, head.seq)
+        };
         let written: Vec<_> =
             record.device.written.iter().copied().filter(|head| !done(head)).collect();
         if written != record.device.written {

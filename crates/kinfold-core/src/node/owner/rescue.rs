@@ -6,6 +6,9 @@
 mod again;
 mod astray;
 mod copy;
+mod loss;
+mod parts;
+mod unnamed;
 
 use std::collections::BTreeMap;
 

@@ -10,9 +10,10 @@ use super::body::{Dismissed, decode_end, lists};
 use crate::ids::encode_into;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
+use crate::node::repair::unless_damaged;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
-use crate::rows::{Rows, Table, unreadable};
+use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::{FactId, Head, Key, Result};
 
 const BRANCH_BYTES: usize = size_of::<u16>();
@@ -235,6 +236,21 @@ pub(super) fn visit_older(
     push_seq(&mut from, place.seq);
     let older = &mut Cursor::new(journal.key(Table::Older));
     visit_from(journal, rows, older, &from, prefix_bytes, visit)
+}
+
+/// The last write of `key` in `branch` by the index under the parked prefix `old`, unless that is
+/// damaged too. Its place is by the numbers of that prefix.
+pub(super) fn parked_write(
+    rows: &mut Rows,
+    old: u64,
+    key: &Key,
+    branch: usize,
+) -> Result<Option<Write>> {
+    let (mut wanted, mut cursor) = (Vec::new(), Cursor::new(RowKey::new(old, Table::Newest)));
+    push_key(&mut wanted, &key.context, &key.name);
+    push_branch(&mut wanted, branch);
+    let entry = unless_damaged(cursor.seek(rows, &wanted))?.flatten().filter(|it| it.0 == wanted);
+    Ok(entry.and_then(|(_, value)| postcard::take_from_bytes(value).ok()).map(|(write, _)| write))
 }
 
 /// Visits the entries from `from` on that share its first `prefix_bytes`, until `visit` returns false.

@@ -3,19 +3,25 @@
 use super::*;
 
 const SUMMARIES: u8 = 3;
+const NEWEST: u8 = 15;
+const RETIRED: u8 = 26;
 
-/// The owner edits the other device's `pin` behind a save. Damage takes that save and `pin`'s log.
-fn edit_of_a_lost_log(loses_summary: bool) -> Vec<Vec<u8>> {
+/// After `new_keys` changes of key, the owner edits the other device's `pin` behind a save. Damage
+/// takes that save, all runs before it, and these `tables`.
+fn edit_of_a_lost_log(new_keys: usize, tables: &[u8]) -> Vec<Vec<u8>> {
     let mut world = World::new(1);
+    for _ in 0..new_keys {
+        world.propose(OWNER, Operation::ReplaceKey);
+        world.run();
+    }
     world.put(SECOND, "pin", b"old");
     world.run();
     world.only(&[]);
     world.put(OWNER, "hit", b"lost");
+    let before = world.peers[OWNER].disk.snapshot();
     world.put(OWNER, "pin", b"new");
-    let (rows, mut left) = (world.peers[OWNER].disk.snapshot(), runs(&world, OWNER) - 1);
-    for (number, (key, _)) in (0..).zip(rows.rows()) {
-        if (key[5] == RUNS && left > 0) || (key[5] == SUMMARIES && loses_summary) {
-            left -= usize::from(key[5] == RUNS);
+    for (number, (key, _)) in (0..).zip(world.peers[OWNER].disk.snapshot().rows()) {
+        if (key[5] == RUNS && before.rows().any(|it| it.0 == key)) || tables.contains(&key[5]) {
             world.peers[OWNER].disk.rot(number).unwrap();
         }
     }
@@ -27,41 +33,20 @@ fn edit_of_a_lost_log(loses_summary: bool) -> Vec<Vec<u8>> {
 }
 
 #[test]
-#[should_panic = "the old value is back"]
-fn known_issue_a_copy_replaces_a_value_whose_log_was_lost_with_the_summary() {
-    assert_eq!(edit_of_a_lost_log(false), [b"new"]);
-    assert_eq!(edit_of_a_lost_log(true), [b"new"], "the old value is back");
+fn a_copy_replaces_a_value_whose_log_was_lost_with_the_summary() {
+    assert_eq!(edit_of_a_lost_log(0, &[NEWEST]), [b"new"]);
+    assert_eq!(edit_of_a_lost_log(0, &[SUMMARIES]), [b"new"]);
 }
 
-/// The owner replaces the other device's pending `pin`, which both then lose. A guardian has it.
-fn edit_of_what_both_lost(next: impl Fn(&mut World)) -> BTreeSet<Vec<u8>> {
-    let mut world = World::new(1);
-    world.only(&[]);
-    world.put(SECOND, "pin", b"old");
-    world.wake(&[SECOND, OWNER, 6]);
-    world.only(&[]);
-    assert_eq!(latest(&mut world, OWNER, "pin"), [b"old"]);
-    world.put(OWNER, "pin", b"new");
-    wipe_relay(&mut world);
-    [OWNER, SECOND].into_iter().for_each(|phone| hit(&mut world, phone, RUNS, 0));
-    world.only(&ROSTER[..6]);
-    next(&mut world);
-    world.run_for(60_000);
-    assert!(world.settled(SECOND, "pin").contains(&b"new".to_vec()), "it was not saved again");
-    world.only(&ROSTER);
-    world.run_for(60_000);
-    world.settled(SECOND, "pin").into_iter().collect()
+#[test]
+fn or_with_the_list_of_retired_logs() {
+    assert_eq!(edit_of_a_lost_log(8, &[RETIRED]), [b"new"]);
 }
 
 #[test]
 #[should_panic = "the old value is back"]
-fn known_issue_a_copy_replaces_a_value_that_both_devices_lost_and_a_guardian_brings_back() {
-    let pins = edit_of_what_both_lost(|world| _ = world.put(SECOND, "other", b"any"));
-    assert_eq!(pins, [b"new".to_vec()].into());
-    let pins = edit_of_what_both_lost(|world| {
-        world.call(SECOND, |node| node.put_if(&"pin".into(), b"default", &[])).unwrap();
-    });
-    assert_eq!(pins, [b"new".to_vec(), b"default".to_vec()].into(), "the old value is back");
+fn known_issue_a_copy_replaces_a_value_whose_log_was_lost_with_the_summary_and_the_index() {
+    assert_eq!(edit_of_a_lost_log(0, &[SUMMARIES, NEWEST]), [b"new"], "the old value is back");
 }
 
 #[test]
@@ -107,4 +92,71 @@ fn known_issue_a_draft_whose_vault_was_copied_back_can_sync() {
     world.restart(OWNER);
     let left = shortfalls(&mut world);
     assert!(left.is_empty(), "the wake falls short: {left:?}");
+}
+
+/// Its phone cannot tell such a save from a thief's.
+#[test]
+fn a_repair_adopts_no_lost_save_that_came_back_after_its_seat_had_left() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let backup = world.peers[OWNER].disk.snapshot();
+    let save = world.put(OWNER, "note", b"lost");
+    world.wake(&[OWNER, 6]);
+    world.only(&[]);
+    world.put(OWNER, "last", b"lost");
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    wipe_relay(&mut world);
+    world.only(&ROSTER[..6]);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.run_for(60_000);
+    for _ in 0..2 {
+        world.only(&ROSTER);
+        world.run_for(60_000);
+        assert_eq!(world.call(OWNER, |node| node.save_state(&save)), Ok(SaveState::Orphaned));
+        hit(&mut world, OWNER, BEGINNINGS, 0);
+    }
+}
+
+#[test]
+fn damage_to_the_last_save_that_a_new_key_has_adopted_orphans_none_before_it() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.wake(&[OWNER]);
+    world.only(&ROSTER[2..]);
+    world.only(&[]);
+    world.put(OWNER, "note", b"kept");
+    world.put(OWNER, "hit", b"lost");
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    assert_eq!(world.status(OWNER).epoch, Some(1));
+    wipe_relay(&mut world);
+    hit(&mut world, OWNER, RUNS, 1);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.settled(SECOND, "note"), [b"kept"]);
+}
+
+#[test]
+fn a_new_key_forgets_no_loss_behind_a_rescued_save_whose_original_came_back() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "first", b"comes back");
+    world.put(OWNER, "second", b"rescued");
+    world.wake(&[OWNER, 6]);
+    world.only(&[]);
+    world.put(OWNER, "third", b"lost");
+    wipe_relay(&mut world);
+    hit(&mut world, OWNER, RUNS, 2);
+    hit(&mut world, OWNER, RUNS, 0);
+    world.only(&ROSTER[..6]);
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).lost_facts, 2);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).lost_facts, 1);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).lost_facts, 1);
 }

@@ -9,6 +9,8 @@ use super::*;
 
 const KEYS: [&str; 3] = ["one", "two", "three"];
 const DEVICES: [usize; 2] = [OWNER, SECOND];
+/// In the stories from this seed on, damage hits the same save on both devices.
+const HITS_BOTH: u64 = 1_000_000;
 
 /// A put or a delete. A put's value starts with its number in the story.
 struct Deed {
@@ -32,6 +34,7 @@ struct Story {
     /// Of each device: a data folder, and how many deeds there were by then.
     backups: [Option<(Snapshot, usize)>; 2],
     told: Vec<String>,
+    hits_both: bool,
 }
 
 impl Story {
@@ -93,13 +96,12 @@ impl Story {
         let Some((row, end)) = runs.get(self.rng.below(runs.len().max(1) as u64) as usize) else {
             return;
         };
-        let deed = self.deeds.iter().position(|deed| deed.rows.contains(end));
-        for (number, it) in self.deeds.iter_mut().enumerate() {
-            it.may_be_lost |= it.device == device && deed.is_none_or(|hit| hit == number);
+        self.hit(device, *row, end);
+        if self.hits_both
+            && let Some((row, _)) = self.runs(1 - device).into_iter().find(|it| it.1 == *end)
+        {
+            self.hit(1 - device, row, end);
         }
-        self.told.push(format!("{device} has damage in {deed:?}"));
-        self.world.peers[device].disk.rot(*row).unwrap();
-        self.world.scrub(device);
         if self.rng.below(2) == 0 {
             self.wipe();
         }
@@ -108,6 +110,25 @@ impl Story {
             1 => self.wake(&[device]),
             _ => {}
         }
+    }
+
+    fn hit(&mut self, device: usize, row: u64, end: &[u8]) {
+        let deed = self.deeds.iter().position(|deed| deed.rows.contains(end));
+        for (number, it) in self.deeds.iter_mut().enumerate() {
+            it.may_be_lost |= it.device == device && deed.is_none_or(|hit| hit == number);
+        }
+        // A run that a peer has given back also has the earlier saves that lack a row of their own.
+        if let Some(last) = deed.filter(|_| self.hits_both).map(|hit| self.deeds[hit].save) {
+            let runs = self.runs(device);
+            let earlier = self.deeds.iter_mut().rev().filter(|it| {
+                it.device == device && it.save.log == last.log && it.save.seq < last.seq
+            });
+            let joined = earlier.take_while(|it| runs.iter().all(|run| !it.rows.contains(&run.1)));
+            joined.for_each(|it| it.may_be_lost = true);
+        }
+        self.told.push(format!("{device} has damage in {deed:?}"));
+        self.world.peers[device].disk.rot(row).unwrap();
+        self.world.scrub(device);
     }
 
     fn wipe(&mut self) {
@@ -198,7 +219,7 @@ fn play(seed: u64) -> Story {
     let (mut world, rng) = (World::new(1), Rng::new(Hash::of("story", &seed).0));
     world.only(&[]);
     let (deeds, backups, told) = Default::default();
-    let mut story = Story { world, rng, deeds, backups, told };
+    let mut story = Story { world, rng, deeds, backups, told, hits_both: seed >= HITS_BOTH };
     for _ in 0..6 + seed % 4 * 6 {
         if seed % 5 == 1 && story.rng.below(8) == 0 {
             let device = story.pick(&DEVICES);
@@ -223,7 +244,7 @@ const TELLING: [u64; 16] =
 #[test]
 fn each_device_shows_what_its_users_did() {
     let count = std::env::var("KINFOLD_TEST_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
-    let seeds = Vec::from_iter((0..count).chain(TELLING));
+    let seeds = Vec::from_iter((0..count).chain(HITS_BOTH..HITS_BOTH + count).chain(TELLING));
     let wrong = std::thread::scope(|scope| {
         let parts = seeds.chunks(seeds.len().div_ceil(4));
         let tell_all = |part: &[u64]| Vec::from_iter(part.iter().copied().filter_map(tell));
@@ -234,25 +255,16 @@ fn each_device_shows_what_its_users_did() {
 }
 
 #[test]
-#[should_panic = "sound saves stay parked"]
-fn known_issue_saves_behind_a_fact_that_both_devices_lost_return_without_another_save() {
-    let wrong = [3139, 5742, 7629].map(|seed| {
-        let mut story = play(seed);
-        let wrong = story.verdict();
-        let lost_facts = DEVICES.map(|device| story.world.status(device).lost_facts);
-        assert!(wrong.is_none() || !lost_facts.contains(&0), "seed {seed} reports no loss");
-        DEVICES.into_iter().for_each(|device| _ = story.world.put(device, "other", b"any"));
-        assert_eq!(story.verdict(), None, "seed {seed}");
-        wrong
-    });
-    assert!(wrong.iter().all(Option::is_none), "sound saves stay parked: {wrong:?}");
+fn saves_behind_a_fact_that_both_devices_lost_return_without_another_save() {
+    assert_eq!([3139, 5742, 7629].map(tell), [None, None, None]);
 }
 
 #[test]
-#[should_panic = "back: #5 shows, though #8 replaced it"]
-fn known_issue_a_new_key_adopts_a_backups_saves_that_were_parked_when_it_won() {
-    let mut story = play(4866);
-    let (wrong, lost_facts) = (story.verdict(), story.world.status(OWNER).lost_facts);
-    let orphans = story.world.call(OWNER, |node| node.orphans(None, 99)).unwrap();
-    assert_eq!(wrong, None, "{lost_facts} facts are lost, and the orphans are {orphans:?}");
+fn a_new_key_adopts_a_backups_saves_that_were_parked_when_it_won() {
+    assert_eq!(tell(4866), None);
+}
+
+#[test]
+fn a_device_keeps_the_receipts_that_came_ahead_of_the_facts_which_its_repair_took_in() {
+    assert_eq!(tell(HITS_BOTH + 665), None);
 }

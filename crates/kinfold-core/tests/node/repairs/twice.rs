@@ -99,3 +99,114 @@ fn a_second_repair_earlier_in_the_same_log_keeps_the_later_writes() {
     assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
     assert!(world.settled(OWNER, "secret").is_empty());
 }
+
+/// The owner edits the other device's `pin`, and damage on both devices parks the edit. The owner
+/// then writes `pin` again. If the first value `is_hit`, it can only come back from a guardian.
+fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) {
+    let (mut world, key) = (World::new(1), Key::from("pin"));
+    let [first, second, third] = [1, 2, 3].map(|seed| bytes(seed, bytes_each));
+    world.only(&[]);
+    world.put(SECOND, "hit", b"lost");
+    world.put(SECOND, "pin", &first);
+    world.wake(if is_hit { &[SECOND, OWNER, 6] } else { &[SECOND, OWNER] });
+    world.only(&[]);
+    assert_eq!(latest(&mut world, OWNER, "pin"), [first]);
+    world.put(OWNER, "pin", &second);
+    wipe_relay(&mut world);
+    if is_hit {
+        let last = runs(&world, SECOND) - 1;
+        hit(&mut world, SECOND, RUNS, last);
+    }
+    [OWNER, SECOND].into_iter().for_each(|phone| hit(&mut world, phone, RUNS, 0));
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    let row = put_one_to_hit(&mut world);
+    let expected = match later {
+        Later::Nothing => Ok(vec![second]),
+        Later::Put => world.call(OWNER, |node| node.put(&key, &third)).map(|_| vec![third]),
+        Later::PutIfNew => {
+            world.call(OWNER, |node| node.put_if(&key, &third, &[])).map(|_| vec![second, third])
+        }
+        Later::Delete => world.call(OWNER, |node| node.delete(&key)).map(|_| Vec::new()),
+    };
+    if is_parked_too {
+        hit(&mut world, OWNER, RUNS, row);
+    }
+    let expected = BTreeSet::from_iter(expected.unwrap());
+    for awake in [&ROSTER[..6], &ROSTER] {
+        world.only(awake);
+        world.run_for(60_000);
+        for phone in [OWNER, SECOND] {
+            let shown = BTreeSet::from_iter(world.settled(phone, "pin"));
+            assert!(shown == expected, "{later:?} {is_parked_too} {is_hit}: {}", shown.len());
+        }
+    }
+}
+
+#[test]
+fn what_a_parked_write_replaced_stays_replaced_whatever_follows_it() {
+    for (later, twice, is_hit, bytes) in
+        iproduct!([Later::Put, Later::Delete], [false, true], [false, true], [8, 100_000])
+    {
+        stand_in(later, twice, is_hit, bytes);
+    }
+}
+
+/// The owner replaces the other device's pending `pin`, which both then lose. A guardian has it.
+fn edit_of_what_both_lost(next: impl Fn(&mut World)) -> BTreeSet<Vec<u8>> {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(SECOND, "pin", b"old");
+    world.wake(&[SECOND, OWNER, 6]);
+    world.only(&[]);
+    assert_eq!(latest(&mut world, OWNER, "pin"), [b"old"]);
+    world.put(OWNER, "pin", b"new");
+    wipe_relay(&mut world);
+    [OWNER, SECOND].into_iter().for_each(|phone| hit(&mut world, phone, RUNS, 0));
+    world.only(&[SECOND]);
+    next(&mut world);
+    world.only(&ROSTER[..6]);
+    world.run_for(60_000);
+    assert!(world.settled(SECOND, "pin").contains(&b"new".to_vec()), "it was not saved again");
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    world.settled(SECOND, "pin").into_iter().collect()
+}
+
+#[test]
+fn a_copy_replaces_a_value_that_both_devices_lost_and_a_guardian_brings_back() {
+    let pins = edit_of_what_both_lost(|world| _ = world.put(SECOND, "other", b"any"));
+    assert_eq!(pins, [b"new".to_vec()].into());
+    let pins = edit_of_what_both_lost(|world| {
+        world.call(SECOND, |node| node.put_if(&"pin".into(), b"default", &[])).unwrap();
+    });
+    assert_eq!(pins, [b"new".to_vec(), b"default".to_vec()].into(), "the old value is back");
+}
+
+#[test]
+fn a_key_keeps_its_acknowledged_value_until_the_write_that_stands_in_is_acknowledged() {
+    let mut world = World::new(1);
+    world.put(OWNER, "pin", b"first");
+    world.run();
+    world.only(&[]);
+    let rows = [SECOND, OWNER].map(|phone| runs(&world, phone));
+    world.put(SECOND, "hit", b"lost");
+    world.wake(&[SECOND, OWNER]);
+    world.only(&[]);
+    world.put(OWNER, "pin", b"second");
+    wipe_relay(&mut world);
+    hit(&mut world, SECOND, RUNS, rows[0]);
+    hit(&mut world, OWNER, RUNS, rows[1] + 1);
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    let third = bytes(3, 100_000);
+    world.put(OWNER, "pin", &third);
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.settled(SECOND, "pin"), [b"first"]);
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
+    world.run_for(60_000);
+    assert!(world.settled(SECOND, "pin") == [third]);
+    assert_eq!(world.status(OWNER).lost_facts, 0);
+}

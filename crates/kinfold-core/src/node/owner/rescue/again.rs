@@ -34,9 +34,9 @@ struct Plan {
     runs: Vec<(RowKey, RowKey)>,
     /// By log: the ancestors of its runs so far.
     ancestries: BTreeMap<LogId, Ancestry>,
-    /// By the hash of their key: the writes with whole values that no later one of them replaces.
-    /// No other is saved again.
-    last: BTreeMap<Hash, Vec<(LogId, u64)>>,
+    /// By the hash of their key: the writes with whole values that no later one of them descends from,
+    /// and whether one dismisses it. No other is saved again.
+    last: BTreeMap<Hash, BTreeMap<(LogId, u64), bool>>,
     /// The logs in which a value has chunks before an earlier write's run. 0.5.0 could write such.
     interleaved: BTreeSet<LogId>,
     /// By log: the facts of its last run that are not lost. They count once that run is deleted, so
@@ -151,12 +151,11 @@ impl Node {
                     && self.has_chunks(journal, run.log, &write.value)?
                 {
                     let last = plan.last.entry(key_hash(&write)).or_default();
-                    last.retain(|&(log, earlier)| {
-                        !(ancestry.lacks(log, earlier)
-                            || (log == run.log && earlier <= seq)
-                            || lists(write.dismissed.as_ref(), log, earlier))
+                    last.retain(|&(log, earlier), is_overtaken| {
+                        *is_overtaken |= lists(write.dismissed.as_ref(), log, earlier);
+                        !(ancestry.lacks(log, earlier) || (log == run.log && earlier <= seq))
                     });
-                    last.push((run.log, seq));
+                    last.insert((run.log, seq), false);
                     let before = run_before.get(&run.log).copied().unwrap_or(0);
                     if chunks_of(&write.value).any(|seq| seq < before) {
                         plan.interleaved.insert(run.log);
@@ -219,8 +218,9 @@ impl Node {
             let count = 1 + chunks.count() as u64;
             if self.has_chunks(journal, run.log, &write.value)? {
                 facts += count;
-                if plan.last.get(&key_hash(&write)).is_some_and(|it| it.contains(&(run.log, seq))) {
-                    self.copy(journal, parked, write, &plan.ancestries[&run.log])?;
+                let last = plan.last.get(&key_hash(&write));
+                if let Some(&is_overtaken) = last.and_then(|it| it.get(&(run.log, seq))) {
+                    self.copy(journal, parked, write, &plan.ancestries[&run.log], is_overtaken)?;
                 }
             } else {
                 // A rescue that was killed had deleted the chunks of its last copy.
@@ -285,11 +285,15 @@ fn earliest<'a>(runs: impl Iterator<Item = &'a Run> + Clone) -> Option<usize> {
 /// A metered link may have left them unfetched. Another device has them unless it has begun a later
 /// stream, and no copy could replace those that its original replaced.
 fn may_come(journal: &Journal, seat: u32, log: LogId) -> bool {
-    let is_later = |it: LogId| it.seat == log.seat && order(it) > order(log);
     journal.root.local.waiting.iter().any(|it| it.log == log)
         || (log.seat != seat
             && journal.epoch.has_device(log.seat)
-            && !journal.branches().any(|(_, branch)| is_later(branch.tip.log)))
+            && !has_later_stream(journal, log))
+}
+
+/// Whether a log is held that the seat of `log` began after it.
+pub(super) fn has_later_stream(journal: &Journal, log: LogId) -> bool {
+    journal.branches().any(|(_, it)| it.tip.log.seat == log.seat && order(it.tip.log) > order(log))
 }
 
 /// Orders the logs of one phone by when it wrote them.

@@ -1,0 +1,59 @@
+//! The sound part of a log whose last saves are lost, while it is parked (R11, R14).
+//!
+//! A new key adopts only what the vault knows to be the phone's own, and the vault remembers just the
+//! part of such a log that is held. So it must learn of the runs that a repair takes in later. They
+//! are its own if they were parked while it had their seat, or led up to a tip that the vault knows.
+//! Any others may be a thief's, and stay orphans.
+
+use crate::journal::Journal;
+use crate::node::Node;
+use crate::rows::{RowKey, Table};
+use crate::{Head, Result};
+
+impl Node {
+    /// Notes among the parked rows that this phone still has its seat.
+    pub(in crate::node) fn note_still_seated(&mut self, journal: &mut Journal) -> Result<()> {
+        // With fewer commits than it has had, it cannot tell.
+        if let Some(device) = self.device(journal)
+            && journal.root.chain >= self.keeper.record(journal.id)?.chain
+        {
+            for old in self.parked(journal.id)? {
+                let row = seated_key(old, device.number);
+                if self.rows.get::<()>(&row)?.is_none() {
+                    self.rows.put(&row, &())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the vault remember those of its own among the facts that were `taken` from prefix `old`.
+    pub(in crate::node) fn remember_unparked(
+        &mut self,
+        journal: &Journal,
+        old: u64,
+        taken: &[Head],
+    ) -> Result<()> {
+        for head in taken {
+            let Ok(record) = self.keeper.record(journal.id) else { break };
+            let mut later = record.device.written.clone();
+            later.retain(|it| it.log == head.log && it.seq >= head.seq);
+            if later.is_empty() || later.iter().any(|it| it.seq <= journal.highest(head.log)) {
+                continue;
+            }
+            if self.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()
+                || Journal::parked_tip(&mut self.rows, old, head.log)?
+                    .is_some_and(|tip| later.contains(&tip))
+            {
+                let written = &mut self.keeper.record_mut(journal.id)?.device.written;
+                written.retain(|it| it.log != head.log || it.seq > head.seq);
+                written.push(*head);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn seated_key(old: u64, seat: u32) -> RowKey {
+    RowKey::new(old, Table::Legend).number(seat.into())
+}
