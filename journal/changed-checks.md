@@ -96,7 +96,7 @@ A model that wrote none of these changes read them.
 | 0f8ed3a, `a_relay_with_no_room_for_the_end…` | Metered guardians keep a photo on the relay, and not a full friend. | As strict. A full member no longer stops the forgetting, and the test still checks that the relay has the photo before the end. |
 | `hostile/check/wakes.rs` | A full phone is excused an orphan only with its base, and only if a device or friend shows it. | Stricter. |
 | 573cb0e and 3db4fb9, `hostile/trial.rs` | A small orphan of a full journal need not be sent. | Weaker, rightly (R16): it is shown as orphaned, and not as pending. 573cb0e was too wide, and 3db4fb9 asks for the base, also of large orphans. |
-| `hostile/trial.rs`, `base_taken_back` | From 00e85df. | **Too wide, and narrowed.** The device must hold another base of the same seat. It still does not check that a peer was full. |
+| `hostile/trial.rs`, `base_taken_back` | From 00e85df. | **Too wide, and narrowed.** The device must hold another base of the same seat. A peer must also have told it `full`. |
 | `hostile/people.rs` | A device's user cancels what waits before a story. | As strict. The calm has already failed any call that waits without a reason, and the cancel must end. |
 | `tests/hostile.rs`, `hold` | Up to 200 more seeds may run until each rare move is made. | As strict on promises: the same seeds run, and each further one must pass. Weaker on how often a move is made, which is no promise. |
 | b676007, the dealer's expected failure | Now `a_thief_who_has_dealt_reads_nothing_after_a_recovery`. | Stricter. It tries to decrypt a real save, and first shows that this works while the thief has its seat. |

@@ -42,6 +42,7 @@ Found by the model check of the taking back, in its wider bounds.
 anyone else. Every later save descended from the base again, and stayed pending.
 
 **Fix.** A save does not name a pending base that is alone in its log, if a later log of the same seat has a settled base for that epoch. That leaves out nothing
-that was acknowledged, since the settled base is above it all. Test: `a_base_that_comes_back_after_it_was_taken_back_holds_up_no_save`.
+that was acknowledged, since the settled base is above it all. Test: `a_base_that_comes_back_after_it_was_taken_back_holds_up_no_save_and_is_not_pending`.
 
-**Left.** The base itself counts as pending until the other guardians have room for what it is above. The model allows that only after such a return.
+**It also counted as pending** until the other guardians had room for what it is above, so `wait` did not end. It holds no data, so `pending_facts` now leaves it out, by the same rule.
+The model had allowed that count, and now allows none.

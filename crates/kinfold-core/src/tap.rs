@@ -77,6 +77,11 @@ pub fn has_summary(frame: &[u8], journal: JournalId) -> bool {
     })
 }
 
+/// Whether a frame says that its sender had no room for something of `journal`.
+pub fn says_full(frame: &[u8], journal: JournalId) -> bool {
+    messages(frame, journal).any(|message| matches!(message, Message::Full { .. }))
+}
+
 /// Whether a frame says that its sender holds nothing of `journal`.
 pub fn has_nothing(frame: &[u8], journal: JournalId) -> bool {
     messages(frame, journal).any(|message| match message {

@@ -38,6 +38,7 @@ impl Node {
             };
             let keys_wait = shows_values && node.lacks_keys(journal)?;
             let unreadable_facts = node.count_unreadable(journal)?;
+            let unsettled = node.count_pending(journal)?;
             let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
             let mut missing = 0;
             let mut lost_tips = Vec::new();
@@ -55,9 +56,6 @@ impl Node {
             }
             // Until it has asked its peers, one of them may have these.
             let lost_facts = if record.device.unsure || record.behind { 0 } else { missing };
-            let unsettled = journal
-                .live_branches()
-                .map(|(tip, b)| tip.seq - journal.root.settled.get(tip.branch).max(b.start));
             Ok(Status {
                 journal: journal.id,
                 identity: match journal.root.chain {
@@ -71,7 +69,7 @@ impl Node {
                 threshold: if is_shown { epoch.quorum() } else { 0 },
                 wait_s: if is_shown { epoch.circle.wait_s } else { 0 },
                 facts: journal.fact_count(),
-                pending_facts: unsettled.sum::<u64>() + carried + missing - lost_facts,
+                pending_facts: unsettled + carried + missing - lost_facts,
                 lost_facts,
                 lost_tips: if lost_facts > 0 { lost_tips } else { Vec::new() },
                 large_values_wait: !journal.root.local.waiting.is_empty(),

@@ -51,6 +51,8 @@ pub(super) struct Trial<'a> {
     pub(super) put_back: BTreeSet<HostId>,
     /// Those in which a row has ever rotted.
     pub(super) rotted: BTreeSet<HostId>,
+    /// Those that a peer has told that it is full.
+    told_full: BTreeSet<HostId>,
     pub(super) has_asked_to_compact: bool,
     /// A delete for which even a full journal has room.
     pub(super) must_fit: Option<Line>,
@@ -127,6 +129,7 @@ impl<'a> Trial<'a> {
             resigned: BTreeMap::new(),
             put_back: BTreeSet::new(),
             rotted: BTreeSet::new(),
+            told_full: BTreeSet::new(),
             has_asked_to_compact: false,
             must_fit: None,
             deletion: None,
@@ -455,6 +458,7 @@ impl<'a> Trial<'a> {
         if let [fact] = gone[..]
             && self.plan.small_quota
             && self.devices.contains(&phone)
+            && self.told_full.contains(&phone)
             && let Some(first) = truth::run_of(&before, fact).filter(|run| run.is_base)
             && self
                 .durable
@@ -508,6 +512,9 @@ impl<'a> Trial<'a> {
 
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
+        if self.plan.small_quota && tap::says_full(frame, self.journal) {
+            self.told_full.insert(to);
+        }
         self.presence.spoke(self.world.name(from), self.world.now_us());
         let is_loss = self.plan.relay_hosts().contains(&from)
             && tap::has_nothing(frame, self.journal)

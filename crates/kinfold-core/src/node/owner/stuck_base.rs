@@ -61,6 +61,18 @@ impl Node {
         Ok(self.lone_bases(journal)?.iter().rev().skip(1).any(|it| !journal.root.settled.has(*it)))
     }
 
+    /// How many facts of the current devices are pending. A base that has been replaced holds no data, and
+    /// may never fit anywhere, so it does not count.
+    pub(in crate::node) fn count_pending(&mut self, journal: &Journal) -> Result<u64> {
+        let mut count = 0;
+        for (tip, branch) in journal.live_branches() {
+            if !self.is_replaced_base(journal, tip)? {
+                count += tip.seq - journal.root.settled.get(tip.branch).max(branch.start);
+            }
+        }
+        Ok(count)
+    }
+
     /// Whether `tip` is a pending base, alone in its log, for which a later log of its seat has a settled
     /// one. A peer may bring it back after it was taken back, and no save must then wait for it.
     pub(super) fn is_replaced_base(&mut self, journal: &Journal, tip: Place) -> Result<bool> {

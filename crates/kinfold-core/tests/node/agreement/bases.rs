@@ -20,7 +20,6 @@ fn check(meetings: &[&[usize]], restarts: bool) -> bool {
     let first = older.pop().unwrap();
     // The guardians that have held the first base and no later one, and so have vouched for it.
     let mut vouchers = BTreeSet::from([4]);
-    let mut was_taken_back = false;
     for phones in meetings {
         world.only(phones);
         world.run_for(120_000);
@@ -31,7 +30,6 @@ fn check(meetings: &[&[usize]], restarts: bool) -> bool {
         }
         let is_kept = world.fact_ids(NEW).contains(&first);
         assert!(is_kept || vouchers.len() < 3, "an acknowledged base is gone: {meetings:?}");
-        was_taken_back |= !is_kept;
         if restarts {
             world.restart(NEW);
         }
@@ -45,11 +43,8 @@ fn check(meetings: &[&[usize]], restarts: bool) -> bool {
     world.run_for(120_000);
     assert!(world.acked(NEW, save), "a save follows a base that fits nowhere: {meetings:?}");
     let status = world.status(NEW);
-    let is_held = world.fact_ids(NEW).contains(&first);
-    // A base that the lost guardian brought back is pending until the others have room for it.
-    let is_stranded = was_taken_back && is_held && !world.fact_ids(5).contains(&first);
-    assert_eq!((status.pending_facts > 0, status.lost_facts), (is_stranded, 0), "{meetings:?}");
-    !is_held
+    assert_eq!((status.pending_facts, status.lost_facts), (0, 0), "{meetings:?}");
+    !world.fact_ids(NEW).contains(&first)
 }
 
 /// Every order of up to `most` of `meetings`.
@@ -65,7 +60,7 @@ fn no_order_of_meetings_takes_an_acknowledged_base_back_or_stalls_the_recovery()
 }
 
 #[test]
-fn a_base_that_comes_back_after_it_was_taken_back_holds_up_no_save() {
+fn a_base_that_comes_back_after_it_was_taken_back_holds_up_no_save_and_is_not_pending() {
     check(&[&[NEW, 5], &[NEW, 2], &[NEW, 3], &[NEW, 4]], false);
 }
 
