@@ -2,7 +2,5 @@
 
 These have no case yet:
 
-- A guardian that reaches only its own app's relay, and a relay that a list has left alone, can say "caught up" too soon ([wrong-relays-vouch.md](wrong-relays-vouch.md)).
-- A base that was taken back, and that a guardian brings again just before it is lost, counts as pending until the full journal has room. Saves are acknowledged meanwhile.
 - A stolen phone's seat that is given more than 30 days after its removal counts until the next daily delivery, and a thousand removed devices can crowd out its notes ([revocation-never-arrives.md](revocation-never-arrives.md)).
 - Wakes that are always under 10 s never deliver a revocation past an address of the phone's own that hangs up, and report no shortfall for it.

@@ -1,6 +1,10 @@
 //! How a running relay notices that phones may have saved without it: it has stood still, or a list has
 //! given a journal to others.
 
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
 use super::{Mailboxes, Stint, lock};
 use crate::{Config, Contact, JournalId, PeerKey, Time, mailboxes};
 
@@ -11,7 +15,20 @@ pub(super) struct Absences {
     due_ms: Option<u64>,
     key: PeerKey,
     /// Each list by which phones have picked mailboxes since the relay was opened, the newest last.
-    lists: Vec<Vec<Contact>>,
+    lists: Vec<List>,
+}
+
+#[derive(PartialEq)]
+struct List {
+    version: u64,
+    relays: Vec<Contact>,
+}
+
+/// What a mailbox keeps of the last list that it has taken into account.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct Placing {
+    version: u64,
+    mailboxes: BTreeSet<PeerKey>,
 }
 
 /// Where a journal stands in the relay's lists.
@@ -20,8 +37,19 @@ pub(super) struct Listing {
     pub number: u64,
     /// The newest list gives it to other relays.
     pub has_moved: bool,
-    /// Some list has, since the one that was asked about.
+    /// Some list has or may have, since the one that was asked about.
     pub had_moved: bool,
+    /// Since then, the journal has had a mailbox that the newest list does not give it.
+    pub has_lost_one: bool,
+    /// Unless the relay knows no list.
+    pub placing: Option<Placing>,
+}
+
+impl List {
+    fn mailboxes(&self, id: JournalId) -> BTreeSet<PeerKey> {
+        let listed = mailboxes(&id.0, &self.relays, Config::default().mailboxes);
+        listed.iter().map(|relay| relay.key).collect()
+    }
 }
 
 impl Absences {
@@ -29,9 +57,8 @@ impl Absences {
         self.pauses += u64::from(self.due_ms.take_if(|due_ms| *due_ms < now.boot.up_ms).is_some());
     }
 
-    fn moves(&self, list: &[Contact], id: JournalId) -> bool {
-        let listed = mailboxes(&id.0, list, Config::default().mailboxes);
-        !listed.is_empty() && listed.iter().all(|relay| relay.key != self.key)
+    fn moves(&self, list: &List, id: JournalId) -> bool {
+        !list.relays.is_empty() && !list.mailboxes(id).contains(&self.key)
     }
 }
 
@@ -45,11 +72,12 @@ impl Mailboxes {
     }
 
     /// Tells the relay with this `key` by which list phones pick their mailboxes.
-    pub fn follow_list(&self, key: PeerKey, relays: &[Contact]) {
-        let mut absences = lock(&self.absences);
+    pub fn follow_list(&self, key: PeerKey, version: u64, relays: &[Contact]) {
+        let (mut absences, list) =
+            (lock(&self.absences), List { version, relays: relays.to_vec() });
         absences.key = key;
-        if absences.lists.last().map_or(&[][..], Vec::as_slice) != relays {
-            absences.lists.push(relays.to_vec());
+        if absences.lists.last().map_or(!relays.is_empty(), |last| *last != list) {
+            absences.lists.push(list);
         }
     }
 
@@ -66,15 +94,30 @@ impl Mailboxes {
         absences.lists.last().is_some_and(|list| absences.moves(list, id))
     }
 
-    /// `since` is the number of an earlier listing. One of another opening is before all lists of this.
-    pub(super) fn listing(&self, id: JournalId, since: u64) -> Listing {
+    /// The number of the newest [`Listing`].
+    pub(super) fn listing_number(&self) -> u64 {
+        self.depot.stint().id.wrapping_add(lock(&self.absences).lists.len() as u64)
+    }
+
+    /// `since` is the number of an earlier listing, and `before` what the mailbox has kept of it. One of
+    /// another opening is before all lists of this, and any version in between may have moved the journal.
+    pub(super) fn listing(&self, id: JournalId, since: u64, before: Option<&Placing>) -> Listing {
         let (first, absences) = (self.depot.stint().id, lock(&self.absences));
-        let (lists, moves) = (&absences.lists, |list: &Vec<Contact>| absences.moves(list, id));
+        let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id));
         let seen = usize::try_from(since.wrapping_sub(first)).ok();
+        let unseen = seen.and_then(|seen| lists.get(seen..)).unwrap_or(lists);
+        let skips =
+            |(list, before): (&List, &Placing)| list.version.saturating_sub(before.version) > 1;
+        let placing =
+            lists.last().map(|it| Placing { version: it.version, mailboxes: it.mailboxes(id) });
+        let mut former = BTreeSet::from_iter(unseen.iter().flat_map(|list| list.mailboxes(id)));
+        former.extend(before.into_iter().flat_map(|it| &it.mailboxes));
         Listing {
             number: first.wrapping_add(lists.len() as u64),
             has_moved: lists.last().is_some_and(moves),
-            had_moved: seen.and_then(|seen| lists.get(seen..)).unwrap_or(lists).iter().any(moves),
+            had_moved: unseen.iter().any(moves) || lists.first().zip(before).is_some_and(skips),
+            has_lost_one: placing.as_ref().is_some_and(|it| !former.is_subset(&it.mailboxes)),
+            placing,
         }
     }
 }

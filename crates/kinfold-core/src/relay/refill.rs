@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::absence::Listing;
+use super::absence::{Listing, Placing};
 use super::{Mailboxes, Stint};
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
@@ -47,7 +47,8 @@ impl Refill {
 impl Gaps {
     /// Those of a mailbox that has just got its genesis.
     pub fn found(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
-        let Listing { number: listing, has_moved, .. } = relay.listing(id, 0);
+        let Listing { number: listing, has_moved, placing, .. } = relay.listing(id, 0, None);
+        placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
         let gaps = Self { stint: relay.stint(now), listing, has_moved, open: BTreeMap::new() };
         gaps.save(rows).map(|()| gaps)
     }
@@ -56,16 +57,18 @@ impl Gaps {
     /// guardians' wakes for good.
     pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
-        let (stint, listing) = (relay.stint(now), relay.listing(id, gaps.listing));
-        let is_back = !listing.has_moved && (gaps.has_moved || listing.had_moved);
+        let stint = relay.stint(now);
         let before = std::mem::replace(&mut gaps.stint, stint);
-        let mut has_changed = before != stint || gaps.listing != listing.number;
-        (gaps.listing, gaps.has_moved) = (listing.number, listing.has_moved);
-        if before.folder != stint.folder || is_back {
+        let mut has_changed = before != stint;
+        if before.folder != stint.folder {
             gaps.begin(rows, Gap::Lost, now)?;
         } else if before != stint {
             // Neither what was said before covers it, nor the days that an earlier gap has lasted.
             gaps.open.insert(Gap::Downtime, Refill::new(now));
+        }
+        if has_changed || gaps.listing != relay.listing_number() {
+            gaps.follow_lists(rows, relay, id, now)?;
+            has_changed = true;
         }
         gaps.open.retain(|_, refill| {
             let clock = refill.clock.at(now);
@@ -113,6 +116,27 @@ impl Gaps {
         self.save(rows)
     }
 
+    fn follow_lists(
+        &mut self,
+        rows: &mut Rows,
+        relay: &Mailboxes,
+        id: JournalId,
+        now: Time,
+    ) -> Result<()> {
+        let before = rows.get::<Placing>(&placing_row())?;
+        let listing = relay.listing(id, self.listing, before.as_ref());
+        let is_back = !listing.has_moved && (self.has_moved || listing.had_moved);
+        (self.listing, self.has_moved) = (listing.number, listing.has_moved);
+        if is_back {
+            self.begin(rows, Gap::Lost, now)?;
+        } else if listing.has_lost_one && self.open.contains_key(&Gap::Downtime) {
+            // All mailboxes together close downtime, and the one that was up may no longer be among them.
+            self.begin(rows, Gap::Missed, now)?;
+        }
+        let placing = listing.placing.filter(|it| before.as_ref() != Some(it));
+        placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))
+    }
+
     fn save(&self, rows: &mut Rows) -> Result<()> {
         rows.put(&row(), self)
     }
@@ -126,4 +150,8 @@ pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> 
 
 fn row() -> RowKey {
     RowKey::new(0, Table::Forgotten).bytes(b"gaps")
+}
+
+fn placing_row() -> RowKey {
+    RowKey::new(0, Table::Forgotten).bytes(b"placing")
 }

@@ -260,7 +260,7 @@ fn a_mailbox_that_the_list_has_moved_goes_sooner_than_a_deletion_ends() {
     for (list, left) in [(vec![], 1), (vec![contact(1), contact(2)], 1), (vec![contact(2)], 0)] {
         let mailboxes = open(&MemoryDisk::default()).0;
         found(&mailboxes, 1);
-        mailboxes.follow_list(contact(1).key, &list);
+        mailboxes.follow_list(contact(1).key, 1, &list);
         for day in [0, 0, 29, 29] {
             mailboxes.tend(Time::at(NOW_S + day * 24 * 3600)).unwrap();
         }

@@ -56,7 +56,7 @@ fn a_mailbox_that_moves_while_a_deletion_waits_does_not_outlast_the_end() {
     let list = [Contact { key: world.peers[RELAY + 1].key, address: None }];
     for relay in [RELAY, RELAY + 1] {
         let mailboxes = world.peers[relay].relay.as_ref().unwrap().mailboxes();
-        mailboxes.follow_list(world.peers[relay].key, &list);
+        mailboxes.follow_list(world.peers[relay].key, 1, &list);
         (0..2).for_each(|_| mailboxes.tend(world.time(relay)).unwrap());
     }
     assert!(!holds_photo(&world, RELAY) && holds_photo(&world, RELAY + 1));

@@ -44,6 +44,12 @@ impl Directory {
         self.operator.map(|_| self.current.read().version)
     }
 
+    /// The version and the relays of the signed list, if there is one.
+    pub fn signed(&self) -> Option<(u64, Arc<[Contact]>)> {
+        let current = self.current.read();
+        (current.version > 0).then(|| (current.version, current.relays.clone()))
+    }
+
     /// The signed list's version and encoding, if it is newer than `version`.
     pub fn newer_than(&self, version: u64) -> Option<(u64, Arc<[u8]>)> {
         let current = self.current.read();

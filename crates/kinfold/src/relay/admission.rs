@@ -7,7 +7,6 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use kinfold_core::{Contact, JournalId, Mailboxes, PassTerms, PeerKey};
 use serde::{Deserialize, Serialize};
@@ -15,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::RelayOptions;
 use super::keeper::Service;
 use crate::files::{self, cannot};
-use crate::net::Directory;
 use crate::{Error, Result};
 
 /// The longest such file: 16 million journals, which take 512 MB of memory.
@@ -147,12 +145,10 @@ impl Admitting {
 
 /// Call it as soon as the relay hands out a list, or the phones that follow it find their mailbox off it.
 pub(super) fn tell_list(service: &Service, mailboxes: &Mailboxes) {
-    mailboxes.follow_list(service.credentials.key, &phones_list(&service.settings.directory));
-}
-
-/// The list by which phones pick mailboxes, if that is known. The setting may name stopped relays.
-fn phones_list(directory: &Directory) -> Arc<[Contact]> {
-    if directory.version() > Some(0) { directory.relays() } else { Arc::default() }
+    // Only a signed list counts, since the setting may name stopped relays.
+    if let Some((version, relays)) = service.settings.directory.signed() {
+        mailboxes.follow_list(service.credentials.key, version, &relays);
+    }
 }
 
 /// The journals that never need a pass here. The first time that a relay requires passes, it notes
@@ -204,6 +200,7 @@ fn write<'a>(path: &Path, journals: impl IntoIterator<Item = &'a JournalId>) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::net::Directory;
 
     #[test]
     fn only_a_relay_on_loopback_with_no_operator_is_open_without_saying_so() {
@@ -230,11 +227,11 @@ mod tests {
     fn only_a_signed_list_moves_mailboxes() {
         let secret = kinfold_core::crypto::SigningSecret::from_bytes([1; 32]);
         let relays = vec![Contact { key: PeerKey([2; 32]), address: Some("localhost:1".into()) }];
-        assert_eq!(*phones_list(&Directory::new(relays.clone(), None)), []);
+        assert_eq!(Directory::new(relays.clone(), None).signed(), None);
         let directory = Directory::new(relays.clone(), Some(PeerKey(secret.public())));
-        assert_eq!(*phones_list(&directory), []);
+        assert_eq!(directory.signed(), None);
         directory.adopt(&crate::RelayList::sign(1, relays.clone(), &secret).unwrap());
-        assert_eq!(*phones_list(&directory), relays);
+        assert_eq!(directory.signed(), Some((1, relays.into())));
     }
 
     #[test]

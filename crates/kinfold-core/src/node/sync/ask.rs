@@ -173,6 +173,7 @@ impl Node {
         (channel.theirs, channel.trouble) = (None, Some(Cause::Denied));
         // A phone that does not hold the journal says the highest number.
         channel.denied_chain = if chain == u64::MAX { 0 } else { chain };
+        self.time_empty_mailboxes(journal.id, link)?;
         self.give_commits(journal, link, chain)
     }
 

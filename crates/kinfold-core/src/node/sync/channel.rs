@@ -30,6 +30,8 @@ pub(super) struct Channel {
     pub witnessed: Option<Witness>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
     pub denied_chain: u64,
+    /// This phone is invited, and has found all mailboxes empty for so long that it gives up on them.
+    pub has_long_been_empty: bool,
     /// The peer has shown that it may hold more than this phone, and has yet to say what.
     pub may_have_more: bool,
     /// The peer cannot serve as a mailbox: it has no room, or forged a run.
@@ -136,6 +138,7 @@ impl Channel {
             gap: None,
             witnessed: None,
             denied_chain: 0,
+            has_long_been_empty: false,
             may_have_more: false,
             is_unfit: false,
             is_disk_full: false,

@@ -13,15 +13,17 @@
 //!
 //! Devices close no gap, since a recovery replaces them all without their knowing.
 
+use std::collections::BTreeMap;
+
 use super::channel::{Channel, State};
 use super::{Net, Topic};
 use crate::journal::{Cut, Journal};
-use crate::limits::HEADS_MAX;
+use crate::limits::{GRACE_S, HEADS_MAX};
 use crate::node::Node;
 use crate::rows::{RowKey, Table};
 use crate::sync::Access;
 use crate::wire::{Gap, Message, Witness};
-use crate::{Cause, JournalId, LinkId, PeerKey, Result};
+use crate::{Cause, JournalId, LinkId, PeerKey, Result, SeatKey};
 
 impl Net {
     /// Whether the mailbox on `link` has lost the journal, or lacks settled facts as do all others in
@@ -96,18 +98,46 @@ impl Node {
             })
     }
 
-    /// Whether this phone has never been let into the journal, and none of its mailboxes has it. Its
-    /// founder has then yet to wake, or its circle is gone, and nobody may ever fill them.
+    /// Whether this phone has never been let into the journal, and has resigned or has found all its
+    /// mailboxes empty for 30 days. Its circle is then gone, and nobody may ever fill them. Until then they
+    /// may have been wiped after a commit that seats it.
     pub(super) fn is_invited_to_nothing(&self, id: JournalId, topic: &Topic) -> bool {
         let Ok(record) = self.keeper.record(id) else { return false };
+        let is_gone =
+            self.are_all_empty(id, topic) && topic.channels.iter().any(|it| it.has_long_been_empty);
+        (record.seats.len() == 1 && record.chain == 0)
+            && (record.guardian.resigned_until_s.is_some() || is_gone)
+    }
+
+    /// Call it after each denial. It times for how long an invited phone has found all mailboxes empty.
+    pub(super) fn time_empty_mailboxes(&mut self, id: JournalId, link: LinkId) -> Result<()> {
+        let record = self.keeper.record(id)?;
+        let is_invited = record.invited.is_some_and(|(_, chain)| chain > 0);
+        let Some(seat) = record.unseated.filter(|_| is_invited) else { return Ok(()) };
+        let before = self.rows.get::<BTreeMap<SeatKey, u64>>(&empty_until())?.unwrap_or_default();
+        let mut ends = before.clone();
+        ends.retain(|key, _| self.keeper.records().values().any(|it| it.unseated == Some(*key)));
+        let mut is_over = false;
+        if self.net.topics.get(&id).is_some_and(|topic| self.are_all_empty(id, topic)) {
+            is_over = *ends.entry(seat).or_insert(self.end_of_wait(GRACE_S)) <= self.steady_s();
+            if !is_over {
+                self.keeper.keep_clock();
+            }
+        } else if self.net.channel(id, link).is_some_and(|it| it.denied_chain > 0) {
+            ends.remove(&seat);
+        }
+        let channels = self.net.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
+        channels.for_each(|channel| channel.has_long_been_empty = is_over);
+        if ends == before { Ok(()) } else { self.rows.put(&empty_until(), &ends) }
+    }
+
+    fn are_all_empty(&self, id: JournalId, topic: &Topic) -> bool {
         let is_empty = |mailbox: &PeerKey| {
             let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
             channels.any(|it| it.trouble == Some(Cause::Denied) && it.denied_chain == 0)
         };
         let shared = self.shared_mailboxes(id, topic).possibly;
-        let has_resigned = record.guardian.resigned_until_s.is_some();
-        (record.seats.len() == 1 && record.chain == 0)
-            && (has_resigned || (!shared.is_empty() && shared.iter().all(is_empty)))
+        !shared.is_empty() && shared.iter().all(is_empty)
     }
 
     /// Notes that no peer has journal `id` yet.
@@ -203,4 +233,8 @@ impl Node {
 
 fn ungiven() -> RowKey {
     RowKey::new(0, Table::Ungiven)
+}
+
+fn empty_until() -> RowKey {
+    ungiven().bytes(b"empty")
 }

@@ -149,8 +149,7 @@ fn an_empty_mailbox_cannot_tell_a_phone_that_it_is_only_invited() {
         assert_eq!(sync(&mut world, phone), [], "{phone}");
         wipe_both(&mut world);
         wipe(&mut world, phone);
-        // To one that never had a seat, that looks like a circle that is gone.
-        assert_eq!(sync(&mut world, phone).is_empty(), phone == SPARE[0], "{phone}");
+        assert_ne!(sync(&mut world, phone), [], "{phone}");
         // Nor can one that a phone which is out of date may have filled.
         world.wake(&[5]);
         world.only(&[]);

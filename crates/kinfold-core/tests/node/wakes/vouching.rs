@@ -12,11 +12,24 @@ fn invited() -> World {
     world
 }
 
+const DENIED: [(Cause, Option<usize>); 2] =
+    [(Cause::Denied, Some(RELAY)), (Cause::Denied, Some(RELAY + 1))];
+
 #[test]
-fn an_unused_acceptance_fails_no_wake_once_no_mailbox_has_the_journal() {
+fn an_unused_acceptance_fails_no_wake_once_no_mailbox_has_had_the_journal_for_30_days() {
     let mut world = invited();
-    wipe_both(&mut world);
-    assert_eq!(sync(&mut world, SPARE[0]), []);
+    for _ in 0..2 {
+        // The days before it has found them empty do not count, nor do those of an earlier loss.
+        world.wake(&[2, 3, 4, SPARE[0]]);
+        wipe_both(&mut world);
+        for days in [31, 29] {
+            world.pass(days * 24 * 3600);
+            assert_eq!(sync(&mut world, SPARE[0]), DENIED);
+            world.restart(SPARE[0]);
+        }
+        world.pass(2 * 24 * 3600);
+        assert_eq!(sync(&mut world, SPARE[0]), []);
+    }
     // The other one may know of a seat, which does not matter to a phone that has resigned.
     world.set_online(RELAY + 1, false);
     assert!(sync(&mut world, SPARE[0]).contains(&(Cause::Denied, Some(RELAY))));
@@ -26,17 +39,18 @@ fn an_unused_acceptance_fails_no_wake_once_no_mailbox_has_the_journal() {
 }
 
 #[test]
-fn nor_does_one_from_before_the_founders_first_wake() {
+fn nor_does_one_after_the_founders_first_wake() {
     let mut world = World::unfounded(2, |_| {});
     world.only(&[]);
     world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
     world.enlist(OWNER, Role::Friend, &[SPARE[0]]);
+    assert_eq!(sync(&mut world, SPARE[0]), DENIED);
+    assert_eq!(sync(&mut world, OWNER), []);
     assert_eq!(sync(&mut world, SPARE[0]), []);
 }
 
 #[test]
-#[should_panic(expected = "caught up without its seat")]
-fn known_issue_a_phone_that_was_seated_in_its_sleep_takes_wiped_relays_for_no_seat() {
+fn a_phone_that_was_seated_in_its_sleep_does_not_take_wiped_relays_for_no_seat() {
     let (mut world, new) = (World::new(2), SPARE[0]);
     world.only(&ROSTER);
     let phone = world.enlist(OWNER, Role::Device, &[new])[0];
@@ -45,6 +59,17 @@ fn known_issue_a_phone_that_was_seated_in_its_sleep_takes_wiped_relays_for_no_se
     assert!(world.done(OWNER, addition));
     wipe_both(&mut world);
     assert!(!sync(&mut world, new).is_empty(), "caught up without its seat");
+}
+
+#[test]
+#[should_panic(expected = "caught up without its seat")]
+fn known_issue_a_guardian_that_slept_through_the_founding_takes_wiped_relays_for_a_draft() {
+    let mut world = World::unfounded(2, |_| {});
+    world.only(&[]);
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    world.wake(&[OWNER, 2, 3, 4]);
+    wipe_both(&mut world);
+    assert!(!sync(&mut world, 6).is_empty(), "caught up without its seat");
 }
 
 /// Three relays. Each phone's list has the first two, but for what `change` does with all three.
@@ -103,17 +128,21 @@ fn a_dead_spare_is_not_needed_after_a_restart() {
     assert_eq!(sync(&mut world, OWNER), []);
 }
 
-fn tell_list(world: &World, relay: usize, list: &[usize]) {
+fn tell_list(world: &World, relay: usize, version: u64, list: &[usize]) {
     let contact = |it: &usize| Contact { key: world.peers[*it].key, address: None };
     let mailboxes = world.peers[relay].relay.as_ref().unwrap().mailboxes();
-    mailboxes.follow_list(world.peers[relay].key, &Vec::from_iter(list.iter().map(contact)));
+    mailboxes.follow_list(
+        world.peers[relay].key,
+        version,
+        &Vec::from_iter(list.iter().map(contact)),
+    );
 }
 
 #[test]
 fn a_relay_that_is_off_the_list_is_no_evidence_whoever_fills_it() {
     let mut world = World::new(2);
     world.only(&[]);
-    tell_list(&world, RELAY, &[RELAY + 1]);
+    tell_list(&world, RELAY, 1, &[RELAY + 1]);
     world.wake(&ROSTER);
     world.only(&[]);
     world.set_online(RELAY + 1, false);
@@ -125,8 +154,8 @@ fn time_off_the_list_is_a_gap_and_another_change_of_the_list_is_none() {
     for (between, left) in [(RELAY, &[][..]), (RELAY + 1, &REFILLING)] {
         let mut world = World::new(2);
         world.only(&[]);
-        tell_list(&world, RELAY, &[between]);
-        tell_list(&world, RELAY, &[RELAY, RELAY + 1]);
+        tell_list(&world, RELAY, 1, &[between]);
+        tell_list(&world, RELAY, 2, &[RELAY, RELAY + 1]);
         world.set_online(RELAY + 1, false);
         assert_eq!(sync(&mut world, SECOND), left);
         for is_other_up in [true, false] {
@@ -134,6 +163,86 @@ fn time_off_the_list_is_a_gap_and_another_change_of_the_list_is_none() {
             assert_eq!(sync(&mut world, SECOND), []);
         }
     }
+}
+
+/// Both relays follow the first version of a list that names them, and have been asked since.
+fn with_a_signed_list() -> World {
+    let mut world = World::new(2);
+    world.only(&[]);
+    tell_both(&world, 1);
+    assert_eq!(sync(&mut world, SECOND), []);
+    tend_both(&world);
+    world
+}
+
+fn tend_both(world: &World) {
+    for relay in RELAY..THIRD {
+        world.peers[relay].relay.as_ref().unwrap().mailboxes().tend(world.time(relay)).unwrap();
+    }
+}
+
+fn tell_both(world: &World, version: u64) {
+    (RELAY..THIRD).for_each(|relay| tell_list(world, relay, version, &[RELAY, RELAY + 1]));
+}
+
+#[test]
+fn a_list_that_a_stopped_relay_has_missed_counts_as_time_off_it() {
+    for (version, left) in [(1, &[][..]), (2, &[]), (3, &BOTH)] {
+        let mut world = with_a_signed_list();
+        (RELAY..THIRD).for_each(|relay| world.restart(relay));
+        tell_both(&world, version);
+        assert_eq!(sync(&mut world, SECOND), left, "{version}");
+        world.wake(&[2, 3, 4]);
+        world.only(&[]);
+        // It counts only once.
+        tend_both(&world);
+        (RELAY..THIRD).for_each(|relay| world.restart(relay));
+        tell_both(&world, version);
+        assert_eq!(sync(&mut world, SECOND), [], "{version}");
+    }
+}
+
+/// The first relay is down during a save. Then the second is lost, and the phones' lists leave it out.
+fn leave_the_first_relay_alone(world: &mut World) {
+    world.set_online(RELAY, false);
+    save_without_the_second_device(world);
+    world.restart(RELAY);
+    world.set_online(RELAY, true);
+    world.set_online(RELAY + 1, false);
+    world.peers[SECOND].config.relays.truncate(1);
+    world.restart(SECOND);
+}
+
+#[test]
+fn a_relay_that_a_list_has_left_alone_does_not_close_its_own_downtime() {
+    let mut world = with_a_signed_list();
+    leave_the_first_relay_alone(&mut world);
+    tell_list(&world, RELAY, 2, &[RELAY]);
+    assert_eq!(sync(&mut world, SECOND), [(Cause::Refilling, Some(RELAY))]);
+    world.wake(&[2, 3, 4]);
+    world.only(&[]);
+    // From then on it is an only relay, whose restart fails no wake.
+    world.restart(RELAY);
+    tell_list(&world, RELAY, 2, &[RELAY]);
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+#[should_panic(expected = "caught up without")]
+fn known_issue_a_relay_that_a_new_app_has_left_alone_does_not_close_its_own_downtime() {
+    let mut world = World::new(2);
+    leave_the_first_relay_alone(&mut world);
+    assert!(!sync(&mut world, SECOND).is_empty(), "caught up without the save");
+}
+
+#[test]
+#[should_panic(expected = "caught up without")]
+fn known_issue_a_guardian_that_reaches_only_its_own_apps_relay_has_not_caught_up() {
+    let mut world = with_a_guardians_own_relay();
+    save_without_the_second_device(&mut world);
+    (RELAY..THIRD).for_each(|relay| world.set_online(relay, false));
+    assert!(!sync(&mut world, 6).is_empty(), "caught up without the save");
 }
 
 #[test]
