@@ -21,8 +21,8 @@ new report, and the seat shows as lost only after 7 days.
 
 **After an old data folder** (old-folder-says-recoverable and old-folder-fakes-silence, found by the tester of the core under load and faults, a model). Proofs are in the vault,
 and the reports that void them are in the folder, so `health` went from false back to true. A phone that falls behind now counts no earlier proof as fresh, as after a reboot.
-Each such report moves the vault on, so a folder without it is behind. The folder also has the start of each silence, and an old folder's is forgotten.
-The cost is that `health` is unknown after a restore or a repair until a quorum has woken, and that a restore begins the 7 days of a silence again.
+Each such report moves the vault on, so a folder without it is behind.
+The cost is that `health` is unknown after a restore or a repair until a quorum has woken.
 Tests: `a_data_folder_from_before_three_seats_were_lost_does_not_make_it_recoverable` and `an_old_data_folder_makes_no_guardian_silent`.
 
 The first fixes acted only when `health` was called, and began a silence at the last proof. The tester of addresses and restores (a model) got round both
@@ -30,3 +30,6 @@ The first fixes acted only when `health` was called, and began a silence at the 
 
 The first fix also caused endless traffic, in hostile `moves` seed 94001495 at 9b7b5ac. Each call of `health` that said "not recoverable" led to a new challenge, each
 proof to a new report from a copy of that guardian, and so on. `health` no longer has that effect, and the seed passes.
+
+**The start of each silence** is in the vault too (old-folder-clears-silence and upgrade-makes-guardians-silent, found by the testers of the clients' record and of upgrades, models). It was a row. Forgetting an
+old folder's row made a lost guardian look sound for another week, and believing the row of 0.5.0 made five sound ones look silent. The cost is about 190 bytes of a device's vault. The test is `nor_does_it_end_a_guardians_silence`.

@@ -32,3 +32,7 @@ Naming the key in the mark would spare other pipelines, but miss `get a | gzip |
 
 **A bystander** (other-pipe-uses-up-mark, found by the tester of the clients' record, a model). Another `put` with an empty pipe deleted a failed `get`'s mark, to be refused only once. The slow
 pipeline of that `get` then found none, and replaced the value. A mark is now made read-only when it is spent, and stays. The test is `a_failure_stops_one_later_empty_pipe_and_still_its_own_pipeline`.
+
+**A quick failure** (quick-busy-get-passes-filter, from the same tester). A `get` that failed before `put` had looked, behind a filter that prints something for no input, passed for an earlier command's: 77 of 300 runs on a
+loaded machine. A failed `get` into a pipe now ends 100 ms later, and dates its mark halfway. Any mark that is newer than the pipe then counts. The pipe's age is its time of access, since writes change the others.
+The test is `an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe`.

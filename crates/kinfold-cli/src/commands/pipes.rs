@@ -23,6 +23,9 @@ use crate::source::{Steady, spool};
 const MARK: &str = "read-";
 /// The commands of one pipeline start within this time of each other.
 const START_SPREAD: Duration = Duration::from_secs(1);
+/// A `get` that fails ends only this much later. Its mark is dated halfway, and so is newer than the
+/// pipes of its own pipeline and older than those of the next.
+const LINGER: Duration = Duration::from_millis(100);
 
 /// Does a read that prints to standard output, so that a `put` can tell if it failed or was killed.
 pub fn marked(globals: &Globals, read: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -35,11 +38,12 @@ pub fn marked(globals: &Globals, read: impl FnOnce() -> Result<()>) -> Result<()
         }
         Err(Failure { kind, .. }) => {
             let _ = mark.set_len((kind == Kind::Invalid).into());
-            let _ = mark.set_modified(SystemTime::now());
+            let _ = mark.set_modified(SystemTime::now() + LINGER / 2);
             // This one stops each `put` that the others would.
             for earlier in path.parent().into_iter().flat_map(failures) {
                 let _ = fs::remove_file(earlier.path);
             }
+            std::thread::sleep(LINGER);
         }
     }
     result
@@ -108,9 +112,10 @@ impl Fed {
     fn new(pipe: Steady, home: &Path) -> Result<Self> {
         let (folder, found) = (run_folder(home)?, pipe.metadata()?);
         let (began, earlier) = (SystemTime::now(), failures(&folder));
-        // A pipe with no name is as old as its pipeline, in which `put` may start late.
+        // A pipe with no name is as old as its pipeline, in which `put` may start late. Writing to it
+        // may change its other times.
         let nameless = File::from(OwnedFd::from(io::pipe()?.0)).metadata()?;
-        let made = if found.dev() == nameless.dev() { found.modified()? } else { began };
+        let made = if found.dev() == nameless.dev() { found.accessed()? } else { began };
         let (prefix, start) = (prefix(&found), made.min(began)..began);
         Ok(Self { pipe, folder, prefix, start, earlier, is_empty: true })
     }
@@ -123,6 +128,7 @@ impl Fed {
         failures(&self.folder).iter().any(|failed| {
             let fits = self.is_empty || failed.is_mistyped || is_named(&failed.path, &self.prefix);
             !self.earlier.contains(failed)
+                || failed.at > self.start.start
                 || (fits && just_before.contains(&failed.at))
                 || (self.is_empty && spend(&failed.path).unwrap_or(false))
         })
@@ -181,21 +187,22 @@ mod tests {
 
     #[test]
     fn an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe() {
-        let cuts = |pipe: Option<&str>, content: &str, is_empty, age_s| {
+        let cuts = |pipe: Option<&str>, content: &str, is_empty, age_ms| {
             let home = home();
             let input = Steady::new(File::open("/dev/null").unwrap()).unwrap();
             let name = pipe.map_or(prefix(&input.metadata().unwrap()), String::from);
             fs::write(run_folder(home.path()).unwrap().join(name), content).unwrap();
             let fed = Fed::new(input, home.path()).unwrap();
-            let began = fed.earlier[0].at + Duration::from_secs(age_s);
+            let began = fed.earlier[0].at - LINGER / 2 + Duration::from_millis(age_ms);
             Fed { start: began..began, is_empty, ..fed }.may_be_cut()
         };
         let other = Some("read-0-");
         for (pipe, content, is_empty) in [(None, "", false), (other, "x", false), (other, "", true)]
         {
-            assert!(cuts(pipe, content, is_empty, 0));
-            assert_eq!(cuts(pipe, content, is_empty, 3), is_empty);
+            assert!(cuts(pipe, content, is_empty, 100));
+            assert_eq!(cuts(pipe, content, is_empty, 3_000), is_empty);
         }
-        assert!(!cuts(other, "", false, 0));
+        assert!(!cuts(other, "", false, 100));
+        assert!(cuts(other, "", false, 0), "this `get` had not ended when the pipe was made");
     }
 }

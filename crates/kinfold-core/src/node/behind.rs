@@ -93,8 +93,12 @@ impl Node {
             && self.parked(journal.id)?.is_empty();
         if (unsure, awaits_large) != (device.unsure, device.awaits_large) {
             let device = &mut self.keeper.record_mut(journal.id)?.device;
+            let was_refusing = device.unsure && !device.awaits_large;
             (device.unsure, device.awaits_large) = (unsure, awaits_large);
             self.emit(Event::Settled(journal.id));
+            if was_refusing {
+                self.emit(Event::Changed(None));
+            }
         }
         Ok(())
     }

@@ -204,9 +204,6 @@ impl Node {
                 self.rows.delete_range(&table, &table.clone().end())?;
             }
         }
-        if self.own_journal() == Some(journal.id) {
-            self.expect_no_answers()?;
-        }
         self.unsay(journal, doubt)?;
         self.shed_foreign_keys(journal)?;
         if self.is_repairing(journal.id) { Ok(()) } else { self.fall_behind(journal) }

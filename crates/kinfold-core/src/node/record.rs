@@ -30,7 +30,7 @@ pub(super) struct Record {
     pub mailboxes: Vec<Contact>,
     /// Where each of their relays last gave it a link. No token pushes those out.
     pub reached: Vec<Contact>,
-    /// Those of them that tokens named only behind the shared ones, as their senders' own.
+    /// Those of them that tokens named only behind the shared ones, or that the journal has left.
     pub fallbacks: Vec<PeerKey>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
@@ -173,6 +173,8 @@ pub(super) struct Setting {
     pub first_s: u64,
     /// Each seat that was reported lost, with the steady time of the first challenge after that.
     pub reported: Vec<(SeatKey, u64)>,
+    /// For each guardian, the steady time of the oldest challenge that it may not have met.
+    pub unanswered: Vec<(SeatKey, u64)>,
 }
 
 /// A time by both clocks.

@@ -6,7 +6,7 @@ use super::access::is_member;
 use super::{Access, Quota};
 use crate::chain::Beginning;
 use crate::fact::Run;
-use crate::journal::{Admission, Journal, Verdict};
+use crate::journal::{Admission, Branch, Journal, Place, Verdict};
 use crate::limits::{PARKED_HEADS_MAX, PARKED_RECEIPTS_MAX};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Statement};
@@ -190,14 +190,19 @@ impl Intake<'_> {
     }
 
     /// Whether a quorum's receipts wait for `run`. It may then use the reserve, or pending facts that
-    /// came first would keep an acknowledged one out.
+    /// came first would keep an acknowledged one out. While a delete is pending, one receipt is enough:
+    /// full guardians that each took a different last save could store none of each other's for it.
     fn is_vouched_for(&self, run: &Run) -> bool {
         let names = |head: &Head| head.log == run.log && head.seq >= run.first;
         let vouching = self.parked.iter().filter(|(id, receipt)| {
             *id == self.journal.id && receipt_heads(receipt).iter().any(names)
         });
         let authors = BTreeSet::from_iter(vouching.map(|(_, receipt)| receipt.author));
+        let is_pending_delete = |(tip, branch): (Place, &Branch)| {
+            branch.tip.log.is_spare() && !self.journal.root.settled.has(tip)
+        };
         authors.len() >= self.journal.epoch.quorum().max(1)
+            || (!authors.is_empty() && self.journal.live_branches().any(is_pending_delete))
     }
 
     /// Keeps a genuine receipt until its facts arrive, if there is room.

@@ -280,3 +280,21 @@ fn a_wake_lasts_until_a_revocation_has_tried_the_addresses_of_its_note() {
         );
     }
 }
+
+#[test]
+fn a_phone_leaves_its_link_to_a_relay_to_which_a_new_list_gives_another_address() {
+    let mut world = World::new(2);
+    let right = mislead(&mut world, OWNER);
+    let moved = std::mem::replace(&mut world.peers[OWNER].config.relays, right);
+    world.restart(OWNER);
+    world.only(&[OWNER]);
+    let set = |node: &mut Node| {
+        node.set_relays(moved.clone());
+        Ok(())
+    };
+    world.call(OWNER, set).unwrap();
+    let stored = world.counters(PHONES).facts_stored;
+    world.put(OWNER, "note", b"hello");
+    world.run();
+    assert_eq!(world.counters(PHONES).facts_stored, stored, "the old machine was given the save");
+}

@@ -172,6 +172,25 @@ fn an_old_data_folder_makes_no_guardian_silent() {
 }
 
 #[test]
+fn nor_does_it_end_a_guardians_silence() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.call(OWNER, Node::check_health).unwrap();
+    let folder = world.peers[OWNER].disk.snapshot();
+    for _ in 0..10 {
+        world.wake(&[2, 3, 4, 5, OWNER]);
+        sleep(&mut world, DAY_S);
+    }
+    world.wake(&[2, 3, 4, 5, OWNER]);
+    assert_eq!(troubles(&mut world), [Trouble::Silent]);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&folder);
+    world.restart(OWNER);
+    world.wake(&[OWNER]);
+    assert_eq!(troubles(&mut world), [Trouble::Silent]);
+}
+
+#[test]
 fn setting_the_clock_makes_no_guardian_silent() {
     for days in [-40, -8, 8, 40] {
         let mut world = World::new(1);

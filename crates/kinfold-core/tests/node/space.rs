@@ -3,6 +3,7 @@
 mod full;
 mod nearly_full;
 mod spare;
+mod split;
 
 use kinfold_core::limits::{GRACE_S, UNASKED_WAIT_S};
 use kinfold_core::*;

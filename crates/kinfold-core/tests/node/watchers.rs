@@ -19,6 +19,23 @@ fn a_device_says_when_it_can_be_read_again_though_no_key_has_changed() {
 }
 
 #[test]
+fn and_so_it_does_after_a_folder_that_lacks_only_a_pending_save() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let folder = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "other", b"pending");
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_data(&folder);
+    world.restart(OWNER);
+    assert!(world.get(OWNER, "note", Scope::Latest).is_err());
+    world.peers[OWNER].events.clear();
+    world.only(&[OWNER]);
+    assert!(world.peers[OWNER].events.contains(&Event::Changed(None)));
+    assert!(world.get(OWNER, "note", Scope::Latest).is_ok());
+}
+
+#[test]
 fn a_devices_own_objection_changes_its_questions() {
     let mut world = World::new(1);
     world.recover(SPARE[0], &[2]);

@@ -136,7 +136,7 @@ impl Node {
         if ready && !self.has_base_in_doubt(journal)? {
             let record = &mut self.keeper.record_mut(journal.id)?.device;
             (record.ready, record.needs_base, record.wants_challenge) = (true, false, true);
-            self.expect_no_answers()?;
+            self.expect_no_answers(journal)?;
             self.bind_view(journal)?;
             self.emit(crate::Event::Changed(None));
             // It cannot save until its recovery is done, at the end of these duties.

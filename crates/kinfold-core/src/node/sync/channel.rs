@@ -163,11 +163,16 @@ impl Channel {
         self.expect(0, false);
     }
 
+    /// The same, and only the answer to a new question makes the peer level.
+    pub fn ask_again(&mut self) {
+        self.is_outdated = true;
+        self.doubt();
+    }
+
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        (self.is_outdated, self.gap, self.is_disk_full) = (true, None, false);
-        self.effort = Effort::default();
-        self.doubt();
+        (self.gap, self.is_disk_full, self.effort) = (None, false, Effort::default());
+        self.ask_again();
     }
 
     /// Notes that this phone holds `digest`. If the peer does too, nothing is left to do.

@@ -62,7 +62,8 @@ impl Node {
     }
 
     /// Replaces the list of relays, and ends the links of peers that join or leave it, because
-    /// what they may read has changed.
+    /// what they may read has changed. A relay with a new address is dialled there: its old machine
+    /// may run on, but the other members have left it.
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
         let before = std::mem::replace(&mut self.config.relays, relays);
         let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
@@ -70,6 +71,15 @@ impl Node {
         let links = self.net.links.iter().filter(|(_, link)| changed(link.session.peer));
         for link in links.map(|(id, _)| *id).collect::<Vec<_>>() {
             self.close_link(link);
+        }
+        let moved = self.config.relays.iter().filter(|relay| !before.contains(relay));
+        let moved = Vec::from_iter(moved.map(|relay| relay.key));
+        let links = self.net.links.iter().filter(|(_, link)| moved.contains(&link.session.peer));
+        for link in Vec::from_iter(links.map(|(id, _)| *id)) {
+            self.reconnect(link);
+        }
+        for (_, peer) in self.net.peers.iter_mut().filter(|(key, _)| moved.contains(key)) {
+            peer.round = Round::default();
         }
         self.net.topics.values_mut().for_each(|topic| topic.mailboxes.clear());
         self.due.extend(self.journals());

@@ -32,6 +32,9 @@ impl Node {
             topic.channels.iter().any(|it| it.reader.peer == *key && it.gap == Some(Gap::Moved))
         };
         let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
+        let left =
+            named.clone().map(|it| it.key).filter(has_moved).filter(|it| !listed.contains(it));
+        let left = Vec::from_iter(left.filter(|key| !self.is_fallback(id, *key)));
         let mut named = BTreeSet::from_iter(named.map(|it| it.key).filter(|key| !has_moved(key)));
         if named.iter().chain(&listed).any(|key| !has_moved(key) && !self.is_fallback(id, *key)) {
             named.retain(|key| !self.is_fallback(id, *key));
@@ -41,7 +44,17 @@ impl Node {
             true => [&others[..], &listed].concat(),
             false => Vec::from_iter(named.iter().copied()),
         };
-        Shared { surely: if others.is_empty() { listed } else { Vec::from_iter(named) }, possibly }
+        let surely = match others.is_empty() {
+            // The list that has moved the journal is none that this phone follows.
+            true if !left.is_empty() && !self.follows_operator() => left,
+            true => listed,
+            false => Vec::from_iter(named),
+        };
+        Shared { surely, possibly }
+    }
+
+    fn follows_operator(&self) -> bool {
+        !self.config.spare_relays.is_empty()
     }
 
     /// The mailboxes of journal `id`: those of this phone's list, and those that a token named. The
@@ -161,6 +174,16 @@ impl Node {
         if !is_full(&reached) || listed.contains(&relay) {
             reached.push(relay);
             self.keeper.record_mut(id)?.reached = reached;
+        }
+        Ok(())
+    }
+
+    /// Makes a fallback of a token's relay that says the journal has moved. It may soon be stopped,
+    /// and would then count as a shared mailbox again.
+    pub(super) fn note_moved(&mut self, id: JournalId, relay: PeerKey) -> Result<()> {
+        let is_named = self.keeper.record(id)?.mailboxes.iter().any(|it| it.key == relay);
+        if is_named && self.follows_operator() && !self.is_fallback(id, relay) {
+            self.keeper.record_mut(id)?.fallbacks.push(relay);
         }
         Ok(())
     }

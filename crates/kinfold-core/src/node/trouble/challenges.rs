@@ -5,22 +5,18 @@ use crate::limits::GRACE_S;
 use crate::node::health::proof_slot;
 use crate::node::record::{Moment, Setting};
 use crate::node::{DAY_S, Node};
-use crate::rows::{RowKey, Table};
 use crate::statement::{Kind, Slot};
 use crate::{Result, SeatKey};
 
 /// A guardian that leaves challenges unanswered for longer than this counts as silent.
 const ANSWER_WITHIN_S: u64 = 7 * DAY_S;
 
-/// For each guardian, the steady time of the oldest challenge that it may not have met.
-type Unanswered = Vec<(SeatKey, u64)>;
-
 impl Node {
     /// Notes the challenge that is about to be made, and starts the clock of each guardian that has
     /// met all earlier ones.
     pub(in crate::node) fn expect_answers(&mut self, journal: &Journal, now: Moment) -> Result<()> {
         let last = self.setting(journal)?;
-        let (mut unanswered, mut reported) = (Unanswered::new(), Vec::new());
+        let (mut unanswered, mut reported) = (Vec::new(), Vec::new());
         for seat in journal.epoch.circle.guardians.iter().map(|seat| seat.key) {
             let unanswered_s = self.unanswered_s(journal, seat)?;
             unanswered.push((seat, now.steady_s.saturating_sub(unanswered_s)));
@@ -31,16 +27,23 @@ impl Node {
         }
         let last = last.filter(|last| self.now.boot.continues(last.boot));
         let first_s = last.map_or(now.steady_s, |last| last.first_s);
-        let setting =
-            Setting { dealt: journal.epoch.dealt, boot: self.now.boot, first_s, reported };
+        let setting = Setting {
+            dealt: journal.epoch.dealt,
+            boot: self.now.boot,
+            first_s,
+            reported,
+            unanswered,
+        };
         self.keeper.record_mut(journal.id)?.device.setting = Some(setting);
-        self.rows.put(&unanswered_key(), &unanswered)
+        Ok(())
     }
 
-    /// Forgets the challenges that this phone made before it was last removed, in another identity,
-    /// or with a data folder that has been put back.
-    pub(in crate::node) fn expect_no_answers(&mut self) -> Result<()> {
-        self.rows.delete(&unanswered_key())
+    /// Forgets the challenges that this phone made before it was last removed.
+    pub(in crate::node) fn expect_no_answers(&mut self, journal: &Journal) -> Result<()> {
+        if let Some(setting) = &mut self.keeper.record_mut(journal.id)?.device.setting {
+            setting.unanswered.clear();
+        }
+        Ok(())
     }
 
     /// Whether answers to the last challenge can no longer show that a recovery would work.
@@ -107,7 +110,7 @@ impl Node {
     /// For how long a guardian has left challenges unanswered that it could have met.
     fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<u64> {
         let challenged = self.keeper.record(journal.id)?.device.challenged;
-        let unanswered = self.rows.get::<Unanswered>(&unanswered_key())?.unwrap_or_default();
+        let unanswered = self.setting(journal)?.map(|last| last.unanswered).unwrap_or_default();
         let has_met = self.proved(journal, seat)? == Some(challenged);
         let Some(since_s) = time_of(&unanswered, seat).filter(|_| !has_met) else { return Ok(0) };
         let until_s = if self.is_void(journal)? { challenged.steady_s } else { self.steady_s() };
@@ -138,9 +141,4 @@ fn report_slot(seat: SeatKey) -> Slot {
 
 fn time_of(times: &[(SeatKey, u64)], seat: SeatKey) -> Option<u64> {
     times.iter().find(|(of, _)| *of == seat).map(|(_, time_s)| *time_s)
-}
-
-/// Under no journal's number, so that it outlasts a repair.
-fn unanswered_key() -> RowKey {
-    RowKey::new(0, Table::Unanswered)
 }

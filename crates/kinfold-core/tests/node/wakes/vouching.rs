@@ -327,3 +327,68 @@ fn a_recoverys_wait_begins_at_a_guardians_own_relay_only_after_a_week() {
         assert!(world.done(new, recovery));
     }
 }
+
+#[test]
+fn an_answer_on_a_link_that_has_since_fallen_silent_closes_no_gap() {
+    let mut world = World::new(2);
+    world.only(&[6]);
+    world.hold_frames(RELAY + 1);
+    world.restart(RELAY);
+    world.run_for(2_000);
+    world.only(&[]);
+    world.set_online(RELAY + 1, false);
+    assert_eq!(sync(&mut world, SECOND), REFILLING);
+}
+
+/// The second device knows the first two relays only from its invitation, and a list has moved them.
+fn with_a_moved_journal() -> World {
+    let mut world = with_another_app(&[SECOND], 0);
+    [RELAY, RELAY + 1].into_iter().for_each(|old| tell_list(&world, old, 1, &[THIRD, THIRD + 1]));
+    world.propose(SECOND, Operation::CancelDeletion);
+    world
+}
+
+#[test]
+fn a_tokens_relay_that_has_said_moved_is_no_shared_one_once_it_is_stopped() {
+    let mut world = with_a_moved_journal();
+    let config = &mut world.peers[SECOND].config;
+    config.spare_relays = config.relays.clone();
+    world.restart(SECOND);
+    world.wake(&[SECOND]);
+    world.only(&[]);
+    set_shared_online(&mut world, false);
+    assert_eq!(sync(&mut world, SECOND), []);
+}
+
+#[test]
+fn a_phone_that_follows_no_operator_does_not_take_its_own_relays_for_the_new_ones() {
+    assert!(!sync(&mut with_a_moved_journal(), SECOND).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "caught up without the save")]
+fn known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_through_a_spare() {
+    let mut world = with_a_third_relay(|_, config, all| config.spare_relays = all[2..].to_vec());
+    set_shared_online(&mut world, false);
+    save_without_the_second_device(&mut world);
+    [RELAY, RELAY + 1].into_iter().for_each(|relay| world.restart(relay));
+    set_shared_online(&mut world, true);
+    let is_short = !sync(&mut world, SECOND).is_empty();
+    assert!(is_short || world.settled(SECOND, "note") == [b"new"], "caught up without the save");
+}
+
+#[test]
+#[should_panic(expected = "the guardians have left the journal")]
+fn known_issue_guardians_whose_app_gets_other_relays_keep_those_of_their_ward() {
+    let mut world = with_another_app(&[], 0);
+    let contact =
+        |it: usize| Contact { key: world.peers[it].key, address: Some(cluster::address(it)) };
+    let others = [THIRD, THIRD + 1].map(contact);
+    for guardian in [2, 3, 4] {
+        world.peers[guardian].config.relays = others.to_vec();
+        world.restart(guardian);
+    }
+    let save = world.put(OWNER, "note", b"new");
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, save), "the guardians have left the journal");
+}
