@@ -62,14 +62,7 @@ it hit. Having every write name all that it replaces: that costs each save a loo
 ## Found since, by the tester of repairs (a model)
 
 **Fixed:** second-rescue-undoes-delete, which this rule caused. A backup brought parked rows back after their rescue, and a later delete dismissed only the lost copy. A write now dismisses
-its phone's logs up to their real tips. Test: `a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_its_rescue`. If none of such a log is held, the vault forgets it, and the cure misses it.
+its phone's logs up to their real tips. Test: `a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_its_rescue`. The vault keeps the last 16 logs of which nothing is held too.
 
-**Open, with no attempt yet:**
-
-| Case | Cause | Cure to try |
-| --- | --- | --- |
-| copied-film-overfills-journal, copied-photo-never-frees-quota | Chunks name no parents, so only a value's last run is parked. Its copy writes every chunk again, and nothing releases the first ones. | Let the copy name the chunks that are held. |
-| returned-save-stays-lost (caused by this rule) | A fact counts as lost until the log's real tip is held, and that tip may be a rescued original that no peer had. | Keep the last position that was really lost. |
-| two-copies-both-show (caused by this rule) | Two copies of one original never replace each other. | Keep the one in the latest log. |
-
+The rest of its finds are in [stand-in-revived-replaced-value.md](stand-in-revived-replaced-value.md) and [copy-counted-beside-its-original.md](copy-counted-beside-its-original.md).
 The rule stays, since the bugs that it cured undid deletes and erased edits.

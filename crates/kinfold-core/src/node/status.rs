@@ -48,8 +48,9 @@ impl Node {
                 // A rescue has lowered such a tip by the facts that it saved. Those may come back
                 // without the lost one, and then pass it.
                 let landmarks = node.keeper.landmarks(journal.id);
-                let real = landmarks.and_then(|it| it.real_tips.get(&head.log)).copied();
-                let is_short = head.fact == FactId::default() && real > last;
+                let rescued = landmarks.and_then(|it| it.rescued_logs.get(&head.log));
+                let is_short = head.fact == FactId::default()
+                    && rescued.is_some_and(|it| it.last_lost > last.unwrap_or(0));
                 let lacked = head.seq.saturating_sub(last.unwrap_or(0)).max(is_short.into());
                 missing += lacked;
                 lost_tips.extend((lacked > 0).then_some(*head));

@@ -1,5 +1,6 @@
 //! A repair deletes no sound row, and works in small steps (R14).
 
+mod copies;
 mod model;
 mod remainders;
 mod returning;
@@ -25,12 +26,37 @@ fn hit(world: &mut World, phone: usize, table: u8, nth: usize) {
     world.scrub(phone);
 }
 
+/// Saves a value that is to be hit, and returns its place among the rows of runs.
+fn put_one_to_hit(world: &mut World) -> usize {
+    let runs = |world: &World| {
+        let rows = world.peers[OWNER].disk.snapshot();
+        Vec::from_iter(rows.rows().filter(|it| it.0[5] == RUNS).map(|it| it.0.to_vec()))
+    };
+    let before = runs(world);
+    world.put(OWNER, "hit", b"lost");
+    runs(world).iter().position(|row| !before.contains(row)).unwrap()
+}
+
 fn runs(world: &World, phone: usize) -> usize {
     world.peers[phone].disk.snapshot().rows().filter(|(key, _)| key[5] == RUNS).count()
 }
 
 fn prefixes(rows: &Snapshot) -> usize {
     rows.rows().map(|(key, _)| key[4]).filter(|it| *it > 0).collect::<BTreeSet<_>>().len()
+}
+
+/// Kills the owner's wake once it has made `after` syncs, and says whether it made that many.
+fn wake_and_kill(world: &mut World, after: u32) -> bool {
+    world.peers[OWNER].failures.clear();
+    let error = DiskError::Failed("power".into());
+    let fault = Fault { point: Point::Sync, after, error, lands: true };
+    world.peers[OWNER].disk.set_fault(Some(fault));
+    world.peers[OWNER].backs_off = true;
+    world.wake(&[OWNER]);
+    world.peers[OWNER].disk.set_fault(None);
+    let was_killed = world.peers[OWNER].failures.pop().is_some();
+    world.restart(OWNER);
+    was_killed
 }
 
 fn wipe_relay(world: &mut World) {

@@ -54,7 +54,8 @@ impl Node {
         let shown = match scope {
             Scope::History => self.earlier_puts(journal, key, newest, None, history_max)?,
             Scope::Latest | Scope::Settled => {
-                let (mut current, orphans) = self.current(journal, key, newest, scope)?;
+                let (current, orphans) = self.current(journal, key, newest, scope)?;
+                let mut current = distinct_puts(journal, &current);
                 current.extend(orphans);
                 current
             }
@@ -179,6 +180,17 @@ impl Node {
         }
         Ok((kept, replaced))
     }
+}
+
+/// The puts among a key's `current` writes. Of several copies of one save, which never replace each
+/// other, only the latest counts.
+pub(super) fn distinct_puts(journal: &Journal, current: &[Write]) -> Vec<Write> {
+    let puts = current.iter().filter(|write| write.bytes.is_some());
+    let has_later_copy = |write: &Write| {
+        let mut copies = puts.clone().filter(|it| it.original == write.original);
+        write.original.is_some() && copies.any(|it| it.head(journal) > write.head(journal))
+    };
+    puts.clone().filter(|write| !has_later_copy(write)).cloned().collect()
 }
 
 /// Contexts that start with this are the library's own.

@@ -12,7 +12,6 @@ use super::read::gone;
 use super::write::Lost;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
-use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::{Table, missing};
 use crate::{Error, Head, Key, Lane, Result, SeatKey};
@@ -171,8 +170,7 @@ impl Node {
         let (save, mut spans) = (journal.head_at(&mut self.rows, place)?, Vec::new());
         for index in 0.. {
             let Some(chunk) = self.chunk(journal, &save, index)? else { break };
-            let copy = self.write_fact(journal, Lane::Bulk, true, &chunk, Vec::new(), 0)?;
-            Span::extend(&mut spans, copy.seq);
+            self.write_chunk(journal, key, &mut spans, &chunk)?;
             self.announce(journal, None)?;
         }
         self.write_mutation(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost)

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use super::body::{Mutation, Value};
-use super::index::{RESERVED, check_key};
+use super::index::{RESERVED, check_key, distinct_puts};
 use super::write::Lost;
 use super::writes::Write;
 use crate::journal::{Cut, Journal, Place};
@@ -47,9 +47,8 @@ impl Node {
     /// save would replace them all.
     pub fn discard_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
-            let (mut current, _) = node.split_orphan(journal, orphan)?;
-            current.retain(|write| write.bytes.is_some());
-            match &current[..] {
+            let (current, _) = node.split_orphan(journal, orphan)?;
+            match &distinct_puts(journal, &current)[..] {
                 [] => node.write_mutation(
                     journal,
                     &orphan.key,

@@ -89,12 +89,14 @@ impl Node {
                     self.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
                 let chunk = key.decrypt(&index.to_be_bytes(), &cipher).ok_or_else(missing)?;
                 self.rows.delete_range(&row, &row.clone().next())?;
-                self.write_chunk(&mut spans, &chunk)?;
+                self.add_chunk(&upload.key, &mut spans, &chunk)?;
             }
             self.rows.has_dropped = true;
         }
-        cut_into_chunks(&mut upload.buffer, bytes, |chunk| self.write_chunk(&mut spans, chunk))?;
-        self.write_chunk(&mut spans, &upload.buffer)?;
+        cut_into_chunks(&mut upload.buffer, bytes, |chunk| {
+            self.add_chunk(&upload.key, &mut spans, chunk)
+        })?;
+        self.add_chunk(&upload.key, &mut spans, &upload.buffer)?;
         self.mutate(&upload.key, Lane::Bulk, Value::Chunks { bytes: upload.bytes, spans }, lost)
     }
 
@@ -153,12 +155,10 @@ impl Node {
         Ok(())
     }
 
-    fn write_chunk(&mut self, spans: &mut Vec<Span>, chunk: &[u8]) -> Result<()> {
-        let head = self.with_unsealed(self.own()?, |node, journal| {
-            node.write_fact(journal, Lane::Bulk, true, chunk, Vec::new(), 0)
-        })?;
-        Span::extend(spans, head.seq);
-        Ok(())
+    fn add_chunk(&mut self, key: &Key, spans: &mut Vec<Span>, chunk: &[u8]) -> Result<()> {
+        self.with_unsealed(self.own()?, |node, journal| {
+            node.write_chunk(journal, key, spans, chunk)
+        })
     }
 }
 

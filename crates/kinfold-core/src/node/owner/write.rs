@@ -14,6 +14,7 @@ use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
 use crate::node::record::advance;
+use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Phase, Result, SeatKey};
@@ -66,7 +67,9 @@ impl Node {
         // Past the quota, each chunk also pays for its row's position in each branch.
         let chunk_bytes =
             CHUNK_OVERHEAD_BYTES + pepper_bytes(journal) + journal.root.branches.len() as u64;
-        let beside_bytes = chunks * chunk_bytes + chunks.min(1) * LAST_FACT_BYTES_MAX;
+        let parents_bytes = journal.live_branches().count() as u64 * FACT_OVERHEAD_BYTES;
+        let beside_bytes =
+            chunks * chunk_bytes + chunks.min(1) * (parents_bytes + LAST_FACT_BYTES_MAX);
         self.check_room(journal, bytes + beside_bytes, 0).map(drop)
     }
 
@@ -104,21 +107,10 @@ impl Node {
         value: Value<'_>,
         lost: Lost,
     ) -> Result<Head> {
-        if self.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
-            self.seal(journal)?;
-        }
-        self.index_waiting(journal)?;
+        let (parents, dismissed) = self.place_write(journal, key, lane, lost)?;
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let is_delete = matches!(value, Value::Deleted);
-        let mut parents = self.seen(journal)?;
-        // If those heads are all the tips, and no log has ended, the key's writes add nothing.
-        let is_above_all = parents.len() >= journal.root.branches.len()
-            && journal.epoch.removal == 0
-            && journal.branches().all(|(_, branch)| branch.tip.log.device_stream() == 0);
-        let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
-        let dismissed = self.dismissed(journal, &writes, lost)?;
-        parents.extend(self.replaced(journal, key, writes, &parents)?);
         let plain = Mutation::encode(key, value, self.now.wall_s, dismissed.as_ref());
         if must_fit
             && self.used_bytes(journal) + weight_bytes(journal, &plain)
@@ -132,6 +124,46 @@ impl Node {
             return self.seal(journal).map(|()| head);
         }
         self.write_fact(journal, lane, false, &plain, parents, 0)
+    }
+
+    /// Adds a chunk to the `spans` of a value of `key`. The first names the value's parents. So a
+    /// repair parks a value whole, and leaves no chunks behind that would count beside its copy (R14).
+    pub(super) fn write_chunk(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        spans: &mut Vec<Span>,
+        chunk: &[u8],
+    ) -> Result<()> {
+        let parents = match spans.is_empty() {
+            true => self.place_write(journal, key, Lane::Bulk, Lost::Keep)?.0,
+            false => Vec::new(),
+        };
+        Span::extend(spans, self.write_fact(journal, Lane::Bulk, true, chunk, parents, 0)?.seq);
+        Ok(())
+    }
+
+    /// The parents of the next write of `key` in `lane`, and what it dismisses.
+    fn place_write(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        lane: Lane,
+        lost: Lost,
+    ) -> Result<(Vec<Head>, Option<Dismissed>)> {
+        if self.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
+            self.seal(journal)?;
+        }
+        self.index_waiting(journal)?;
+        let mut parents = self.seen(journal)?;
+        // If those heads are all the tips, and no log has ended, the key's writes add nothing.
+        let is_above_all = parents.len() >= journal.root.branches.len()
+            && journal.epoch.removal == 0
+            && journal.branches().all(|(_, branch)| branch.tip.log.device_stream() == 0);
+        let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
+        let dismissed = self.dismissed(journal, &writes, lost)?;
+        parents.extend(self.replaced(journal, key, writes, &parents)?);
+        Ok((parents, dismissed))
     }
 
     pub(super) fn seal(&mut self, journal: &mut Journal) -> Result<()> {
@@ -324,20 +356,7 @@ impl Node {
         writes: &[Write],
         own: Lost,
     ) -> Result<Option<Dismissed>> {
-        let mut lost = Vec::new();
-        let real_tips = self.keeper.landmarks(journal.id).map(|it| &it.real_tips);
-        for head in &self.keeper.record(journal.id)?.device.written {
-            // A backup may bring back the parked saves for which a rescue has lowered the tip.
-            let seq = head.seq.max(real_tips.and_then(|it| it.get(&head.log)).map_or(0, |it| *it));
-            if own == Lost::Dismiss
-                && journal.highest(head.log) < seq
-                && journal.removal_of(&mut self.rows, head.log.seat)?.is_none()
-            {
-                // A rescue has lowered such a tip, so a lost save may be at any later position.
-                let is_lowered = head.fact == crate::FactId::default();
-                lost.push((head.log, if is_lowered { u32::MAX.into() } else { seq }));
-            }
-        }
+        let lost = if own == Lost::Dismiss { self.lost_logs(journal)? } else { Vec::new() };
         let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
         let held = held.filter(|(log, _)| !journal.epoch.has_device(log.seat));
         let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
@@ -355,6 +374,30 @@ impl Node {
             }
         }
         Ok((logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect()))
+    }
+
+    /// This phone's logs of which it lacks the end, each with a position that covers all of it.
+    /// Those that matter most come last.
+    fn lost_logs(&mut self, journal: &Journal) -> Result<Dismissed> {
+        let written = &self.keeper.record(journal.id)?.device.written;
+        // A backup may bring back the parked saves for which a rescue has lowered or dropped the tip.
+        let rescued = self.keeper.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
+        let mut ends = BTreeMap::from_iter(rescued.map(|(log, it)| (*log, it.real_tip)));
+        for head in written {
+            let end = ends.entry(head.log).or_default();
+            *end = head.seq.max(*end);
+        }
+        let mut lost = Vec::new();
+        for (log, end) in ends.into_iter().filter(|(log, end)| journal.highest(*log) < *end) {
+            if journal.removal_of(&mut self.rows, log.seat)?.is_none() {
+                // A rescue has lowered such a tip, so a lost save may be at any later position.
+                let is_lowered =
+                    written.iter().any(|it| it.log == log && it.fact == FactId::default());
+                lost.push((log, if is_lowered { u32::MAX.into() } else { end }));
+            }
+        }
+        lost.sort_by_key(|(log, _)| written.iter().rposition(|it| it.log == *log));
+        Ok(lost)
     }
 
     fn append(

@@ -113,15 +113,7 @@ fn kill_amid_the_copies(saves: impl Fn(&mut World), check: impl Fn(&mut World)) 
         saves(&mut world);
         hit(&mut world, OWNER, RUNS, held);
         world.wake(&[OWNER, 2, 3, 4]);
-        world.peers[OWNER].failures.clear();
-        let error = DiskError::Failed("power".into());
-        let fault = Fault { point: Point::Sync, after, error, lands: true };
-        world.peers[OWNER].disk.set_fault(Some(fault));
-        world.peers[OWNER].backs_off = true;
-        world.wake(&[OWNER]);
-        world.peers[OWNER].disk.set_fault(None);
-        let was_killed = world.peers[OWNER].failures.pop().is_some();
-        world.restart(OWNER);
+        let was_killed = wake_and_kill(&mut world, after);
         world.only(&ROSTER);
         assert_eq!(world.status(OWNER).lost_facts, 1, "after {after}");
         check(&mut world);

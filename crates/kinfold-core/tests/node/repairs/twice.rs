@@ -15,17 +15,6 @@ enum Later {
 
 const LATER: [Later; 4] = [Later::Nothing, Later::Put, Later::PutIfNew, Later::Delete];
 
-/// Saves a value that is to be hit, and returns its place among the rows of runs.
-fn put_one_to_hit(world: &mut World) -> usize {
-    let runs = |world: &World| {
-        let rows = world.peers[OWNER].disk.snapshot();
-        Vec::from_iter(rows.rows().filter(|it| it.0[5] == RUNS).map(|it| it.0.to_vec()))
-    };
-    let before = runs(world);
-    world.put(OWNER, "hit", b"lost");
-    runs(world).iter().position(|row| !before.contains(row)).unwrap()
-}
-
 /// `between` other saves come before each write, so that either log may be the longer.
 fn check(later: Later, is_parked_too: bool, between: [usize; 2], bytes_each: usize) {
     let (mut world, key) = (World::new(1), Key::from("note"));

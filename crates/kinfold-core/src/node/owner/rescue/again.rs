@@ -42,6 +42,8 @@ struct Plan {
     /// By log: the facts of its last run that are not lost. They count once that run is deleted, so
     /// that a kill does not count them twice.
     rescued: BTreeMap<LogId, u64>,
+    /// The positions of the facts so far that are not lost.
+    sound: BTreeSet<(LogId, u64)>,
 }
 
 impl Node {
@@ -69,7 +71,7 @@ impl Node {
                 let segment: Segment = node.rows.need(&row)?;
                 let ancestry = plan.ancestries.entry(segment.run.log).or_default();
                 journal.trace(&mut node.rows, row.journal_number(), &segment, ancestry)?;
-                let (facts, run) = (node.rescue_run(journal, &segment, &plan)?, segment.run);
+                let (facts, run) = (node.rescue_run(journal, &segment, &mut plan)?, segment.run);
                 if plan.interleaved.contains(&run.log) {
                     *plan.rescued.entry(run.log).or_default() += facts;
                     return Ok(());
@@ -92,7 +94,7 @@ impl Node {
         }
         self.parked(id)?.into_iter().try_for_each(|old| self.unpark_if_empty(id, old))?;
         self.seal_own().and_then(|()| self.commit())?;
-        self.keeper.note_rescued(id, below);
+        self.keeper.note_rescued(id, below, &plan.sound);
         Ok(())
     }
 
@@ -208,16 +210,20 @@ impl Node {
     }
 
     /// Returns how many facts its writes have that are saved again, or that a later write replaces.
-    fn rescue_run(&mut self, journal: &mut Journal, segment: &Segment, plan: &Plan) -> Result<u64> {
+    fn rescue_run(
+        &mut self,
+        journal: &mut Journal,
+        segment: &Segment,
+        plan: &mut Plan,
+    ) -> Result<u64> {
         let (Segment { run, index }, mut facts) = (segment, 0);
         for (seq, &fact) in (run.first..).zip(&index.ids).filter(|it| is_write(run, it.0)) {
             let plain = self.open_parked(journal, run, seq)?.unwrap_or_default();
             let Some(write) = well_formed(&plain) else { continue };
             let parked = Head { log: run.log, seq, fact };
             let chunks = chunks_of(&write.value).filter(|seq| *seq > journal.highest(run.log));
-            let count = 1 + chunks.count() as u64;
+            let positions = Vec::from_iter(chunks.chain([seq]).map(|seq| (run.log, seq)));
             if self.has_chunks(journal, run.log, &write.value)? {
-                facts += count;
                 let last = plan.last.get(&key_hash(&write));
                 if let Some(&is_overtaken) = last.and_then(|it| it.get(&(run.log, seq))) {
                     self.copy(journal, parked, write, &plan.ancestries[&run.log], is_overtaken)?;
@@ -226,8 +232,12 @@ impl Node {
                 // A rescue that was killed had deleted the chunks of its last copy.
                 let newest = self.newest(journal, &Key::new(write.context, write.name))?;
                 let original = Some(write.original.unwrap_or(parked));
-                facts += if newest.iter().any(|it| it.original == original) { count } else { 0 };
+                if newest.iter().all(|it| it.original != original) {
+                    continue;
+                }
             }
+            facts += positions.len() as u64;
+            plan.sound.extend(positions);
         }
         Ok(facts)
     }

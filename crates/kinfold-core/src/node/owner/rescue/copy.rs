@@ -107,10 +107,12 @@ impl Node {
 
         let (slack_bytes, mut spans) = (self.slack_bytes(), Vec::new());
         let value = if is_dismissed { Value::Deleted } else { write.value };
+        // Its first fact names the parents, as that of any large value does.
+        let mut parents = journal.heads(&mut self.rows, &follows)?;
         for seq in chunks_of(&value) {
             let chunk = self.plain_at(journal, parked.log, seq)?.ok_or_else(gone)?;
-            let copy =
-                self.write_fact(journal, Lane::Bulk, true, &chunk, Vec::new(), slack_bytes)?;
+            let parents = std::mem::take(&mut parents);
+            let copy = self.write_fact(journal, Lane::Bulk, true, &chunk, parents, slack_bytes)?;
             Span::extend(&mut spans, copy.seq);
             self.announce(journal, None)?;
         }
@@ -126,7 +128,6 @@ impl Node {
         if !is_dismissed {
             encode_into(&mut plain, &write.original.unwrap_or(parked));
         }
-        let parents = journal.heads(&mut self.rows, &follows)?;
         self.write_fact(journal, parked.log.lane, false, &plain, parents, slack_bytes).map(drop)
     }
 

@@ -1,6 +1,8 @@
 #!/bin/bash
-# P51. A large value that a repair has saved again must stop counting against the quota once it is deleted, as any other does.
-H=$(dirname "$(realpath "$0")"); source "$H/../../faults/json.bash"
+# P50, P51. A large value that was pending at the upgrade must count once against the quota after a repair has saved it again.
+# The second argument is the program of 0.6.0 or 0.5.0.
+NEW=$(realpath "$1"); OLD=$(realpath "$2")
+H=$(dirname "$(realpath "$0")"); source "$H/../../faults/json.bash" "$OLD"
 # Saves a filler value, and notes some of its stored bytes. `rot` flips one bit in those, wherever they are by then.
 filler() { cp "$1/data/store-tree" before; head -c 64000 /dev/urandom > scan; k "$1" put "$2" --file scan >/dev/null || exit 2; python3 - "$@" <<'P' || exit 2
 import sys
@@ -17,13 +19,10 @@ for at in hits: f.seek(at); f.write(bytes([now[at] ^ 1]))
 sys.exit(not hits)
 P
 [ "$(k "$1" scrub | jq .damage)" != null ] || exit 2; }
-source "$H/../../faults/days.bash"; DAY=0; k() { local h=$1; shift; on_day $DAY "$K" --home "$D/$h" --json --quiet "$@"; }
 G="g1 g2 g3 g4 g5"; phone ann $G; found ann $G
-filler ann scan; head -c 10000000 /dev/urandom | k ann put film >/dev/null || exit 2      # offline
-[ -n "${CONTROL:-}" ] || rot ann scan
+relay_down 0; relay_down 1; [ -z "${CONTROL:-}" ] || K=$NEW
+filler ann scan; head -c 5000000 /dev/urandom | k ann put film >/dev/null || exit 2       # offline
+K=$NEW; relay_up 0; relay_up 1; rot ann scan
 rounds 4 ann $G; wake ann; [ "$(state ann film)" = acknowledged ] || exit 2
-show ann space; k ann delete film >/dev/null || exit 2; rounds 2 ann $G
-for DAY in $(seq 0 15 300); do rounds 2 ann $G; done
-show ann space
-want "whole megabytes in use, 300 days after the delete" "$(($(k ann space | jq .used_bytes) / 1000000))" 0
+want "whole megabytes in use" "$(($(k ann space | jq .used_bytes) / 1000000))" 5
 exit $BAD

@@ -1,0 +1,166 @@
+//! A save that a repair makes again counts as one with its original: in the quota, in reads, and in
+//! the count of lost facts.
+
+use super::*;
+
+const FILM_BYTES: usize = 1_500_000;
+
+/// Damages the run that `hit` is in, which comes before `save`. Both are pending.
+fn park_behind_a_lost_save(world: &mut World, save: impl Fn(&mut World)) {
+    world.only(&[]);
+    let row = put_one_to_hit(world);
+    save(world);
+    hit(world, OWNER, RUNS, row);
+}
+
+fn assert_film_counts_once(world: &mut World) {
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(world.settled(SECOND, "film") == [bytes(1, FILM_BYTES)]);
+    for phone in ROSTER {
+        let used_bytes = world.status(phone).bytes as usize;
+        assert!(used_bytes < FILM_BYTES + 50_000, "phone {phone} counts {used_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_large_value_that_is_saved_again_counts_once_and_fits_where_it_did() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 2_000_000);
+    park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "film", &bytes(1, FILM_BYTES)));
+    assert_film_counts_once(&mut world);
+    assert_eq!(world.status(OWNER).lost_facts, 1);
+    let note = world.put(OWNER, "note", b"small");
+    world.run();
+    assert!(world.acked(OWNER, note));
+}
+
+#[test]
+fn a_streamed_value_that_is_saved_again_counts_once() {
+    let mut world = World::new(1);
+    park_behind_a_lost_save(&mut world, |world| {
+        let stream = |node: &mut Node| {
+            let mut upload = node.begin_put(&"film".into())?;
+            node.write(&mut upload, &bytes(1, FILM_BYTES))?;
+            node.finish_put(upload)
+        };
+        world.call(OWNER, stream).unwrap();
+    });
+    assert_film_counts_once(&mut world);
+}
+
+/// The first copy follows `note`, which the second damage takes.
+#[test]
+fn a_large_copy_that_is_saved_again_counts_once() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
+    world.put(OWNER, "note", b"early");
+    park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "film", &bytes(1, FILM_BYTES)));
+    hit(&mut world, OWNER, RUNS, 0);
+    let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+    world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+    world.only(&ROSTER);
+    assert!(world.settled(OWNER, "film") == [bytes(1, FILM_BYTES)]);
+    let status = world.status(OWNER);
+    assert!((status.bytes as usize) < FILM_BYTES + 50_000, "it counts {} bytes", status.bytes);
+    assert_eq!(status.lost_facts, 2);
+}
+
+/// A sleeping guardian has the save that is hit, but none of those behind it.
+fn lost_facts_once_the_hit_save_is_back(loses_last: bool) -> u64 {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let row = put_one_to_hit(&mut world);
+    world.wake(&[OWNER, 6]);
+    world.only(&[]);
+    wipe_relay(&mut world);
+    world.put(OWNER, "note", b"sound");
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    let backup = world.peers[OWNER].disk.snapshot();
+    if loses_last {
+        world.put(OWNER, "last", b"lost");
+        world.peers[OWNER].disk.restore_data(&backup);
+        world.restart(OWNER);
+    }
+    hit(&mut world, OWNER, RUNS, row);
+    world.only(&ROSTER[..6]);
+    assert_eq!(world.status(OWNER).lost_facts, 1 + u64::from(loses_last));
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(["hit", "note", "photo"].map(|key| world.settled(OWNER, key).len()), [1; 3]);
+    world.status(OWNER).lost_facts
+}
+
+#[test]
+fn a_damaged_save_that_comes_back_is_no_longer_lost() {
+    assert_eq!([false, true].map(lost_facts_once_the_hit_save_is_back), [0, 1]);
+}
+
+/// A sleeping guardian has the first copy, and a backup then brings the parked rows back.
+#[test]
+fn a_save_that_is_made_again_twice_shows_once_and_one_write_replaces_it() {
+    let mut world = World::new(1);
+    park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "note", b"text"));
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.wake(&[OWNER, 2, 3, 4, OWNER, 6]);
+    world.only(&[]);
+    wipe_relay(&mut world);
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    world.only(&ROSTER[..6]);
+    let shown = |world: &mut World, phone, scope| {
+        let versions = world.call(phone, |node| node.get(&"note".into(), scope)).unwrap();
+        Vec::from_iter(versions.iter().map(|it| it.save))
+    };
+    let second_copy = shown(&mut world, OWNER, Scope::Settled);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(shown(&mut world, OWNER, Scope::History).len(), 2);
+    for (phone, scope) in itertools::iproduct!([OWNER, SECOND], [Scope::Latest, Scope::Settled]) {
+        assert_eq!(shown(&mut world, phone, scope), second_copy);
+    }
+    world.call(SECOND, |node| node.put_if(&"note".into(), b"edit", &second_copy)).unwrap();
+    world.run();
+    assert_eq!(world.settled(OWNER, "note"), [b"edit"]);
+}
+
+#[test]
+#[should_panic = "a save that is back counts as lost"]
+fn known_issue_a_damaged_save_that_comes_back_after_a_killed_rescue_is_no_longer_lost() {
+    for after in 0..8 {
+        let mut world = World::new(1);
+        park_behind_a_lost_save(&mut world, |world| {
+            world.wake(&[OWNER, 6]);
+            world.only(&[]);
+            wipe_relay(world);
+            for film in 0..3 {
+                world.put(OWNER, &format!("title {film}"), b"small");
+                world.put(OWNER, &format!("film {film}"), &bytes(film, FILM_BYTES));
+            }
+        });
+        world.wake(&[OWNER, 2, 3, 4]);
+        wake_and_kill(&mut world, after);
+        world.only(&ROSTER[..6]);
+        world.only(&ROSTER);
+        assert_eq!(["hit", "title 2", "film 2"].map(|it| world.settled(OWNER, it).len()), [1; 3]);
+        assert_eq!(world.status(OWNER).lost_facts, 0, "a save that is back counts as lost");
+    }
+}
+
+/// The receipts come first, then the chunks, and the parked edit is in before it comes again.
+#[test]
+fn a_parked_run_that_is_taken_in_amid_a_fetch_is_acknowledged_in_that_wake() {
+    for nth in 0..3 {
+        let mut world = World::new(1);
+        world.only(&[]);
+        world.put(SECOND, "early", b"small");
+        world.put(SECOND, "photo", &bytes(1, 70_000));
+        world.put(SECOND, "photo", b"edit");
+        world.wake(&[SECOND, OWNER]);
+        world.wake(&[SECOND, 2, 3, 4]);
+        world.only(&[]);
+        hit(&mut world, OWNER, RUNS, nth);
+        world.only(&[OWNER]);
+        assert!(world.settled(OWNER, "photo") == [b"edit"], "run {nth}");
+    }
+}

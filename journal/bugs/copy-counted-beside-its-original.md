@@ -1,0 +1,28 @@
+# A repair's copy was counted beside its original
+
+**Found by** the tester of repairs (a model). These follow from [copy-did-not-stand-for-its-original.md](copy-did-not-stand-for-its-original.md).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A large value counted twice against the quota, for good. If that overfilled the journal, it stayed pending and puts failed (copied-film-overfills-journal, copied-photo-never-frees-quota). | Only a value's last fact named its parents. So a repair parked that and took the chunks in, and the copy wrote them again. | The first chunk names the parents, in a save, a copy and a kept orphan alike. The value is parked whole, and its rows go once it is saved again. |
+| A damaged save came back from a relay, and was still reported as lost (returned-save-stays-lost). | A fact counted as lost until the log's real tip was held, though that tip had been saved again. | After a rescue has committed, the vault notes the last position that it did not save again. Only that must be held. |
+| A save that was made again twice, around a restore, showed as two equal values (two-copies-both-show). | Two copies of one original never replace each other. | Of current puts that name one original, reads show the one in the latest log. |
+
+**Why R1 and R5 stay sound.** A value's last fact has the same ancestors as before. Its chunks are written in the same flush, so they settle nothing that the
+value would not. What replaces what is unchanged: the earlier copy is only left out of reads, by a rule that looks at nothing but the key's current writes.
+So no compaction can drop it, and the next write of the key replaces both.
+
+**Tests.** `tests/node/repairs/copies.rs`, each seen to fail before. The first 6,000 stories of `seeded.rs` pass. The file also has a test of
+[receipts-missed-a-repairs-facts.md](receipts-missed-a-repairs-facts.md), which story 6320 showed too.
+
+**Cost.** A large value reads its key's writes twice, and needs 64 more bytes of room for each live log. Until the copy is made, all its chunks count among the lost facts. The vault
+keeps two numbers for each rescued log. Two copies of one save both count against the quota until their key is written again, and both are in its history.
+
+**What is left.**
+
+- Chunks that 0.6.0 or 0.5.0 wrote name no parents. So a value that is pending at the upgrade, and behind damage before any peer has it, still counts twice (`old-film-counts-twice`).
+- A rescue that is killed notes nothing, and the next one no longer sees the rows that it had deleted. If the damaged save then comes back, one fact can still be reported as lost.
+  Noting positions before the commit would hide a real loss instead.
+
+**Given up.** Having the copy name the held chunks, or letting a compaction free them. Either would cure old chunks too. But a value would then rest on, or end, the chunks of
+a write that no replica holds, and that may still come back. One wrong survey would drop an acknowledged value's body (see [unseen-is-not-garbage.md](unseen-is-not-garbage.md)).
