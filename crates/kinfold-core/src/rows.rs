@@ -90,6 +90,7 @@ pub(crate) enum Table {
     /// Number 0: the journal that this phone has founded, until it first gives the genesis away.
     Ungiven = 44,
     /// Among parked rows: the tip of each branch that they were numbered by.
+    /// And by seat: that this phone still had it once they were parked.
     Legend = 45,
     /// On a device: where the facts are that none of its keys opens.
     Unreadable = 50,
