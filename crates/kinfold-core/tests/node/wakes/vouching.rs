@@ -332,9 +332,12 @@ fn a_recoverys_wait_begins_at_a_guardians_own_relay_only_after_a_week() {
 fn an_answer_on_a_link_that_has_since_fallen_silent_closes_no_gap() {
     let mut world = World::new(2);
     world.only(&[6]);
+    // After this it listens to the second one, and so has nothing to ask it.
+    world.restart(RELAY);
+    world.run_for(20_000);
     world.hold_frames(RELAY + 1);
     world.restart(RELAY);
-    world.run_for(2_000);
+    world.run_for(8_000);
     world.only(&[]);
     world.set_online(RELAY + 1, false);
     assert_eq!(sync(&mut world, SECOND), REFILLING);
