@@ -22,7 +22,7 @@ nothing. It repeats the lists of the writes that it replaces, so a compaction of
   of which the write descends from a successor. The chain and the write's own ancestors fix both.
 - **No view goes back.** The rule only lets a later write replace an earlier one, whichever settles first.
 - **A thief gains nothing.** A list cannot reach a log that is still being written. All that it can replace, a delete could too.
-- **Old facts mean the same.** A write with no list replaces no settled write that it did not, and still hides all earlier seats' orphans.
+- **Old facts mean the same.** A write with no list replaces no settled write that it did not, and still hides the earlier seats' orphans that have no list either.
 
 `tests/node/live/model.rs` checks it on real nodes, in all 120 orders of two writes, two wakes and the end of the seat, for a put, a delete and a
 removal: a settled put is a value unless a settled write's author was shown it. The other tests are in `tests/node/live.rs`. Six runs of
@@ -33,7 +33,7 @@ corrected copy reads both with `--nth`, asserts the same, and still fails on 0.6
 
 **Cost.** One byte a save, and about four for each log listed. The wire is at version 4, since 0.6.0 would pass over such a fact. Once a seat or a
 log has ended, each save reads its key from the index. An orphan that arrives after its key was written is shown, last, until the key is
-written again. A write that would list over 64 logs lists none.
+written again. A write lists at most 64 logs, the orphans' first. If it needs more and its key has writes in over 64 logs, it lists none.
 
 **Given up.** Naming the orphan as a parent: that settles the log below it, a thief's writes too. Letting every write under a later key replace a
 departed seat's settled writes: that drops an edit which nobody saw, and changes what old journals show. Answering `busy` until the other device's
@@ -59,3 +59,7 @@ had checked only that its own latest view had replaced those. If the edit that d
 The device now saves the delete only if a settled write in a main lane has replaced all of the key that is live in that log (`an_acknowledged_value_below_an_orphan_stays_while_its_edit_is_pending`).
 Otherwise the orphan stays hidden as in 0.6.0, and is a concurrent value if it ever settles (`known_issue_an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced`).
 Waiting for a large edit to settle was given up, since a metered device would still get the delete without it. A list that names one position alone would change R5 for every write.
+
+**An old write hid saves from after the upgrade** (old-write-hides-later-save, found by the same tester). A removed tablet was upgraded, saved offline and was added again, and `wait` said that all was acknowledged.
+No write of 0.6.0 can have held an orphan that has a list, so it now hides none. Only a key with writes in over 64 logs keeps the old rule, since today's writes may list nothing there. The test is
+`an_old_write_hides_no_orphan_of_this_release_and_no_list_keeps_that_from_being_discarded`. The older tests of discards now write their orphans as 0.6.0 did.

@@ -42,7 +42,7 @@ pub(super) struct Mutation<'a> {
 /// seat had left, and that would settle a thief's writes too, or they went with its data folder.
 pub(super) type Dismissed = Vec<(LogId, u64)>;
 
-/// The most logs that one write lists. A write that would need more lists none.
+/// The most logs that one write lists. If its key has writes in more, one that needs more lists none.
 pub(super) const DISMISSED_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]

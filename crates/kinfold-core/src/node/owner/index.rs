@@ -96,7 +96,7 @@ impl Node {
         newest: Vec<Write>,
         scope: Scope,
     ) -> Result<(Vec<Write>, Vec<Write>)> {
-        let (mut writes, mut orphans) = (Vec::new(), Vec::new());
+        let (mut writes, mut orphans, branches) = (Vec::new(), Vec::new(), newest.len());
         for write in newest {
             if scope != Scope::Latest {
                 writes.extend(self.settled_write(journal, key, &write)?);
@@ -113,11 +113,8 @@ impl Node {
         for orphan in self.rank(journal, orphans)?.0 {
             let mut is_dismissed = false;
             for write in &current {
-                is_dismissed |= match write.dismissed {
-                    Some(_) => write.dismisses(journal, &mut self.rows, &orphan)?,
-                    // It does not say which orphans its author held, so it ends them all.
-                    None => write.follows_end_of(journal, &mut self.rows, &orphan)?,
-                };
+                is_dismissed |= write.dismisses(journal, &mut self.rows, &orphan)?
+                    || write.hides(journal, &mut self.rows, &orphan, branches)?;
             }
             shown.extend((!is_dismissed).then_some(orphan));
         }

@@ -368,7 +368,9 @@ impl Node {
         let mut logs = BTreeMap::new();
         for (log, seq) in held.chain(earlier).chain(lost.into_iter().rev().take(DISMISSED_MAX / 2))
         {
-            if !is_settled(log, seq) {
+            // A thief's list must not crowd out the orphans that this write can name.
+            let fits = logs.len() < DISMISSED_MAX || writes.len() > DISMISSED_MAX;
+            if (fits || logs.contains_key(&log)) && !is_settled(log, seq) {
                 let last = logs.entry(log).or_default();
                 *last = seq.max(*last);
             }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::body::{Dismissed, decode_end, lists};
+use super::body::{DISMISSED_MAX, Dismissed, decode_end, lists};
 use crate::ids::encode_into;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
@@ -102,9 +102,18 @@ impl Write {
             || self.follows_end_of_seat(journal, rows, log.seat)?)
     }
 
-    /// Whether its data key is from after the end of the seat that wrote `other`.
-    pub fn follows_end_of(&self, journal: &Journal, rows: &mut Rows, other: &Self) -> Result<bool> {
-        self.follows_end_of_seat(journal, rows, other.head(journal).log.seat)
+    /// Whether it has no list, and so ends `orphan` as one that its author may have held. No write of
+    /// 0.6.0 held one that has a list. Today's have none only if the key has too many `branches`.
+    pub fn hides(
+        &self,
+        journal: &Journal,
+        rows: &mut Rows,
+        orphan: &Self,
+        branches: usize,
+    ) -> Result<bool> {
+        Ok(self.dismissed.is_none()
+            && (orphan.dismissed.is_none() || branches > DISMISSED_MAX)
+            && self.follows_end_of_seat(journal, rows, orphan.head(journal).log.seat)?)
     }
 
     fn follows_end_of_seat(&self, journal: &Journal, rows: &mut Rows, seat: u32) -> Result<bool> {

@@ -3,7 +3,7 @@
 use super::*;
 use crate::ids::encode;
 use crate::journal::{Admission, Verdict};
-use crate::{Lane, Scope};
+use crate::{Lane, LogId, Scope};
 
 const KEYS: [&str; 2] = ["discarded", "edited"];
 
@@ -19,7 +19,7 @@ impl Stage {
         let mut stage = Self::new();
         stage.found()?;
         stage.seat(NEWCOMER, Role::Device)?;
-        let (id, stolen) = (stage.story.journal, stage.key(NEWCOMER));
+        let stolen = stage.key(NEWCOMER);
         stage.node(OWNER).propose(Operation::AddDevice(stolen))?;
         stage.finish_operations(OWNER)?;
         stage.rounds(2)?;
@@ -32,24 +32,33 @@ impl Stage {
         stage.node(OWNER).propose(Operation::RemoveDevice(stolen))?;
         stage.wake_all_but_the_tablet()?;
         for &key in keys {
-            let save = stage.node(NEWCOMER).put(&key.into(), b"thief")?;
-            let run = stage.node(NEWCOMER).with(id, |node, journal| {
-                let place = journal.find(&mut node.rows, &save)?.expect("it was just saved");
-                Ok(journal.run_from(&mut node.rows, place)?.run)
-            })?;
-            for device in [OWNER, TABLET] {
-                stage.node(device).with(id, |node, journal| {
-                    let terms = Admission::UNLIMITED;
-                    let verdict =
-                        journal.offer_run(&mut node.rows, run.clone(), run.ids(id), terms)?;
-                    assert_eq!(verdict, Verdict::Stored);
-                    node.due.insert(id);
-                    Ok(())
-                })?;
-                stage.wake(&[device])?;
-            }
+            stage.add_orphan(&encode(&("", key, 1u8, &b"thief"[..], 0u8)))?;
         }
         Ok(stage)
+    }
+
+    /// Has the removed device write `plain`, and gives that to the two others.
+    fn add_orphan(&mut self, plain: &[u8]) -> Result<()> {
+        let id = self.story.journal;
+        let save = self.node(NEWCOMER).with(id, |node, journal| {
+            let parents = journal.heads(&mut node.rows, &journal.root.settled)?;
+            node.write_fact(journal, Lane::Main, false, plain, parents, 0)
+        })?;
+        let run = self.node(NEWCOMER).with(id, |node, journal| {
+            let place = journal.find(&mut node.rows, &save)?.expect("it was just saved");
+            Ok(journal.run_from(&mut node.rows, place)?.run)
+        })?;
+        for device in [OWNER, TABLET] {
+            self.node(device).with(id, |node, journal| {
+                let terms = Admission::UNLIMITED;
+                let verdict = journal.offer_run(&mut node.rows, run.clone(), run.ids(id), terms)?;
+                assert_eq!(verdict, Verdict::Stored);
+                node.due.insert(id);
+                Ok(())
+            })?;
+            self.wake(&[device])?;
+        }
+        Ok(())
     }
 
     /// The owner has edited an acknowledged value, with an orphan above it, as 0.6.0 did.
@@ -186,4 +195,25 @@ fn an_orphan_above_a_value_that_a_settled_edit_has_replaced_is_dismissed() -> Re
 fn known_issue_an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced() {
     let stage = Stage::with_an_old_edit(Lane::Bulk).unwrap();
     assert_eq!(stage.note_once_the_orphan_settles().unwrap(), [b"mine"], "the orphan is back");
+}
+
+#[test]
+fn an_old_write_hides_no_orphan_of_this_release_and_no_list_keeps_that_from_being_discarded()
+-> Result<()> {
+    for count in [0, 64] {
+        let mut stage = Stage::with_orphans(&[])?;
+        let (id, plain) = (stage.story.journal, encode(&("", "note", 1u8, &b"mine"[..], 0u8)));
+        let owner = stage.node(OWNER);
+        owner.with(id, |node, it| node.write_fact(it, Lane::Main, false, &plain, Vec::new(), 0))?;
+        let log = |seat| LogId { seat, stream: 0, lane: Lane::Main };
+        let list = Vec::from_iter((100..100 + count).map(|seat| (log(seat), 1u64)));
+        stage.add_orphan(&encode(&("", "note", 1u8, &b"later"[..], 0u8, list)))?;
+        stage.upgrade_owner()?;
+
+        let orphans = stage.node(OWNER).orphans(None, 9)?;
+        assert_eq!(orphans.len(), 1);
+        stage.node(OWNER).discard_orphan(&orphans[0])?;
+        assert!(stage.node(OWNER).orphans(None, 9)?.is_empty());
+    }
+    Ok(())
 }

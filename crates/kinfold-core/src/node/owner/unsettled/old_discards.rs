@@ -69,8 +69,7 @@ impl Node {
             let log = orphan.head(journal).log;
             let (mut is_hidden, mut is_open) = (false, true);
             for write in &current {
-                is_hidden |= write.dismissed.is_none()
-                    && write.follows_end_of(journal, &mut self.rows, &orphan)?;
+                is_hidden |= write.hides(journal, &mut self.rows, &orphan, newest.len())?;
                 is_open &= !write.dismisses(journal, &mut self.rows, &orphan)?;
             }
             if is_hidden
