@@ -10,7 +10,10 @@ into a data folder was ignored.
 **Fix.** The header notes a fingerprint of the old files' lengths and change times. The copy starts again if that differs, if 0.6.0 began
 it, or if the half-made tree is damaged. The old files stop counting in one rename, and until then a finished copy starts again too.
 An old store with rows that turns up later stops the opening, with a message that says how to choose. An empty one, which 0.5.0 leaves
-when it is run by mistake, is deleted. The vault's file is converted straight after the store, and 0.5.0 then refuses the home.
+when it is run by mistake, is deleted. The vault's file is converted just before that rename, and 0.5.0 then refuses the home.
+
+It was first converted after the store. A kill between the two let 0.5.0 begin an empty store and confirm saves in it (killed-upgrade-splits-saves, found by the tester of upgrades, a model). The test is
+`a_store_of_an_earlier_release_counts_until_the_vault_is_converted`. Converting it before the copy would shut 0.5.0 out of a home that has no room for the upgrade.
 
 Killing the real program at each sync, and going on with 0.5.0, found a hole in the first version of this. The renamed database was
 deleted before the header said that the copy was over, so a store that 0.5.0 made in between replaced the copy.

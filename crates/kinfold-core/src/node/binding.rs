@@ -315,6 +315,8 @@ impl Keeper {
             let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
             if std::mem::take(&mut self.has_old_binding) {
                 unbind(rows)?;
+                // An earlier release named no journal.
+                self.own_named = None;
             }
             // A new vault leaves the row of a restored store as it is.
             if self.own_named != self.bound.own.journal {

@@ -40,10 +40,14 @@ impl Home {
             Some(locked) => check_name(&self.folder, locked.lock_file())?,
             None => self.lock = Some(Folder::open_bare(&self.folder)?),
         }
-        let store = FileStore::open(&folder_in_home(&self.folder, "data")?, self.cache_bytes)?;
+        let open_vault = || FileVault::open(&folder_in_home(&self.folder, "vault")?);
+        // Loading the vault raises its file's format, which 0.5.0 refuses.
+        let fence = || if self.vault.is_some() { Ok(()) } else { open_vault()?.load().map(drop) };
+        let data = folder_in_home(&self.folder, "data")?;
+        let store = FileStore::open_fencing(&data, self.cache_bytes, fence)?;
         let vault: Box<dyn Vault> = match &self.vault {
             Some(vault) => Box::new(vault.clone()),
-            None => Box::new(FileVault::open(&folder_in_home(&self.folder, "vault")?)?),
+            None => Box::new(open_vault()?),
         };
         let Start { relays, seed, now, repair } = start;
         let config = Config { relays, ..self.config.clone() };

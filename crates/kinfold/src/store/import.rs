@@ -55,8 +55,11 @@ impl FileStore {
         Ok(!is_current && has_database(&self.folder)?)
     }
 
-    /// Finishes the copy, if one has begun.
-    pub(super) fn import(&mut self) -> Result<(), DiskError> {
+    /// Finishes the copy, if one has begun, and calls `fence` before the old files stop counting.
+    pub(super) fn import(
+        &mut self,
+        fence: impl FnOnce() -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
         if let Some(Import::Copying { row, .. } | Import::CopyingUnchecked(row)) =
             self.tree.header.import
         {
@@ -67,6 +70,7 @@ impl FileStore {
             self.tree.header.is_suspect |= !is_whole;
             self.tree.header.import = Some(Import::Copied);
             self.checkpoint()?;
+            fence()?;
             self.retire()?;
         }
         // The old files go only after this, since they are how a copy is told from the only store.

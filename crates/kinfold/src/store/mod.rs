@@ -83,6 +83,16 @@ impl FileStore {
     /// Fails with [`DiskError::InUse`] if it is open already, here or in another process. A damaged
     /// store opens, and every call but [`Store::salvage`] then reports the damage.
     pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self, DiskError> {
+        Self::open_fencing(dir, cache_bytes, || Ok(()))
+    }
+
+    /// The same, and calls `fence` once a store of 0.5.0 is copied, while its files still count.
+    /// That must keep 0.5.0 from going on, since it would find no store and begin a second.
+    pub(crate) fn open_fencing(
+        dir: &Path,
+        cache_bytes: usize,
+        fence: impl FnOnce() -> Result<(), DiskError>,
+    ) -> Result<Self, DiskError> {
         let folder = Folder::open(dir)?;
         let sectors = Arc::new(Sectors::open(&folder)?);
         let is_marked = folder.lock_file().metadata().at(dir)?.len() > 0;
@@ -118,7 +128,7 @@ impl FileStore {
             if is_marked {
                 unless_full(store.tree.cut_uncommitted())?;
             }
-            store.import()?;
+            store.import(fence)?;
             store.check()
         });
         match opened {

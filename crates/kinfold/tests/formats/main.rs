@@ -19,6 +19,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use kinfold::store::{FileDepot, FileStore};
+use kinfold::{Phone, PhoneOptions};
 use kinfold_core::{Bin, Depot, Key, Node, Phase, Scope, Store};
 use serde_json::{Value, json};
 
@@ -185,5 +186,37 @@ fn as_copies_they_keep_their_facts_and_lose_their_seats() {
                 (Phase::SeatLost, expected[name]["facts"][0].clone())
             );
         }
+    }
+}
+
+/// Or 0.5.0 could still open the home, and would begin an empty store in it.
+#[tokio::test]
+async fn a_store_of_an_earlier_release_counts_until_the_vault_is_converted() {
+    let home = tempfile::tempdir().unwrap();
+    copy_folder(&fixtures().join("0.5.0/owner"), home.path());
+    let options = || PhoneOptions { online: false, ..PhoneOptions::new(home.path()) };
+    let obstacle = home.path().join("vault/vault.999999");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(Phone::open(options()).await.is_err());
+    assert!(home.path().join("data/store").exists());
+
+    fs::remove_dir(obstacle).unwrap();
+    Phone::open(options()).await.unwrap().close().await.unwrap();
+    assert!(!home.path().join("data/store").exists());
+}
+
+/// A backup that is restored without its vault would otherwise guess which journal was its own.
+#[test]
+fn an_upgraded_store_names_its_own_journal() {
+    const OWN_JOURNAL: [u8; 7] = [0, 0, 0, 0, 0, 1, 0];
+    for (folder, _) in releases() {
+        let home = folder.path().join("owner");
+        let mut phone = open(&home, Opening::InPlace);
+        let journal = phone.own_journal().unwrap();
+        phone.put(&"note".into(), b"").unwrap();
+        phone.flush().unwrap();
+        drop(phone);
+        let row = FileStore::open(&home.join("data"), 1 << 20).unwrap().get(&OWN_JOURNAL).unwrap();
+        assert!(row.is_some_and(|row| row.ends_with(&journal.0)));
     }
 }
