@@ -48,7 +48,8 @@ pub(crate) enum Body {
     OldProof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial },
     /// Standing: a guardian is catching up and needs these heads, or has caught up since (R14).
     Behind(Option<Vec<Head>>),
-    /// A newcomer of a proposed set has lost that seat's key. Its phone's key signs.
+    /// A newcomer of a proposed set has lost that seat's key, or a guardian who stays cannot open
+    /// its new share. Its phone's key signs.
     Unready(ProposalId),
     /// Standing: the holder's phone has been removed from its owner's devices, so its seat counts
     /// no more. The seat signs this in advance, for its owner's other devices to deliver.

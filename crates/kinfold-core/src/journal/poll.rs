@@ -23,6 +23,8 @@ pub(crate) struct Poll {
     pub decliners: BTreeSet<(ProposalId, SeatKey)>,
     /// Who is ready for each guardian change.
     pub ready: BTreeSet<(ProposalId, SeatKey)>,
+    /// The present guardians whose share of a guardian change does not open. None is revoked.
+    pub shareless: BTreeSet<(ProposalId, SeatKey)>,
     pub votes: Vec<(SeatKey, Vote<ProposalId>)>,
     pub closings: Vec<Statement>,
 }
@@ -42,6 +44,11 @@ impl Poll {
 
     pub fn approvals(&self, id: ProposalId) -> usize {
         self.approvers.iter().filter(|(approved, _)| *approved == id).count()
+    }
+
+    /// The guardians whom guardian change `id` would keep without a share.
+    pub fn left_without_share(&self, id: ProposalId) -> impl Iterator<Item = SeatKey> {
+        self.shareless.iter().filter(move |(of, _)| *of == id).map(|(_, seat)| *seat)
     }
 
     pub fn support(&self, id: ProposalId) -> Support {
@@ -101,6 +108,11 @@ impl Journal {
                 }
                 Body::Proposal(proposal) => drop(poll.proposals.insert(proposal.id(), *proposal)),
                 Body::Ready(id) => drop(poll.ready.insert((id, author))),
+                Body::Unready(id)
+                    if self.epoch.circle.guardian(author).is_some() && !self.is_revoked(author) =>
+                {
+                    poll.shareless.insert((id, author));
+                }
                 Body::Closing(_) => poll.closings.push(statement),
                 Body::Stance(stance) => self.poll_requests(rows, &mut poll, author, stance)?,
                 _ => {}

@@ -1,6 +1,5 @@
 //! A guardian's part in agreement: approve (R6), vote (R8), confirm a deal (R10).
 
-use crate::Result;
 use crate::agreement::{Known, Vote};
 use crate::journal::{Journal, Poll};
 use crate::limits::APPROVALS_MAX;
@@ -9,6 +8,7 @@ use crate::proposal::{Change, ProposalId};
 use crate::statement::{Body, Statement};
 use crate::sync::disowning;
 use crate::wire::Seating;
+use crate::{Result, SeatKey};
 
 impl Node {
     pub(super) fn vote(&mut self, journal: &mut Journal) -> Result<()> {
@@ -56,7 +56,7 @@ impl Node {
     }
 
     /// Says that it is ready for each proposed deal whose share is good and whose heads it holds.
-    /// A newcomer that has resigned says that it is not.
+    /// A newcomer that has resigned says that it is not, and so does a guardian whose share does not open.
     pub(in crate::node) fn confirm_deals(&mut self, journal: &mut Journal) -> Result<()> {
         let (poll, epoch) = (journal.poll(&mut self.rows)?, journal.epoch.number);
         for (id, proposal) in &poll.proposals {
@@ -65,25 +65,35 @@ impl Node {
             let Some((index, seat)) = record.guardian_in(circle) else { continue };
             let is_fresh = record.unseated == Some(seat);
             if record.guardian.resigned_until_s.is_some() && journal.epoch.seat(seat).is_none() {
-                let seating = Seating { journal: journal.id, seat, change: Some((epoch, *id)) };
-                let statement = disowning(&seating).sign(journal.id, self.keeper.phone());
-                journal.keep_statement(&mut self.rows, &statement)?;
+                self.say_unready(journal, seat, *id)?;
                 continue;
             }
-            if poll.ready.contains(&(*id, seat)) {
+            if poll.ready.contains(&(*id, seat)) || poll.shareless.contains(&(*id, seat)) {
                 continue;
             }
             // The change can win without this guardian's word.
             self.keep_seal_key(journal, deal, index);
+            let Some(share) = self.open_share(journal.id, deal, (index, seat)) else {
+                if journal.epoch.circle.guardian(seat).is_some() && !journal.is_revoked(seat) {
+                    self.say_unready(journal, seat, *id)?;
+                }
+                continue;
+            };
             if (is_fresh || self.holds_all_vouched(journal)?)
                 && journal.find_all(&mut self.rows, heads)?.is_some()
-                && let Some(share) = self.open_share(journal.id, deal, (index, seat))
                 && deal.group.check_share(index, &share)
             {
                 self.say(journal, seat, epoch, Body::Ready(*id))?;
             }
         }
         Ok(())
+    }
+
+    fn say_unready(&mut self, journal: &mut Journal, seat: SeatKey, id: ProposalId) -> Result<()> {
+        let change = Some((journal.epoch.number, id));
+        let statement = disowning(&Seating { journal: journal.id, seat, change });
+        let statement = statement.sign(journal.id, self.keeper.phone());
+        journal.keep_statement(&mut self.rows, &statement).map(drop)
     }
 
     /// Adds the devices' proposals that this guardian may now approve (R6, R12).
@@ -112,7 +122,11 @@ impl Node {
                         && approved.len() < APPROVALS_MAX / 2
                 }
             };
+            // One that a guardian has accepted may have won, and must not lack approvals.
+            let is_spoilt =
+                poll.left_without_share(*id).next().is_some() && !poll.support(*id).is_accepted;
             if wanted
+                && !is_spoilt
                 && approved.len() < APPROVALS_MAX
                 && !approved.contains(id)
                 && !self.holds_back(journal, poll, change)?

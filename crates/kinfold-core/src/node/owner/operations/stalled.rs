@@ -7,6 +7,7 @@ use crate::limits::{
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
+use crate::roster::Circle;
 use crate::{Result, SeatKey};
 
 #[derive(Clone, Copy)]
@@ -29,7 +30,8 @@ impl Node {
     }
 
     /// Withdraws a guardian change that has waited too long for a newcomer, whose phone may be
-    /// gone. It waits less if it holds up other operations. Returns whether it did.
+    /// gone, or whose share a guardian cannot open. It waits less if it holds up other operations.
+    /// Returns whether it did.
     pub(super) fn withdraw_if_stalled(
         &mut self,
         journal: &Journal,
@@ -41,6 +43,16 @@ impl Node {
             return Ok(false);
         };
         let (id, mut names) = (made.id(), Vec::new());
+        if let Some(key) = poll.left_without_share(id).next()
+            && let Some((_, seat)) = journal.epoch.seat(key)
+        {
+            let name = self.first_card(journal.id, seat).name;
+            let why = format!(
+                "{name:?} could not open the new share: check the guardians' health, and then make \
+                 the change again"
+            );
+            return self.withdraw(journal, circle, why).map(|()| true);
+        }
         for seat in circle.guardians.iter().filter(|seat| journal.epoch.seat(seat.key).is_none()) {
             if !poll.ready.contains(&(id, seat.key)) {
                 names.push(format!("{:?}", self.first_card(journal.id, seat).name));
@@ -57,9 +69,13 @@ impl Node {
             return Ok(false);
         }
         let why = format!("{} did not confirm the new seat in time", names.join(" and "));
+        self.withdraw(journal, circle, why).map(|()| true)
+    }
+
+    fn withdraw(&mut self, journal: &Journal, circle: &Circle, why: String) -> Result<()> {
         let why = self.forget_acceptances(journal, circle, why)?;
         self.keeper.own_mut().open[0].intent = Intent::Withdraw(why);
-        Ok(true)
+        Ok(())
     }
 
     /// Ends the epoch of a guardian change that was cancelled, since its newcomers may read the

@@ -1,0 +1,20 @@
+# A guardian change won though guardians knew that their shares were dead
+
+Case open-change-commits-dead-shares, found by the tester of upgrades (a model).
+
+**How it showed.** Under 0.6.0, two metered guardians dropped the seal keys of a change that waited for its yeses. After the upgrade it was committed, and the loss of two other guardians then lost everything.
+
+**Cause.** A change needs no word from the guardians who stay, beyond a quorum. One whose share did not open only kept silent.
+
+**Fix.** It says `Unready`, as a newcomer does. Guardians who hear that give the change no further approval, unless one of them has accepted it. Its proposer rotates in its place, and
+refuses it, naming that guardian. A revoked seat gets no share on purpose, so its word does not count. Nor does a word on another proposal, which a thief could provoke.
+
+**Argument.** Eligibility and voting are unchanged. A guardian may hold back its approval at any time, and a device may propose a rotation at any time, so the models of R6 to R10 cover both.
+
+**Test.** `a_deal_whose_share_a_staying_guardian_cannot_open_is_refused_and_can_be_made_again`.
+
+**Cost.** The owner must make the change again. A guardian who stays can stop each change that keeps it, but none that removes it.
+
+**Left.** If a quorum has approved before that guardian wakes, the change still wins, as R10 allows, and `status` shows `bad_share` until the next deal
+(`known_issue_a_deal_with_a_dead_share_is_refused_though_its_guardian_wakes_last`). Waiting for every guardian who stays would let one
+lost phone block a change.
