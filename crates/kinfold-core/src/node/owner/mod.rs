@@ -70,6 +70,7 @@ impl Node {
             self.become_ready(journal, &device)?;
             self.review_saves(journal, &device)?;
             if self.keeper.record(journal.id)?.device.ready {
+                self.tell_if_readable(journal)?;
                 self.warn_of_space(journal);
                 self.deliver_revocations(journal)?;
                 if may_sign {

@@ -106,6 +106,7 @@ impl Node {
         }
         // Facts that wait for their key only leave it as far back as one that has not fetched them.
         if !self.has_indexed_all_shown(journal)? {
+            self.reader(journal).has_refused = true;
             let why = "this phone was removed before it had the keys to some saves, so it can give \
                        its data only as stale";
             return Err(match phase {
@@ -117,6 +118,22 @@ impl Node {
             self.note_orphaned(journal)?;
         }
         self.bind_view(journal)
+    }
+
+    /// Tells the app when reads that waited for keys work again, also those of values that stay the same.
+    pub(super) fn tell_if_readable(&mut self, journal: &mut Journal) -> Result<()> {
+        if !self.reader(journal).has_refused {
+            return Ok(());
+        }
+        match self.check_readable(journal) {
+            Ok(()) => {
+                self.reader(journal).has_refused = false;
+                self.emit(crate::Event::Changed(None));
+                Ok(())
+            }
+            Err(error @ Error::Disk(_)) => Err(error),
+            Err(_) => Ok(()),
+        }
     }
 
     /// Whether the index has been whole at some time since it was made, or the data folder put back.

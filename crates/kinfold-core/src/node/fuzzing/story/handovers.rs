@@ -158,7 +158,9 @@ fn a_device_that_has_lost_its_folder_waits_for_the_handovers_though_its_relay_is
     stage.wake(&[NEW_PHONE, RELAY])?;
     assert_eq!(stage.reads(NEW_PHONE, "first"), Err(Error::Busy(Busy::Keys)));
     stage.wake(&[GUARDIANS[2], RELAY])?;
+    stage.cluster.peers[NEW_PHONE].events.clear();
     stage.wake(&[NEW_PHONE, RELAY])?;
+    assert!(stage.cluster.peers[NEW_PHONE].events.contains(&crate::Event::Changed(None)));
     assert!(stage.reads(NEW_PHONE, "first")? && !stage.node(NEW_PHONE).status(id)?.keys_wait);
     Ok(())
 }
