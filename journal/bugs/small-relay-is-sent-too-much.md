@@ -8,6 +8,7 @@ step, and at each step every member sent all the rest of the journal. No answer 
 | Cause | Fix | Test in `forgetting.rs` |
 | --- | --- | --- |
 | A mailbox forgot a fact only after each member had asked again, so the next run never had room. | It keeps each member's last question if that offered a backlog, and applies it to the facts as they arrive. | `members_refill_a_small_relay_without_sending_the_journal_again_and_again`: 49 copies before, and 4 now |
+| The same for logs that a base has retired, which no member names. | A question with a later base counts as an offer too. | `logs_that_a_base_has_retired_pass_through_a_small_relay_in_one_go`: 33 copies without this |
 | While a base or a closing's facts were awaited, `full` never ended a gift, since later runs might fit the reserve. | Chunks that do not fit a relay's reserve either end it. | `a_recovery_through_a_small_relay_costs_each_guardian_only_a_few_copies`: 12 copies without this, and 8 with it |
 | A relay under 1 MiB has no room for a run before it is nearly full. It then kept the facts that waited for a refill, and those kept the refill out for good. | One that is over half full and has no room for a run drops them, and asks its listeners. | `a_pending_value_does_not_keep_a_refill_out_of_a_relay_that_is_only_half_full` |
 

@@ -18,8 +18,13 @@ pub(super) struct Offers(BTreeMap<PeerKey, Detail>);
 impl Offers {
     /// Notes a member's latest question. An exact one is about forks, so it promises no later facts.
     pub fn note(&mut self, journal: &Journal, member: PeerKey, detail: Option<Detail>) {
-        let is_offer =
-            |it: &Detail| matches!(it.tips, Tips::Marked { .. }) && it.offers_backlog(journal);
+        let is_offer = |it: &Detail| match it.tips {
+            // A member names none of the logs that its base has retired.
+            Tips::Marked { latest_base, .. } => {
+                it.offers_backlog(journal) || latest_base > journal.latest_base()
+            }
+            Tips::Exact(_) => false,
+        };
         match detail.filter(is_offer) {
             Some(detail) => self.0.insert(member, Detail { tags: Vec::new(), ..detail }),
             None => self.0.remove(&member),

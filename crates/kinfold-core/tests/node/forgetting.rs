@@ -345,11 +345,31 @@ fn sent_bytes(world: &World) -> u64 {
 fn with_a_wiped_relay_that_fits_one_run() -> World {
     let mut world = small_relay();
     save_photos(&mut world, &ROSTER, &[]);
+    wipe_and_shrink_relay(&mut world);
+    world
+}
+
+fn wipe_and_shrink_relay(world: &mut World) {
     world.only(&[]);
     world.peers[RELAY].config.limits.total_bytes_max = 256 << 10;
     world.peers[RELAY].disk.wipe();
     world.restart(RELAY);
-    world
+}
+
+#[test]
+fn logs_that_a_base_has_retired_pass_through_a_small_relay_in_one_go() {
+    let (mut world, members) = (small_relay(), [2, 3, 4, 5, 6, NEW]);
+    save_photos(&mut world, &ROSTER, &[]);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    wake_in_rounds(&mut world, &members);
+    assert!(world.done(NEW, recovery));
+    wipe_and_shrink_relay(&mut world);
+    let before = sent_bytes(&world);
+    world.only(&members);
+    world.run_for(600_000);
+    assert!(world.call(NEW, |node| Ok(node.is_caught_up())).unwrap());
+    let times = (sent_bytes(&world) - before) / (12 * PHOTO_BYTES as u64);
+    assert!(times <= GUARDIANS.len() as u64, "they sent the journal {times} times");
 }
 
 #[test]
