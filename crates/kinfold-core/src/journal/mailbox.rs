@@ -30,7 +30,7 @@ pub(crate) struct Mailbox {
     /// The facts up to here are forgotten.
     pub pruned: Cut,
     pub(super) members: Vec<Member>,
-    /// When a member last asked for the journal.
+    /// When a member first asked for the journal.
     pub(super) asked_s: Option<u64>,
     /// After starting again: the prefix of the facts that came after the forgotten ones. They wait
     /// there until members have given those back.
@@ -54,7 +54,7 @@ impl Member {
 
 impl Journal {
     pub fn note_asked(&mut self, wall_s: u64) {
-        if self.root.mailbox.asked_s.is_none_or(|asked_s| asked_s.abs_diff(wall_s) > DAY_S) {
+        if self.root.mailbox.asked_s.is_none() {
             (self.root.mailbox.asked_s, self.dirty) = (Some(wall_s), true);
         }
     }
@@ -62,12 +62,6 @@ impl Journal {
     /// Whether this replica is a relay's. A member's question is noted before it is answered.
     pub fn is_mailbox(&self) -> bool {
         self.root.mailbox.asked_s.is_some()
-    }
-
-    /// For how long no member has asked. If none ever has, that counts from the first look.
-    pub fn unasked_s(&mut self, wall_s: u64) -> u64 {
-        self.dirty |= self.root.mailbox.asked_s.is_none();
-        wall_s.saturating_sub(*self.root.mailbox.asked_s.get_or_insert(wall_s))
     }
 
     /// Notes that a phone with full access has asked, and what it `holds` if that is known. One

@@ -7,6 +7,7 @@
 mod absence;
 mod cache;
 mod depot;
+mod idle;
 mod inbox;
 mod line;
 mod mailbox;

@@ -6,6 +6,7 @@
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
 //! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back, or it has no room for. |
 
+use super::idle::Idle;
 use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
 use crate::journal::{Cut, Journal, SILENT_S_CRAMPED};
@@ -51,6 +52,7 @@ impl Mailboxes {
         now: Time,
     ) -> Result<bool> {
         journal.note_asked(now.wall_s);
+        Idle::note_asked(rows, now)?;
         // With no room for the commit that would drop its facts, it goes as a damaged one does (R18).
         if ask.detail.as_ref().is_some_and(|it| it.chunks == Chunks::OnlyCommits)
             && journal.size(rows).fact_bytes > 0
@@ -168,7 +170,7 @@ impl Mailboxes {
                 true => UNASKED_S_MOVED,
                 false => UNASKED_S_MAX,
             };
-            Ok(!mailbox.has_listeners() && journal.unasked_s(now.wall_s) > unasked_s_max)
+            Ok(!mailbox.has_listeners() && Idle::seconds(rows, now)? > unasked_s_max)
         })?;
         if is_unasked != Some(true) {
             return Ok(());

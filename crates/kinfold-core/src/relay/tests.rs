@@ -202,9 +202,9 @@ fn a_relay_that_is_often_restarted_sweeps_all_its_mailboxes() {
     found(&open(&disk).0, 20);
     assert_eq!(open(&disk).0.journal_count(), Ok(20));
     // The first look starts each mailbox's 90 days.
-    for start_s in (0..20).map(|start| NOW_S + start + start / 10 * 91 * 24 * 3600) {
+    for start_s in (0..20).map(|start| start + start / 10 * 91 * 24 * 3600) {
         let mailboxes = open(&disk).0;
-        (0..2).for_each(|_| mailboxes.tend(Time::at(start_s)).unwrap());
+        (0..2).for_each(|_| mailboxes.tend(Time::at(NOW_S).after_sleep(start_s)).unwrap());
     }
     assert_eq!(open(&disk).0.journal_count(), Ok(0));
 }
@@ -262,8 +262,35 @@ fn a_mailbox_that_the_list_has_moved_goes_sooner_than_a_deletion_ends() {
         found(&mailboxes, 1);
         mailboxes.follow_list(contact(1).key, 1, &list);
         for day in [0, 0, 29, 29] {
-            mailboxes.tend(Time::at(NOW_S + day * 24 * 3600)).unwrap();
+            mailboxes.tend(Time::at(NOW_S).after_sleep(day * 24 * 3600)).unwrap();
         }
         assert_eq!(mailboxes.journal_count(), Ok(left));
     }
+}
+
+#[test]
+fn a_wrong_wall_clock_neither_hastens_nor_delays_the_end_of_an_unasked_mailbox() {
+    for wall_s in [NOW_S + 400 * 24 * 3600, NOW_S - 400 * 24 * 3600] {
+        let mailboxes = open(&MemoryDisk::default()).0;
+        found(&mailboxes, 1);
+        (0..2).for_each(|_| mailboxes.tend(Time::at(NOW_S)).unwrap());
+        for (day, left) in [(0, 1), (89, 1), (91, 0)] {
+            let now = Time::at(wall_s).after_sleep(day * 24 * 3600);
+            (0..2).for_each(|_| mailboxes.tend(now).unwrap());
+            assert_eq!(mailboxes.journal_count(), Ok(left), "day {day}");
+        }
+    }
+}
+
+#[test]
+fn an_unasked_mailbox_goes_though_its_machine_restarts_twice_a_day() {
+    let mailboxes = open(&MemoryDisk::default()).0;
+    found(&mailboxes, 1);
+    for id in 1..=190 {
+        let boot = crate::Boot { id, up_ms: 0 };
+        let now = Time { boot, ..Time::at(NOW_S + id * 12 * 3600) }.after_sleep(12 * 3600);
+        (0..2).for_each(|_| mailboxes.tend(now).unwrap());
+        assert!(id > 179 || mailboxes.journal_count() == Ok(1), "boot {id}");
+    }
+    assert_eq!(mailboxes.journal_count(), Ok(0));
 }
