@@ -19,4 +19,4 @@ the requests that were queued by then. Replicas now keep the objections of the d
 **Given up.** Refusing every proposed `compact` at a removal, as for deletions: one that nobody opposes must go on. Letting a removed device's cancel stand against
 every wait: a thief with a bad relay could then stop all compactions.
 
-**Left.** A guardian change drops the objections of devices that were removed before it. So the cancel is still lost if such a change wins before any device has carried it out.
+**Missed at first.** A guardian change or a second recovery dropped those objections: [guardian-change-sheds-cancel.md](guardian-change-sheds-cancel.md).

@@ -16,7 +16,7 @@ not enough, since a phone that has slept does not know yet that its link is dead
 | A stance names an open request, or a guardian resigns | The wait or the notice begins only once a peer has answered after it |
 
 A release or an end also needs an answer from each of the guardian's mailboxes, or 7 more days. One that holds no such journal has answered. And while a device's cancel
-is open, its wake has caught up only with a mailbox that the members share.
+is open, its wake has caught up only with the mailboxes that the members share. [cancel-lies-in-an-unread-mailbox.md](cancel-lies-in-an-unread-mailbox.md) has what this missed.
 
 The first fix took any one relay's answer. The tester of space and cancels (a model) then had identities erased through a spare, a guardian's own relay and a wiped mailbox
 (spare-relay-outruns-cancel, own-relay-outruns-cancel, wiped-relay-outruns-cancel), and by a `sync` that succeeded with the cancel in no mailbox (cancel-reaches-only-spare, cancel-reaches-only-laptop).

@@ -38,6 +38,9 @@ pub const NAME_BYTES_MAX: usize = 128;
 pub const CARD_BYTES_MAX: usize = 448;
 /// The most devices in a roster.
 pub const DEVICES_MAX: usize = 8;
+/// The latest seats of devices whose objections are kept after they have left, at under 1 KiB each.
+/// An earlier seat is taken to have objected to the waits that it saw.
+pub const HEARD_SEATS_MAX: u32 = 64;
 /// The most guardians and friends in a roster, together.
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
@@ -135,6 +138,8 @@ pub const PUSH_WANT_PERIODS_MAX: u64 = 24;
 pub const OPERATIONS_MAX: usize = 16;
 /// The operations that need no yes which each generation may have once its chain is half full.
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
+/// How long a guardian waits for a mailbox that does not answer.
+pub const MAILBOX_PATIENCE_S: u64 = 7 * 24 * 3600;
 /// The most compactions that wait for their release. Half of them may be ones that need no yes.
 pub const COMPACTIONS_MAX: usize = 128;
 /// The most spans that one compaction names, so that it fits a proposal. The next takes the rest.

@@ -75,6 +75,11 @@ pub(crate) struct ProposalId {
 }
 
 impl Proposal {
+    /// Whether it would begin the wait of a deletion or a compaction.
+    pub fn destroys(&self) -> bool {
+        matches!(self.change(), Some(Change::Delete | Change::Compact(_)))
+    }
+
     pub fn id(&self) -> ProposalId {
         let recovery = matches!(self.motion, Motion::Recover(_));
         ProposalId { recovery, hash: Hash::of("kinfold 1 proposal", self) }

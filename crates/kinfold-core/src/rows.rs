@@ -104,6 +104,10 @@ pub(crate) enum Table {
     Yeses = 60,
     /// On a device: how far its survey of the index has come, and then what each step found.
     Survey = 61,
+    /// On a guardian: when it first missed a mailbox's answer after a wait was over.
+    Missed = 62,
+    /// On a guardian, while anything waits: the journal's mailboxes, and the former ones that it still has to read.
+    Mailboxes = 63,
     /// By hash: a fact that came without its body, though no release names it.
     Stripped = 70,
     /// On a device: a digest of the handovers with which it last made its older keys again,
@@ -167,7 +171,7 @@ impl Growth {
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
         let chain = [
             Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
-            Liar, Released, Retired, Yeses, Handovers,
+            Liar, Released, Retired, Yeses, Missed, Mailboxes, Handovers,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),

@@ -3,6 +3,7 @@
 //! Bodies go only after a second commit, the release. So the chain alone shows whether a compaction
 //! was cancelled in time, and no replica has to take a peer's word for it.
 
+mod former;
 mod opposition;
 mod released;
 mod spans;

@@ -86,6 +86,8 @@ pub struct Node {
     index_waits: bool,
     /// Whether the index has facts of other devices that wait for a commit.
     index_unsynced: bool,
+    /// Whether this device's objections stand against a compaction or a deletion.
+    is_objecting: bool,
     indexing: Option<owner::Indexing>,
     spools: owner::Spools,
     parcel: moving::Parcel,

@@ -104,6 +104,7 @@ impl Node {
             unsigned: None,
             index_waits: true,
             index_unsynced: false,
+            is_objecting: false,
             indexing: None,
             spools: Default::default(),
             parcel: Default::default(),

@@ -164,7 +164,8 @@ impl Mailboxes {
                 mailbox.ask_listeners(journal);
             }
             mailbox.call_refused(self);
-            let unasked_s_max = match has_moved {
+            // Guardians that have yet to wake may find a cancel nowhere else.
+            let unasked_s_max = match has_moved && !journal.is_opposed(rows)? {
                 true if journal.deletion().is_some() => UNASKED_S_DELETING,
                 _ if is_cramped => SILENT_S_CRAMPED,
                 true => UNASKED_S_MOVED,

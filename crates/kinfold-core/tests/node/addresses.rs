@@ -183,6 +183,17 @@ fn short_wake(
     old: &[Contact],
     fail: fn(&mut Node, PeerKey),
 ) -> u64 {
+    wake_until(world, phone, old, fail, u64::MAX).unwrap()
+}
+
+/// The same, but the platform ends the wake after `window_ms`.
+fn wake_until(
+    world: &mut World,
+    phone: usize,
+    old: &[Contact],
+    fail: fn(&mut Node, PeerKey),
+    window_ms: u64,
+) -> Option<u64> {
     world.only(&[]);
     let (start, key) = (world.time(phone), world.peers[phone].key);
     let (phones, relays) = world.peers.split_at_mut(PHONES);
@@ -194,9 +205,9 @@ fn short_wake(
         let outputs = node.flush().unwrap();
         let outcome = node.outcome();
         caught_up_ms = caught_up_ms.or(outcome.shortfalls.is_empty().then_some(waited_ms));
-        if outcome.is_over && outputs.is_empty() {
+        if (outcome.is_over && outputs.is_empty()) || waited_ms >= window_ms {
             node.set_online(false);
-            return caught_up_ms.unwrap();
+            return caught_up_ms.filter(|_| waited_ms < window_ms || outcome.is_caught_up());
         }
         for output in outputs {
             match output {
@@ -251,33 +262,39 @@ fn a_relay_that_the_ward_does_not_use_excuses_no_untried_address() {
     assert!(world.acked(OWNER, save));
 }
 
+/// A tablet that lists a ward's relays at old addresses removes a phone, in four wakes of up to `window_ms`.
+/// Returns whether the ward has the revocation, and whether the last wake has caught up.
+fn revoke_past_old_addresses(fail: fn(&mut Node, PeerKey), window_ms: u64) -> (bool, bool) {
+    let (stolen, tablet, bobs_guardians) = (GUARDIANS[0], SPARE[0], [9, 10, 11, 12, 13]);
+    let mut world = World::unfounded(4, |_| {});
+    let all = world.peers[OWNER].config.relays.clone();
+    let old = Vec::from_iter(all[..2].iter().map(at_old_address));
+    (0..PHONES).for_each(|phone| give(&mut world, phone, &all[..2]));
+    for phone in bobs_guardians.into_iter().chain([stolen]) {
+        give(&mut world, phone, &all[2..]);
+    }
+    give(&mut world, tablet, &old);
+    world.found(stolen, &[tablet], &bobs_guardians, 0);
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    world.only(&[&[OWNER, tablet][..], &GUARDIANS, &bobs_guardians].concat());
+    world.only(&[]);
+    let (removed, mut is_caught_up) = (world.peers[stolen].key, false);
+    world.propose(tablet, Operation::RemoveDevice(removed));
+    for _ in 0..4 {
+        is_caught_up = wake_until(&mut world, tablet, &old, fail, window_ms).is_some();
+        assert!(is_caught_up || window_ms < u64::MAX);
+        world.only(&bobs_guardians);
+    }
+    world.wake(&[OWNER]);
+    let members = world.status(OWNER).members;
+    let has = members.iter().any(|it| it.phone == removed && it.trouble == Some(Trouble::Revoked));
+    (has, is_caught_up)
+}
+
 #[test]
 fn a_wake_lasts_until_a_revocation_has_tried_the_addresses_of_its_note() {
     for fail in [Node::dial_failed, Node::dial_hung_up] {
-        let (stolen, tablet, bobs_guardians) = (GUARDIANS[0], SPARE[0], [9, 10, 11, 12, 13]);
-        let mut world = World::unfounded(4, |_| {});
-        let all = world.peers[OWNER].config.relays.clone();
-        let old = Vec::from_iter(all[..2].iter().map(at_old_address));
-        (0..PHONES).for_each(|phone| give(&mut world, phone, &all[..2]));
-        for phone in bobs_guardians.into_iter().chain([stolen]) {
-            give(&mut world, phone, &all[2..]);
-        }
-        give(&mut world, tablet, &old);
-        world.found(stolen, &[tablet], &bobs_guardians, 0);
-        world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
-        world.only(&[&[OWNER, tablet][..], &GUARDIANS, &bobs_guardians].concat());
-        world.only(&[]);
-        let removed = world.peers[stolen].key;
-        world.propose(tablet, Operation::RemoveDevice(removed));
-        for _ in 0..4 {
-            short_wake(&mut world, tablet, &old, fail);
-            world.only(&bobs_guardians);
-        }
-        world.wake(&[OWNER]);
-        let members = world.status(OWNER).members;
-        assert!(
-            members.iter().any(|it| it.phone == removed && it.trouble == Some(Trouble::Revoked))
-        );
+        assert_eq!(revoke_past_old_addresses(fail, u64::MAX), (true, true));
     }
 }
 
@@ -297,4 +314,16 @@ fn a_phone_leaves_its_link_to_a_relay_to_which_a_new_list_gives_another_address(
     world.put(OWNER, "note", b"hello");
     world.run();
     assert_eq!(world.counters(PHONES).facts_stored, stored, "the old machine was given the save");
+}
+
+#[test]
+fn one_that_is_cut_short_before_that_has_not_caught_up() {
+    let (is_revoked, is_caught_up) = revoke_past_old_addresses(Node::dial_hung_up, 8_000);
+    assert!(is_revoked || !is_caught_up);
+}
+
+#[test]
+#[should_panic(expected = "it never arrives")]
+fn known_issue_wakes_of_under_ten_seconds_take_a_revocation_past_an_address_that_hangs_up() {
+    assert!(revoke_past_old_addresses(Node::dial_hung_up, 8_000).0, "it never arrives");
 }

@@ -2,6 +2,7 @@
 
 use kinfold_core::*;
 
+use crate::deletion::pass_days;
 use crate::world::*;
 
 const DAY_S: u64 = 24 * 3600;
@@ -113,10 +114,127 @@ fn a_deletion_ends_a_week_late_if_a_mailbox_never_comes_back() {
         agree(&mut world, Operation::Delete);
         world.only(&GUARDIANS);
         world.set_online(RELAYS[0], false);
-        for (days, phase) in [(36, Phase::Active), (2, Phase::Deleted)] {
+        for (days, phase) in [(31, Phase::Active), (6, Phase::Active), (1, Phase::Deleted)] {
             world.pass(days * DAY_S);
             world.run_for(2 * HOUR_MS);
             assert_eq!(world.status(2).phase, phase);
+        }
+    }
+}
+
+/// A deletion waits, and its cancel has reached the first of three relays alone. The list has two.
+fn cancelled_at_one_mailbox(cancels: bool) -> (World, Vec<Contact>) {
+    let mut world = World::unfounded(3, |_| {});
+    let all = world.peers[OWNER].config.relays.clone();
+    for phone in 0..PHONES {
+        world.peers[phone].config.direct = Direct::Never;
+        world.peers[phone].config.relays.truncate(2);
+        world.restart(phone);
+    }
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    world.only(&Vec::from_iter(0..PHONES));
+    agree(&mut world, Operation::Delete);
+    world.only(&[]);
+    if cancels {
+        world.set_online(RELAYS[1], false);
+        world.propose(OWNER, Operation::CancelDeletion);
+        world.wake(&[OWNER]);
+        world.set_online(RELAYS[1], true);
+    }
+    (world, all)
+}
+
+fn phase_after_days(world: &mut World, days: u64) -> Phase {
+    pass_days(world, days, &GUARDIANS);
+    world.status(2).phase
+}
+
+#[test]
+fn a_wake_that_takes_a_cancel_to_only_one_mailbox_has_not_caught_up() {
+    let (mut world, _) = cancelled_at_one_mailbox(true);
+    for is_up in [false, true] {
+        world.only(&[]);
+        world.set_online(RELAYS[1], is_up);
+        world.only(&[OWNER]);
+        world.run_for(60_000);
+        assert_eq!(world.call(OWNER, |node| Ok(node.is_caught_up())), Ok(is_up));
+    }
+}
+
+#[test]
+fn guardians_that_wake_late_still_give_a_mailbox_its_week() {
+    let (mut world, _) = cancelled_at_one_mailbox(true);
+    for (days, is_up) in [(38, false), (6, false), (0, true), (30, true)] {
+        world.set_online(RELAYS[0], is_up);
+        assert_eq!(phase_after_days(&mut world, days), Phase::Active);
+    }
+}
+
+/// The first relay leaves the list, and hears of that if `is_told`.
+fn replace_first_relay(world: &mut World, all: &[Contact], is_told: bool) {
+    for guardian in GUARDIANS {
+        world.peers[guardian].config.relays = all[1..].to_vec();
+        world.restart(guardian);
+    }
+    if is_told {
+        let mailboxes = world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes();
+        mailboxes.follow_list(all[0].key, 1, &all[1..]);
+    }
+}
+
+#[test]
+fn guardians_fetch_a_cancel_from_a_mailbox_that_has_left_the_list() {
+    for (is_told, days, is_up) in itertools::iproduct!([true, false], [1, 40], [true, false]) {
+        let (mut world, all) = cancelled_at_one_mailbox(true);
+        replace_first_relay(&mut world, &all, is_told);
+        world.pass(days * DAY_S);
+        let mailboxes = world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes();
+        (0..2).for_each(|_| mailboxes.tend(world.time(RELAYS[0])).unwrap());
+        world.set_online(RELAYS[0], is_up);
+        assert_eq!(phase_after_days(&mut world, 0), Phase::Active);
+        world.set_online(RELAYS[0], !is_up);
+        for days in [20, 20, 20] {
+            assert_eq!(phase_after_days(&mut world, days), Phase::Active, "{is_told} {is_up}");
+        }
+    }
+}
+
+#[test]
+fn a_mailbox_that_has_left_the_list_puts_a_deletion_off_by_a_week_at_most() {
+    for (is_told, is_up) in [(true, true), (false, true), (false, false)] {
+        let (mut world, all) = cancelled_at_one_mailbox(false);
+        replace_first_relay(&mut world, &all, is_told);
+        world.set_online(RELAYS[0], is_up);
+        let is_deleted = phase_after_days(&mut world, 31) == Phase::Deleted;
+        assert_eq!(is_deleted, is_told);
+        assert_eq!(phase_after_days(&mut world, 7), Phase::Deleted);
+    }
+}
+
+#[test]
+fn a_wake_that_takes_an_objection_only_to_another_phone_has_not_caught_up() {
+    for has_won in [true, false] {
+        let mut world = World::new(1);
+        let deletion = world.propose(OWNER, Operation::Delete);
+        world.run();
+        let question = world.call(OWNER, Node::questions).unwrap()[0].id;
+        if has_won {
+            world.approve_all(&GUARDIANS);
+            world.run_for(60_000);
+        }
+        world.only(&[]);
+        world.set_online(RELAYS[0], false);
+        let object = |node: &mut Node| match has_won {
+            true => node.object(question),
+            false => node.cancel(deletion),
+        };
+        world.call(OWNER, object).unwrap();
+        for is_up in [false, true] {
+            world.only(&[]);
+            world.set_online(RELAYS[0], is_up);
+            world.only(&[OWNER, SECOND]);
+            world.run_for(60_000);
+            assert_eq!(world.call(OWNER, |node| Ok(node.is_caught_up())), Ok(is_up), "{has_won}");
         }
     }
 }

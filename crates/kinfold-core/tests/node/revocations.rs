@@ -317,20 +317,31 @@ fn removed_before_the_founding() -> (World, Holders) {
     (world, Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 })
 }
 
-#[test]
-fn a_seat_that_is_given_long_after_the_removal_is_revoked_too() {
+/// Whether a seat that is given 40 days after the removal is revoked by a wake `later_s` after that.
+fn is_a_late_seat_revoked(later_s: u64) -> bool {
     let (mut world, holders) = removed_before_the_founding();
-    let next_day = |world: &mut World| {
+    let wake_after = |world: &mut World, passed_s| {
         world.only(&[]);
-        world.pass(24 * 3600);
+        world.pass(passed_s);
         world.wake(&[BOBS_OTHER]);
     };
-    (0..40).for_each(|_| next_day(&mut world));
+    (0..40).for_each(|_| wake_after(&mut world, 24 * 3600));
     world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
     world.wake(&[OWNER]);
-    next_day(&mut world);
+    wake_after(&mut world, later_s);
     world.wake(&[OWNER]);
-    assert!(is_revoked(&mut world, OWNER));
+    is_revoked(&mut world, OWNER)
+}
+
+#[test]
+fn a_seat_that_is_given_long_after_the_removal_is_revoked_too() {
+    assert!(is_a_late_seat_revoked(24 * 3600));
+}
+
+#[test]
+#[should_panic(expected = "it still counts")]
+fn known_issue_a_seat_that_is_given_long_after_the_removal_is_revoked_in_the_next_wake() {
+    assert!(is_a_late_seat_revoked(0), "it still counts");
 }
 
 #[test]

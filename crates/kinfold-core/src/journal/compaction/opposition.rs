@@ -4,15 +4,15 @@
 //! stands against one compaction and those after it. Both count while their seat lasts, and until a
 //! new key of the same device has spoken. The chain has to speak for a seat that another device ends.
 //! A removed device may be a thief's, so its objection stands only against the waits from before its removal.
+//! A word that is no longer kept is never taken for consent.
 
 use super::Waiting;
+use super::former::renewer;
 use crate::journal::Journal;
-use crate::limits::GENERATION_BRANCHES_MAX;
-use crate::proposal::{Change, Motion, Proposal};
-use crate::roster::{Device, Epoch};
+use crate::proposal::{Change, Motion};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Section};
-use crate::{Hash, Result, SeatKey};
+use crate::{Hash, Result};
 
 /// The owner's cancel, as its device names it among its objections. That device may lack any number of
 /// commits, so this stands against every wait until a cancellation with `nonce` wins after `epoch`.
@@ -32,7 +32,7 @@ pub(crate) struct Opposition {
     /// The last epoch that began with one device taking the seat of another, or with the removal of
     /// a device that objects.
     unseated_in: u64,
-    /// The last epoch that began with a new key that is silent, where the old key's word is not kept.
+    /// A device's new key is silent, and an old key's word on the waits before this epoch may be lost.
     unheard_since: u64,
 }
 
@@ -94,15 +94,17 @@ impl Journal {
             found.unseated_in.max(self.removal_of_objector(rows, first)?.unwrap_or(0));
         let mut speakers = Vec::new();
         for mut device in self.epoch.devices.iter().cloned() {
-            let joined = device.joined;
             // It may not have heard of its new key, however long ago that won.
             while device.joined > 0 && said.iter().all(|it| it.author != device.seat.key) {
                 let Some(former) = self.renewed(rows, &device)? else { break };
-                device = former;
-                // Its word is kept if it was the last key, but 0.6.0 may have dropped that.
-                if self.former_device(rows, device.seat.key)?.is_none() {
-                    found.unheard_since = found.unheard_since.max(joined);
+                let left = std::mem::replace(&mut device, former).joined;
+                if !self.hears_former(rows, device.seat.key)? {
+                    found.unheard_since = u64::MAX;
                     break;
+                }
+                // 0.6.0 kept its word for one generation only, but could name no later wait.
+                if self.former_device(rows, device.seat.key)?.is_none() {
+                    found.unheard_since = found.unheard_since.max(left);
                 }
             }
             speakers.push(device.seat.key);
@@ -123,19 +125,24 @@ impl Journal {
         Ok(found)
     }
 
+    /// Whether a device, seated or removed, cancels or objects to a wait.
+    pub fn is_opposed(&self, rows: &mut Rows) -> Result<bool> {
+        let (found, waiting) = (self.opposition(rows)?, &self.root.compactions.waiting);
+        Ok(found.objects || waiting.iter().any(|it| found.has_unseated(it)))
+    }
+
     /// The last epoch after `since` that began with the removal of a device, or with a recovery, while
-    /// that device cancels or objects to a wait.
+    /// that device cancels or objects to a wait. One whose word is no longer kept counts as objecting.
     pub fn removal_of_objector(&self, rows: &mut Rows, since: u64) -> Result<Option<u64>> {
         if since >= self.epoch.removal {
             return Ok(None);
         }
-        let mut last = None;
+        let mut last = self.leaving_of_unheard(rows)?.filter(|it| *it > since);
         for said in self.statements(rows, Section::STANDING, Kind::Objections)? {
             if let Body::Objections(to) = said.body
                 && !to.is_empty()
-                && let Some(former) = self.former_device(rows, said.author)?
-                && let Some(removal) =
-                    self.removal_of(rows, former.number)?.filter(|it| *it > since)
+                && let Some(number) = self.heard_number(rows, said.author)?
+                && let Some(removal) = self.removal_of(rows, number)?.filter(|it| *it > since)
                 && (self.standing_cancel(rows, &to)?.is_some()
                     || self.names_of_waits(rows)?.iter().any(|name| to.contains(name)))
             {
@@ -143,6 +150,21 @@ impl Journal {
             }
         }
         Ok(last)
+    }
+
+    /// The last epoch that may have begun with the leaving of a device whose word is not kept, be it
+    /// that of its last key or of an earlier one.
+    fn leaving_of_unheard(&self, rows: &mut Rows) -> Result<Option<u64>> {
+        let mut last = self.heard_since(rows)?;
+        if last == 0 {
+            return Ok(None);
+        }
+        for device in self.epoch_at(rows, last)?.devices {
+            if self.renewed(rows, &device)?.is_some() {
+                last = last.max(self.removal_of(rows, device.number)?.unwrap_or(0));
+            }
+        }
+        Ok(Some(last))
     }
 
     /// The nonce of the cancel among a device's `objections`, unless it has been carried out.
@@ -166,41 +188,6 @@ impl Journal {
         Ok(None)
     }
 
-    /// The device that had the seat `key` in this generation or as it began, and has left. A thief can
-    /// make seats without end, so only the first count, which are as many as can ever start a log.
-    pub fn former_device(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<Device>> {
-        let first = self.epoch_at(rows, self.epoch.generation)?;
-        let later = (first.devices_seated..self.epoch.devices_seated).take(GENERATION_BRANCHES_MAX);
-        let before = self.epoch_at(rows, first.number.saturating_sub(1))?;
-        let earlier = before.devices.iter().chain(&first.devices).map(|device| device.number);
-        for number in earlier.chain(later) {
-            if let Some(tenure) = self.tenure(rows, number)?
-                && tenure.key == key
-                && tenure.left.is_some()
-            {
-                return Ok(self.epoch_at(rows, tenure.joined)?.device(key).cloned());
-            }
-        }
-        Ok(None)
-    }
-
-    /// Whether the objections of `key`, which is no device's now, are kept. A device may not have heard
-    /// of its new key, so its last one can still speak, however many generations ago that was.
-    pub fn hears_former(&self, rows: &mut Rows, key: SeatKey) -> Result<bool> {
-        for device in &self.epoch.devices {
-            if self.renewed(rows, device)?.is_some_and(|former| former.seat.key == key) {
-                return Ok(true);
-            }
-        }
-        Ok(self.former_device(rows, key)?.is_some())
-    }
-
-    /// The seat that `device` had before, if it replaced its own key.
-    fn renewed(&self, rows: &mut Rows, device: &Device) -> Result<Option<Device>> {
-        let Some(closed) = device.joined.checked_sub(1) else { return Ok(None) };
-        Ok(renewer(&self.epoch_at(rows, closed)?, &self.winner(rows, closed)?).cloned())
-    }
-
     /// What an objection to a wait may name: the wait, or the question that began it.
     pub fn names_of_waits(&self, rows: &mut Rows) -> Result<Vec<Hash>> {
         let mut names = Vec::new();
@@ -212,13 +199,4 @@ impl Journal {
         }
         Ok(names)
     }
-}
-
-/// The device of `epoch` that replaced its own key with `winner`, if one did.
-fn renewer<'a>(epoch: &'a Epoch, winner: &Proposal) -> Option<&'a Device> {
-    let Motion::Change { proposer, change: Change::SeatDevice(seat, _), .. } = &winner.motion
-    else {
-        return None;
-    };
-    epoch.device(*proposer).filter(|device| device.seat.phone() == seat.phone())
 }

@@ -1,7 +1,7 @@
 //! What a guardian says across epochs: its answers to requests, its take-over and its share.
 
-use super::waits::MAILBOX_PATIENCE_S;
 use crate::journal::Journal;
+use crate::limits::MAILBOX_PATIENCE_S;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;

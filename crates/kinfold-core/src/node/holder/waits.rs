@@ -5,8 +5,8 @@
 //! folder, does not start again, and devices know when to propose the release.
 
 use crate::journal::{Journal, Poll, Waiting};
-use crate::limits::{COMPACTIONS_MAX, GRACE_S};
-use crate::node::{DAY_S, Node};
+use crate::limits::{COMPACTIONS_MAX, GRACE_S, MAILBOX_PATIENCE_S};
+use crate::node::Node;
 use crate::proposal::{Change, Proposal};
 use crate::rows::Table;
 use crate::statement::{Body, Kind, Section, Slot};
@@ -14,8 +14,6 @@ use crate::{Answer, Hash, Result, SeatKey};
 
 /// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
 const STALE_S: u64 = 3600;
-/// A mailbox that does not answer puts a release or an end off by this long.
-pub(super) const MAILBOX_PATIENCE_S: u64 = 7 * DAY_S;
 
 impl Node {
     /// Starts the waits that are new, and shortens each to what a quorum has left.
@@ -128,10 +126,10 @@ impl Node {
         if ended.clone().any(|it| it.left_s(self.steady_s()) > 0) {
             return Ok(true);
         }
-        // A cancel may lie in just the mailbox that is out of reach.
-        let over_s = ended.clone().map(|it| it.until_s).max().unwrap_or_default();
-        if !self.has_heard_each_mailbox(journal.id)
-            && !self.has_waited(journal.id, over_s.saturating_add(MAILBOX_PATIENCE_S))
+        let over_s = ended.clone().map(|it| it.until_s);
+        let (first_s, last_s) = (over_s.clone().min().unwrap_or(0), over_s.max().unwrap_or(0));
+        if self.awaits_unheard_mailbox(journal, first_s, last_s)?
+            || self.has_former_mailbox(journal)?
         {
             return Ok(true);
         }
@@ -145,6 +143,30 @@ impl Node {
             || self.awaits_recovery(journal)?
             // Any of those waits may have ended just now.
             || !self.net.has_fetched(journal.id))
+    }
+
+    /// Whether the waits that were over from `first_s` to `last_s` go on, because a cancel may lie in just
+    /// the mailbox that has not answered. Its days begin only when it is first missed, however late this phone wakes.
+    fn awaits_unheard_mailbox(
+        &mut self,
+        journal: &Journal,
+        first_s: u64,
+        last_s: u64,
+    ) -> Result<bool> {
+        let (row, phone) = (journal.key(Table::Missed), Hash(self.keeper.phone().public()));
+        let missed = self.rows.get::<(Hash, u64)>(&row)?;
+        if self.has_heard_each_mailbox(journal.id) {
+            return missed.map_or(Ok(()), |_| self.rows.delete(&row)).map(|()| false);
+        }
+        let now_s = self.steady_s();
+        let missed_s = match missed {
+            // Steady time is one phone's own.
+            Some((by, at_s)) if by == phone && (first_s..=now_s).contains(&at_s) => at_s,
+            // It may be this phone that is out of reach.
+            _ if !self.net.has_fetched(journal.id) => return Ok(true),
+            _ => self.rows.put(&row, &(phone, now_s)).map(|()| now_s)?,
+        };
+        Ok(!self.has_waited(journal.id, last_s.max(missed_s + 1) + MAILBOX_PATIENCE_S))
     }
 
     /// Whether a yes of this guardian's to a recovery is held back, or became final in the last 30

@@ -3,11 +3,11 @@
 //! A proposal dies with its epoch, and a device may sleep before it can make another. So whatever
 //! must stop a release or the end is also said in the device's standing objections.
 
-use crate::journal::{Journal, Opposition, Waiting};
+use crate::journal::{Check, Journal, Opposition, Waiting};
 use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
 use crate::node::Node;
 use crate::node::record::{Intent, OpenOperation};
-use crate::proposal::{Change, Proposal};
+use crate::proposal::Proposal;
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{Hash, OperationId, OperationState, Result};
 
@@ -45,7 +45,7 @@ impl Node {
         journal: &Journal,
         proposal: &Proposal,
     ) -> Result<()> {
-        if destroys(proposal) && self.device(journal).is_some() {
+        if proposal.destroys() && self.device(journal).is_some() {
             self.queue_cancel(journal)?;
         }
         Ok(())
@@ -54,7 +54,7 @@ impl Node {
     /// Objects to each deletion and compaction that guardians are being asked about.
     pub(super) fn object_to_destruction(&mut self, journal: &Journal) -> Result<()> {
         let poll = journal.poll(&mut self.rows)?;
-        let destroying = poll.proposals.values().filter(|it| destroys(it));
+        let destroying = poll.proposals.values().filter(|it| it.destroys());
         for question in destroying.filter_map(Proposal::question) {
             self.add_objection(journal, question)?;
         }
@@ -126,9 +126,25 @@ impl Node {
             && journal.names_of_waits(&mut self.rows)?.iter().any(|name| objections.contains(name)))
     }
 
+    /// The same, or to a compaction or deletion that is proposed, or whether one has failed its check.
+    fn opposes_destruction(&mut self, journal: &Journal) -> Result<bool> {
+        let has_failed =
+            journal.root.compactions.waiting.iter().any(|it| it.check == Check::Failed);
+        let objections = self.keeper.record(journal.id)?.device.objections.clone();
+        if has_failed || objections.is_empty() {
+            return Ok(has_failed);
+        }
+        let poll = journal.poll(&mut self.rows)?;
+        let asked =
+            poll.proposals.values().filter(|it| it.destroys()).filter_map(Proposal::question);
+        let mut open = asked.chain([Waiting::id_in(journal.epoch.number + 1)]);
+        Ok(open.any(|name| objections.contains(&name)) || self.objects_to_waits(journal)?)
+    }
+
     /// Says what this device objects to and doubts, if that has changed. It vouches for no fact, so
     /// a device that is catching up does it too.
     pub(in crate::node) fn publish_objections(&mut self, journal: &mut Journal) -> Result<()> {
+        self.is_objecting = self.device(journal).is_some() && self.opposes_destruction(journal)?;
         let Some(device) = self.device(journal) else { return Ok(()) };
         let (record, waiting) =
             (self.keeper.record(journal.id)?, &journal.root.compactions.waiting);
@@ -139,11 +155,11 @@ impl Node {
         }
         named.extend(&record.device.objections);
         named.truncate(REQUESTS_MAX);
-        // Until a new key has spoken, guardians go by what the old one said.
+        // Until a new key has spoken, guardians go by what the old one said, or may have said.
         let any_said = journal.root.recent.iter().any(|item| item.slot.kind == Kind::Objections);
         let is_due = !named.is_empty()
             || waiting.iter().any(|it| it.epoch < device.joined)
-            || (device.joined > 0 && any_said);
+            || (device.joined > 0 && (any_said || journal.heard_since(&mut self.rows)? > 0));
         let (body, seat) = (Body::Objections(named), device.seat.key);
         let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Objections, seat, 0))?;
         if said.map_or(is_due, |said| said.body != body) {
@@ -151,10 +167,6 @@ impl Node {
         }
         Ok(())
     }
-}
-
-fn destroys(proposal: &Proposal) -> bool {
-    matches!(proposal.change(), Some(Change::Delete | Change::Compact(_)))
 }
 
 fn has_won(operation: &OpenOperation) -> bool {

@@ -56,4 +56,13 @@ mod tests {
         (0..2).for_each(|place| rationed.insert(2, place, place));
         assert_eq!(Vec::from_iter(rationed.into_values()), [(1, 0), (1, 1), (2, 0), (2, 1)]);
     }
+
+    #[test]
+    #[should_panic(expected = "crowded out")]
+    fn known_issue_a_thousand_removed_devices_crowd_out_no_note_of_another() {
+        let mut notes = Rationed::new(crate::limits::WARD_NOTES_MAX);
+        (0..2).for_each(|place| notes.insert(0, place, place));
+        (1..crate::limits::WARD_NOTES_MAX as u32).for_each(|device| notes.insert(device, 0, 0));
+        assert!(notes.into_values().any(|it| it == (0, 1)), "crowded out");
+    }
 }

@@ -1,5 +1,7 @@
 //! Whom a phone dials: each journal's mailboxes, and its phones when those cannot be reached.
 
+mod former;
+
 use std::sync::Arc;
 
 use super::Net;
@@ -111,7 +113,8 @@ impl Node {
         state.evidence.failures += 1;
         let failures = state.failures;
         let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(self.now.monotonic_ms));
-        let relay = self.is_mailbox(peer);
+        let is_former = |id: &JournalId| self.former_relays(*id).any(|it| it.key == peer);
+        let relay = self.is_mailbox(peer) || self.net.topics.keys().any(is_former);
         let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
         let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
         if relay && failures == 1 {
@@ -160,6 +163,7 @@ impl Node {
         {
             self.add_mailbox(id, spare);
         }
+        let former = self.review_former_mailboxes(journal)?;
         let topic = &self.net.topics[&id];
         let mut wanted = topic.mailboxes.clone();
         // A phone that its mailbox goes on denying can learn its fate only from the others.
@@ -182,7 +186,7 @@ impl Node {
         let is_stranded = wanted.iter().all(failed);
         let lacks_pass = topic.channels.iter().any(|it| it.trouble == Some(Cause::NoPass));
         let sources = if is_stranded && lacks_pass { self.pass_sources(id) } else { Vec::new() };
-        for Contact { key, address } in sources {
+        for Contact { key, address } in sources.into_iter().chain(former) {
             if !wanted.contains(&key) {
                 self.net.peers.entry(key).or_default().address = address;
                 wanted.push(key);

@@ -257,11 +257,20 @@ impl Node {
             standing => *standing != Standing::Failed(Cause::Unreachable),
         });
         lacks.extend(self.still_sought(id, &peers));
-        // Guardians look for a cancel only in the mailboxes that they share.
-        if self.own_journal() == Some(id) && self.open_cancel().is_some() {
-            let shared = self.shared_mailboxes(id, topic).surely;
-            let counts = |peer: &PeerKey| shared.is_empty() || shared.contains(peer);
-            peers.retain(|(peer, standing)| *standing != Standing::Level || counts(peer));
+        if self.own_journal() == Some(id) {
+            // Guardians look for a cancel or an objection only in the mailboxes that they share, and
+            // one that follows another list may share just one.
+            if self.is_objecting || self.open_cancel().is_some() {
+                let shared = self.shared_mailboxes(id, topic).surely;
+                if !shared.iter().all(|mailbox| peers.contains(&(*mailbox, Standing::Level))) {
+                    peers.retain(|(_, standing)| *standing != Standing::Level);
+                }
+            }
+            // A revocation waits to try the address in its note.
+            let owed = self.net.peers.iter();
+            let owed =
+                owed.filter(|(_, it)| it.round.put_off_ms.is_some() && it.tries.owes_errand());
+            lacks.extend(owed.map(|(peer, _)| (Some(*peer), Cause::Unreachable)));
         }
         lacks.extend(is_full.then_some((None, Cause::Full)));
         let has_work = self.due.contains(&id) || self.net.stirred.contains(&id);

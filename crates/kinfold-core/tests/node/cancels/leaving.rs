@@ -46,6 +46,25 @@ fn a_cancel_that_was_passed_on_outlasts_its_seat_and_stops_no_later_compaction()
 }
 
 #[test]
+fn it_outlasts_two_recoveries_in_a_row() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 250_000);
+    compacting(&mut world);
+    pass_days(&mut world, 50, &ROSTER);
+    world.only(&[]);
+    world.recover(SPARE[0], &YES);
+    world.wake(&[SPARE[0], 2, 3, 4, 2]);
+    world.propose(SECOND, Operation::CancelCompactions);
+    world.wake(&[SECOND]);
+    assert_eq!(world.status(SECOND).phase, Phase::Active);
+    pass_days(&mut world, 0, &YES);
+    world.recover(SPARE[1], &YES);
+    [0, 0, 31, 8, 50]
+        .into_iter()
+        .for_each(|days| pass_days(&mut world, days, &[SPARE[1], 2, 3, 4]));
+    assert!(world.get(SPARE[1], "photo", Scope::History).unwrap().contains(&bytes(1, 100_000)));
+}
+
+#[test]
 fn it_also_ends_the_request_for_a_compaction_or_deletion_that_was_queued_by_then() {
     let asked = [Operation::Compact, Operation::Delete];
     for (asked, is_proposed) in asked.iter().flat_map(|it| [(it, true), (it, false)]) {

@@ -8,6 +8,7 @@ use super::{Broken, Model, require, search};
 use crate::chain::{Beginning, Commit};
 use crate::crypto::{Rng, Signature, SigningSecret, threshold};
 use crate::journal::{Opposition, Waiting};
+use crate::limits::HEARD_SEATS_MAX;
 use crate::proposal::{Change, Compaction, Motion, Proposal};
 use crate::roster::{Genesis, Seat};
 use crate::statement::{Body, Statement};
@@ -63,6 +64,22 @@ impl Objections {
         let commit = Commit { proposal, signature: self.signature.clone(), closings: Vec::new() };
         journal.begin(rows, &Beginning::Commit(commit), next).unwrap();
         id.hash
+    }
+
+    /// The device with `key` replaces it as often as seats are heard, and returns the last one, which has spoken.
+    fn crowd(&self, replica: &mut Replica, mut key: SeatKey) -> SeatKey {
+        for seed in 0..=HEARD_SEATS_MAX {
+            key = self.renew(replica, key, 100 + seed as u8);
+        }
+        replica.hear(&Statement::new(key, 0, 1, Body::Objections(Vec::new())));
+        key
+    }
+
+    fn renew(&self, replica: &mut Replica, old: SeatKey, seed: u8) -> SeatKey {
+        let card = replica.journal.epoch.device(old).unwrap().seat.card.clone();
+        let fresh = Seat { card, ..seat(&SigningSecret::from_bytes([seed; 32])) };
+        self.commit(replica, old, Change::SeatDevice(fresh.clone(), Signature::NONE));
+        fresh.key
     }
 
     fn play(&self, steps: &[Step]) -> Play {
@@ -145,11 +162,7 @@ impl Model for Objections {
 }
 
 /// The same, with guardian changes and a device that has not heard of its new key.
-struct AcrossDeals {
-    model: Objections,
-    /// Whether to pass over the known issue: two new keys before the wait, neither of which is heard.
-    spares_older_keys: bool,
-}
+struct AcrossDeals(Objections);
 
 impl Model for AcrossDeals {
     type State = Vec<Step>;
@@ -167,26 +180,15 @@ impl Model for AcrossDeals {
         next.extend(is_unaware.then_some(CancelUnaware));
         if steps.contains(&Begin) {
             let Play { replica: Replica { mut rows, journal, .. }, objections, .. } =
-                self.model.play(steps);
+                self.0.play(steps);
             let opposition = journal.opposition(&mut rows).unwrap();
             let is_held = opposition.holds_back(&journal.root.compactions.waiting[0]);
             let may_be_unheard = is_unaware && steps.contains(&Deal);
             let has_cause = !objections.is_empty() || may_be_unheard;
             require(has_cause || !is_held, "a wait that nobody opposes ends")?;
-            // How many keys she has had since the one that spoke last.
-            let age = steps.iter().fold(0, |age, step| match step {
-                NewKey => age + 1,
-                Cancel | Speak => 0,
-                CancelUnaware => 1,
-                _ => age,
-            });
-            let is_known = self.spares_older_keys
-                && age > 1
-                && steps.contains(&Deal)
-                && steps.iter().rfind(|it| matches!(it, NewKey | Begin)) == Some(&Begin);
-            require(is_held || objections.is_empty() || is_known, "an objection is never lost")?;
-            let is_heard = opposition.cancel.is_some() || objections.is_empty() || age > 1;
-            require(is_heard, "the cancel of her last key is heard")?;
+            require(is_held || objections.is_empty(), "an objection is never lost")?;
+            let is_heard = opposition.cancel.is_some() || objections.is_empty();
+            require(is_heard, "the cancel of an earlier key is heard")?;
         } else {
             next.push(Begin);
         }
@@ -195,24 +197,14 @@ impl Model for AcrossDeals {
     }
 }
 
-fn check_across_deals(spares_older_keys: bool) {
+#[test]
+fn no_guardian_change_takes_an_earlier_keys_objection_with_it() {
     let compaction = Compaction { terms: Compaction::ASKED, logs: Vec::new() };
     for wait in [Change::Delete, Change::Compact(compaction)] {
         let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
         let model = Objections { people: People::new(1), wait, signature };
-        assert_eq!(search(AcrossDeals { model, spares_older_keys }), Ok(()));
+        assert_eq!(search(AcrossDeals(model)), Ok(()));
     }
-}
-
-#[test]
-fn no_guardian_change_takes_the_last_keys_objection_with_it() {
-    check_across_deals(true);
-}
-
-#[test]
-#[should_panic(expected = "an objection is never lost")]
-fn known_issue_a_cancel_outlasts_two_unheard_keys_and_a_guardian_change() {
-    check_across_deals(false);
 }
 
 #[test]
@@ -245,24 +237,18 @@ fn a_removed_device_can_hold_back_only_the_waits_from_before_its_removal() {
 
 /// Each order of the owner's new key, a wait, her old key's cancel and one or two guardian changes.
 #[test]
-fn a_cancel_by_the_last_key_outlasts_guardian_changes_and_no_older_key_is_heard() {
+fn a_cancel_by_the_last_key_outlasts_guardian_changes_and_an_older_key_is_not_heard_for_good() {
     let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
     let model = Objections { people: People::new(1), wait: Change::Delete, signature };
     let Genesis { devices, circle, deal, .. } = model.people.genesis.clone();
     let deal = Change::Deal { circle, deal, heads: Vec::new() };
-    let renew = |replica: &mut Replica, old: SeatKey, seed: u8| {
-        let fresh = seat(&SigningSecret::from_bytes([seed; 32]));
-        let fresh = Seat { card: devices[1].card.clone(), ..fresh };
-        model.commit(replica, old, Change::SeatDevice(fresh.clone(), Signature::NONE));
-        fresh.key
-    };
     let cancel = Body::Objections(vec![Opposition::name_of_cancel(0, 1)]);
     let cancel = Statement::new(devices[1].key, 0, 1, cancel);
     for order in itertools::Itertools::permutations("kwcdd".chars(), 5) {
         let (mut replica, mut key) = (model.people.replica(), devices[1].key);
         for step in &order {
             match step {
-                'k' => key = renew(&mut replica, key, 1),
+                'k' => key = model.renew(&mut replica, key, 1),
                 'w' => drop(model.commit(&mut replica, devices[0].key, Change::Delete)),
                 'c' => drop(replica.journal.keep_statement(&mut replica.rows, &cancel)),
                 _ => drop(model.commit(&mut replica, devices[0].key, deal.clone())),
@@ -270,16 +256,16 @@ fn a_cancel_by_the_last_key_outlasts_guardian_changes_and_no_older_key_is_heard(
         }
         let opposition = replica.journal.opposition(&mut replica.rows).unwrap();
         assert_eq!(opposition.cancel, Some(1), "{order:?}");
-        renew(&mut replica, key, 2);
-        model.commit(&mut replica, devices[0].key, deal.clone());
+        model.renew(&mut replica, key, 2);
+        let other = model.crowd(&mut replica, devices[0].key);
+        model.commit(&mut replica, other, deal.clone());
         assert_eq!(replica.journal.hears_former(&mut replica.rows, cancel.author), Ok(false));
     }
 }
 
 /// Each order of a device's new key, a wait, its first key's cancel, its removal and two guardian changes.
 #[test]
-#[should_panic(expected = "left: false")]
-fn known_issue_a_removed_devices_cancel_outlasts_guardian_changes_and_holds_no_later_wait() {
+fn a_removed_devices_cancel_outlasts_guardian_changes_and_holds_no_later_wait() {
     let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
     let wait = Change::Compact(Compaction { terms: Compaction::UNASKED, logs: Vec::new() });
     let model = Objections { people: People::new(1), wait: wait.clone(), signature };
@@ -314,4 +300,55 @@ fn known_issue_a_removed_devices_cancel_outlasts_guardian_changes_and_holds_no_l
         let waiting = &replica.journal.root.compactions.waiting[0];
         assert_eq!(opposition.holds_back(waiting), is_before_removal('w'), "{order:?}");
     }
+}
+
+/// Each order of a device's two new keys, its first key's cancel, a wait, its removal, a guardian change,
+/// and so many seats of another device that the first ones are no longer heard.
+#[test]
+fn a_cancel_that_is_no_longer_kept_still_holds_its_waits_back_and_no_later_one() {
+    let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
+    let wait = Change::Compact(Compaction { terms: Compaction::UNASKED, logs: Vec::new() });
+    let model = Objections { people: People::new(1), wait: wait.clone(), signature };
+    let Genesis { devices, circle, deal, .. } = model.people.genesis.clone();
+    let deal = Change::Deal { circle, deal, heads: Vec::new() };
+    let cancel = Body::Objections(vec![Opposition::name_of_cancel(0, 1)]);
+    let cancel = Statement::new(devices[1].key, 0, 1, cancel);
+    let orders = itertools::Itertools::permutations("kkwrsd".chars(), 6);
+    for order in std::collections::BTreeSet::from_iter(orders) {
+        let mut replica = model.people.replica();
+        let (mut other, mut key) = (devices[0].key, Some(devices[1].key));
+        let mut is_opposed = false;
+        replica.hear(&cancel);
+        for (seed, step) in (1..).zip(&order) {
+            match step {
+                'k' => key = key.map(|key| model.renew(&mut replica, key, seed)),
+                'w' => {
+                    model.commit(&mut replica, other, wait.clone());
+                    is_opposed = key.is_some();
+                }
+                'r' => {
+                    model.commit(&mut replica, other, Change::RemoveDevice(key.take().unwrap()));
+                }
+                's' => other = model.crowd(&mut replica, other),
+                _ => drop(model.commit(&mut replica, other, deal.clone())),
+            }
+            let opposition = replica.journal.opposition(&mut replica.rows).unwrap();
+            if let Some(waiting) = replica.journal.root.compactions.waiting.first() {
+                assert!(opposition.holds_back(waiting) || !is_opposed, "{order:?} at {seed}");
+            }
+        }
+        model.commit(&mut replica, other, wait.clone());
+        let opposition = replica.journal.opposition(&mut replica.rows).unwrap();
+        assert!(!opposition.holds_back(&replica.journal.root.compactions.waiting[1]), "{order:?}");
+    }
+}
+
+#[test]
+fn a_silent_new_key_holds_back_no_wait_that_only_keys_whose_word_is_kept_have_seen() {
+    use Step::*;
+    let signature = threshold::deal(&mut Rng::new([2; 32]), 5, 3).1.sign(b"", b"");
+    let model = Objections { people: People::new(1), wait: Change::Delete, signature };
+    let Replica { mut rows, journal, .. } = model.play(&[NewKey, Deal, Begin, NewKey]).replica;
+    let opposition = journal.opposition(&mut rows).unwrap();
+    assert!(!opposition.holds_back(&journal.root.compactions.waiting[0]));
 }

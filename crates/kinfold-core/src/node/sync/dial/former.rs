@@ -1,0 +1,108 @@
+//! The mailboxes that a new list of relays has taken from a guardian's journal (R17, R18).
+//!
+//! A cancel may lie only there, while its device sleeps for the rest of the wait. So while anything
+//! waits, a guardian goes on reading such a mailbox, and passes on what it finds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::journal::Journal;
+use crate::limits::{MAILBOX_PATIENCE_S, UNASKED_WAIT_S};
+use crate::node::Node;
+use crate::node::sync::channel::{Channel, State};
+use crate::node::timers::Timer;
+use crate::proposal::Proposal;
+use crate::rows::Table;
+use crate::statement::Kind;
+use crate::wire::Gap;
+use crate::{Cause, Contact, JournalId, PeerKey, Result, Role};
+
+/// The most former mailboxes of one journal. The oldest make way.
+const FORMER_MAX: usize = 8;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Known {
+    present: Vec<Contact>,
+    /// Each with the steady time at which this phone first went without it.
+    former: Vec<(Contact, u64)>,
+}
+
+impl Node {
+    /// Whether a former mailbox is still to be read.
+    pub(in crate::node) fn has_former_mailbox(&mut self, journal: &Journal) -> Result<bool> {
+        let known = self.rows.get::<Known>(&journal.key(Table::Mailboxes))?;
+        let present = self.mailboxes_of(journal.id);
+        Ok(known.is_some_and(|it| !it.former.is_empty() || it.present != present))
+    }
+
+    /// Notes which mailboxes have gone and which of those have been read. Returns those to dial.
+    pub(super) fn review_former_mailboxes(&mut self, journal: &Journal) -> Result<Vec<Contact>> {
+        let (id, row, now_s) = (journal.id, journal.key(Table::Mailboxes), self.steady_s());
+        let record = self.keeper.record(id)?;
+        if record.role == Role::Device || journal.root.chain == 0 {
+            return Ok(Vec::new());
+        }
+        let is_guardian = record.guardian_in(&journal.epoch.circle).is_some();
+        let before = self.rows.get::<Known>(&row)?;
+        if !is_guardian || !self.knows_of_a_wait(journal)? {
+            return before.map_or(Ok(()), |_| self.rows.delete(&row)).map(|()| Vec::new());
+        }
+        let before = before.unwrap_or_default();
+        let mut known = Known { present: self.mailboxes_of(id), former: Vec::new() };
+        let present = before.present.iter().map(|relay| (relay.clone(), now_s));
+        for (relay, left_s) in present.chain(before.former.iter().cloned()) {
+            if known.present.iter().any(|it| it.key == relay.key) {
+                continue;
+            }
+            if before.present.contains(&relay) {
+                // The new list ended its link, which is no failure to wait out.
+                let peer = self.net.peers.entry(relay.key).or_default();
+                (peer.failures, peer.evidence) = Default::default();
+                self.timers.cancel(Timer::Dial(relay.key));
+            }
+            let left_s = left_s.min(now_s);
+            if known.former.len() < FORMER_MAX && !self.is_done_with(id, relay.key, left_s) {
+                known.former.push((relay, left_s));
+            }
+        }
+        if known != before {
+            self.rows.put(&row, &known)?;
+            self.due.insert(id);
+        }
+        let former = Vec::from_iter(known.former.into_iter().map(|(relay, _)| relay));
+        // They stay relays to this phone for as long as it is online.
+        let own = PeerKey(self.keeper.phone().public());
+        for relay in &former {
+            let relays = self.net.topics.entry(id).or_default().former.entry(own).or_default();
+            relays.extend((!relays.contains(relay)).then(|| relay.clone()));
+        }
+        Ok(former)
+    }
+
+    /// Whether anything waits, or is proposed to. A guardian may hear of a commit long after it has closed for it.
+    fn knows_of_a_wait(&mut self, journal: &Journal) -> Result<bool> {
+        let is_proposed = journal.root.recent.iter().any(|item| item.slot.kind == Kind::Proposal);
+        Ok(!journal.root.compactions.waiting.is_empty()
+            || (is_proposed
+                && journal.poll(&mut self.rows)?.proposals.values().any(Proposal::destroys)))
+    }
+
+    /// Whether nothing more is to be had from `relay`, which has been no mailbox since `left_s`. One
+    /// that has not heard of the new list may still be given a cancel, so its first answer is not enough.
+    fn is_done_with(&mut self, id: JournalId, relay: PeerKey, left_s: u64) -> bool {
+        if self.steady_s() - left_s > UNASKED_WAIT_S {
+            return true;
+        }
+        let is_overdue = self.has_waited(id, left_s + MAILBOX_PATIENCE_S);
+        let has_answered = |it: &&Channel| {
+            it.reader.peer == relay
+                && matches!(it.state, State::Idle)
+                && !it.is_outdated
+                && it.due.is_none()
+        };
+        match self.net.channels_of(id).find(has_answered) {
+            Some(it) if it.gap == Some(Gap::Moved) && it.trouble.is_none() => true,
+            Some(it) => is_overdue || matches!(it.trouble, Some(Cause::NoPass | Cause::Banned)),
+            None => is_overdue && self.has_failed(relay) && self.net.has_fetched(id),
+        }
+    }
+}

@@ -1,0 +1,27 @@
+# A cancel lay in a mailbox that no guardian read
+
+Found by the tester of cancels, waits and releases (a model). In each case `sync` succeeded after the cancel, no mailbox was lost, and the identity was erased (P81). They are what
+[waits-run-out-unheard.md](waits-run-out-unheard.md) missed.
+
+| Case | Cause | Fix | Test in `tests/node/out_of_reach.rs` |
+| --- | --- | --- | --- |
+| late-guardians-skip-mailbox | The 7 days for a silent mailbox ran from the wait's end. Guardians that slept through them skipped one that was down for a second. | They begin when a peer has first answered after the wait, and that mailbox has not. | `guardians_that_wake_late_still_give_a_mailbox_its_week` |
+| new-list-leaves-cancel-behind | Guardians forgot a mailbox as soon as a list replaced it, and its relay dropped it after 2 days. | While anything waits or is proposed to, a guardian stores its mailboxes, and reads a former one. A relay keeps a moved mailbox with a cancel for 90 days. | `guardians_fetch_a_cancel_from_a_mailbox_that_has_left_the_list`, and the next |
+| objection-reaches-no-mailbox | Only an open `--cancel` made a wake need a shared mailbox. | So does an objection to a wait or to its proposal, and a compaction that has failed its check. | `a_wake_that_takes_an_objection_only_to_another_phone_has_not_caught_up` |
+| moved-mailbox-counts-as-heard | Guardians on another list shared just one mailbox with the owner, and the cancel was in the other. | Such a wake needs each shared mailbox. | `a_wake_that_takes_a_cancel_to_only_one_mailbox_has_not_caught_up` |
+
+**Argument (R17, R18).** Guardians only approve later than before, and wakes only fail more often, so agreement is untouched. Each delay is bounded: a former mailbox is given up at the first
+failed try after 7 days, or after 90. The model check of outages in the same file passes unchanged.
+
+**Cost.**
+
+- While a cancel is open, `sync` fails if one mailbox is down. The cancel still goes through the other, and `sync` succeeds again once it is committed.
+- With a dead relay, a guardian needs two wakes a week apart after the wait, where one late wake was enough.
+- A replaced relay that is gone, or that has not been given the new list, puts releases and deletions off until a week after the guardian got that list.
+- A moved mailbox with a cancel can outlast a later deletion by up to two months. Its keys are erased all the same.
+- A guardian's data folder has up to two more small rows for each ward that has a wait.
+
+**Check that changed.** `a_deletion_ends_a_week_late_if_a_mailbox_never_comes_back` let its guardians sleep until day 36, and demanded the end on day 38, which was the first of these bugs. They now look on days 31
+and 37, and the end must still come on day 38.
+
+**Left.** A guardian does not know of a mailbox that came and went between two of its wakes, or that left before it had heard of the wait's proposal. It forgets them if its data folder is lost or repaired. Another guardian, or the cancel's other mailbox, then has to bring it.
