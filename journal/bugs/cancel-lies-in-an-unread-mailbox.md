@@ -10,6 +10,8 @@ Found by the tester of cancels, waits and releases (a model). In each case `sync
 | objection-reaches-no-mailbox | Only an open `--cancel` made a wake need a shared mailbox. | So does an objection to a wait or to its proposal, and a compaction that has failed its check. | `a_wake_that_takes_an_objection_only_to_another_phone_has_not_caught_up` |
 | moved-mailbox-counts-as-heard | Guardians on another list shared just one mailbox with the owner, and the cancel was in the other. | Such a wake needs each shared mailbox. | `a_wake_that_takes_a_cancel_to_only_one_mailbox_has_not_caught_up` |
 
+`object` to a deletion or compaction that already waited also queued no cancel, so another device's queued request outlived it. It now does (`an_objection_to_a_deletion_that_waits_ends_a_queued_request_as_a_cancel_does`).
+
 **Argument (R17, R18).** Guardians only approve later than before, and wakes only fail more often, so agreement is untouched. Each delay is bounded: a former mailbox is given up at the first
 failed try after 7 days, or after 90. The model check of outages in the same file passes unchanged.
 

@@ -95,7 +95,11 @@ impl Node {
             match node.asked(journal)?.iter().find(|(it, _)| it.question() == Some(question)) {
                 Some((proposal, _)) => node.cancel_if_destructive(journal, proposal)?,
                 // Its yeses may have come in since the person read it.
-                None if journal.names_of_waits(&mut node.rows)?.contains(&question) => {}
+                None if journal.names_of_waits(&mut node.rows)?.contains(&question) => {
+                    if node.device(journal).is_some() {
+                        node.queue_cancel(journal)?;
+                    }
+                }
                 None => return Err(unknown(question)),
             }
             node.add_objection(journal, question)

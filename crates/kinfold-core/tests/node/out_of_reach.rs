@@ -240,6 +240,22 @@ fn a_wake_that_takes_an_objection_only_to_another_phone_has_not_caught_up() {
 }
 
 #[test]
+fn an_objection_to_a_deletion_that_waits_ends_a_queued_request_as_a_cancel_does() {
+    let mut world = World::new(1);
+    world.propose(OWNER, Operation::Delete);
+    world.run();
+    let question = world.call(OWNER, Node::questions).unwrap()[0].id;
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    world.set_online(SECOND, false);
+    let request = world.propose(SECOND, Operation::Compact);
+    world.call(OWNER, |node| node.object(question)).unwrap();
+    world.run_for(60_000);
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(matches!(world.operation(SECOND, request), OperationState::Refused(_)));
+}
+
+#[test]
 fn a_recoverys_wait_begins_only_when_a_peer_has_heard_the_request() {
     let mut world = with_a_recovery_wait();
     world.only(&[2, 3, 4]);

@@ -17,7 +17,7 @@ const OBJECTIONS_MAX: usize = REQUESTS_MAX - 2;
 impl Node {
     /// Queues the owner's cancel. The phone may not have heard yet of what waits, so it is never
     /// refused here, and ends only with a commit.
-    pub(super) fn queue_cancel(&mut self, journal: &Journal) -> Result<OperationId> {
+    pub(in crate::node) fn queue_cancel(&mut self, journal: &Journal) -> Result<OperationId> {
         let is_crowded = self.keeper.own().open.len() >= OPERATIONS_MAX;
         for open in self.keeper.own().open.clone() {
             let why = match open.intent {
