@@ -275,12 +275,20 @@ impl Node {
                 }
                 _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
             };
+            let mut end = OperationState::Done(prior);
             if done && matches!(operation.intent, Intent::CancelCompactions) {
                 self.note_own_cancel(journal, number)?;
+                if let Some(release) = self.release_in(journal, operation.first_epoch()..number)? {
+                    end = OperationState::Refused(format!(
+                        "it came too late for {}, whose values are dropped, but it has cancelled \
+                         any deletion or other compaction that waited",
+                        release.describe(None)
+                    ));
+                }
             }
             if done {
                 self.erase_old_seats(journal)?;
-                self.set_state(id, OperationState::Done(prior));
+                self.set_state(id, end);
             }
             return Ok(());
         }

@@ -5,6 +5,8 @@
 //! an addition would undo a removal. A deletion or compaction would undo the owner's cancel, also
 //! one that a removal has overtaken.
 
+use std::ops::Range;
+
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Node;
@@ -64,6 +66,21 @@ impl Node {
                 journal.winner(&mut self.rows, number)?.motion
             {
                 return Ok(Some(number));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first release that ended one of `epochs`.
+    pub(super) fn release_in(
+        &mut self,
+        journal: &Journal,
+        epochs: Range<u64>,
+    ) -> Result<Option<Proposal>> {
+        for number in epochs {
+            let winner = journal.winner(&mut self.rows, number)?;
+            if winner.change().is_some_and(|change| !change.released().is_empty()) {
+                return Ok(Some(winner));
             }
         }
         Ok(None)
