@@ -401,3 +401,51 @@ fn a_removal_ends_the_request_for_a_deletion_that_the_removed_device_may_have_ca
     pass_days(&mut world, 0, &ROSTER);
     assert!(matches!(world.operation(OWNER, deletion), OperationState::Refused(_)));
 }
+
+#[test]
+fn guardians_with_no_room_for_a_cancel_approve_no_end() {
+    for cancels in [true, false] {
+        let mut world = World::new(1);
+        world.put(OWNER, "photo", &bytes(1, 300_000));
+        world.run();
+        deleting(&mut world);
+        world.only(&[]);
+        let set_room = |world: &mut World, total_bytes_max| {
+            for guardian in YES {
+                world.peers[guardian].config.limits.total_bytes_max = total_bytes_max;
+                world.restart(guardian);
+            }
+        };
+        set_room(&mut world, 100_000);
+        world.propose(OWNER, if cancels { Operation::CancelDeletion } else { Operation::Rotate });
+        world.wake(&[OWNER]);
+        pass_days(&mut world, 31, &YES);
+        world.only(&[]);
+        set_room(&mut world, 1 << 30);
+        assert_eq!(ends(&mut world, &YES), !cancels);
+    }
+}
+
+#[test]
+fn a_cancel_that_comes_too_late_for_a_release_is_refused() {
+    for is_late in [true, false] {
+        let mut world = World::new(1);
+        compacting(&mut world);
+        pass_days(&mut world, 91, &[]);
+        world.wake(&YES);
+        world.wake(&[OWNER]);
+        if is_late {
+            world.wake(&YES);
+        }
+        world.only(&[]);
+        assert!(!is_compacted(&mut world));
+        let cancel = world.propose(OWNER, Operation::CancelCompactions);
+        world.wake(&[OWNER]);
+        pass_days(&mut world, 0, &ROSTER);
+        assert_eq!(is_compacted(&mut world), is_late);
+        match world.operation(OWNER, cancel) {
+            OperationState::Refused(why) => assert!(is_late && why.contains("release"), "{why}"),
+            _ => assert!(!is_late && world.done(OWNER, cancel)),
+        }
+    }
+}

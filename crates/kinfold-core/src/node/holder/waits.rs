@@ -142,7 +142,7 @@ impl Node {
             || poll.proposals.values().filter_map(Proposal::change).any(cancels)
             || self.awaits_recovery(journal)?
             // Any of those waits may have ended just now.
-            || !self.net.has_fetched(journal.id))
+            || !self.has_fetched_whole(journal))
     }
 
     /// Whether the waits that were over from `first_s` to `last_s` go on, because a cancel may lie in just

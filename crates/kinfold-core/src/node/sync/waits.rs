@@ -21,6 +21,8 @@ const RECEIPT_BEAT_MS: u64 = 2 * BEAT_MS;
 const VOTE_PATIENCE_MS: u64 = 5_000;
 /// A wake that ends sooner than this after the first answer has not given the other peers a chance.
 const LAG_MS: u64 = 500;
+/// How often a phone that had no room for statements looks whether it has some again.
+const ROOM_EVERY_MS: u64 = 3_600_000;
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -38,6 +40,8 @@ pub(super) struct Waits {
     fetched_ms: u64,
     /// Whether one of those peers was a phone.
     has_met_phone: bool,
+    /// Whether it has dropped a commit or a statement since then, with room for none.
+    was_deaf: bool,
     has_drained: bool,
     was_denied: bool,
     /// Until when the facts of a peer that has gone are awaited.
@@ -65,6 +69,10 @@ impl Waits {
 impl Net {
     pub fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
+    }
+
+    pub(super) fn note_deaf(&mut self, id: JournalId) {
+        self.topics.entry(id).or_default().waits.was_deaf = true;
     }
 
     /// Whether it has fetched, and still has a channel on which news would leave.
@@ -126,6 +134,21 @@ impl Node {
         if since_s.is_some_and(|since_s| since_s < at_s) {
             self.hear_afresh(id);
         }
+    }
+
+    /// Whether it has fetched, and had room for the commits and statements that came. If it had none,
+    /// it asks each peer again once it has.
+    pub(in crate::node) fn has_fetched_whole(&mut self, journal: &Journal) -> bool {
+        let id = journal.id;
+        if !self.net.topics.get(&id).is_some_and(|topic| topic.waits.was_deaf) {
+            return self.net.has_fetched(id);
+        }
+        if self.quota().has_room_for_commit(journal, &self.rows) {
+            self.hear_afresh(id);
+        } else {
+            self.arm(Timer::Due(id), ROOM_EVERY_MS);
+        }
+        false
     }
 
     /// Whether a peer has answered that the owner's devices dial too: a shared mailbox, or a phone.
