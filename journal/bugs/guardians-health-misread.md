@@ -32,4 +32,4 @@ The first fix also caused endless traffic, in hostile `moves` seed 94001495 at 9
 proof to a new report from a copy of that guardian, and so on. `health` no longer has that effect, and the seed passes.
 
 **The start of each silence** is in the vault too (old-folder-clears-silence and upgrade-makes-guardians-silent, found by the testers of the clients' record and of upgrades, models). It was a row. Forgetting an
-old folder's row made a lost guardian look sound for another week, and believing the row of 0.5.0 made five sound ones look silent. The cost is about 190 bytes of a device's vault. The test is `nor_does_it_end_a_guardians_silence`.
+old folder's row made a lost guardian look sound for another week, and believing the row of 0.5.0 made five sound ones look silent. The row of 0.6.0 is read until the first challenge after the upgrade, if any guardian has met the last one (upgrade-clears-silence, which the first fix caused). The cost is about 190 bytes of a device's vault. The test is `nor_does_it_end_a_guardians_silence`.

@@ -36,3 +36,5 @@ pipeline of that `get` then found none, and replaced the value. A mark is now ma
 **A quick failure** (quick-busy-get-passes-filter, from the same tester). A `get` that failed before `put` had looked, behind a filter that prints something for no input, passed for an earlier command's: 77 of 300 runs on a
 loaded machine. A failed `get` into a pipe now ends 100 ms later, and dates its mark halfway. Any mark that is newer than the pipe then counts. The pipe's age is its time of access, since writes change the others.
 The test is `an_earlier_failure_counts_only_if_it_is_recent_and_fits_the_pipe`.
+That fix at first kept the mark locked for those 100 ms after deleting the earlier ones, and let a mark from a fast clock stop every pipe (second-failed-get-hides-first and future-mark-blocks-pipes, found by
+the tester of that fix, a model). The mark is now unlocked first, only older ones are deleted, and one from the future does not count.

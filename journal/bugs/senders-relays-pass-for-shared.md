@@ -17,12 +17,25 @@ Found by the same tester.
 
 | Case | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| retired-relays-fail-cancel | A token's relay was known to have moved only while it answered. Once it was stopped it was a shared mailbox again, and each `sync` with an open cancel failed. | It becomes a fallback when it says so. | `a_tokens_relay_that_has_said_moved_is_no_shared_one_once_it_is_stopped` |
-| moved-journal-makes-own-relays-shared | With all named relays moved, the phone took its own list for the new one. | Only a phone that follows an operator does. | `a_phone_that_follows_no_operator_does_not_take_its_own_relays_for_the_new_ones` |
+| retired-relays-fail-cancel | A token's relay was known to have moved only while it answered. Once it was stopped it was a shared mailbox again, and each `sync` with an open cancel failed. | It becomes a fallback when the phone's own operator takes it off the list. | `a_tokens_relay_that_the_phones_operator_has_retired_is_no_shared_one` |
+| moved-journal-makes-own-relays-shared | With all named relays moved, the phone took its own list for the new one. | It does so only if they are relays of its own list or app. | `a_phone_does_not_take_its_own_relays_for_the_new_ones_of_a_list_that_it_does_not_follow` |
 | moved-relay-old-address-takes-cancel, moved-relay-old-address-vouches | A link to a relay's old machine outlasted the list that gave it a new address. | Such a link ends, and the new address is dialled first. | `a_phone_leaves_its_link_to_a_relay_to_which_a_new_list_gives_another_address` |
 | silent-link-vouches | A phone closed one mailbox's gap with an answer that the other had given before it, on a link that was dead since. | News of a gap makes it ask the other mailboxes again. That costs one round trip in such a wake. | `an_answer_on_a_link_that_has_since_fallen_silent_closes_no_gap` |
 
 A phone whose dial of the new address fails still tries the app's old one, since the signed list may be the wrong one. So the old machine must not go on under the same key.
+
+## What the first fixes got wrong
+
+Found by the tester of those fixes (a model).
+
+| Case | Mistake | Now |
+| --- | --- | --- |
+| moved-back-relays-stay-fallbacks, moved-back-relays-vouch, live-mailboxes-become-fallbacks | A relay became a fallback for good when it said `Moved`. A phone of another operator then lost a cancel, and one that slept never heard it. | Only the phone's own list retires a relay. |
+| half-shared-list-runs-recovery-wait | Any mailbox that the members possibly use began the wait. | Only one that they surely use does (`nor_does_it_begin_there_if_that_guardian_has_one_of_the_owners_relays_too`). |
+| old-outage-uses-up-patience | The 7 days could begin before the request. | They begin again with each request and each notice. |
+| started-relay-forgets-time-off-list | A relay noticed a skipped version of the list only across a stop. | Any skipped version counts as time off the list (`so_does_one_that_it_skips_after_it_has_started`). |
+
+A phone that sleeps through every list that has a token's relays keeps them as the shared ones. Its `sync` then fails while it has an open cancel, until the guardians have committed that.
 
 ## Open
 

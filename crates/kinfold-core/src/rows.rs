@@ -60,7 +60,8 @@ pub(crate) enum Table {
     Departed = 19,
     /// Written by 0.1.0, and never read.
     Spent = 20,
-    // 22 was written by 0.5.0 and 0.6.0, and is never read.
+    /// Number 0, written by 0.6.0: since when each guardian had left its challenges unanswered.
+    Unanswered = 22,
     /// By seat key: a guardian that has closed one epoch for two proposals.
     Liar = 23,
     /// On a device: sorted writes on their way into those pages.

@@ -101,9 +101,10 @@ fn statuses_past_damage(phone: &mut Client, damage: &mut Option<String>) -> Resu
 
 pub fn scrub(globals: &Globals) -> Result<Report> {
     let mut phone = globals.phone()?;
-    let mut damage = None;
+    // What a phone that is being served met as it opened may be long ago, and ends no search.
+    let (mut damage, mut earlier) = (None, None);
     let bytes: u64 =
-        statuses_past_damage(&mut phone, &mut damage)?.iter().map(|status| status.bytes).sum();
+        statuses_past_damage(&mut phone, &mut earlier)?.iter().map(|status| status.bytes).sum();
     let bar = globals.output.bytes_bar("Scrubbing", bytes);
     // The phone's own slow scrub may be part of the way through, so only the second pass is whole.
     let mut ends = 0;
@@ -116,6 +117,7 @@ pub fn scrub(globals: &Globals) -> Result<Report> {
     }
     // Damage to the newest commits leaves a sound, older store, which only the vault gives away.
     let statuses = statuses_past_damage(&mut phone, &mut damage)?;
+    let damage = damage.or(earlier);
     let behind = statuses.into_iter().filter(|it| it.phase == Phase::CatchingUp);
     let behind: Vec<_> = behind.map(|status| status.owner).collect();
     let lacks = damage.is_some() || !behind.is_empty();

@@ -38,15 +38,21 @@ pub fn marked(globals: &Globals, read: impl FnOnce() -> Result<()>) -> Result<()
         }
         Err(Failure { kind, .. }) => {
             let _ = mark.set_len((kind == Kind::Invalid).into());
-            let _ = mark.set_modified(SystemTime::now() + LINGER / 2);
-            // This one stops each `put` that the others would.
-            for earlier in path.parent().into_iter().flat_map(failures) {
-                let _ = fs::remove_file(earlier.path);
-            }
+            let at = SystemTime::now() + LINGER / 2;
+            let _ = mark.set_modified(at);
+            drop(mark);
             std::thread::sleep(LINGER);
+            path.parent().into_iter().for_each(|folder| forget_before(folder, at - LINGER));
         }
     }
     result
+}
+
+/// A later failure stops each `put` that these would.
+fn forget_before(folder: &Path, at: SystemTime) {
+    for earlier in failures(folder).into_iter().filter(|it| it.at < at) {
+        let _ = fs::remove_file(earlier.path);
+    }
 }
 
 fn make_mark(globals: &Globals) -> Option<(File, PathBuf)> {
@@ -128,8 +134,7 @@ impl Fed {
         failures(&self.folder).iter().any(|failed| {
             let fits = self.is_empty || failed.is_mistyped || is_named(&failed.path, &self.prefix);
             !self.earlier.contains(failed)
-                || failed.at > self.start.start
-                || (fits && just_before.contains(&failed.at))
+                || ((fits || failed.at > self.start.start) && just_before.contains(&failed.at))
                 || (self.is_empty && spend(&failed.path).unwrap_or(false))
         })
     }
@@ -204,5 +209,19 @@ mod tests {
         }
         assert!(!cuts(other, "", false, 100));
         assert!(cuts(other, "", false, 0), "this `get` had not ended when the pipe was made");
+    }
+
+    #[test]
+    fn a_failure_from_a_clock_that_was_ahead_stops_no_pipe_and_outlasts_earlier_ones() {
+        let home = home();
+        let (folder, now) = (run_folder(home.path()).unwrap(), SystemTime::now());
+        let hour = Duration::from_secs(3600);
+        for (name, at) in [("read-0-a", now - hour), ("read-0-b", now + hour)] {
+            File::create(folder.join(name)).unwrap().set_modified(at).unwrap();
+        }
+        forget_before(&folder, now);
+        let fed = Fed::new(Steady::new(File::open("/dev/null").unwrap()).unwrap(), home.path());
+        let fed = Fed { is_empty: false, ..fed.unwrap() };
+        assert!(fed.earlier.len() == 1 && !fed.may_be_cut());
     }
 }

@@ -106,8 +106,9 @@ impl Mailboxes {
         let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id));
         let seen = usize::try_from(since.wrapping_sub(first)).ok();
         let unseen = seen.and_then(|seen| lists.get(seen..)).unwrap_or(lists);
-        let skips =
-            |(list, before): (&List, &Placing)| list.version.saturating_sub(before.version) > 1;
+        let later = unseen.iter().map(|list| list.version);
+        let versions = Vec::from_iter(before.map(|it| it.version).into_iter().chain(later));
+        let skips = versions.windows(2).any(|pair| pair[1].saturating_sub(pair[0]) > 1);
         let placing =
             lists.last().map(|it| Placing { version: it.version, mailboxes: it.mailboxes(id) });
         let mut former = BTreeSet::from_iter(unseen.iter().flat_map(|list| list.mailboxes(id)));
@@ -115,7 +116,7 @@ impl Mailboxes {
         Listing {
             number: first.wrapping_add(lists.len() as u64),
             has_moved: lists.last().is_some_and(moves),
-            had_moved: unseen.iter().any(moves) || lists.first().zip(before).is_some_and(skips),
+            had_moved: unseen.iter().any(moves) || (before.is_some() && skips),
             has_lost_one: placing.as_ref().is_some_and(|it| !former.is_subset(&it.mailboxes)),
             placing,
         }

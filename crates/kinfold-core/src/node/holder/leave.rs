@@ -25,7 +25,7 @@ impl Node {
             return self.keeper.record_mut(journal).map(Record::retire);
         }
         self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(UNTIMED);
-        self.hear_afresh(journal);
+        self.speak_up(journal)?;
         self.due.insert(journal);
         Ok(())
     }

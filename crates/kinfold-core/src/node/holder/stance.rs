@@ -50,11 +50,21 @@ impl Node {
                 self.say(journal, me.1, 0, Body::Stance(stance))?;
                 self.keeper.record_mut(id)?.guardian.stance = hash;
                 if is_open && journal.epoch.circle.wait_s > 0 {
-                    self.hear_afresh(id);
+                    self.speak_up(id)?;
                 }
             }
         }
         self.time_yeses(journal)
+    }
+
+    /// Notes news for the owner, for which neither an earlier answer nor earlier patience counts.
+    pub(super) fn speak_up(&mut self, id: JournalId) -> Result<()> {
+        if self.keeper.record(id)?.guardian.unheard_until_s.is_some() {
+            let until_s = self.end_of_wait(MAILBOX_PATIENCE_S);
+            self.keeper.record_mut(id)?.guardian.unheard_until_s = Some(until_s);
+        }
+        self.hear_afresh(id);
+        Ok(())
     }
 
     /// Whether a peer has answered through which this guardian's news reaches the owner. A spare or a

@@ -68,6 +68,7 @@ impl Node {
     /// may run on, but the other members have left it.
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
         let before = std::mem::replace(&mut self.config.relays, relays);
+        self.note_retired(&before);
         let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
         let changed = |peer| lists(&before, peer) != lists(&self.config.relays, peer);
         let links = self.net.links.iter().filter(|(_, link)| changed(link.session.peer));

@@ -237,7 +237,7 @@ impl Node {
             Message::Former(relays) => self.on_former(journal.id, link, relays),
             Message::Pass(pass) => self.on_pass(journal.id, link, pass)?,
             Message::Forgotten(heads) => self.on_forgotten(journal, link, &heads)?,
-            Message::Refilling(stage) => self.on_refilling(journal, link, stage)?,
+            Message::Refilling(stage) => self.on_refilling(journal, link, stage),
             Message::Changed(digest) => self.on_changed(journal, link, digest),
             Message::Missed => {
                 self.net.channel(journal.id, link).into_iter().for_each(Channel::doubt)

@@ -83,17 +83,10 @@ impl Node {
         self.net.has_drained(id) && topic.channels.iter().any(is_heard)
     }
 
-    pub(super) fn on_refilling(
-        &mut self,
-        journal: &Journal,
-        link: LinkId,
-        gap: Option<Gap>,
-    ) -> Result<()> {
+    pub(super) fn on_refilling(&mut self, journal: &Journal, link: LinkId, gap: Option<Gap>) {
         let id = journal.id;
-        let Some(channel) = self.net.channel(id, link).filter(|it| it.is_mailbox) else {
-            return Ok(());
-        };
-        let (peer, is_news) = (channel.reader.peer, channel.gap.is_none() && gap.is_some());
+        let Some(channel) = self.net.channel(id, link).filter(|it| it.is_mailbox) else { return };
+        let is_news = channel.gap.is_none() && gap.is_some();
         (channel.gap, channel.witnessed) = (gap, None);
         if is_news {
             // Their last answers may be from before the gap, on links that have died since.
@@ -101,7 +94,6 @@ impl Node {
             channels.filter(|it| it.is_mailbox && it.link != link).for_each(Channel::ask_again);
             self.net.stirred.insert(id);
         }
-        if gap == Some(Gap::Moved) { self.note_moved(id, peer) } else { Ok(()) }
     }
 
     /// Whether the peer on `channel` has denied this phone, and holds each commit that this phone has

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use super::Topic;
 use crate::limits::NAME_BYTES_MAX;
 use crate::node::Node;
+use crate::node::record::Record;
 use crate::wire::Gap;
 use crate::{Contact, Error, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
 
@@ -33,7 +34,7 @@ impl Node {
         };
         let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
         let left =
-            named.clone().map(|it| it.key).filter(has_moved).filter(|it| !listed.contains(it));
+            named.clone().map(|it| it.key).filter(has_moved).filter(|it| !self.is_own_relay(*it));
         let left = Vec::from_iter(left.filter(|key| !self.is_fallback(id, *key)));
         let mut named = BTreeSet::from_iter(named.map(|it| it.key).filter(|key| !has_moved(key)));
         if named.iter().chain(&listed).any(|key| !has_moved(key) && !self.is_fallback(id, *key)) {
@@ -45,16 +46,12 @@ impl Node {
             false => Vec::from_iter(named.iter().copied()),
         };
         let surely = match others.is_empty() {
-            // The list that has moved the journal is none that this phone follows.
-            true if !left.is_empty() && !self.follows_operator() => left,
+            // The list that has moved the journal may be none that this phone follows.
+            true if !left.is_empty() => left,
             true => listed,
             false => Vec::from_iter(named),
         };
         Shared { surely, possibly }
-    }
-
-    fn follows_operator(&self) -> bool {
-        !self.config.spare_relays.is_empty()
     }
 
     /// The mailboxes of journal `id`: those of this phone's list, and those that a token named. The
@@ -178,14 +175,23 @@ impl Node {
         Ok(())
     }
 
-    /// Makes a fallback of a token's relay that says the journal has moved. It may soon be stopped,
-    /// and would then count as a shared mailbox again.
-    pub(super) fn note_moved(&mut self, id: JournalId, relay: PeerKey) -> Result<()> {
-        let is_named = self.keeper.record(id)?.mailboxes.iter().any(|it| it.key == relay);
-        if is_named && self.follows_operator() && !self.is_fallback(id, relay) {
-            self.keeper.record_mut(id)?.fallbacks.push(relay);
+    /// Makes fallbacks of those of the tokens' relays that were on this phone's list `before`, and that
+    /// its operator has taken off. They may soon be stopped, and would then pass for shared mailboxes.
+    pub(super) fn note_retired(&mut self, before: &[Contact]) {
+        let follows_operator = !self.config.spare_relays.is_empty();
+        let retired = before.iter().map(|relay| relay.key);
+        let retired = retired.filter(|key| self.config.relays.iter().all(|it| it.key != *key));
+        for relay in Vec::from_iter(retired.filter(|_| follows_operator)) {
+            for id in self.journals() {
+                let names = |record: &Record| record.mailboxes.iter().any(|it| it.key == relay);
+                if self.keeper.record(id).is_ok_and(names)
+                    && !self.is_fallback(id, relay)
+                    && let Ok(record) = self.keeper.record_mut(id)
+                {
+                    record.fallbacks.push(relay);
+                }
+            }
         }
-        Ok(())
     }
 
     /// The spare to try next for journal `id`, whose mailboxes so far are `tried`.

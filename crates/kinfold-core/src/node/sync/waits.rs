@@ -154,7 +154,7 @@ impl Node {
     /// Whether a peer has answered that the owner's devices dial too: a shared mailbox, or a phone.
     pub(in crate::node) fn has_heard_shared_peer(&mut self, id: JournalId) -> bool {
         let Some(topic) = self.net.topics.get(&id) else { return false };
-        let shared = self.shared_mailboxes(id, topic).possibly;
+        let shared = self.shared_mailboxes(id, topic).surely;
         let has_heard = topic.waits.has_met_phone
             || topic.waits.answered.iter().any(|mailbox| shared.contains(mailbox));
         self.net.topics.entry(id).or_default().waits.needs_all |= !has_heard;

@@ -5,6 +5,7 @@ use crate::limits::GRACE_S;
 use crate::node::health::proof_slot;
 use crate::node::record::{Moment, Setting};
 use crate::node::{DAY_S, Node};
+use crate::rows::{RowKey, Table};
 use crate::statement::{Kind, Slot};
 use crate::{Result, SeatKey};
 
@@ -110,11 +111,23 @@ impl Node {
     /// For how long a guardian has left challenges unanswered that it could have met.
     fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<u64> {
         let challenged = self.keeper.record(journal.id)?.device.challenged;
-        let unanswered = self.setting(journal)?.map(|last| last.unanswered).unwrap_or_default();
+        let unanswered = match self.setting(journal)? {
+            Some(last) => last.unanswered,
+            None => self.unanswered_before_upgrade(journal)?,
+        };
         let has_met = self.proved(journal, seat)? == Some(challenged);
         let Some(since_s) = time_of(&unanswered, seat).filter(|_| !has_met) else { return Ok(0) };
         let until_s = if self.is_void(journal)? { challenged.steady_s } else { self.steady_s() };
         Ok(until_s.saturating_sub(since_s))
+    }
+
+    /// What 0.6.0 kept in a row. Answers to a challenge of 0.5.0 cannot be checked, so the row counts only
+    /// if some guardian has met the last one.
+    fn unanswered_before_upgrade(&mut self, journal: &Journal) -> Result<Vec<(SeatKey, u64)>> {
+        let device = &self.keeper.record(journal.id)?.device;
+        let counts = device.proved.iter().any(|(_, at)| *at == device.challenged);
+        let row = self.rows.get(&RowKey::new(0, Table::Unanswered))?;
+        Ok(row.filter(|_| counts).unwrap_or_default())
     }
 
     /// Whether the last challenge was made from another seat, or for the shares of another deal.

@@ -202,6 +202,14 @@ fn a_list_that_a_stopped_relay_has_missed_counts_as_time_off_it() {
     }
 }
 
+#[test]
+fn so_does_one_that_it_skips_after_it_has_started() {
+    let mut world = with_a_signed_list();
+    (RELAY..THIRD).for_each(|relay| world.restart(relay));
+    [1, 3].into_iter().for_each(|version| tell_both(&world, version));
+    assert_eq!(sync(&mut world, SECOND), BOTH);
+}
+
 /// The first relay is down during a save. Then the second is lost, and the phones' lists leave it out.
 fn leave_the_first_relay_alone(world: &mut World) {
     world.set_online(RELAY, false);
@@ -310,7 +318,11 @@ fn a_recoverys_wait_begins_at_a_guardians_own_relay_only_after_a_week() {
     for (comes_back, days) in [(true, &[3, 3][..]), (false, &[3, 5, 3])] {
         let (mut world, new) = (with_another_app(&[2, 3, 4, SPARE[0]], 2 * DAY_S), SPARE[0]);
         let awake = [2, 3, 4, new];
+        // An earlier outage uses up no patience.
         set_shared_online(&mut world, false);
+        world.wake(&awake);
+        world.only(&[]);
+        world.pass(8 * DAY_S);
         let recovery = world.recover(new, &[2, 3]);
         world.wake(&awake);
         world.only(&[]);
@@ -329,6 +341,25 @@ fn a_recoverys_wait_begins_at_a_guardians_own_relay_only_after_a_week() {
 }
 
 #[test]
+fn nor_does_it_begin_there_if_that_guardian_has_one_of_the_owners_relays_too() {
+    let mut world = World::unfounded(3, |_| {});
+    for phone in 0..PHONES {
+        let config = &mut world.peers[phone].config;
+        config.relays.remove(if GUARDIANS.contains(&phone) { 1 } else { 2 });
+        config.direct = Direct::Never;
+        world.restart(phone);
+    }
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 3600);
+    world.only(&ROSTER);
+    world.only(&[]);
+    set_shared_online(&mut world, false);
+    world.recover(SPARE[0], &[2]);
+    world.only(&[2]);
+    world.run_for(7_200_000);
+    assert!(matches!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Waiting(_)));
+}
+
+#[test]
 fn an_answer_on_a_link_that_has_since_fallen_silent_closes_no_gap() {
     let mut world = World::new(2);
     world.only(&[6]);
@@ -343,29 +374,35 @@ fn an_answer_on_a_link_that_has_since_fallen_silent_closes_no_gap() {
     assert_eq!(sync(&mut world, SECOND), REFILLING);
 }
 
-/// The second device knows the first two relays only from its invitation, and a list has moved them.
-fn with_a_moved_journal() -> World {
+/// The second device knows the first two relays only from its invitation, and has an operator.
+fn with_a_cancel_from_another_app() -> World {
     let mut world = with_another_app(&[SECOND], 0);
-    [RELAY, RELAY + 1].into_iter().for_each(|old| tell_list(&world, old, 1, &[THIRD, THIRD + 1]));
+    let config = &mut world.peers[SECOND].config;
+    config.spare_relays = config.relays.clone();
+    world.restart(SECOND);
     world.propose(SECOND, Operation::CancelDeletion);
     world
 }
 
 #[test]
-fn a_tokens_relay_that_has_said_moved_is_no_shared_one_once_it_is_stopped() {
-    let mut world = with_a_moved_journal();
-    let config = &mut world.peers[SECOND].config;
-    config.spare_relays = config.relays.clone();
-    world.restart(SECOND);
-    world.wake(&[SECOND]);
-    world.only(&[]);
+fn a_tokens_relay_that_the_phones_operator_has_retired_is_no_shared_one() {
+    let mut world = with_a_cancel_from_another_app();
+    for phone in [OWNER, SECOND] {
+        let list = world.peers[phone].config.relays.clone();
+        world.peers[SECOND].node.as_mut().unwrap().set_relays(list);
+    }
     set_shared_online(&mut world, false);
     assert_eq!(sync(&mut world, SECOND), []);
 }
 
 #[test]
-fn a_phone_that_follows_no_operator_does_not_take_its_own_relays_for_the_new_ones() {
-    assert!(!sync(&mut with_a_moved_journal(), SECOND).is_empty());
+fn a_phone_does_not_take_its_own_relays_for_the_new_ones_of_a_list_that_it_does_not_follow() {
+    let mut world = with_a_cancel_from_another_app();
+    [RELAY, RELAY + 1].into_iter().for_each(|old| tell_list(&world, old, 1, &[THIRD, THIRD + 1]));
+    for is_up in [true, false] {
+        set_shared_online(&mut world, is_up);
+        assert!(!sync(&mut world, SECOND).is_empty(), "{is_up}");
+    }
 }
 
 #[test]
