@@ -43,9 +43,10 @@ fn a_scrub_reports_damage_whichever_of_its_calls_meets_it() {
 fn a_scrub_ends_although_the_disk_takes_no_repair() {
     let refusals = Cell::new(0);
     damage_each_page(|world| {
-        let mut scrub = Command::new("sh");
-        scrub.args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$0\" scrub", PROGRAM]);
+        let mut scrub = Command::new("timeout");
+        scrub.args(["120", "sh", "-c", "trap '' XFSZ; ulimit -f 0; exec \"$0\" scrub", PROGRAM]);
         let status = scrub.env("KINFOLD_HOME", world.home(GUARDIAN)).output().unwrap().status;
+        assert_ne!(status.code(), Some(124), "the scrub hangs");
         refusals.set(refusals.get() + usize::from(!status.success()));
         status.code().is_some()
     });

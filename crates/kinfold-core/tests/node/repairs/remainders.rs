@@ -34,8 +34,9 @@ fn edit_of_a_lost_log(new_keys: usize, tables: &[u8]) -> Vec<Vec<u8>> {
 
 #[test]
 fn a_copy_replaces_a_value_whose_log_was_lost_with_the_summary() {
-    assert_eq!(edit_of_a_lost_log(0, &[NEWEST]), [b"new"]);
-    assert_eq!(edit_of_a_lost_log(0, &[SUMMARIES]), [b"new"]);
+    for tables in [&[][..], &[NEWEST], &[SUMMARIES]] {
+        assert_eq!(edit_of_a_lost_log(0, tables), [b"new"], "{tables:?}");
+    }
 }
 
 #[test]

@@ -117,14 +117,14 @@ impl Story {
         for (number, it) in self.deeds.iter_mut().enumerate() {
             it.may_be_lost |= it.device == device && deed.is_none_or(|hit| hit == number);
         }
-        // A run that a peer has given back also has the earlier saves that lack a row of their own.
-        if let Some(last) = deed.filter(|_| self.hits_both).map(|hit| self.deeds[hit].save) {
-            let runs = self.runs(device);
-            let earlier = self.deeds.iter_mut().rev().filter(|it| {
-                it.device == device && it.save.log == last.log && it.save.seq < last.seq
-            });
-            let joined = earlier.take_while(|it| runs.iter().all(|run| !it.rows.contains(&run.1)));
-            joined.for_each(|it| it.may_be_lost = true);
+        // A run that a peer has given back may hold several saves.
+        if self.hits_both {
+            let rows = self.world.peers[device].disk.snapshot();
+            let (key, row) = rows.rows().nth(row as usize).unwrap();
+            let facts = tap::run_in_row(key, row).map_or(Vec::new(), |run| run.facts);
+            for it in &mut self.deeds {
+                it.may_be_lost |= it.device == device && facts.contains(&it.save.fact);
+            }
         }
         self.told.push(format!("{device} has damage in {deed:?}"));
         self.world.peers[device].disk.rot(row).unwrap();
@@ -256,7 +256,12 @@ fn each_device_shows_what_its_users_did() {
 
 #[test]
 fn saves_behind_a_fact_that_both_devices_lost_return_without_another_save() {
-    assert_eq!([3139, 5742, 7629].map(tell), [None, None, None]);
+    for seed in [3139, 5742, 7629] {
+        let mut story = play(seed);
+        assert_eq!(story.verdict(), None, "seed {seed}");
+        DEVICES.into_iter().for_each(|device| _ = story.world.put(device, "other", b"any"));
+        assert_eq!(story.verdict(), None, "seed {seed}, after more saves");
+    }
 }
 
 #[test]

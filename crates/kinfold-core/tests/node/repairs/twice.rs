@@ -15,9 +15,31 @@ enum Later {
 
 const LATER: [Later; 4] = [Later::Nothing, Later::Put, Later::PutIfNew, Later::Delete];
 
+impl Later {
+    /// The owner makes this write of `key`, whose `parked` value it cannot see. Returns what must show.
+    fn write(
+        self,
+        world: &mut World,
+        key: &str,
+        parked: Vec<u8>,
+        new: Vec<u8>,
+    ) -> BTreeSet<Vec<u8>> {
+        let key = Key::from(key);
+        let expected = match self {
+            Self::Nothing => Ok(vec![parked]),
+            Self::Put => world.call(OWNER, |node| node.put(&key, &new)).map(|_| vec![new]),
+            Self::PutIfNew => {
+                world.call(OWNER, |node| node.put_if(&key, &new, &[])).map(|_| vec![parked, new])
+            }
+            Self::Delete => world.call(OWNER, |node| node.delete(&key)).map(|_| Vec::new()),
+        };
+        BTreeSet::from_iter(expected.unwrap())
+    }
+}
+
 /// `between` other saves come before each write, so that either log may be the longer.
 fn check(later: Later, is_parked_too: bool, between: [usize; 2], bytes_each: usize) {
-    let (mut world, key) = (World::new(1), Key::from("note"));
+    let mut world = World::new(1);
     let [first, second] = [1, 2].map(|seed| bytes(seed, bytes_each));
     world.only(&[]);
     let row = put_one_to_hit(&mut world);
@@ -28,20 +50,12 @@ fn check(later: Later, is_parked_too: bool, between: [usize; 2], bytes_each: usi
     world.only(&[]);
     let row = put_one_to_hit(&mut world);
     (0..between[1]).for_each(|_| _ = world.put(OWNER, "late", b"kept"));
-    let expected = match later {
-        Later::Nothing => Ok(vec![first]),
-        Later::Put => world.call(OWNER, |node| node.put(&key, &second)).map(|_| vec![second]),
-        Later::PutIfNew => {
-            world.call(OWNER, |node| node.put_if(&key, &second, &[])).map(|_| vec![first, second])
-        }
-        Later::Delete => world.call(OWNER, |node| node.delete(&key)).map(|_| Vec::new()),
-    };
+    let expected = later.write(&mut world, "note", first, second);
     if is_parked_too {
         hit(&mut world, OWNER, RUNS, row);
     }
     world.only(&ROSTER);
     world.run_for(60_000);
-    let expected = BTreeSet::from_iter(expected.unwrap());
     for phone in [OWNER, SECOND] {
         let shown = BTreeSet::from_iter(world.settled(phone, "note"));
         assert!(shown == expected, "{later:?} {is_parked_too} {between:?}: {}", shown.len());
@@ -92,7 +106,7 @@ fn a_second_repair_earlier_in_the_same_log_keeps_the_later_writes() {
 /// The owner edits the other device's `pin`, and damage on both devices parks the edit. The owner
 /// then writes `pin` again. If the first value `is_hit`, it can only come back from a guardian.
 fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) {
-    let (mut world, key) = (World::new(1), Key::from("pin"));
+    let mut world = World::new(1);
     let [first, second, third] = [1, 2, 3].map(|seed| bytes(seed, bytes_each));
     world.only(&[]);
     world.put(SECOND, "hit", b"lost");
@@ -110,18 +124,10 @@ fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) 
     world.wake(&[OWNER]);
     world.only(&[]);
     let row = put_one_to_hit(&mut world);
-    let expected = match later {
-        Later::Nothing => Ok(vec![second]),
-        Later::Put => world.call(OWNER, |node| node.put(&key, &third)).map(|_| vec![third]),
-        Later::PutIfNew => {
-            world.call(OWNER, |node| node.put_if(&key, &third, &[])).map(|_| vec![second, third])
-        }
-        Later::Delete => world.call(OWNER, |node| node.delete(&key)).map(|_| Vec::new()),
-    };
+    let expected = later.write(&mut world, "pin", second, third);
     if is_parked_too {
         hit(&mut world, OWNER, RUNS, row);
     }
-    let expected = BTreeSet::from_iter(expected.unwrap());
     for awake in [&ROSTER[..6], &ROSTER] {
         world.only(awake);
         world.run_for(60_000);
@@ -135,14 +141,15 @@ fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) 
 #[test]
 fn what_a_parked_write_replaced_stays_replaced_whatever_follows_it() {
     for (later, twice, is_hit, bytes) in
-        iproduct!([Later::Put, Later::Delete], [false, true], [false, true], [8, 100_000])
+        iproduct!(LATER, [false, true], [false, true], [8, 100_000])
     {
         stand_in(later, twice, is_hit, bytes);
     }
 }
 
 /// The owner replaces the other device's pending `pin`, which both then lose. A guardian has it.
-fn edit_of_what_both_lost(next: impl Fn(&mut World)) -> BTreeSet<Vec<u8>> {
+/// `next` happens once those who are `awake` have met.
+fn edit_of_what_both_lost(awake: &[usize], next: impl Fn(&mut World)) -> BTreeSet<Vec<u8>> {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(SECOND, "pin", b"old");
@@ -152,7 +159,7 @@ fn edit_of_what_both_lost(next: impl Fn(&mut World)) -> BTreeSet<Vec<u8>> {
     world.put(OWNER, "pin", b"new");
     wipe_relay(&mut world);
     [OWNER, SECOND].into_iter().for_each(|phone| hit(&mut world, phone, RUNS, 0));
-    world.only(&[SECOND]);
+    world.only(awake);
     next(&mut world);
     world.only(&ROSTER[..6]);
     world.run_for(60_000);
@@ -164,11 +171,18 @@ fn edit_of_what_both_lost(next: impl Fn(&mut World)) -> BTreeSet<Vec<u8>> {
 
 #[test]
 fn a_copy_replaces_a_value_that_both_devices_lost_and_a_guardian_brings_back() {
-    let pins = edit_of_what_both_lost(|world| _ = world.put(SECOND, "other", b"any"));
-    assert_eq!(pins, [b"new".to_vec()].into());
-    let pins = edit_of_what_both_lost(|world| {
-        world.call(SECOND, |node| node.put_if(&"pin".into(), b"default", &[])).unwrap();
+    for awake in [&[SECOND][..], &ROSTER[..6]] {
+        let pins = edit_of_what_both_lost(awake, |world| _ = world.put(SECOND, "other", b"any"));
+        assert_eq!(pins, [b"new".to_vec()].into());
+    }
+    let put_if_new =
+        |world: &mut World| world.call(SECOND, |node| node.put_if(&"pin".into(), b"default", &[]));
+    // By then the copy is there.
+    let pins = edit_of_what_both_lost(&ROSTER[..6], |world| {
+        assert!(matches!(put_if_new(world), Err(Error::Conflict { .. })));
     });
+    assert_eq!(pins, [b"new".to_vec()].into());
+    let pins = edit_of_what_both_lost(&[SECOND], |world| _ = put_if_new(world).unwrap());
     assert_eq!(pins, [b"new".to_vec(), b"default".to_vec()].into(), "the old value is back");
 }
 

@@ -377,6 +377,26 @@ fn a_ward_with_no_quorum_left_fails_its_guardians_wakes_only_for_30_days() {
     assert_eq!(sync(&mut world, 2), []);
 }
 
+/// A save may have gone through the other relay while this one was restarting.
+#[test]
+fn with_a_relay_that_stays_down_those_days_count_from_the_others_last_restart() {
+    for (restarts, days_left) in [(false, 13), (true, 29)] {
+        let mut world = with_sleepers();
+        world.set_online(RELAY + 1, false);
+        wipe(&mut world, RELAY);
+        assert_eq!(sync(&mut world, 2), REFILLING);
+        world.pass(16 * 24 * 3600);
+        if restarts {
+            world.reboot(&[RELAY], 0);
+        }
+        for days in [days_left, 2] {
+            assert_eq!(sync(&mut world, 2), REFILLING);
+            world.pass(days * 24 * 3600);
+        }
+        assert_eq!(sync(&mut world, 2), [], "{restarts}");
+    }
+}
+
 #[test]
 fn a_fact_that_a_mailbox_named_and_then_lost_is_missed() {
     let mut world = World::new(2);
