@@ -113,12 +113,24 @@ A model that wrote none of these changes read them.
 | 695bcbd, `nor_is_one_that_was_paused` and `a_ward_with_no_quorum_left…` | The relay notices the pause itself. Both relays are wiped, and not one with the other down. | The first is stricter. The second keeps its 30 days, but no longer tries a relay that stays down. |
 | 1aa9bd7 and d2e7288, `repairs/seeded.rs` (a further reader, who also ran it) | The narrowing of that check, and `play` split from `tell`. | Stricter. A listed orphan implies `orphaned_saves > 0`, which was asserted over 7,000 stories, so all that the new check excuses the old one did. Seeds, steps and the other checks are the same. As before, one lost fact excuses each save of that device that may have been hit. |
 
-These have had no second reader:
+## The last changes before 0.7.0
 
-| Test | Change | Why |
+A model that wrote none of these changes read them. They are those from daa0dbc on, and three earlier ones.
+
+| Test or checker | Change | Verdict and reason |
 | --- | --- | --- |
-| `sockets/waits.rs` | The guardian stays online until its yes is timed. The checks are the same. | R12 now begins the wait once a peer has answered, and the test closed the phone in a race with that. |
-| `node/out_of_reach.rs` | A deletion ends 7 days late without a mailbox, and not 30. One silent mailbox of two is enough. | R17 changed. |
-| `node/upkeep.rs`, `a_long_repair_goes_on…` | It expects exactly one more fact. | A device now marks a loss (bugs/loss-was-not-told.md). |
-| `a_copy_replaces_a_value_that_both_devices_lost…` | The second device makes its save before the others wake. | The copy is now made at once, so the later conditional save was a conflict. It still fails without the fix. |
-| `repairs/seeded.rs` | More stories, in which damage hits both devices. In those only, a hit on a run that a peer gave back counts for each save in it. | Such a run joins several saves, so they are really lost together. |
+| `repairs/seeded.rs`, joined runs | A hit excused the earlier saves that had no row of their own. | **Too wide, and narrowed.** That was a guess, which a hit on a chunk also set off. Now the run is decoded, and only its own saves are excused. 2,000 stories pass. |
+| `repairs/seeded.rs`, three stories | As a plain test, it no longer checked them after further saves. | **Strict again.** |
+| `a_copy_replaces_a_value_that_both_devices_lost…` | The second device saves before the others wake. | **Both orders run again.** The old demand of the conditional save was wrong: the copy is there by then, so it must be a conflict. |
+| `repairs/remainders.rs` | The case with no damage but to the runs was dropped. | **Strict again.** |
+| `a_ward_with_no_quorum_left…` | It no longer tried a relay that stays down. | **That has a test again.** The old one wrongly let a restart cost nothing, though a save may have gone through the other relay. The new one demands 30 days from the last restart. |
+| `upkeep.rs`, `a_long_repair_goes_on…` | It expects one more fact, the marker of the loss. | As strict. The counts are still exact. |
+| `commands/pipes.rs` | Ages of 0 and 3 s became 100 ms and 3 s. | As strict. A failed `get` now ends 100 ms later, so both mean its end. Age 0 is a new case. |
+| `sockets/waits.rs` | The guardian stays online until its yes is timed. | The old one was wrong, since it raced with R12. Both bounds are the same, and the lower one has gained a round trip of slack. |
+| `out_of_reach.rs` | Without a mailbox, a deletion ends 7 days late, and not 30. | **Weaker for a cancel, since R17 is.** The 30 days were never released, and were not shown wrong. The test holds the new rule to the day, and also with one silent mailbox of two. |
+| `wakes/vouching.rs`, unused acceptances | Their wakes fail until the founder's first, or for 30 days. | The old ones were wrong: they demanded "caught up" of a phone that may have a seat. The causes and days are exact. |
+| `models/objections.rs` | An old key is heard until `HEARD_SEATS_MAX` later seats, and not one. | The old bound lost cancels. The new one is checked, and the model has lost its excuse. |
+| `hostile/trial.rs`, `agreement/bases.rs`, `wakes/refills.rs`, `story/wraps.rs`, `cli/damage.rs` | Fewer excuses, and `busy` in place of no value. | Stricter. The simulator has no new excuse. |
+| `relay/tests.rs`, `admission.rs`, `unsaid.rs`, `addresses.rs`, `revocations.rs`, `disk/vault.rs` | Steady time for wall time, and shared set-up. | As strict. |
+| Eight cases of `known-issues/` | Removed as cured. | Rightly. Each was run again, and passes. |
+| `a_scrub_ends_although_the_disk_takes_no_repair` | New. | With the fix of ef31d06 undone, the scrub hangs. The test now fails on that, where it would have hung too. |
