@@ -129,6 +129,7 @@ A model that wrote none of these changes read them. They are those from daa0dbc 
 | `sockets/waits.rs` | The guardian stays online until its yes is timed. | The old one was wrong, since it raced with R12. Both bounds are the same, and the lower one has gained a round trip of slack. |
 | `out_of_reach.rs` | Without a mailbox, a deletion ends 7 days late, and not 30. | **Weaker for a cancel, since R17 is.** The 30 days were never released, and were not shown wrong. The test holds the new rule to the day, and also with one silent mailbox of two. |
 | `wakes/vouching.rs`, unused acceptances | Their wakes fail until the founder's first, or for 30 days. | The old ones were wrong: they demanded "caught up" of a phone that may have a seat. The causes and days are exact. |
+| `wakes/vouching.rs`, moved journals | Only the phone's own operator retires a relay, and the case of a phone with no operator was dropped. | The first is stricter. **The second is tried again.** |
 | `models/objections.rs` | An old key is heard until `HEARD_SEATS_MAX` later seats, and not one. | The old bound lost cancels. The new one is checked, and the model has lost its excuse. |
 | `hostile/trial.rs`, `agreement/bases.rs`, `wakes/refills.rs`, `story/wraps.rs`, `cli/damage.rs` | Fewer excuses, and `busy` in place of no value. | Stricter. The simulator has no new excuse. |
 | `relay/tests.rs`, `admission.rs`, `unsaid.rs`, `addresses.rs`, `revocations.rs`, `disk/vault.rs` | Steady time for wall time, and shared set-up. | As strict. |

@@ -179,7 +179,7 @@ fn a_copy_replaces_a_value_that_both_devices_lost_and_a_guardian_brings_back() {
         |world: &mut World| world.call(SECOND, |node| node.put_if(&"pin".into(), b"default", &[]));
     // By then the copy is there.
     let pins = edit_of_what_both_lost(&ROSTER[..6], |world| {
-        assert!(matches!(put_if_new(world), Err(Error::Conflict { .. })));
+        assert!(matches!(put_if_new(world), Err(Error::Conflict)));
     });
     assert_eq!(pins, [b"new".to_vec()].into());
     let pins = edit_of_what_both_lost(&[SECOND], |world| _ = put_if_new(world).unwrap());

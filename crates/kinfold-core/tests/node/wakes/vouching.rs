@@ -374,19 +374,21 @@ fn an_answer_on_a_link_that_has_since_fallen_silent_closes_no_gap() {
     assert_eq!(sync(&mut world, SECOND), REFILLING);
 }
 
-/// The second device knows the first two relays only from its invitation, and has an operator.
-fn with_a_cancel_from_another_app() -> World {
+/// The second device knows the first two relays only from its invitation.
+fn with_a_cancel_from_another_app(has_operator: bool) -> World {
     let mut world = with_another_app(&[SECOND], 0);
-    let config = &mut world.peers[SECOND].config;
-    config.spare_relays = config.relays.clone();
-    world.restart(SECOND);
+    if has_operator {
+        let config = &mut world.peers[SECOND].config;
+        config.spare_relays = config.relays.clone();
+        world.restart(SECOND);
+    }
     world.propose(SECOND, Operation::CancelDeletion);
     world
 }
 
 #[test]
 fn a_tokens_relay_that_the_phones_operator_has_retired_is_no_shared_one() {
-    let mut world = with_a_cancel_from_another_app();
+    let mut world = with_a_cancel_from_another_app(true);
     for phone in [OWNER, SECOND] {
         let list = world.peers[phone].config.relays.clone();
         world.peers[SECOND].node.as_mut().unwrap().set_relays(list);
@@ -397,11 +399,15 @@ fn a_tokens_relay_that_the_phones_operator_has_retired_is_no_shared_one() {
 
 #[test]
 fn a_phone_does_not_take_its_own_relays_for_the_new_ones_of_a_list_that_it_does_not_follow() {
-    let mut world = with_a_cancel_from_another_app();
-    [RELAY, RELAY + 1].into_iter().for_each(|old| tell_list(&world, old, 1, &[THIRD, THIRD + 1]));
-    for is_up in [true, false] {
-        set_shared_online(&mut world, is_up);
-        assert!(!sync(&mut world, SECOND).is_empty(), "{is_up}");
+    for has_operator in [false, true] {
+        let mut world = with_a_cancel_from_another_app(has_operator);
+        [RELAY, RELAY + 1]
+            .into_iter()
+            .for_each(|old| tell_list(&world, old, 1, &[THIRD, THIRD + 1]));
+        for is_up in [true, false] {
+            set_shared_online(&mut world, is_up);
+            assert!(!sync(&mut world, SECOND).is_empty(), "{has_operator} {is_up}");
+        }
     }
 }
 
