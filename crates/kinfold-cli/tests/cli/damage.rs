@@ -1,7 +1,8 @@
 //! A phone that starts on a damaged store repairs it and carries on.
 
 use std::cell::Cell;
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -35,6 +36,22 @@ fn a_scrub_reports_damage_whichever_of_its_calls_meets_it() {
         let tells =
             |report: Value| report["damage"].is_string() || report["catching_up"] == json!([]);
         world.run(GUARDIAN, &["scrub"]).is_ok_and(tells)
+    });
+}
+
+#[test]
+fn damage_that_a_served_phone_met_as_it_opened_ends_no_later_scrub() {
+    damage_each_page(|world| {
+        world.start(GUARDIAN).unwrap();
+        let store = File::options().write(true).open(world.home(GUARDIAN).join("data/store-tree"));
+        let store = store.unwrap();
+        for page in (0..store.metadata().unwrap().len()).step_by(8 * PAGE_BYTES).skip(1) {
+            store.write_all_at(b"rot", page + 20).unwrap();
+        }
+        let scrub = || world.run(GUARDIAN, &["scrub"]);
+        let left = scrub().and_then(|_| scrub());
+        world.kill(GUARDIAN).unwrap();
+        left.is_ok_and(|report| report["damage"].is_null())
     });
 }
 

@@ -11,6 +11,8 @@ mod handovers;
 #[cfg(test)]
 mod interleaved;
 #[cfg(test)]
+mod silences;
+#[cfg(test)]
 mod stalls;
 #[cfg(test)]
 mod stripped;
