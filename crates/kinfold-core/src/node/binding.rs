@@ -56,6 +56,8 @@ pub(super) struct Keeper {
     own_changed: bool,
     /// The phone's own journal as of the last commit.
     own_named: Option<JournalId>,
+    /// The next change names the own journal, even if there is none.
+    must_name_own: bool,
     /// The store's copy of the last change is still that of an earlier release.
     has_old_binding: bool,
     /// The store had no copy of its last change when it was opened.
@@ -319,7 +321,7 @@ impl Keeper {
                 self.own_named = None;
             }
             // A new vault leaves the row of a restored store as it is.
-            if self.own_named != self.bound.own.journal {
+            if std::mem::take(&mut self.must_name_own) || self.own_named != self.bound.own.journal {
                 self.own_named = self.bound.own.journal;
                 rows.put(&own_key(), &self.own_named)?;
             }
@@ -485,6 +487,11 @@ impl Keeper {
         (self.own_changed, self.own_named) = (true, None);
     }
 
+    /// Has the next change name the phone's own journal, or say that it has none.
+    pub fn name_own(&mut self) {
+        self.must_name_own = true;
+    }
+
     pub fn own_mut(&mut self) -> &mut Own {
         self.own_changed = true;
         &mut self.bound.own
@@ -494,6 +501,7 @@ impl Keeper {
         Self {
             clock_stored: unbound.clock.unwrap_or_default(),
             own_named: bound.own.journal,
+            must_name_own: false,
             stamp_loaded: bound.stamp,
             reached: Reached::default(),
             vault,

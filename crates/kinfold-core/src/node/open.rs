@@ -70,6 +70,9 @@ impl Node {
             node.keeper.bind_afresh();
             node.resume_repairs()?;
             node.commit()?;
+        } else if node.keeper.has_old_binding() && node.keyless_journals()?.is_empty() {
+            // A journal that the vault lacks may be the identity of a restored phone.
+            node.keeper.name_own();
         }
         // Before its user saves anything, if a kill has interrupted that.
         if let Some(own) = node.own_journal().filter(|own| !node.is_repairing(*own)) {

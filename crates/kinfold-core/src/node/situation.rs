@@ -90,7 +90,7 @@ impl Node {
     }
 
     /// The journals that are in the store and not in the vault.
-    fn keyless_journals(&mut self) -> Result<Vec<JournalId>> {
+    pub(super) fn keyless_journals(&mut self) -> Result<Vec<JournalId>> {
         let (mut found, roots) = (Vec::new(), RowKey::new(0, Table::Root));
         let mut from = roots.clone();
         while let Some((key, ())) = self.rows.scan(&from, &roots.clone().end(), 1)?.pop() {

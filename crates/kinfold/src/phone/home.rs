@@ -40,15 +40,18 @@ impl Home {
             Some(locked) => check_name(&self.folder, locked.lock_file())?,
             None => self.lock = Some(Folder::open_bare(&self.folder)?),
         }
-        let open_vault = || FileVault::open(&folder_in_home(&self.folder, "vault")?);
+        let open_vault = || -> Result<Box<dyn Vault>, DiskError> {
+            Ok(match &self.vault {
+                Some(vault) => Box::new(vault.clone()),
+                None => Box::new(FileVault::open(&folder_in_home(&self.folder, "vault")?)?),
+            })
+        };
         // Loading the vault raises its file's format, which 0.5.0 refuses.
-        let fence = || if self.vault.is_some() { Ok(()) } else { open_vault()?.load().map(drop) };
+        let mut loaded = None;
+        let fence = || Loaded::new(open_vault()?).map(|vault| loaded = Some(Box::new(vault) as _));
         let data = folder_in_home(&self.folder, "data")?;
         let store = FileStore::open_fencing(&data, self.cache_bytes, fence)?;
-        let vault: Box<dyn Vault> = match &self.vault {
-            Some(vault) => Box::new(vault.clone()),
-            None => Box::new(open_vault()?),
-        };
+        let vault = loaded.map_or_else(open_vault, Ok)?;
         let Start { relays, seed, now, repair } = start;
         let config = Config { relays, ..self.config.clone() };
         let node = Node::open_phone(Box::new(store), vault, config, seed, now, repair)?;
@@ -95,5 +98,28 @@ impl Vault for AppVault {
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
         self.0.lock().store(blob)
+    }
+}
+
+/// A vault that was loaded before its node asked, and is not asked twice.
+struct Loaded {
+    contents: Option<VaultContents>,
+    vault: Box<dyn Vault>,
+}
+
+impl Loaded {
+    fn new(mut vault: Box<dyn Vault>) -> Result<Self, DiskError> {
+        Ok(Self { contents: Some(vault.load()?), vault })
+    }
+}
+
+impl Vault for Loaded {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.contents.take().map_or_else(|| self.vault.load(), Ok)
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        self.contents = None;
+        self.vault.store(blob)
     }
 }

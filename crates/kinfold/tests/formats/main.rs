@@ -19,8 +19,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use kinfold::store::{FileDepot, FileStore};
+use kinfold::vault::{FileVault, SealedVault};
 use kinfold::{Phone, PhoneOptions};
-use kinfold_core::{Bin, Depot, Key, Node, Phase, Scope, Store};
+use kinfold_core::{Bin, Depot, DiskError, Key, Node, Phase, Scope, Store, Vault, VaultContents};
 use serde_json::{Value, json};
 
 use self::nodes::{NOW, Opening, exchange, open, open_relay};
@@ -192,23 +193,57 @@ fn as_copies_they_keep_their_facts_and_lose_their_seats() {
 /// Or 0.5.0 could still open the home, and would begin an empty store in it.
 #[tokio::test]
 async fn a_store_of_an_earlier_release_counts_until_the_vault_is_converted() {
+    for is_sealed in [false, true] {
+        let home = tempfile::tempdir().unwrap();
+        copy_folder(&fixtures().join("0.5.0/owner"), home.path());
+        let sealed = || Box::new(SealedVault::new(home.path().join("vault"), &[7; 32])) as _;
+        let options = || PhoneOptions {
+            online: false,
+            vault: is_sealed.then(sealed),
+            ..PhoneOptions::new(home.path())
+        };
+        let obstacle = home.path().join("vault/vault.999999");
+        fs::create_dir(&obstacle).unwrap();
+        assert!(Phone::open(options()).await.is_err());
+        assert!(home.path().join("data/store").exists(), "sealed: {is_sealed}");
+
+        fs::remove_dir(obstacle).unwrap();
+        Phone::open(options()).await.unwrap().close().await.unwrap();
+        assert!(!home.path().join("data/store").exists());
+    }
+}
+
+/// An app's own vault, which takes no write. Its blob can be loaded once.
+struct Unwritable(Option<VaultContents>);
+
+impl Vault for Unwritable {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.0.take().ok_or(DiskError::Failed("loaded twice".into()))
+    }
+
+    fn store(&mut self, _: &[u8]) -> Result<(), DiskError> {
+        Err(DiskError::Failed("no write".into()))
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "0.5.0 can read the vault, and finds no store")]
+async fn known_issue_a_store_of_an_earlier_release_counts_until_an_apps_own_vault_is_converted() {
     let home = tempfile::tempdir().unwrap();
     copy_folder(&fixtures().join("0.5.0/owner"), home.path());
-    let options = || PhoneOptions { online: false, ..PhoneOptions::new(home.path()) };
-    let obstacle = home.path().join("vault/vault.999999");
-    fs::create_dir(&obstacle).unwrap();
-    assert!(Phone::open(options()).await.is_err());
-    assert!(home.path().join("data/store").exists());
-
-    fs::remove_dir(obstacle).unwrap();
-    Phone::open(options()).await.unwrap().close().await.unwrap();
-    assert!(!home.path().join("data/store").exists());
+    let contents = FileVault::open(&home.path().join("vault")).unwrap().load().unwrap();
+    let vault = Some(Box::new(Unwritable(Some(contents))) as _);
+    let options = PhoneOptions { online: false, vault, ..PhoneOptions::new(home.path()) };
+    let error = Phone::open(options).await.err().unwrap();
+    assert!(error.to_string().contains("no write"), "{error}");
+    assert!(home.path().join("data/store").exists(), "0.5.0 can read the vault, and finds no store");
 }
+
+const OWN_JOURNAL: [u8; 7] = [0, 0, 0, 0, 0, 1, 0];
 
 /// A backup that is restored without its vault would otherwise guess which journal was its own.
 #[test]
 fn an_upgraded_store_names_its_own_journal() {
-    const OWN_JOURNAL: [u8; 7] = [0, 0, 0, 0, 0, 1, 0];
     for (folder, _) in releases() {
         let home = folder.path().join("owner");
         let mut phone = open(&home, Opening::InPlace);
@@ -218,5 +253,23 @@ fn an_upgraded_store_names_its_own_journal() {
         drop(phone);
         let row = FileStore::open(&home.join("data"), 1 << 20).unwrap().get(&OWN_JOURNAL).unwrap();
         assert!(row.is_some_and(|row| row.ends_with(&journal.0)));
+    }
+}
+
+/// Or its backup would name an identity that it had abandoned. A folder that lacks its vault says nothing.
+#[test]
+fn an_upgraded_store_says_that_it_has_no_own_journal() {
+    for (release, has_vault) in [("0.5.0", true), ("0.6.0", true), ("0.6.0", false)] {
+        let home = tempfile::tempdir().unwrap();
+        copy_folder(&fixtures().join(release).join("guardian"), home.path());
+        if !has_vault {
+            fs::remove_dir_all(home.path().join("vault")).unwrap();
+        }
+        let mut phone = open(home.path(), Opening::InPlace);
+        assert_eq!(phone.own_journal(), None);
+        phone.journals().into_iter().for_each(|journal| phone.resign(journal).unwrap());
+        phone.close().unwrap();
+        let mut store = FileStore::open(&home.path().join("data"), 1 << 20).unwrap();
+        assert_eq!(store.get(&OWN_JOURNAL).unwrap().is_some(), has_vault, "{release}");
     }
 }
