@@ -211,6 +211,66 @@ fn a_mailbox_that_has_left_the_list_puts_a_deletion_off_by_a_week_at_most() {
     }
 }
 
+/// The operator signs the list `serial`. Every relay hears of it, and so do `phones`.
+fn publish(world: &mut World, serial: u64, list: &[Contact], phones: &[usize]) {
+    world.only(&[]);
+    for relay in &world.peers[PHONES..] {
+        relay.relay.as_ref().unwrap().mailboxes().follow_list(relay.key, serial, list);
+    }
+    for phone in phones {
+        world.peers[*phone].config.relays = list.to_vec();
+        world.restart(*phone);
+    }
+}
+
+/// The cancel goes to the only relay of a list, which the next list drops.
+fn phase_after_two_lists(guardians_see_both: bool) -> Phase {
+    let (mut world, all) = cancelled_at_one_mailbox(false);
+    publish(&mut world, 1, &all[2..], &[OWNER]);
+    if guardians_see_both {
+        publish(&mut world, 1, &all[2..], &GUARDIANS);
+        pass_days(&mut world, 0, &GUARDIANS);
+    }
+    world.only(&[]);
+    world.propose(OWNER, Operation::CancelDeletion);
+    pass_days(&mut world, 0, &[OWNER]);
+    publish(&mut world, 2, &all[1..2], &GUARDIANS);
+    [0, 31, 8].map(|days| phase_after_days(&mut world, days))[2]
+}
+
+#[test]
+#[should_panic(expected = "the cancel is lost")]
+fn known_issue_guardians_fetch_a_cancel_from_a_mailbox_that_came_and_went_in_their_sleep() {
+    assert_eq!(phase_after_two_lists(true), Phase::Active);
+    assert_eq!(phase_after_two_lists(false), Phase::Active, "the cancel is lost");
+}
+
+/// The cancel's mailbox leaves the list, and is down until `harm` has come to each guardian.
+fn phase_after_harm(harm: impl Fn(&mut World, usize)) -> Phase {
+    let (mut world, all) = cancelled_at_one_mailbox(true);
+    replace_first_relay(&mut world, &all, true);
+    world.set_online(RELAYS[0], false);
+    pass_days(&mut world, 0, &GUARDIANS);
+    for guardian in GUARDIANS {
+        harm(&mut world, guardian);
+        pass_days(&mut world, 0, &GUARDIANS);
+    }
+    world.set_online(RELAYS[0], true);
+    [1, 31, 8].map(|days| phase_after_days(&mut world, days))[2]
+}
+
+#[test]
+#[should_panic(expected = "the cancel is lost")]
+fn known_issue_guardians_that_have_repaired_their_data_still_read_a_former_mailbox() {
+    assert_eq!(phase_after_harm(|world, guardian| world.restart(guardian)), Phase::Active);
+    let phase = phase_after_harm(|world, guardian| {
+        let disk = &world.peers[guardian].disk;
+        disk.rot(disk.snapshot().rows().count() as u64 - 1).unwrap();
+        world.scrub(guardian);
+    });
+    assert_eq!(phase, Phase::Active, "the cancel is lost");
+}
+
 #[test]
 fn a_wake_that_takes_an_objection_only_to_another_phone_has_not_caught_up() {
     for has_won in [true, false] {
