@@ -26,4 +26,9 @@ failed try after 7 days, or after 90. The model check of outages in the same fil
 **Check that changed.** `a_deletion_ends_a_week_late_if_a_mailbox_never_comes_back` let its guardians sleep until day 36, and demanded the end on day 38, which was the first of these bugs. They now look on days 31
 and 37, and the end must still come on day 38.
 
-**Left.** A guardian does not know of a mailbox that came and went between two of its wakes, or that left before it had heard of the wait's proposal. It forgets them if its data folder is lost or repaired. Another guardian, or the cancel's other mailbox, then has to bring it.
+**Left.** A guardian does not know of a mailbox that came and went between two of its wakes, or that left before it had heard of the wait's proposal. It forgets them if its data folder is lost or repaired. Another guardian, or the cancel's other mailbox, then has to bring it. If that happens to every guardian while the device sleeps, the identity is erased:
+
+- `known_issue_guardians_fetch_a_cancel_from_a_mailbox_that_came_and_went_in_their_sleep`. The device's wake does not count as caught up in this test. Relays hand out only their newest list, so a cure needs them to keep the earlier ones.
+- `known_issue_guardians_that_have_repaired_their_data_still_read_a_former_mailbox`. No peer can refill that row. Keeping it in the vault would change that file's format.
+
+Neither cure has been tried. Each test first passes without its trigger.

@@ -12,6 +12,7 @@ Found by the tester of upgrades, restores and moves (a model), unless another is
 | restored-old-backup-allows-create | The old vault's keys did not decrypt, which passed for damage, and the repair dropped the mark of the identity. | Such keys are parked when the phone asks for a seat, and a repair keeps them until then. |
 | restored-names-abandoned-identity (the tester of the library, a model) | The first journal with keys was taken for the phone's own. | A row names the own journal. |
 | upgraded-home-names-abandoned-identity (the tester of upgrades, a model) | That row was written only when the own journal changed. | The first change after an upgrade writes it (`an_upgraded_store_names_its_own_journal`). |
+| abandoned-before-upgrade-says-restored (the tester of upgrades, a model) | A home with no identity still wrote no such row. | Its first change now says that it has none, if its vault is in step and knows every journal. Otherwise a restored folder would lose the name of its identity (`an_upgraded_store_says_that_it_has_no_own_journal`). |
 | move-forgets-relays, list-lost-in-move (L16) | The new phone dialled only its own app's relays. | The parcel names each journal's mailboxes, and carries the signed list. |
 | accept-after-request-blocks-move | A guardian's seat takes 30 days to give up. | An empty phone with an open request refuses it, until `abandon`. A seat that was resigned before any fetch blocks nothing. |
 | restored-phone-asks-doomed-move (the tester of the operator's tools, a model) | A phone that was put back handed out its old request, which costs the seats. | It makes a new one, and keeps the old secret for a parcel that may exist. `move in` says if seats were lost. |
