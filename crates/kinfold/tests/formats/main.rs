@@ -236,7 +236,10 @@ async fn known_issue_a_store_of_an_earlier_release_counts_until_an_apps_own_vaul
     let options = PhoneOptions { online: false, vault, ..PhoneOptions::new(home.path()) };
     let error = Phone::open(options).await.err().unwrap();
     assert!(error.to_string().contains("no write"), "{error}");
-    assert!(home.path().join("data/store").exists(), "0.5.0 can read the vault, and finds no store");
+    assert!(
+        home.path().join("data/store").exists(),
+        "0.5.0 can read the vault, and finds no store"
+    );
 }
 
 const OWN_JOURNAL: [u8; 7] = [0, 0, 0, 0, 0, 1, 0];
