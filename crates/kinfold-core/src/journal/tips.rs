@@ -84,6 +84,17 @@ impl Journal {
         Holding { heads: self.tips(), latest_base: self.latest_base() }
     }
 
+    /// The same for a question. A peer may hold part of the pending saves that a base adopts, and not
+    /// yet that base. It would send them back each time, unless their logs are named too.
+    pub fn holding_to_ask(&self) -> Holding {
+        let is_adopted = |tip: Place| self.is_retired(tip) && !self.root.settled.has(tip);
+        let adopted = self.branches().filter(|(tip, _)| is_adopted(*tip));
+        let mut holding = self.holding();
+        holding.heads.extend(adopted.map(|(_, branch)| branch.tip));
+        holding.heads.truncate(HEADS_MAX);
+        holding
+    }
+
     /// The same for a peer that may know none of the tips, because logs have forked. It adds the
     /// retired tips and ever earlier facts, so that the peer finds one from before the fork.
     pub fn exact_holding(&self, rows: &mut Rows) -> Result<Holding> {

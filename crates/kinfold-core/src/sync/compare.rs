@@ -21,7 +21,7 @@ pub(crate) fn describe(
     let tips = if is_exact {
         Tips::Exact(journal.exact_holding(rows)?)
     } else {
-        let Holding { heads, latest_base } = journal.holding();
+        let Holding { heads, latest_base } = journal.holding_to_ask();
         let mark = |head: Head| Mark { log: head.log, seq: head.seq, tag: tag_fact(salt, &head) };
         Tips::Marked { marks: heads.into_iter().map(mark).collect(), latest_base }
     };

@@ -59,3 +59,25 @@ fn a_metered_device_remembers_all_the_logs_in_which_large_values_wait() {
     assert_eq!(world.settled(SECOND, "photo 15"), [b"gone"]);
     assert!(world.status(SECOND).large_values_wait);
 }
+
+#[test]
+fn a_device_is_not_sent_back_the_part_of_its_old_keys_saves_that_it_has_given() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.propose(OWNER, Operation::ReplaceKey);
+    world.run();
+    world.only(&GUARDIANS);
+    let photo = world.put(OWNER, "photo", &bytes(1, 4 * PHOTO_BYTES));
+    world.only(&[]);
+    world.set_online(OWNER, true);
+    let stored = world.counters(RELAY).facts_stored;
+    while world.counters(RELAY).facts_stored < stored + 30 {
+        world.run_frames(1);
+    }
+    world.only(&[]);
+    world.frames.clear();
+    world.only(&ROSTER);
+    let sent_back = world.frames.iter().filter(|(_, to, _)| *to == OWNER);
+    assert!(sent_back.map(|(.., frame)| frame.len()).sum::<usize>() < PHOTO_BYTES / 4);
+    assert!(world.acked(OWNER, photo));
+}
