@@ -26,3 +26,5 @@ keeps two numbers for each rescued log. Two copies of one save both count agains
 
 **Given up.** Having the copy name the held chunks, or letting a compaction free them. Either would cure old chunks too. But a value would then rest on, or end, the chunks of
 a write that no replica holds, and that may still come back. One wrong survey would drop an acknowledged value's body (see [unseen-is-not-garbage.md](unseen-is-not-garbage.md)).
+
+A second copy that reads hide still uses the quota until its key is written again (`hidden-copy-counts`, found by the tester of these fixes, a model). Nothing replaces it, and a compaction frees only what a settled write has replaced.

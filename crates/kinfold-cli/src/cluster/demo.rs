@@ -86,6 +86,9 @@ impl Story {
         self.chapter("2. She saves, and her guardians come and go")?;
         GUARDIANS.iter().try_for_each(|guardian| self.cluster.kill(guardian))?;
         let saved = self.cluster.run(OWNER, &["import", &self.original.to_string_lossy()])?;
+        if saved["files"] == 0 {
+            return Err(Kind::Invalid.because("the folder has no plain file")).at(&self.original);
+        }
         let files = counted(saved["files"].as_u64().unwrap_or(0), "file");
         let size = HumanBytes(saved["bytes"].as_u64().unwrap_or(0));
         self.say(format!("She saves {files} ({size}) while every guardian is offline."))?;

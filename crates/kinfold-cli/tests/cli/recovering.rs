@@ -132,6 +132,14 @@ fn the_demo_passes_and_leaves_nothing() {
 }
 
 #[test]
+fn a_demo_of_a_folder_with_no_plain_file_is_bad_input() {
+    let (world, folder) = (World::empty(), tempfile::tempdir().unwrap());
+    std::fs::create_dir(folder.path().join("empty")).unwrap();
+    let output = world.command("-").arg("demo").arg(folder.path()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+}
+
+#[test]
 fn a_demo_that_is_stopped_leaves_nothing() {
     let (world, scratch) = (World::empty(), tempfile::tempdir().unwrap());
     let mut command = world.command("-");

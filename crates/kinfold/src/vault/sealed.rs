@@ -97,10 +97,12 @@ impl SealedVault {
 impl Vault for SealedVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
         let ((stored, held), earlier) = (self.load_file()?, self.load_earlier()?);
+        let is_in_use = held == Held::Sealed
+            || (held == Held::Plain && matches!(stored, VaultContents::Current(_)));
         let contents = match (&earlier, held) {
             (VaultContents::Empty, _) | (VaultContents::Copied(_), Held::Sealed) => stored,
             // Either may have the only keys of live seats, so neither is given up.
-            (_, Held::Sealed) if blob_of(&earlier) != blob_of(&stored) => {
+            _ if is_in_use && blob_of(&earlier) != blob_of(&stored) => {
                 return Err(DiskError::Failed(format!(
                     "the app's vault and the one in {} hold different keys; to go on with the \
                      app's, delete that folder, or else open the phone without the app's",

@@ -400,6 +400,18 @@ fn a_handover_that_failed_does_not_outlive_what_the_apps_vault_did_since() {
 }
 
 #[test]
+fn a_handover_erases_no_plain_file_that_has_other_keys() {
+    let (dir, app) = (tempdir().unwrap(), MemoryDisk::default());
+    app.vault().store(b"the app's").unwrap();
+    let mut plain = FileVault::open(dir.path()).unwrap();
+    plain.load().and_then(|_| plain.store(b"the file's")).unwrap();
+    drop(plain);
+    assert!(SealedVault::new(dir.path(), &[1; 32]).replacing(app.vault()).load().is_err());
+    let kept = found(&mut FileVault::open(dir.path()).unwrap());
+    assert_eq!(kept, Found::Current(b"the file's".into()));
+}
+
+#[test]
 fn of_two_vaults_that_were_both_in_use_neither_is_erased() {
     let (dir, app) = (tempdir().unwrap(), MemoryDisk::default());
     let open = || SealedVault::new(dir.path(), &[1; 32]);

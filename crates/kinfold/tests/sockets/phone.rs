@@ -5,7 +5,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use kinfold::memory::MemoryDisk;
-use kinfold::{Busy, DiskError, Error, Event, Key, Notice, Phone, Scope, Vault, VaultContents};
+use kinfold::{
+    Busy, DiskError, Error, Event, Key, Notice, Phone, PhoneOptions, Scope, Vault, VaultContents,
+};
 use tokio::task::JoinSet;
 
 use crate::cluster::*;
@@ -339,4 +341,35 @@ async fn an_idle_put_that_met_a_disk_error_fails_no_later_put() {
     eventually("the phone to reopen", async || ann.card().await.ok()).await;
     ann.put_from(&"film".into(), &film[..]).await.unwrap();
     assert_eq!(results, [Ok(()), Ok(()), Ok(())]);
+}
+
+/// A vault whose loading says that it has begun, and lasts until the test ends.
+struct Slow(tokio::sync::mpsc::UnboundedSender<()>, std::sync::mpsc::Receiver<()>);
+
+impl Vault for Slow {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.0.send(()).ok();
+        self.1.recv_timeout(Duration::from_secs(20)).ok();
+        Err(DiskError::Failed("the app has gone".into()))
+    }
+
+    fn store(&mut self, _: &[u8]) -> Result<(), DiskError> {
+        unreachable!("it never loads")
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the cancelled opening still has the home"]
+async fn known_issue_an_opening_waits_for_one_that_was_cancelled() {
+    let home = tempfile::tempdir().unwrap();
+    let ((began, mut has_begun), (_until, end)) =
+        (tokio::sync::mpsc::unbounded_channel(), std::sync::mpsc::channel());
+    let mut options = PhoneOptions::new(home.path());
+    options.vault = Some(Box::new(Slow(began, end)));
+    tokio::select! {
+        _ = Phone::open(options) => unreachable!("its vault is still loading"),
+        _ = has_begun.recv() => {}
+    }
+    let again = Phone::open(PhoneOptions::new(home.path())).await;
+    assert!(again.is_ok(), "the cancelled opening still has the home");
 }
