@@ -226,8 +226,8 @@ BUGS: dict[str, list[Edit]] = {
         Edit("journal/compaction/opposition.rs", "if !waiting.unasked {", "if false {"),
         Edit(
             "node/owner/objections.rs",
-            "if destroys(proposal) &&",
-            "if false && destroys(proposal) &&",
+            "if proposal.destroys() &&",
+            "if false && proposal.destroys() &&",
         ),
     ],
     "declined-recovery-traps-phone": [

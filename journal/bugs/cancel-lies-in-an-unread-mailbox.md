@@ -32,3 +32,7 @@ and 37, and the end must still come on day 38.
 - `known_issue_guardians_that_have_repaired_their_data_still_read_a_former_mailbox`. No peer can refill that row. Keeping it in the vault would change that file's format.
 
 Neither cure has been tried. Each test first passes without its trigger.
+
+**Given up too early** (former-mailbox-given-up-early and full-guardian-done-with-former, found by the tester of these fixes, a model). A former mailbox that was down for the first week of a wait was never read, and one
+counted as read by a guardian that had no room for its cancel. One that is out of reach is now kept until a wait is over, and that of any deletion. None is done while the guardian drops statements. The cost is that a
+dead one is dialled for the whole wait. The test is `it_is_not_given_up_while_it_is_down_or_the_guardians_are_full_early_in_the_wait`.

@@ -9,7 +9,7 @@ Cases: recovered-phone-cancels-at-wrong-relays, recovered-phone-vouches-by-wrong
 
 **Argument (R12).** A guardian's yes only becomes final later than before, so agreement is untouched. The 7 days put off the start of the wait, and not its end, so a guardian that sleeps through them still waits in full.
 
-**Cost.** Where all shared mailboxes are gone and no member listens, a recovery's wait and a notice begin up to 7 days later. A record grows by 2 bytes, and by 32 for each fallback.
+**Cost.** Where all shared mailboxes are gone and no member listens, a recovery's wait and a notice begin up to 7 days later. A record grows by 4 bytes, and by 32 for each relay that it marks.
 
 ## Relays that have left
 
@@ -26,13 +26,15 @@ A phone whose dial of the new address fails still tries the app's old one, since
 
 ## What the first fixes got wrong
 
-Found by the tester of those fixes (a model).
+Found by two testers of those fixes (models).
 
 | Case | Mistake | Now |
 | --- | --- | --- |
 | moved-back-relays-stay-fallbacks, moved-back-relays-vouch, live-mailboxes-become-fallbacks | A relay became a fallback for good when it said `Moved`. A phone of another operator then lost a cancel, and one that slept never heard it. | Only the phone's own list retires a relay. |
 | half-shared-list-runs-recovery-wait | Any mailbox that the members possibly use began the wait. | Only one that they surely use does (`nor_does_it_begin_there_if_that_guardian_has_one_of_the_owners_relays_too`). |
 | old-outage-uses-up-patience | The 7 days could begin before the request. | They begin again with each request and each notice. |
+| retired-shared-relays-lose-cancel | The second fix retired a relay for good on the word of the phone's own list, though the other members may follow another. | That ends when the relay answers without `Moved`. |
+| one-relay-delays-recovery | The second fix let a shared relay that the guardian lists too begin no wait. | The record keeps which listed relays a token named first. |
 | started-relay-forgets-time-off-list | A relay noticed a skipped version of the list only across a stop. | Any skipped version counts as time off the list (`so_does_one_that_it_skips_after_it_has_started`). |
 
 A phone that sleeps through every list that has a token's relays keeps them as the shared ones. Its `sync` then fails while it has an open cancel, until the guardians have committed that.

@@ -30,8 +30,12 @@ pub(super) struct Record {
     pub mailboxes: Vec<Contact>,
     /// Where each of their relays last gave it a link. No token pushes those out.
     pub reached: Vec<Contact>,
-    /// Those of them that tokens named only behind the shared ones, or that the journal has left.
+    /// Those of them that tokens named only behind the shared ones, as their senders' own.
     pub fallbacks: Vec<PeerKey>,
+    /// Those of them that this phone's operator has taken off the list, unless they have served since.
+    pub delisted: Vec<PeerKey>,
+    /// The relays of its own list that a token named first, beside another.
+    pub also_shared: Vec<PeerKey>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
     /// A digest of the cards, its own too, that this record is in line with.
@@ -246,6 +250,8 @@ impl Record {
             mailboxes: Vec::new(),
             reached: Vec::new(),
             fallbacks: Vec::new(),
+            delisted: Vec::new(),
+            also_shared: Vec::new(),
             card_key: None,
             cards: 0,
             seats: Vec::new(),

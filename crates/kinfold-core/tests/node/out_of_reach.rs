@@ -200,6 +200,31 @@ fn guardians_fetch_a_cancel_from_a_mailbox_that_has_left_the_list() {
 }
 
 #[test]
+fn it_is_not_given_up_while_it_is_down_or_the_guardians_are_full_early_in_the_wait() {
+    for is_full in [false, true] {
+        let (mut world, all) = cancelled_at_one_mailbox(true);
+        let set_trouble = |world: &mut World, is_on: bool| {
+            world.set_online(RELAYS[0], is_full || !is_on);
+            for guardian in GUARDIANS {
+                let total_bytes_max = if is_full && is_on { 1 } else { 1 << 30 };
+                world.peers[guardian].config.limits.total_bytes_max = total_bytes_max;
+                world.restart(guardian);
+            }
+        };
+        replace_first_relay(&mut world, &all, true);
+        set_trouble(&mut world, true);
+        [0, 9].into_iter().for_each(|days| pass_days(&mut world, days, &GUARDIANS));
+        world.only(&[]);
+        set_trouble(&mut world, false);
+        assert_eq!(
+            [22, 8].map(|days| phase_after_days(&mut world, days))[1],
+            Phase::Active,
+            "{is_full}"
+        );
+    }
+}
+
+#[test]
 fn a_mailbox_that_has_left_the_list_puts_a_deletion_off_by_a_week_at_most() {
     for (is_told, is_up) in [(true, true), (false, true), (false, false)] {
         let (mut world, all) = cancelled_at_one_mailbox(false);

@@ -49,7 +49,12 @@ impl Node {
             // The list that has moved the journal may be none that this phone follows.
             true if !left.is_empty() => left,
             true => listed,
-            false => Vec::from_iter(named),
+            false => {
+                let also =
+                    self.keeper.records().get(&id).into_iter().flat_map(|it| &it.also_shared);
+                named.extend(also.filter(|key| listed.contains(key) && !has_moved(key)));
+                Vec::from_iter(named)
+            }
         };
         Shared { surely, possibly }
     }
@@ -70,7 +75,10 @@ impl Node {
     }
 
     fn is_fallback(&self, id: JournalId, relay: PeerKey) -> bool {
-        self.keeper.records().get(&id).is_some_and(|record| record.fallbacks.contains(&relay))
+        self.keeper
+            .records()
+            .get(&id)
+            .is_some_and(|it| it.fallbacks.contains(&relay) || it.delisted.contains(&relay))
     }
 
     /// The mailboxes for a token to name.
@@ -133,11 +141,18 @@ impl Node {
         };
         let is_listed = |key: &PeerKey| listed.iter().any(|it| it.key == *key);
         let keys = kept.iter().map(|it| it.key);
-        let fallbacks =
+        let fallbacks: Vec<_> =
             keys.filter(|key| !first.contains(key) && !was_first(key) && !is_listed(key)).collect();
-        if kept != record.mailboxes || fallbacks != record.fallbacks {
+        let is_mixed = !first.iter().all(is_listed);
+        let also_shared =
+            Vec::from_iter(first.iter().copied().filter(|it| is_mixed && is_listed(it)));
+        if (&kept, &fallbacks, &also_shared)
+            != (&record.mailboxes, &record.fallbacks, &record.also_shared)
+        {
             let record = self.keeper.record_mut(id)?;
-            (record.mailboxes, record.fallbacks) = (kept, fallbacks);
+            record.delisted.retain(|key| kept.iter().any(|it| it.key == *key));
+            (record.mailboxes, record.fallbacks, record.also_shared) =
+                (kept, fallbacks, also_shared);
             self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.mailboxes.clear());
             self.due.insert(id);
         }
@@ -188,9 +203,19 @@ impl Node {
                     && !self.is_fallback(id, relay)
                     && let Ok(record) = self.keeper.record_mut(id)
                 {
-                    record.fallbacks.push(relay);
+                    record.delisted.push(relay);
                 }
             }
+        }
+    }
+
+    /// Takes that back for a relay that has answered as the journal's mailbox all the same. The other
+    /// members may follow another list.
+    pub(super) fn note_serving(&mut self, id: JournalId, relay: PeerKey) {
+        if self.keeper.record(id).is_ok_and(|record| record.delisted.contains(&relay))
+            && let Ok(record) = self.keeper.record_mut(id)
+        {
+            record.delisted.retain(|key| *key != relay);
         }
     }
 

@@ -8,7 +8,7 @@ use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::statement::Statement;
 use crate::sync::BEAT_MS;
-use crate::wire::Chunks;
+use crate::wire::{Chunks, Gap};
 use crate::{Cause, JournalId, Lane, LinkId, LogId, PeerKey};
 
 /// How long a phone goes on waiting for what a lost peer had.
@@ -69,6 +69,10 @@ impl Waits {
 impl Net {
     pub fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
+    }
+
+    pub(super) fn was_deaf(&self, id: JournalId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.waits.was_deaf)
     }
 
     pub(super) fn note_deaf(&mut self, id: JournalId) {
@@ -140,7 +144,7 @@ impl Node {
     /// it asks each peer again once it has.
     pub(in crate::node) fn has_fetched_whole(&mut self, journal: &Journal) -> bool {
         let id = journal.id;
-        if !self.net.topics.get(&id).is_some_and(|topic| topic.waits.was_deaf) {
+        if !self.net.was_deaf(id) {
             return self.net.has_fetched(id);
         }
         if self.quota().has_room_for_commit(journal, &self.rows) {
@@ -289,7 +293,9 @@ impl Node {
         if channel.as_ref().is_some_and(|it| it.is_outdated) {
             return;
         }
+        let serves = channel.as_ref().is_some_and(|it| it.gap != Some(Gap::Moved));
         let peer = channel.map(|it| (it.reader.peer, it.is_mailbox));
+        peer.filter(|_| serves).into_iter().for_each(|(relay, _)| self.note_serving(id, relay));
         let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(id, peer));
         let peer = peer.and_then(|(peer, is_mailbox)| is_mailbox.then_some(peer));
         let Some(waits) = self.net.topics.get_mut(&id).map(|topic| &mut topic.waits) else {

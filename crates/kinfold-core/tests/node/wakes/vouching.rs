@@ -357,6 +357,9 @@ fn nor_does_it_begin_there_if_that_guardian_has_one_of_the_owners_relays_too() {
     world.only(&[2]);
     world.run_for(7_200_000);
     assert!(matches!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Waiting(_)));
+    world.set_online(RELAY, true);
+    world.run_for(7_200_000);
+    assert_eq!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Approved);
 }
 
 #[test]
@@ -395,6 +398,11 @@ fn a_tokens_relay_that_the_phones_operator_has_retired_is_no_shared_one() {
     }
     set_shared_online(&mut world, false);
     assert_eq!(sync(&mut world, SECOND), []);
+    // Unless they go on serving the journal.
+    set_shared_online(&mut world, true);
+    assert_eq!(sync(&mut world, SECOND), []);
+    set_shared_online(&mut world, false);
+    assert!(!sync(&mut world, SECOND).is_empty());
 }
 
 #[test]

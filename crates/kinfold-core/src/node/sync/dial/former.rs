@@ -14,7 +14,7 @@ use crate::proposal::Proposal;
 use crate::rows::Table;
 use crate::statement::Kind;
 use crate::wire::Gap;
-use crate::{Cause, Contact, JournalId, PeerKey, Result, Role};
+use crate::{Cause, Contact, PeerKey, Result, Role};
 
 /// The most former mailboxes of one journal. The oldest make way.
 const FORMER_MAX: usize = 8;
@@ -60,7 +60,7 @@ impl Node {
                 self.timers.cancel(Timer::Dial(relay.key));
             }
             let left_s = left_s.min(now_s);
-            if known.former.len() < FORMER_MAX && !self.is_done_with(id, relay.key, left_s) {
+            if known.former.len() < FORMER_MAX && !self.is_done_with(journal, relay.key, left_s) {
                 known.former.push((relay, left_s));
             }
         }
@@ -88,10 +88,18 @@ impl Node {
 
     /// Whether nothing more is to be had from `relay`, which has been no mailbox since `left_s`. One
     /// that has not heard of the new list may still be given a cancel, so its first answer is not enough.
-    fn is_done_with(&mut self, id: JournalId, relay: PeerKey, left_s: u64) -> bool {
-        if self.steady_s() - left_s > UNASKED_WAIT_S {
+    fn is_done_with(&mut self, journal: &Journal, relay: PeerKey, left_s: u64) -> bool {
+        let (id, now_s) = (journal.id, self.steady_s());
+        if now_s - left_s > UNASKED_WAIT_S {
             return true;
         }
+        if self.net.was_deaf(id) {
+            return false;
+        }
+        // One that is out of reach may be back before it matters.
+        let mut waiting = journal.root.compactions.waiting.iter();
+        let is_needed = waiting.clone().any(|it| it.left_s(now_s) == 0)
+            && waiting.all(|it| !it.deletes || it.left_s(now_s) == 0);
         let is_overdue = self.has_waited(id, left_s + MAILBOX_PATIENCE_S);
         let has_answered = |it: &&Channel| {
             it.reader.peer == relay
@@ -102,7 +110,7 @@ impl Node {
         match self.net.channels_of(id).find(has_answered) {
             Some(it) if it.gap == Some(Gap::Moved) && it.trouble.is_none() => true,
             Some(it) => is_overdue || matches!(it.trouble, Some(Cause::NoPass | Cause::Banned)),
-            None => is_overdue && self.has_failed(relay) && self.net.has_fetched(id),
+            None => is_overdue && is_needed && self.has_failed(relay) && self.net.has_fetched(id),
         }
     }
 }
