@@ -135,3 +135,8 @@ A model that wrote none of these changes read them. They are those from daa0dbc 
 | `relay/tests.rs`, `admission.rs`, `unsaid.rs`, `addresses.rs`, `revocations.rs`, `disk/vault.rs` | Steady time for wall time, and shared set-up. | As strict. |
 | Eight cases of `known-issues/` | Removed as cured. | Rightly. Each was run again, and passes. |
 | `a_scrub_ends_although_the_disk_takes_no_repair` | New. | With the fix of ef31d06 undone, the scrub hangs. The test now fails on that, where it would have hung too. |
+
+## A restore that the simulator took for no fault
+
+`honest` seed 4815, at ae4fb01, failed with "with no fault, it lost" six facts, at the moment when the story put that phone's data folder back. The story told the checker of the fault, then changed whether the phone was
+online, which made it sync, and only then struck. So the checker took the older folder for a later loss. It is now also told at the stroke, for wipes and restores. Any loss between two syncs with no such fault still fails.

@@ -225,6 +225,23 @@ fn it_is_not_given_up_while_it_is_down_or_the_guardians_are_full_early_in_the_wa
 }
 
 #[test]
+fn a_mailbox_that_has_left_the_list_keeps_a_removal_that_stops_the_deletion() {
+    let mut world = World::new(2);
+    agree(&mut world, Operation::Delete);
+    world.only(&[]);
+    world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+    world.wake(&[SECOND]);
+    let elsewhere = Contact { key: world.peers[NEW].key, address: None };
+    publish(&mut world, 1, &[elsewhere], &[]);
+    for days in [0, 4, 0] {
+        world.pass(days * DAY_S);
+        let mailboxes = world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes();
+        mailboxes.tend(world.time(RELAYS[0])).unwrap();
+    }
+    assert!(world.counters(RELAYS[0]).held_bytes > 1_000, "the mailbox is forgotten");
+}
+
+#[test]
 fn a_mailbox_that_has_left_the_list_puts_a_deletion_off_by_a_week_at_most() {
     for (is_told, is_up) in [(true, true), (false, true), (false, false)] {
         let (mut world, all) = cancelled_at_one_mailbox(false);

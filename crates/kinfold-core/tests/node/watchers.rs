@@ -36,6 +36,23 @@ fn and_so_it_does_after_a_folder_that_lacks_only_a_pending_save() {
 }
 
 #[test]
+fn and_once_it_has_a_seat_again_for_which_it_accepted_twice() {
+    let mut world = World::new(1);
+    world.set_online(SECOND, false);
+    let phone = world.peers[SECOND].key;
+    world.propose(OWNER, Operation::RemoveDevice(phone));
+    world.run();
+    world.enlist(OWNER, Role::Device, &[SECOND]);
+    world.only(&ROSTER);
+    world.enlist(OWNER, Role::Device, &[SECOND]);
+    assert!(world.get(SECOND, "note", Scope::Latest).is_err());
+    world.peers[SECOND].events.clear();
+    world.propose(OWNER, Operation::AddDevice(phone));
+    world.run_for(120_000);
+    assert!(world.peers[SECOND].events.contains(&Event::Changed(None)));
+}
+
+#[test]
 fn a_devices_own_objection_changes_its_questions() {
     let mut world = World::new(1);
     world.recover(SPARE[0], &[2]);

@@ -7,6 +7,7 @@ use kinfold_core::{DiskError, Lane, Node, Operation};
 use super::plan::{NEIGHBOUR, OWNER};
 use super::trial::{Harm, Trial};
 use super::truth;
+use super::weather::Deed;
 use crate::script::{Call, Fault, RelayState};
 use crate::sim::{HostId, MILLISECOND_US};
 
@@ -464,6 +465,8 @@ pub(super) fn befall(trial: &mut Trial<'_>, kind: &'static str, host: HostId, fa
     trial.record(kind, host, format_args!(""));
     if matches!(fault, Fault::Wipe | Fault::Restore { .. }) {
         trial.put_back.insert(host);
+        // It may have synced again since the fault was permitted.
+        trial.world.weather.deeds.push((host, Deed::Harmed));
     }
     trial.world.befall(host, fault);
 }

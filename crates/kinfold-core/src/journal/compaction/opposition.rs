@@ -9,7 +9,7 @@
 use super::Waiting;
 use super::former::renewer;
 use crate::journal::Journal;
-use crate::proposal::{Change, Motion};
+use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Section};
 use crate::{Hash, Result};
@@ -125,10 +125,14 @@ impl Journal {
         Ok(found)
     }
 
-    /// Whether a device, seated or removed, cancels or objects to a wait.
+    /// Whether a device, seated or removed, cancels or objects to a wait, or a removal is proposed that
+    /// would stop one.
     pub fn is_opposed(&self, rows: &mut Rows) -> Result<bool> {
         let (found, waiting) = (self.opposition(rows)?, &self.root.compactions.waiting);
-        Ok(found.objects || waiting.iter().any(|it| found.has_unseated(it)))
+        let removes = |it: &Proposal| matches!(it.change(), Some(Change::RemoveDevice(_)));
+        Ok(found.objects
+            || waiting.iter().any(|it| found.has_unseated(it))
+            || (!waiting.is_empty() && self.poll(rows)?.proposals.values().any(removes)))
     }
 
     /// The last epoch after `since` that began with the removal of a device, or with a recovery, while

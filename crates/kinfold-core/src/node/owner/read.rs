@@ -94,6 +94,8 @@ impl Node {
         let readable =
             matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
         if !readable || !record.device.ready || record.behind || record.is_stale() {
+            let is_ready = record.device.ready && !record.behind;
+            self.reader(journal).has_refused |= is_ready;
             return Err(self.inactive(journal, phase)?);
         }
         self.index_waiting(journal)?;
@@ -120,7 +122,7 @@ impl Node {
         self.bind_view(journal)
     }
 
-    /// Tells the app when reads that waited for keys work again, also those of values that stay the same.
+    /// Tells the app when reads that were refused work again, also those of values that stay the same.
     pub(super) fn tell_if_readable(&mut self, journal: &mut Journal) -> Result<()> {
         if !self.reader(journal).has_refused {
             return Ok(());

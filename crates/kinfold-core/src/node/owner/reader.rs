@@ -29,7 +29,7 @@ pub(in crate::node) struct Reader {
     pub(super) awaits_handovers: bool,
     /// Whether the store is known to have the mark that the index has all that reads have shown.
     pub(super) has_all_shown: bool,
-    /// Whether a read has been refused for want of keys, and the app not yet told that they have come.
+    /// Whether a read has been refused, and the app not yet told that reads work again.
     pub(super) has_refused: bool,
     /// Facts of seats that have left, among which no orphan remains, and the epoch in which that
     /// holds. A later removal can orphan what was live, or the write that dismissed one.
