@@ -28,3 +28,16 @@ keeps two numbers for each rescued log. Two copies of one save both count agains
 a write that no replica holds, and that may still come back. One wrong survey would drop an acknowledged value's body (see [unseen-is-not-garbage.md](unseen-is-not-garbage.md)).
 
 A second copy that reads hide still uses the quota until its key is written again (`hidden-copy-counts`, found by the tester of these fixes, a model). Nothing replaces it, and a compaction frees only what a settled write has replaced.
+
+## A regression of the first fix
+
+**Found by** the tester of these fixes (a model). A metered phone was killed amid a rescue, and its small saves then waited for an unmetered link (killed-rescue-waits-for-wifi).
+
+**Cause.** A rescue still read the parents of a value's last run, which names none now. A kill leaves that run first in its branch, so the branch no longer seemed to follow
+a lost main fact, and the rescue waited for a bulk marker. The order of the copies, and the tracing of their ancestors, missed those parents too.
+
+**Fix.** No bulk marker is needed if the first run's traced ancestors lack a main fact of this phone. For ordering and tracing, a run with writes takes the parents of the chunks before it.
+If the lost fact is another device's, or no sound row names its log, a killed rescue can still wait for an unmetered link.
+
+**Tests.** `a_killed_rescue_of_large_values_goes_on_over_a_metered_link` fails without the fix. The order and the tracing were found by reading, and no wrong answer from them is known:
+`a_large_value_is_saved_again_after_the_small_one_that_it_replaced` passes either way.

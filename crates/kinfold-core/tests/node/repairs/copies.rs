@@ -164,3 +164,36 @@ fn a_parked_run_that_is_taken_in_amid_a_fetch_is_acknowledged_in_that_wake() {
         assert!(world.settled(OWNER, "photo") == [b"edit"], "run {nth}");
     }
 }
+
+/// The kill leaves the last run of a value that has been saved again, which names no parents.
+#[test]
+fn a_killed_rescue_of_large_values_goes_on_over_a_metered_link() {
+    for after in 0..8 {
+        let mut world = World::new(1);
+        park_behind_a_lost_save(&mut world, |world| {
+            for film in 0..3 {
+                world.put(OWNER, &format!("film {film}"), &bytes(film, FILM_BYTES));
+                world.put(OWNER, &format!("title {film}"), b"small");
+            }
+        });
+        world.peers[OWNER].metered = true;
+        world.restart(OWNER);
+        world.wake(&[OWNER, 2, 3, 4]);
+        wake_and_kill(&mut world, after);
+        world.only(&ROSTER);
+        assert_eq!(world.settled(SECOND, "title 2"), [b"small"], "killed after {after} syncs");
+    }
+}
+
+/// Only the first chunk of the film names the draft.
+#[test]
+fn a_large_value_is_saved_again_after_the_small_one_that_it_replaced() {
+    let mut world = World::new(1);
+    park_behind_a_lost_save(&mut world, |world| {
+        world.put(OWNER, "note", b"small");
+        world.put(OWNER, "film", b"draft");
+        world.put(OWNER, "film", &bytes(1, FILM_BYTES));
+    });
+    assert_film_counts_once(&mut world);
+    assert_eq!(world.get(SECOND, "film", Scope::History).unwrap().len(), 1);
+}

@@ -30,8 +30,9 @@ struct Plan {
     own: BTreeSet<u32>,
     /// The ranges of the parked branches' rows.
     branches: Vec<(RowKey, RowKey)>,
-    /// The runs with writes, each after all that it names, and where their branches start.
-    runs: Vec<(RowKey, RowKey)>,
+    /// The runs with writes, each after all that it names: where its branch starts, its row, and
+    /// its parents with those of the chunks before it.
+    runs: Vec<(RowKey, RowKey, Vec<Head>)>,
     /// By log: the ancestors of its runs so far.
     ancestries: BTreeMap<LogId, Ancestry>,
     /// By the hash of their key: the writes with whole values that no later one of them descends from,
@@ -66,9 +67,10 @@ impl Node {
         let Some(mut plan) = self.with(id, Self::plan_rescue)? else { return Ok(()) };
         let below = (plan.seat, self.keeper.record(id)?.device.stream);
         let mut committed_bytes = self.totals.bytes;
-        for (start, row) in std::mem::take(&mut plan.runs) {
+        for (start, row, parents) in std::mem::take(&mut plan.runs) {
             self.with(id, |node, journal| {
-                let segment: Segment = node.rows.need(&row)?;
+                let mut segment: Segment = node.rows.need(&row)?;
+                segment.run.parents = parents;
                 let ancestry = plan.ancestries.entry(segment.run.log).or_default();
                 journal.trace(&mut node.rows, row.journal_number(), &segment, ancestry)?;
                 let (facts, run) = (node.rescue_run(journal, &segment, &mut plan)?, segment.run);
@@ -109,8 +111,9 @@ impl Node {
         }
         let (mut lanes, mut has_earlier) = (&[Lane::Main][..], false);
         for (start, end) in self.parked_branches(journal)? {
-            let (_, Segment { run, .. }) =
-                self.rows.scan(&start, &end, 1)?.pop().ok_or_else(missing)?;
+            let (row, segment) =
+                self.rows.scan::<Segment>(&start, &end, 1)?.pop().ok_or_else(missing)?;
+            let run = &segment.run;
             if plan.own.contains(&run.log.seat) {
                 plan.branches.push((start, end));
                 has_earlier |= run.log.seat != seat;
@@ -119,7 +122,14 @@ impl Node {
                 let lacking = journal.not_held(&mut self.rows, &run.parents)?;
                 if run.log.lane == Lane::Bulk && lacking.iter().all(|it| it.log.lane == Lane::Bulk)
                 {
-                    lanes = &[Lane::Main, Lane::Bulk];
+                    // A rescue that was killed may have deleted the chunk that named such a fact.
+                    let mut ancestry = Ancestry::default();
+                    journal.trace(&mut self.rows, row.journal_number(), &segment, &mut ancestry)?;
+                    let is_own_main =
+                        |log: &LogId| log.lane == Lane::Main && plan.own.contains(&log.seat);
+                    if !ancestry.lacked.keys().any(is_own_main) {
+                        lanes = &[Lane::Main, Lane::Bulk];
+                    }
                 }
             }
         }
@@ -168,7 +178,7 @@ impl Node {
             next.extend(
                 self.next_with_writes(&row.clone().next(), end)?.map(|it| (start, end, it)),
             );
-            plan.runs.push((start.clone(), row));
+            plan.runs.push((start.clone(), row, segment.run.parents));
         }
         Ok(next.is_empty().then_some(plan))
     }
@@ -193,16 +203,21 @@ impl Node {
         Ok(has_all)
     }
 
+    /// The run also gets the parents of the chunks before it, since a value's first chunk names them.
     fn next_with_writes(
         &mut self,
         from: &RowKey,
         end: &RowKey,
     ) -> Result<Option<(RowKey, Segment)>> {
-        let mut from = from.clone();
-        while let Some((row, segment)) = self.rows.scan::<Segment>(&from, end, 1)?.pop() {
+        let (mut from, mut parents) = (from.clone(), Vec::new());
+        while let Some((row, mut segment)) = self.rows.scan::<Segment>(&from, end, 1)?.pop() {
             let run = &segment.run;
-            if run.is_well_formed() && (run.first..=run.last()).any(|seq| is_write(run, seq)) {
-                return Ok(Some((row, segment)));
+            if run.is_well_formed() {
+                parents.extend_from_slice(&run.parents);
+                if (run.first..=run.last()).any(|seq| is_write(run, seq)) {
+                    segment.run.parents = parents;
+                    return Ok(Some((row, segment)));
+                }
             }
             from = row.next();
         }
