@@ -1,4 +1,0 @@
-# Open bugs that have no expected failure
-
-These have no case yet:
-
