@@ -4,7 +4,7 @@ Found by the hostile simulator: `months` seed 402009998, at daa0dbc and later.
 
 **How it showed.** A device replaced its key with 8 MB pending, and had wakes of 20 s on a slow path. Each wake gave the relay less than the last, and then nothing. The saves stayed pending for good.
 
-**Cause.** The device's base adopts those saves and retires their logs, so its questions no longer named them. The relay cannot hold the base before it has all of the saves. It took the part that it had for
+**Cause.** The device's base adopts those saves and retires their logs, so its questions no longer named them. The relay cannot hold that base before it has all of the saves, but it had the other device's. So it took the part that it had for
 orphans that the device lacked, and sent it first.
 
 **Fix.** A question also names the retired logs that are not settled (`holding_to_ask`). No rule or format changes.

@@ -66,7 +66,8 @@ fn a_device_is_not_sent_back_the_part_of_its_old_keys_saves_that_it_has_given() 
     world.only(&[OWNER]);
     world.propose(OWNER, Operation::ReplaceKey);
     world.run();
-    world.only(&GUARDIANS);
+    // The other device signs the first base, which adopts nothing.
+    world.only(&ROSTER[1..]);
     let photo = world.put(OWNER, "photo", &bytes(1, 4 * PHOTO_BYTES));
     world.only(&[]);
     world.set_online(OWNER, true);
