@@ -57,5 +57,7 @@ pub use relay::{
     RelayNode, Stint, StoreDepot, TEND_MS, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
-pub use token::{Acceptance, Card, Invitation, MoveRequest, RecoveryLink, Request};
+pub use token::{
+    Acceptance, Card, Invitation, MoveKey, MoveReceipt, MoveRequest, RecoveryLink, Request,
+};
 pub use wire::WIRE_VERSION;

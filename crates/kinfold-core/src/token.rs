@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::cards::CardKey;
-use crate::crypto::{SealKey, Signature, SigningSecret};
+use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::roster::Seat;
 use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, text};
@@ -95,6 +95,18 @@ impl MoveRequest {
         text::short_code(&Hash::of("kinfold 1 move request", self))
     }
 }
+
+/// A new phone's word that it has one whole parcel on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveReceipt {
+    pub(crate) parcel: Hash,
+    /// False if the new phone was put back from a copy, so that it would get the data and no seats.
+    pub keeps_seats: bool,
+}
+
+/// What unlocks the new phone, once the old one has erased its keys. It is of no use to any other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveKey(pub(crate) DataKey);
 
 impl Acceptance {
     /// The phone that accepted.
@@ -207,3 +219,5 @@ text_form!(Acceptance, "acceptance", acceptance_from_version_1);
 text_form!(RecoveryLink, "link", from_version_1);
 text_form!(Request, "request", decode);
 text_form!(MoveRequest, "move", decode);
+text_form!(MoveReceipt, "receipt", decode);
+text_form!(MoveKey, "unlock", decode);
