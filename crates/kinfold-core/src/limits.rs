@@ -10,6 +10,13 @@ pub const FRAME_BYTES_FULL: usize = 64 << 10;
 pub const FRAME_MESSAGES_MAX: usize = 4 * LINK_CHANNELS_MAX;
 /// The largest statement, commit or run of facts.
 pub const STATEMENT_BYTES_MAX: usize = 768 << 10;
+/// The kinds of statement that can travel in envelopes. Each member has one slot in each, and a
+/// guardian has one more for each device. An envelope outside those is refused.
+pub const TOPICS_MAX: u8 = 16;
+/// The largest letter of a device or a friend, whose envelopes thus take 256 KiB at most.
+pub const LETTER_BYTES_MAX: usize = 16 << 10;
+/// The same for a guardian, which may have to name every head. With 8 devices, 13.5 MiB at most.
+pub const GUARDIAN_LETTER_BYTES_MAX: usize = 96 << 10;
 /// A run takes no further facts once its bodies are this large.
 pub const RUN_BYTES_FULL: usize = 128 << 10;
 /// Or once it has this many. Decoded, a tiny fact takes about 100 bytes more than its body.

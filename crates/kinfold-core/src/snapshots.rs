@@ -17,7 +17,7 @@ use crate::fact::{Base, FactBody, Run};
 use crate::ids::{decode, encode};
 use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
-use crate::statement::{Body, Closing, Section, Stance, Statement};
+use crate::statement::{Body, Closing, Envelope, Section, Stance, Statement, Topic};
 use crate::token::Accepted;
 use crate::wire::{Ask, Awaits, Chunks, Detail, Done, Header, Mark, Message, Seating, Tips};
 use crate::{
@@ -146,6 +146,7 @@ fn statements() {
             dealt().0.group.lock(&mut Rng::new([1; 32]), (b"", b""), b"", &[8, 9]).unwrap(),
         ),
         Body::Dates { epoch: 9, ends_s: vec![(7, 300)] },
+        Body::Envelope(Envelope { topic: Topic(15), device: Some(AUTHOR), letter: vec![8, 9] }),
     ];
     insta::assert_snapshot!(listing(&bodies));
 }

@@ -2,9 +2,14 @@
 //!
 //! Each statement has one slot, and a slot keeps only its newest statement. That is all the
 //! replay state that statements need.
+//!
+//! The kinds that are listed here are fixed. Each later kind is a [`Letter`] in an [`Envelope`].
+
+mod envelope;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::envelope::{Envelope, Letter, Topic};
 use crate::agreement::Vote;
 use crate::crypto::threshold::{Locked, Partial};
 use crate::crypto::{SealKey, Sealed, Signature, SigningSecret};
@@ -66,6 +71,8 @@ pub(crate) enum Body {
     Handover(Locked),
     /// Standing: the wall time at which each of a guardian's waits ends, as of `epoch`. It is only shown.
     Dates { epoch: u64, ends_s: Vec<(u64, u64)> },
+    /// Standing: any later kind, which a replica keeps and passes on even if it cannot read it.
+    Envelope(Envelope),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +115,7 @@ pub(crate) enum Kind {
     Card,
     CardKey,
     Handover,
+    Envelope(Topic),
 }
 
 /// The standing statements, or those of one epoch.
@@ -141,11 +149,23 @@ impl Section {
 }
 
 impl Kind {
+    /// Stands for it in the key of a row: its place in the list, plus its topic.
+    pub fn byte(self) -> u8 {
+        let mut buffer = [0; 2];
+        let bytes = postcard::to_slice(&self, &mut buffer).expect("a kind takes two bytes at most");
+        bytes.iter().fold(0, |sum, byte| sum.saturating_add(*byte))
+    }
+
     pub fn is_standing(self) -> bool {
         self < Self::Vote
             || matches!(
                 self,
-                Self::Behind | Self::Waits | Self::Revoked | Self::Card | Self::CardKey
+                Self::Behind
+                    | Self::Waits
+                    | Self::Revoked
+                    | Self::Card
+                    | Self::CardKey
+                    | Self::Envelope(_)
             )
     }
 
@@ -222,6 +242,7 @@ impl Statement {
             Body::Card(_) => (Kind::Card, 0),
             Body::CardKey(_) => (Kind::CardKey, 0),
             Body::Handover(_) => (Kind::Handover, 0),
+            Body::Envelope(it) => return it.topic.slot(self.author, it.device),
         };
         Slot::new(self.epoch, kind, self.author, detail)
     }

@@ -10,6 +10,7 @@ mod cut;
 mod deletion;
 mod layout_2;
 mod legend;
+mod letters;
 mod liars;
 mod logs;
 mod mailbox;

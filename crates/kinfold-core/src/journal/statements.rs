@@ -66,7 +66,10 @@ impl Journal {
     }
 
     pub fn slot_key(&self, slot: Slot) -> RowKey {
-        self.key(Table::Statement).number(slot.section.0).bytes(&[slot.kind as u8]).bytes(&slot.tag)
+        self.key(Table::Statement)
+            .number(slot.section.0)
+            .bytes(&[slot.kind.byte()])
+            .bytes(&slot.tag)
     }
 
     /// Brings the statements in line with an epoch that has just begun.
@@ -245,6 +248,7 @@ impl Journal {
             Body::SeatLost
             | Body::Revoked
             | Body::Unready(_)
+            | Body::Envelope(_)
             | Body::Proof { .. }
             | Body::OldProof { .. } => true,
         })
@@ -316,6 +320,7 @@ fn signer(epoch: &Epoch, statement: &Statement) -> Option<[u8; 32]> {
         Body::SeatLost => return Some(seat.phone().0),
         Body::Proposal(_) | Body::Objections(_) | Body::Challenge { .. } => Role::Device,
         Body::Card(_) => role,
+        Body::Envelope(envelope) => envelope.fits(epoch, role).then_some(role)?,
         Body::CardKey(_) => Role::Device,
         Body::Proof { device, .. } | Body::OldProof { device, .. } => {
             epoch.device(*device).map(|_| Role::Guardian)?

@@ -1,5 +1,6 @@
 //! Replicas fed by hand, with real signatures.
 
+mod envelopes;
 mod liars;
 mod merge;
 mod models;

@@ -1,0 +1,37 @@
+//! Reading the letters that a journal's envelopes hold.
+#![allow(dead_code)]
+
+use super::Journal;
+use crate::rows::Rows;
+use crate::statement::{Kind, Letter, Section};
+use crate::{Result, SeatKey};
+
+impl Journal {
+    /// The letter of this kind from `author`, or the one that it wrote for `device`.
+    pub fn letter<L: Letter>(
+        &self,
+        rows: &mut Rows,
+        author: SeatKey,
+        device: Option<SeatKey>,
+    ) -> Result<Option<L>> {
+        let said = self.statement(rows, L::TOPIC.slot(author, device))?;
+        Ok(said.and_then(|said| L::read(&said, &self.epoch)))
+    }
+
+    /// The letters of this kind with their authors, or those that guardians wrote for `device`.
+    /// Letters of revoked seats are among them.
+    pub fn letters<L: Letter>(
+        &self,
+        rows: &mut Rows,
+        device: Option<SeatKey>,
+    ) -> Result<Vec<(SeatKey, L)>> {
+        let mut letters = Vec::new();
+        let items = self.items(rows, Section::STANDING)?;
+        if items.iter().any(|item| item.slot.kind == Kind::Envelope(L::TOPIC)) {
+            for (_, seat) in self.epoch.seats() {
+                letters.extend(self.letter(rows, seat.key, device)?.map(|it| (seat.key, it)));
+            }
+        }
+        Ok(letters)
+    }
+}
