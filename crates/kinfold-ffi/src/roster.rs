@@ -42,6 +42,13 @@ pub fn parse_acceptance(text: String) -> Result<Acceptance> {
     parse::<kinfold::Acceptance>(&text).map(Acceptance::from)
 }
 
+/// The threshold that suits this many guardians: 3 of 5, 4 of 6, 5 of 7, 5 of 8 or 6 of 9. Advise
+/// six or more: one guardian that is put back from a snapshot then cannot make two recoveries win.
+#[uniffi::export]
+pub fn default_threshold(guardians: u8) -> u8 {
+    Holders::default_threshold(guardians.into())
+}
+
 #[uniffi::export(async_runtime = "tokio")]
 impl Phone {
     /// Makes this phone the first device of a new identity. Saves work at once, and stay pending

@@ -11,6 +11,9 @@ use crate::input;
 use crate::output::{Report, counted, word};
 use crate::settings::Settings;
 
+const SIXTH_GUARDIAN_HINT: &str = "Six guardians are safer than five: then no single phone that is \
+    put back from a snapshot can let two recoveries win.";
+
 #[derive(clap::Args)]
 pub struct Init {
     #[command(flatten)]
@@ -177,7 +180,7 @@ impl Admit {
 
 #[derive(clap::Args)]
 pub struct Rules {
-    /// How many guardians make a quorum [default: just over half]
+    /// How many guardians make a quorum [default: 3 of 5, 4 of 6, 5 of 7 or 8, 6 of 9]
     #[arg(long, value_name = "N")]
     threshold: Option<u8>,
     /// How long each guardian holds back its yes to a recovery, such as 2days
@@ -189,7 +192,7 @@ impl Rules {
     /// Sets what the user chose, and a threshold to suit the guardians if their number is new.
     pub fn apply(&self, holders: &mut Holders, guardians_before: usize) {
         if holders.guardians.len() != guardians_before {
-            holders.threshold = u8::try_from(holders.guardians.len() / 2 + 1).unwrap_or(u8::MAX);
+            holders.threshold = Holders::default_threshold(holders.guardians.len());
         }
         holders.threshold = self.threshold.unwrap_or(holders.threshold);
         holders.wait_s = self.recovery_wait.map_or(holders.wait_s, |wait| wait.as_secs());
@@ -229,6 +232,7 @@ impl Found {
             .line(format!("Founded {identity}."))
             .line(format!("Any {} of its {guardians} can restore it.", holders.threshold))
             .lines(devices.iter().map(reads))
+            .hint_if(holders.guardians.len() == 5, SIXTH_GUARDIAN_HINT)
             .hint_if(phone.is_alone(), SYNC_HINT))
     }
 }

@@ -86,3 +86,18 @@ fn a_device_that_this_one_has_not_heard_of_is_removed_by_its_id_and_its_wards_ar
     assert!(String::from_utf8_lossy(&removal.stderr).contains("kinfold wards"), "{removal:?}");
     assert!(member(&world.ok("laptop", &["devices"]), "tablet").is_null());
 }
+
+#[test]
+fn seven_guardians_need_five_for_a_quorum_unless_the_owner_says_otherwise() {
+    for (rules, threshold) in [(&[][..], 5), (&["--threshold", "4"], 4)] {
+        let world = World::draft();
+        for guardian in ["a", "b", "c", "d", "e", "f", "g"] {
+            world.add_phone(guardian).unwrap();
+            world.ok(OWNER, &["admit", &world.accept(OWNER, guardian, "guardian").unwrap().0]);
+        }
+        assert_eq!(
+            world.ok(OWNER, &[&["found"], rules].concat())["holders"]["threshold"],
+            threshold
+        );
+    }
+}

@@ -26,10 +26,22 @@ pub struct Holders {
     pub guardians: Vec<PeerKey>,
     /// The other friends.
     pub friends: Vec<PeerKey>,
-    /// The size of a quorum: over half of the guardians, with at least two to spare.
+    /// The size of a quorum: over half of the guardians, with at least two to spare. See
+    /// [`Holders::default_threshold`].
     pub threshold: u8,
     /// How long each guardian holds back its yes to a recovery.
     pub wait_s: u64,
+}
+
+impl Holders {
+    /// The threshold that suits this many guardians: 3 of 5, 4 of 6, 5 of 7, 5 of 8 or 6 of 9.
+    ///
+    /// From six guardians on, any two quorums share two guardians. So one that forgets its vote,
+    /// as when its whole disk is put back from a snapshot, cannot make a second proposal win.
+    pub fn default_threshold(guardians: usize) -> u8 {
+        let shared = if guardians > 5 { 2 } else { 1 };
+        u8::try_from(guardians.saturating_add(shared).div_ceil(2)).unwrap_or(u8::MAX)
+    }
 }
 
 /// A change that needs the guardians' agreement.

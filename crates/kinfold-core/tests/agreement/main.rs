@@ -13,6 +13,7 @@ mod mailbox;
 mod model;
 mod moves;
 mod revocations;
+mod snapshots;
 mod stances;
 mod traps;
 mod upgrades;
@@ -48,6 +49,7 @@ fn rivals(guardians: usize, threshold: usize, (round, proposal): (u64, Proposal)
         ineligible: vec![],
         ballot_max: Ballot { round, proposal },
         liars: 0,
+        forgetful: 0,
         keeps_grounds: true,
         search: Search::Widened,
         checked: vec![ONE_DECISION, ONLY_ELIGIBLE, VOTES_RISE, PROGRESS, DECIDES, CONTESTED],

@@ -39,6 +39,8 @@ pub struct Agreement {
     pub ballot_max: Ballot<Proposal>,
     /// How many guardians sign every vote and closing there is, and never help.
     pub liars: usize,
+    /// How many guardians may, at any time, go back to any vote that they had before.
+    pub forgetful: usize,
     /// Whether a live guardian still has what its vote rests on, as its vault ensures (R13).
     pub keeps_grounds: bool,
     pub search: Search,
@@ -76,6 +78,7 @@ pub struct State {
 struct Guardian {
     vote: Vote,
     said: BTreeSet<Vote>,
+    forgets: bool,
 }
 
 /// The outcome of one guardian's step.
@@ -91,8 +94,9 @@ impl Model for Agreement {
     type Action = Outcome;
 
     fn init_states(&self) -> Vec<State> {
-        let fresh = Guardian { vote: Vote::NONE, said: [Vote::NONE].into() };
-        let guardians = vec![fresh; self.guardians - self.liars];
+        let fresh = |forgets| Guardian { vote: Vote::NONE, said: [Vote::NONE].into(), forgets };
+        let honest = (0..self.guardians - self.liars).rev();
+        let guardians = honest.map(|index| fresh(index < self.forgetful)).collect();
         vec![State { guardians, decided: BTreeSet::new(), vote_fell: false }]
     }
 
@@ -102,7 +106,7 @@ impl Model for Agreement {
             let others = state.guardians.iter().enumerate().filter(|(other, _)| *other != guardian);
             let said = others.map(|(_, other)| &other.said).chain(repeat_n(&lies, self.liars));
             let said = said.collect_vec();
-            let stepped: BTreeSet<Stepped> = if let Search::Sampled(count) = self.search {
+            let mut stepped: BTreeSet<Stepped> = if let Search::Sampled(count) = self.search {
                 let rng = &mut Rng::new(Hash::of("views", &(own.vote, &said)).0);
                 (0..count)
                     .flat_map(|_| self.step_on(state, own.vote, &sample(rng, &said)))
@@ -110,6 +114,7 @@ impl Model for Agreement {
             } else {
                 self.step_on_every_view(state, own.vote, &said)
             };
+            stepped.extend(own.said.iter().filter(|_| own.forgets).map(|earlier| (*earlier, None)));
             actions.extend(stepped.into_iter().map(|(vote, decision)| Outcome {
                 guardian,
                 vote,
@@ -121,8 +126,9 @@ impl Model for Agreement {
     fn next_state(&self, state: &State, outcome: Outcome) -> Option<State> {
         let mut next = state.clone();
         let (guardian, vote) = (&mut next.guardians[outcome.guardian], outcome.vote);
-        next.vote_fell |= vote.promise < guardian.vote.promise.max(vote.accept)
+        let fell = vote.promise < guardian.vote.promise.max(vote.accept)
             || vote.accept < guardian.vote.accept;
+        next.vote_fell |= fell && !guardian.forgets;
         if self.search == Search::Widened {
             let Vote { promise: old, accept } = guardian.vote;
             let skipped = self.ballots().filter(|ballot| old < *ballot && *ballot <= vote.promise);

@@ -177,7 +177,7 @@ impl Scenario {
 
     /// The size of a quorum.
     pub fn threshold(&self) -> usize {
-        self.guardians / 2 + 1
+        kinfold_core::Holders::default_threshold(self.guardians).into()
     }
 
     /// Refuses a scenario from which no sound script follows.
