@@ -42,7 +42,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit(
             "node/mod.rs",
             "if commit || !waits {",
-            "if commit || self.own_journal().is_some() {",
+            "if commit || self.home.own_journal().is_some() {",
         )
     ],
     "acknowledge-at-two": [
@@ -59,8 +59,8 @@ BUGS: dict[str, list[Edit]] = {
     "skip-take-over": [
         Edit(
             "node/holder/closing.rs",
-            "self.closings_to_take_over(journal, epoch.number)? else",
-            "self.closings_to_take_over(journal, epoch.number)?.or(Some(Vec::new())) else",
+            "self.net.closings_to_take_over(self.home, journal, epoch.number)? else",
+            "self.net.closings_to_take_over(self.home, journal, epoch.number)?.or(Some(Vec::new())) else",
         )
     ],
     # R3: a guardian's receipts of earlier epochs are not kept.
@@ -104,7 +104,7 @@ BUGS: dict[str, list[Edit]] = {
     "sign-while-behind": [
         Edit(
             "node/behind.rs",
-            "journal.find_all(&mut self.rows, &record.guardian.held)?.is_none()",
+            "journal.find_all(&mut self.home.rows, &record.guardian.held)?.is_none()",
             "false",
         )
     ],
@@ -171,8 +171,8 @@ BUGS: dict[str, list[Edit]] = {
     "leave-without-notice": [
         Edit(
             "node/holder/leave.rs",
-            "resigned_until_s = Some(self.end_of_wait(GRACE_S));",
-            "resigned_until_s = Some(self.end_of_wait(1));",
+            "resigned_until_s = Some(self.home.end_of_wait(GRACE_S));",
+            "resigned_until_s = Some(self.home.end_of_wait(1));",
         )
     ],
     # R3: the newest receipt replaces one that counts for more.
@@ -195,7 +195,7 @@ BUGS: dict[str, list[Edit]] = {
             "self.unbound.moving = Moving::Left { to, key, vault }; self.is_spent = true; "
             "self.store_vault()",
         ),
-        Edit("node/mod.rs", "self.check_not_moving()?; let tick", "let tick"),
+        Edit("node/mod.rs", "self.home.check_not_moving()?; let tick", "let tick"),
     ],
     # R19: a copy of the new phone takes the same parcel again, seats and all.
     "parcel-taken-twice": [

@@ -2,66 +2,67 @@
 
 use super::Node;
 use crate::journal::Journal;
+use crate::node::Home;
 use crate::rows::Dirty;
 use crate::{Event, Head, Lane, Result, Role};
 
 impl Node {
     /// Ends "catching up" once the store holds all that the vault remembers (R14).
     pub(super) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
-        let was_behind = self.keeper.record(journal.id)?.behind;
+        let was_behind = self.home.keeper.record(journal.id)?.behind;
         let has_caught_up = was_behind && self.holds_all_remembered(journal)?;
-        if self.own_journal() == Some(journal.id) {
+        if self.home.own_journal() == Some(journal.id) {
             // Its operations, its keys and its saves all rest on the commits that it holds.
             self.bind_roster(journal)?;
             self.review_missing(journal, was_behind)?;
             if has_caught_up {
-                self.doubt_index(journal)?;
-                journal.recount_room(&mut self.rows, &self.config.limits)?;
+                self.owner().doubt_index(journal)?;
+                journal.recount_room(&mut self.home.rows, &self.home.config.limits)?;
             }
         }
         if !has_caught_up {
             return Ok(());
         }
-        self.keeper.record_mut(journal.id)?.behind = false;
-        self.forget_pending(journal)?;
-        self.restore_vote(journal)?;
-        self.emit(Event::Settled(journal.id));
-        if self.own_journal() == Some(journal.id) {
+        self.home.keeper.record_mut(journal.id)?.behind = false;
+        self.guardian().forget_pending(journal)?;
+        self.guardian().restore_vote(journal)?;
+        self.home.emit(Event::Settled(journal.id));
+        if self.home.own_journal() == Some(journal.id) {
             // Reads were refused until now, also of keys that no fact has changed.
-            self.emit(Event::Changed(None));
+            self.home.emit(Event::Changed(None));
         }
-        journal.try_commit(&mut self.rows)
+        journal.try_commit(&mut self.home.rows)
     }
 
     /// Whether its epoch is surely no older than one that it has shown. If so, the vault remembers it.
     pub(super) fn bind_roster(&mut self, journal: &Journal) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if record.is_stale() || journal.root.chain < record.chain {
             return Ok(false);
         }
         if journal.root.chain > record.chain {
-            self.keeper.record_mut(journal.id)?.chain = journal.root.chain;
+            self.home.keeper.record_mut(journal.id)?.chain = journal.root.chain;
         }
         Ok(true)
     }
 
     fn holds_all_remembered(&mut self, journal: &Journal) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let keyless = record.device.ready
             && journal.root.local.newest_key.is_none()
-            && self.device(journal).is_some();
+            && self.home.device(journal).is_some();
         // What it showed may have come back without bodies, ahead of what replaced it. A guardian
         // shows no values, so that does not hold it up.
         let shows_values = record.role == Role::Device;
         if journal.root.chain < record.chain
             || keyless
-            || (shows_values && !journal.has_settled_releases(&mut self.rows)?)
+            || (shows_values && !journal.has_settled_releases(&mut self.home.rows)?)
         {
             return Ok(false);
         }
-        let shown = journal.find_all(&mut self.rows, &record.shown)?;
+        let shown = journal.find_all(&mut self.home.rows, &record.shown)?;
         if !shown.is_some_and(|shown| journal.root.settled.covers(&shown.ancestors))
-            || journal.find_all(&mut self.rows, &record.guardian.held)?.is_none()
+            || journal.find_all(&mut self.home.rows, &record.guardian.held)?.is_none()
         {
             return Ok(false);
         }
@@ -71,7 +72,7 @@ impl Node {
     /// Keeps a device unsure while it lacks saves of its own that a peer may have. A draft has no
     /// peers.
     fn review_missing(&mut self, journal: &Journal, was_behind: bool) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if !was_behind && !record.device.unsure {
             return Ok(());
         }
@@ -82,7 +83,7 @@ impl Node {
         }
         let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
         let saves = Vec::from_iter(device.saves().copied());
-        let mut missing = journal.not_held(&mut self.rows, &saves)?;
+        let mut missing = journal.not_held(&mut self.home.rows, &saves)?;
         missing
             .retain(|it| !is_asked || waits(it) || self.net.was_cut_off_from(journal.id, it.log));
         let unsure = !is_draft && !missing.is_empty();
@@ -90,19 +91,21 @@ impl Node {
         let awaits_large = unsure
             && is_asked
             && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head))
-            && self.parked(journal.id)?.is_empty();
+            && self.home.parked(journal.id)?.is_empty();
         if (unsure, awaits_large) != (device.unsure, device.awaits_large) {
-            let device = &mut self.keeper.record_mut(journal.id)?.device;
+            let device = &mut self.home.keeper.record_mut(journal.id)?.device;
             let was_refusing = device.unsure && !device.awaits_large;
             (device.unsure, device.awaits_large) = (unsure, awaits_large);
-            self.emit(Event::Settled(journal.id));
+            self.home.emit(Event::Settled(journal.id));
             if was_refusing {
-                self.emit(Event::Changed(None));
+                self.home.emit(Event::Changed(None));
             }
         }
         Ok(())
     }
+}
 
+impl Home {
     /// Makes the vault remember the view that is about to be shown.
     pub(super) fn bind_view(&mut self, journal: &Journal) -> Result<()> {
         if self.index_unsynced {

@@ -7,37 +7,18 @@ use crate::cards::{CardKey, Restated, SeatCard};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::NAME_BYTES_MAX;
+use crate::node::Home;
 use crate::roster::Seat;
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{Card, Contact, Hash, JournalId, Result, Role, SeatKey, same_name};
 
-impl Node {
+impl Home {
     pub(super) fn card_key(&self, id: JournalId) -> Option<&CardKey> {
         self.keeper.records().get(&id)?.card_key.as_ref()
     }
 
-    /// The card that `seat` was taken with.
     pub(crate) fn first_card(&self, id: JournalId, seat: &Seat) -> Card {
         seat.first_card(self.card_key(id))
-    }
-
-    /// Names the owner of journal `id` to someone who must decide on a request. Any one device can
-    /// rename its owner, and anyone can take a name, so neither may make this pass for another.
-    pub(super) fn owner_to_decide_for(&self, id: JournalId) -> Result<String> {
-        let record = self.keeper.record(id)?;
-        let mut marks = Vec::new();
-        if let Some(first) = record.first_owner.as_ref().filter(|first| **first != record.owner) {
-            marks.push(format!("renamed from \"{first}\""));
-        }
-        let mut others =
-            self.keeper.records().iter().filter(|(other, it)| **other != id && !it.retired);
-        if others.any(|(_, other)| same_name(&other.owner, &record.owner)) {
-            marks.extend(record.identity.map(|identity| format!("identity {identity:.12}")));
-        }
-        Ok(match marks.is_empty() || record.role == Role::Device {
-            true => record.owner.clone(),
-            false => format!("{} ({})", record.owner, marks.join(", ")),
-        })
     }
 
     /// The newest card of `seat`.
@@ -57,10 +38,42 @@ impl Node {
         Ok(contacts)
     }
 
+    fn restated(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<Restated>> {
+        let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Card, seat, 0))?;
+        let Some(Body::Card(cipher)) = said.map(|said| said.body) else { return Ok(None) };
+        Ok(self.card_key(journal.id).and_then(|key| key.for_seat(seat).read_restated(&cipher)))
+    }
+}
+
+impl Node {
+    /// The card that `seat` was taken with.
+    pub(crate) fn first_card(&self, id: JournalId, seat: &Seat) -> Card {
+        self.home.first_card(id, seat)
+    }
+
+    /// Names the owner of journal `id` to someone who must decide on a request. Any one device can
+    /// rename its owner, and anyone can take a name, so neither may make this pass for another.
+    pub(super) fn owner_to_decide_for(&self, id: JournalId) -> Result<String> {
+        let record = self.home.keeper.record(id)?;
+        let mut marks = Vec::new();
+        if let Some(first) = record.first_owner.as_ref().filter(|first| **first != record.owner) {
+            marks.push(format!("renamed from \"{first}\""));
+        }
+        let mut others =
+            self.home.keeper.records().iter().filter(|(other, it)| **other != id && !it.retired);
+        if others.any(|(_, other)| same_name(&other.owner, &record.owner)) {
+            marks.extend(record.identity.map(|identity| format!("identity {identity:.12}")));
+        }
+        Ok(match marks.is_empty() || record.role == Role::Device {
+            true => record.owner.clone(),
+            false => format!("{} ({})", record.owner, marks.join(", ")),
+        })
+    }
+
     /// Keeps the record's card key, owner's name and contacts in line with the journal, and says
     /// what has changed on this phone. It reads no row unless one of those may have changed.
     pub(super) fn keep_cards(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         // A phone that is not seated yet keeps what it was handed, which may be newer.
         let seat = record.seat_in(&journal.epoch).and_then(|(_, key)| journal.epoch.seat(key));
         let Some((role, seat)) = seat.map(|(role, seat)| (role, seat.clone())) else {
@@ -72,25 +85,25 @@ impl Node {
         self.learn_card_key(journal, role, seat.key)?;
         self.learn_owner(journal)?;
         if role == Role::Device {
-            self.forget_authors(journal);
+            self.owner().forget_authors(journal);
             self.rename_owner(journal, &seat)?;
         }
         if may_sign {
             // Without a word of the journal's own, a token's name for the owner would stay.
-            if role == Role::Device && self.keeper.record(journal.id)?.renamed == (0, 0) {
-                self.keeper.record_mut(journal.id)?.renamed = (0, 1);
+            if role == Role::Device && self.home.keeper.record(journal.id)?.renamed == (0, 0) {
+                self.home.keeper.record_mut(journal.id)?.renamed = (0, 1);
             }
             self.restate_card(journal, role, &seat)?;
             if role == Role::Device {
                 self.hand_over_card_key(journal, seat.key)?;
             }
         }
-        let (contacts, digest) = (self.contacts(journal)?, self.cards_digest(journal));
-        if may_sign || contacts != self.keeper.record(journal.id)?.contacts {
-            let record = self.keeper.record_mut(journal.id)?;
+        let (contacts, digest) = (self.home.contacts(journal)?, self.cards_digest(journal));
+        if may_sign || contacts != self.home.keeper.record(journal.id)?.contacts {
+            let record = self.home.keeper.record_mut(journal.id)?;
             (record.contacts, record.cards) = (contacts, if may_sign { digest } else { 0 });
             // Its note of this journal may be out of date.
-            self.due.extend(self.own_journal().filter(|own| *own != journal.id));
+            self.home.due.extend(self.home.own_journal().filter(|own| *own != journal.id));
         }
         Ok(())
     }
@@ -102,24 +115,24 @@ impl Node {
         let said = said.fold(0u64, |sum, item| sum.wrapping_add(item.id));
         let epoch = &journal.epoch;
         let roster = (epoch.identity, epoch.dealt, epoch.devices_seated, epoch.removal);
-        let own = (&self.config.name, &self.config.address, journal.root.local.keys > 0);
-        Hash::of("kinfold 1 cards", &(roster, said, own, self.card_key(journal.id))).short()
+        let own = (&self.home.config.name, &self.home.config.address, journal.root.local.keys > 0);
+        Hash::of("kinfold 1 cards", &(roster, said, own, self.home.card_key(journal.id))).short()
     }
 
     /// A device works the key out. A holder takes the one that a present device has sealed to it.
     fn learn_card_key(&mut self, journal: &Journal, role: Role, seat: SeatKey) -> Result<()> {
         let key = if role == Role::Device {
-            self.data_key(journal, 0)?.as_ref().map(CardKey::of)
+            self.owner().data_key(journal, 0)?.as_ref().map(CardKey::of)
         } else {
-            let said = journal.statements(&mut self.rows, Section::STANDING, Kind::CardKey)?;
-            let (secret, context) = (self.keeper.secret(seat)?, card_key_context(journal.id));
+            let said = journal.statements(&mut self.home.rows, Section::STANDING, Kind::CardKey)?;
+            let (secret, context) = (self.home.keeper.secret(seat)?, card_key_context(journal.id));
             said.iter().find_map(|statement| {
                 let Body::CardKey(sealed) = &statement.body else { return None };
                 decode(&secret.open(&context, &sealed.iter().find(|(to, _)| *to == seat)?.1)?)
             })
         };
-        if key.is_some() && key.as_ref() != self.card_key(journal.id) {
-            self.keeper.record_mut(journal.id)?.card_key = key;
+        if key.is_some() && key.as_ref() != self.home.card_key(journal.id) {
+            self.home.keeper.record_mut(journal.id)?.card_key = key;
         }
         Ok(())
     }
@@ -128,13 +141,13 @@ impl Node {
     fn learn_owner(&mut self, journal: &Journal) -> Result<()> {
         for device in &journal.epoch.devices {
             if let Some((renamed, name)) =
-                self.restated(journal, device.seat.key)?.and_then(|it| it.owner)
-                && let record = self.keeper.record(journal.id)?
+                self.home.restated(journal, device.seat.key)?.and_then(|it| it.owner)
+                && let record = self.home.keeper.record(journal.id)?
                 && (renamed, &name) > (record.renamed, &record.owner)
                 && renamed.0 <= journal.epoch.number
                 && name.len() <= NAME_BYTES_MAX
             {
-                let record = self.keeper.record_mut(journal.id)?;
+                let record = self.home.keeper.record_mut(journal.id)?;
                 if name != record.owner {
                     record.first_owner.get_or_insert_with(|| record.owner.clone());
                 }
@@ -146,8 +159,8 @@ impl Node {
 
     /// Renaming a device renames its owner if the two had one name, or it is the only device.
     fn rename_owner(&mut self, journal: &Journal, seat: &Seat) -> Result<()> {
-        let (before, name) = (self.card_of(journal, seat)?.name, &self.config.name);
-        let (record, epoch) = (self.keeper.record(journal.id)?, &journal.epoch);
+        let (before, name) = (self.home.card_of(journal, seat)?.name, &self.home.config.name);
+        let (record, epoch) = (self.home.keeper.record(journal.id)?, &journal.epoch);
         let is_owners = before == record.owner || epoch.devices.len() == 1;
         if is_owners
             && ![&before, &record.owner].contains(&name)
@@ -156,7 +169,7 @@ impl Node {
         {
             // It must outrank the first name, which other devices may state meanwhile.
             let count = if record.renamed.0 == epoch.number { record.renamed.1.max(1) } else { 0 };
-            let record = self.keeper.record_mut(journal.id)?;
+            let record = self.home.keeper.record_mut(journal.id)?;
             (record.renamed, record.owner) =
                 ((epoch.number, count.saturating_add(1)), name.clone());
         }
@@ -164,53 +177,55 @@ impl Node {
     }
 
     fn restate_card(&mut self, journal: &mut Journal, role: Role, seat: &Seat) -> Result<()> {
-        let (card, said) = (self.card_of(journal, seat)?, self.restated(journal, seat.key)?);
-        let record = self.keeper.record(journal.id)?;
+        let (card, said) =
+            (self.home.card_of(journal, seat)?, self.home.restated(journal, seat.key)?);
+        let record = self.home.keeper.record(journal.id)?;
         // A statement goes with its seat, so each device repeats the owner's name.
         let now = Restated {
-            name: if self.config.name.is_empty() { &card.name } else { &self.config.name }.clone(),
-            address: self.config.address.clone(),
+            name: if self.home.config.name.is_empty() {
+                &card.name
+            } else {
+                &self.home.config.name
+            }
+            .clone(),
+            address: self.home.config.address.clone(),
             owner: (role == Role::Device).then(|| (record.renamed, record.owner.clone())),
         };
         let first = Restated { name: card.name, address: card.contact.address, owner: None };
         if let Some(key) = record.card_key.as_ref().filter(|_| now != said.unwrap_or(first)) {
             let body = Body::Card(key.for_seat(seat.key).restate(&now));
-            self.say(journal, seat.key, 0, body)?;
+            self.home.say(journal, seat.key, 0, body)?;
         }
         Ok(())
     }
 
     fn hand_over_card_key(&mut self, journal: &mut Journal, device: SeatKey) -> Result<()> {
-        let Some(key) = self.card_key(journal.id) else { return Ok(()) };
+        let Some(key) = self.home.card_key(journal.id) else { return Ok(()) };
         let plain = Zeroizing::new(encode(key));
         let lacks = |seat: &&Seat| {
             matches!(seat.card, SeatCard::Clear(_)) || !self.is_readable(journal, seat)
         };
         let lacking: Vec<_> = journal.epoch.circle.seats().filter(lacks).cloned().collect();
-        let said = journal.statement(&mut self.rows, Slot::new(0, Kind::CardKey, device, 0))?;
+        let said =
+            journal.statement(&mut self.home.rows, Slot::new(0, Kind::CardKey, device, 0))?;
         let has = |seat: &Seat| match said.as_ref().map(|said| &said.body) {
             Some(Body::CardKey(sealed)) => sealed.iter().any(|(to, _)| *to == seat.key),
             _ => false,
         };
         if !lacking.iter().all(has) {
             let context = card_key_context(journal.id);
-            let seal =
-                |seat: &Seat| Some((seat.key, seat.seal.seal(&mut self.rng, &context, &plain)?));
+            let seal = |seat: &Seat| {
+                Some((seat.key, seat.seal.seal(&mut self.home.rng, &context, &plain)?))
+            };
             let body = Body::CardKey(lacking.iter().filter_map(seal).collect());
-            self.say(journal, device, 0, body)?;
+            self.home.say(journal, device, 0, body)?;
         }
         Ok(())
     }
 
     fn is_readable(&self, journal: &Journal, seat: &Seat) -> bool {
-        let key = self.card_key(journal.id).map(|key| key.for_seat(seat.key));
+        let key = self.home.card_key(journal.id).map(|key| key.for_seat(seat.key));
         seat.card.open(key.as_ref()).is_some()
-    }
-
-    fn restated(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<Restated>> {
-        let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Card, seat, 0))?;
-        let Some(Body::Card(cipher)) = said.map(|said| said.body) else { return Ok(None) };
-        Ok(self.card_key(journal.id).and_then(|key| key.for_seat(seat).read_restated(&cipher)))
     }
 }
 

@@ -6,8 +6,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Node;
 use super::timers::Timer;
+use crate::node::Home;
+use crate::node::sync::Net;
 use crate::{Boot, JournalId, Time};
 
 /// While a wait runs, a wake stores the clock if it has moved on this far.
@@ -61,7 +62,7 @@ impl Clock {
     }
 }
 
-impl Node {
+impl Home {
     /// Steady time. The difference between two readings is never more than really passed.
     pub(super) fn steady_s(&self) -> u64 {
         self.keeper.clock().steady_ms / 1000
@@ -73,23 +74,25 @@ impl Node {
         (self.steady_s() + 1).saturating_add(wait_s)
     }
 
-    /// Whether the wait that ends at `until_s` is over. If not, the phone keeps counting, and does
-    /// its duties for `journal` again in time. If so, it must fetch again before it votes or leaves,
-    /// since what peers said during the wait may lack a cancel.
-    pub(super) fn has_waited(&mut self, journal: JournalId, until_s: u64) -> bool {
-        let left_s = until_s.saturating_sub(self.steady_s());
-        if left_s > 0 {
-            self.keeper.keep_clock();
-            self.arm(Timer::Due(journal), left_s.min(LOOK_EVERY_S) * 1000);
-        } else {
-            self.hear_since(journal, until_s);
-        }
-        left_s == 0
-    }
-
     /// What the wall clock says at the steady time `at_s`, for showing to a person.
     pub(super) fn wall_of(&self, at_s: u64) -> u64 {
         self.now.wall_s.saturating_add(at_s).saturating_sub(self.steady_s())
+    }
+}
+
+impl Net {
+    /// Whether the wait that ends at `until_s` is over. If not, the phone keeps counting, and does
+    /// its duties for `journal` again in time. If so, it must fetch again before it votes or leaves,
+    /// since what peers said during the wait may lack a cancel.
+    pub(super) fn has_waited(&mut self, home: &mut Home, journal: JournalId, until_s: u64) -> bool {
+        let left_s = until_s.saturating_sub(home.steady_s());
+        if left_s > 0 {
+            home.keeper.keep_clock();
+            home.arm(Timer::Due(journal), left_s.min(LOOK_EVERY_S) * 1000);
+        } else {
+            self.hear_since(home, journal, until_s);
+        }
+        left_s == 0
     }
 }
 

@@ -7,6 +7,7 @@
 use super::{DAY_S, Node};
 use crate::journal::{Journal, Waiting};
 use crate::limits::COMPACTIONS_MAX;
+use crate::node::Home;
 use crate::statement::{Body, Kind, Section, Slot, Statement};
 use crate::{Result, SeatKey};
 
@@ -21,16 +22,18 @@ impl Node {
         if waits.peek().is_none() {
             return Ok(None);
         }
-        let said = journal.statements(&mut self.rows, Section::STANDING, Kind::Waits)?;
+        let said = journal.statements(&mut self.home.rows, Section::STANDING, Kind::Waits)?;
         let date = |waiting: &Waiting| {
             let mut dates = Vec::from_iter(said.iter().filter_map(|it| date_in(it, waiting)));
             dates.sort_unstable();
             let theirs = dates.iter().take(journal.epoch.quorum()).next_back();
-            self.own_date(waiting).min(theirs.copied().unwrap_or(u64::MAX))
+            self.home.own_date(waiting).min(theirs.copied().unwrap_or(u64::MAX))
         };
         Ok(waits.map(date).min())
     }
+}
 
+impl Home {
     /// On a guardian: says its dates, if one is new or has moved by a day.
     pub(super) fn publish_dates(&mut self, journal: &mut Journal, seat: SeatKey) -> Result<()> {
         let mut waits = journal.root.compactions.waiting.iter().take(COMPACTIONS_MAX);

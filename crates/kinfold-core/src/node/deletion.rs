@@ -6,6 +6,7 @@
 use super::record::Record;
 use super::{DAY_S, Node};
 use crate::journal::Journal;
+use crate::node::Home;
 use crate::{Error, Event, JournalId, Result};
 
 /// A phone tells the mailboxes in each wake of one week, and then rests until a month has passed.
@@ -15,40 +16,37 @@ const TELL_EVERY_S: u64 = 30 * DAY_S;
 impl Node {
     /// A phone's only duties in a journal that has ended, or that its vault knows to have.
     pub(super) fn keep_deleted(&mut self, journal: &mut Journal) -> Result<()> {
-        let (id, now_s) = (journal.id, self.steady_s());
-        if !self.keeper.record(id)?.is_deleted() {
+        let (id, now_s) = (journal.id, self.home.steady_s());
+        if !self.home.keeper.record(id)?.is_deleted() {
             self.forget_identity(journal)?;
         }
         // Its data folder has been put back.
         if journal.fact_count() > 0 {
-            self.keep_only_commits(journal)?;
+            self.guardian().keep_only_commits(journal)?;
         }
-        let told_s = self.keeper.record(id)?.told_of_end_s;
+        let told_s = self.home.keeper.record(id)?.told_of_end_s;
         if self.net.has_fetched(id)
             && told_s.is_some_and(|at_s| now_s.abs_diff(at_s) >= TELL_EVERY_S)
         {
-            self.keeper.record_mut(id)?.told_of_end_s = Some(now_s);
+            self.home.keeper.record_mut(id)?.told_of_end_s = Some(now_s);
         }
         self.net.stirred.insert(id);
         Ok(())
     }
 
-    /// Whether it is time for this phone to tell the mailboxes that the journal has ended.
-    pub(super) fn tells_of_end(&self, record: &Record) -> bool {
-        let rests =
-            |at_s: u64| (TELL_FOR_S..TELL_EVERY_S).contains(&self.steady_s().abs_diff(at_s));
-        record.told_of_end_s.is_some_and(|at_s| !rests(at_s))
-    }
-
     /// Fails if this phone knows that the identity has been deleted.
     pub(super) fn check_not_deleted(&self, id: JournalId) -> Result<()> {
-        if self.keeper.record(id).is_ok_and(Record::is_deleted) { Err(deleted()) } else { Ok(()) }
+        if self.home.keeper.record(id).is_ok_and(Record::is_deleted) {
+            Err(deleted())
+        } else {
+            Ok(())
+        }
     }
 
     /// Erases its keys, and all that the vault remembers but how to find the mailboxes.
     fn forget_identity(&mut self, journal: &Journal) -> Result<()> {
-        let (id, due_s) = (journal.id, self.steady_s().wrapping_sub(TELL_EVERY_S));
-        let record = self.keeper.record_mut(id)?;
+        let (id, due_s) = (journal.id, self.home.steady_s().wrapping_sub(TELL_EVERY_S));
+        let record = self.home.keeper.record_mut(id)?;
         *record = Record {
             owner: std::mem::take(&mut record.owner),
             identity: Some(journal.epoch.identity),
@@ -59,14 +57,23 @@ impl Node {
             told_of_end_s: Some(due_s),
             ..Record::new(record.role)
         };
-        if self.own_journal() == Some(id) {
-            self.refuse_all("the identity has been deleted");
-            (self.reader, self.indexing) = Default::default();
+        if self.home.own_journal() == Some(id) {
+            self.home.refuse_all("the identity has been deleted");
+            (self.state.reader, self.state.indexing) = Default::default();
         }
         // Its own journal notes which ones it holds.
-        self.due.extend(self.own_journal());
-        self.emit(Event::Deleted(id));
-        self.review_access(journal)
+        self.home.due.extend(self.home.own_journal());
+        self.home.emit(Event::Deleted(id));
+        self.net.review_access(&mut self.home, journal)
+    }
+}
+
+impl Home {
+    /// Whether it is time for this phone to tell the mailboxes that the journal has ended.
+    pub(super) fn tells_of_end(&self, record: &Record) -> bool {
+        let rests =
+            |at_s: u64| (TELL_FOR_S..TELL_EVERY_S).contains(&self.steady_s().abs_diff(at_s));
+        record.told_of_end_s.is_some_and(|at_s| !rests(at_s))
     }
 }
 

@@ -4,6 +4,7 @@ use super::Node;
 use super::record::{Recall, Record};
 use super::timers::Timer;
 use crate::journal::Journal;
+use crate::node::Home;
 use crate::rows::Dirty;
 use crate::statement::{Body, Statement};
 use crate::{Event, JournalId, Result, Role, SeatKey};
@@ -11,40 +12,40 @@ use crate::{Event, JournalId, Result, Role, SeatKey};
 impl Node {
     /// Does every step that what the phone holds allows.
     pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.is_repairing(journal.id) {
+        if self.home.is_repairing(journal.id) {
             return Ok(());
         }
         self.drop_released(journal)?;
-        self.replace_stuck_base(journal)?;
-        if self.is_repairing(journal.id) || self.keeper.record(journal.id).is_err() {
+        self.owner().replace_stuck_base(journal)?;
+        if self.home.is_repairing(journal.id) || self.home.keeper.record(journal.id).is_err() {
             return Ok(());
         }
-        if journal.epoch.has_ended() || self.keeper.record(journal.id)?.is_deleted() {
+        if journal.epoch.has_ended() || self.home.keeper.record(journal.id)?.is_deleted() {
             return self.keep_deleted(journal);
         }
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         // It left, and then its data folder was put back. Nobody would ever tell it to let go again.
         if record.retired && record.role != Role::Device && journal.fact_count() > 0 {
-            self.keep_only_commits(journal)?;
+            self.guardian().keep_only_commits(journal)?;
         }
         self.follow_roster(journal)?;
         self.notice_forgotten_seat(journal)?;
         self.net.stirred.insert(journal.id);
-        if self.own_journal() == Some(journal.id) {
-            self.gather_keys(journal)?;
+        if self.home.own_journal() == Some(journal.id) {
+            self.owner().gather_keys(journal)?;
             self.index_hearsay(journal)?;
-            self.note_waiting_values(journal)?;
+            self.net.note_waiting_values(&mut self.home, journal)?;
         }
         self.catch_up(journal)?;
         self.heed_removal(journal)?;
-        self.start_notice(journal)?;
-        if self.keeper.record(journal.id)?.behind {
+        self.guardian().start_notice(journal)?;
+        if self.home.keeper.record(journal.id)?.behind {
             self.guard_while_behind(journal)?;
         }
         if journal.epoch.has_ended() {
             return self.keep_deleted(journal);
         }
-        if self.keeper.record(journal.id)?.behind {
+        if self.home.keeper.record(journal.id)?.behind {
             return self.act_while_behind(journal);
         }
         // A phone fetches before it signs: a peer may hold proof that its vault is stale (R15).
@@ -53,24 +54,24 @@ impl Node {
         if may_sign {
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
-            self.guard(journal)?;
+            self.guardian().guard(journal)?;
         }
         if journal.epoch.has_ended() {
             return self.keep_deleted(journal);
         }
-        self.keep_grounds(journal)?;
-        if self.own_journal() == Some(journal.id) {
-            self.serve_owner(journal, may_sign)?;
+        self.guardian().keep_grounds(journal)?;
+        if self.home.own_journal() == Some(journal.id) {
+            self.owner().serve_owner(journal, may_sign)?;
         }
-        self.retire_if_free(journal)
+        self.guardian().retire_if_free(journal)
     }
 
     /// Indexes the new facts. If they wait for a commit, then so does their index, until it is read.
     fn index_hearsay(&mut self, journal: &mut Journal) -> Result<()> {
-        let before = self.rows.dirty;
-        self.index_in_batches(journal)?;
-        if before == Dirty::Hearsay && self.rows.dirty == Dirty::Yes {
-            (self.rows.dirty, self.index_unsynced) = (before, true);
+        let before = self.home.rows.dirty;
+        self.owner().index_in_batches(journal)?;
+        if before == Dirty::Hearsay && self.home.rows.dirty == Dirty::Yes {
+            (self.home.rows.dirty, self.home.index_unsynced) = (before, true);
         }
         Ok(())
     }
@@ -78,11 +79,11 @@ impl Node {
     /// What a phone may do though it lacks what its seat vouched for, and may never get it: take a
     /// fresh seat, which has vouched for nothing, and notice that it has no seat left (R14).
     fn act_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if journal.root.chain < record.chain.max(1) || record.retired {
             // Nobody gives the commits back to a phone that never got its seat, but it may resign.
-            return if self.is_turned_away(journal.id) {
-                self.retire_if_free(journal)
+            return if self.net.is_turned_away(&self.home, journal.id) {
+                self.guardian().retire_if_free(journal)
             } else {
                 Ok(())
             };
@@ -90,18 +91,85 @@ impl Node {
         let seated = record.seat_in(&journal.epoch).is_some();
         if self.net.has_fetched(journal.id) && !journal.root.halted {
             if record.unseated.is_some() {
-                self.confirm_deals(journal)?;
+                self.guardian().confirm_deals(journal)?;
             }
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
-            self.doubt_while_behind(journal)?;
+            self.owner().doubt_while_behind(journal)?;
         }
-        if !seated && self.own_journal() == Some(journal.id) {
-            self.serve_owner(journal, false)?;
+        if !seated && self.home.own_journal() == Some(journal.id) {
+            self.owner().serve_owner(journal, false)?;
         }
-        self.retire_if_free(journal)
+        self.guardian().retire_if_free(journal)
     }
 
+    /// A seat that this phone took after its vault was copied is lost too.
+    fn notice_forgotten_seat(&mut self, journal: &Journal) -> Result<()> {
+        let (record, phone) =
+            (self.home.keeper.record(journal.id)?, self.home.keeper.phone().public());
+        let mut seats = journal.epoch.seats().map(|(_, seat)| seat);
+        if let Some(seat) = seats.find(|seat| seat.phone().0 == phone)
+            && journal.root.chain >= record.chain
+            && !record.retired
+            && !record.seats.contains(&seat.key)
+            && !record.lost.contains(&seat.key)
+        {
+            let record = self.home.keeper.record_mut(journal.id)?;
+            record.lost.push(seat.key);
+            (record.recall, record.chain) = (Recall::Stale, journal.root.chain);
+            self.home.emit(Event::SeatLost(journal.id));
+        }
+        Ok(())
+    }
+
+    fn report_lost_seat(&mut self, journal: &mut Journal) -> Result<()> {
+        let lost = self.home.keeper.record(journal.id)?.lost.iter();
+        if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
+            && let Some(version) = self.unreported_version(journal, seat)?
+        {
+            let statement = Statement::new(seat, 0, version, Body::SeatLost);
+            journal.keep_statement(
+                &mut self.home.rows,
+                &statement.sign(journal.id, self.home.keeper.phone()),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the record's role in line with the roster.
+    fn follow_roster(&mut self, journal: &Journal) -> Result<()> {
+        let (record, epoch) = (self.home.keeper.record(journal.id)?, &journal.epoch);
+        if journal.root.chain == 0 || journal.root.chain < record.chain {
+            return Ok(());
+        }
+        let seated = match record.unseated {
+            Some(seat) => journal.was_seated(&mut self.home.rows, seat)?,
+            None => false,
+        };
+        let seat = record.seat_in(epoch);
+        let role = seat.map_or(record.role, |(role, _)| role);
+        // It took this seat after it was found stale, so all that it showed came before.
+        let is_renewed = record.is_stale() && (seated || seat.is_some());
+        if seated || is_renewed || role != record.role || record.identity.is_none() {
+            let record: &mut Record = self.home.keeper.record_mut(journal.id)?;
+            (record.role, record.identity) = (role, Some(epoch.identity));
+            let fresh = record.unseated.take_if(|_| seated);
+            if seat.is_some() || is_renewed {
+                (record.chain, record.recall) = (journal.root.chain, Recall::Whole);
+                record.lost.clear();
+            }
+            if role != Role::Device {
+                self.home.due.extend(self.home.own_journal());
+                fresh
+                    .into_iter()
+                    .try_for_each(|fresh| self.guardian().begin_seat(journal, fresh))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Home {
     /// Signs and stores a statement. It leaves only after the vault remembers its version.
     pub(super) fn say(
         &mut self,
@@ -140,66 +208,6 @@ impl Node {
         }
         if self.own_journal() == Some(id) {
             self.refuse_all("this phone's vault was stale, so it cannot follow this to its end; another device shows whether it took effect");
-        }
-        Ok(())
-    }
-
-    /// A seat that this phone took after its vault was copied is lost too.
-    fn notice_forgotten_seat(&mut self, journal: &Journal) -> Result<()> {
-        let (record, phone) = (self.keeper.record(journal.id)?, self.keeper.phone().public());
-        let mut seats = journal.epoch.seats().map(|(_, seat)| seat);
-        if let Some(seat) = seats.find(|seat| seat.phone().0 == phone)
-            && journal.root.chain >= record.chain
-            && !record.retired
-            && !record.seats.contains(&seat.key)
-            && !record.lost.contains(&seat.key)
-        {
-            let record = self.keeper.record_mut(journal.id)?;
-            record.lost.push(seat.key);
-            (record.recall, record.chain) = (Recall::Stale, journal.root.chain);
-            self.emit(Event::SeatLost(journal.id));
-        }
-        Ok(())
-    }
-
-    fn report_lost_seat(&mut self, journal: &mut Journal) -> Result<()> {
-        let lost = self.keeper.record(journal.id)?.lost.iter();
-        if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
-            && let Some(version) = self.unreported_version(journal, seat)?
-        {
-            let statement = Statement::new(seat, 0, version, Body::SeatLost);
-            journal
-                .keep_statement(&mut self.rows, &statement.sign(journal.id, self.keeper.phone()))?;
-        }
-        Ok(())
-    }
-
-    /// Keeps the record's role in line with the roster.
-    fn follow_roster(&mut self, journal: &Journal) -> Result<()> {
-        let (record, epoch) = (self.keeper.record(journal.id)?, &journal.epoch);
-        if journal.root.chain == 0 || journal.root.chain < record.chain {
-            return Ok(());
-        }
-        let seated = match record.unseated {
-            Some(seat) => journal.was_seated(&mut self.rows, seat)?,
-            None => false,
-        };
-        let seat = record.seat_in(epoch);
-        let role = seat.map_or(record.role, |(role, _)| role);
-        // It took this seat after it was found stale, so all that it showed came before.
-        let is_renewed = record.is_stale() && (seated || seat.is_some());
-        if seated || is_renewed || role != record.role || record.identity.is_none() {
-            let record: &mut Record = self.keeper.record_mut(journal.id)?;
-            (record.role, record.identity) = (role, Some(epoch.identity));
-            let fresh = record.unseated.take_if(|_| seated);
-            if seat.is_some() || is_renewed {
-                (record.chain, record.recall) = (journal.root.chain, Recall::Whole);
-                record.lost.clear();
-            }
-            if role != Role::Device {
-                self.due.extend(self.own_journal());
-                fresh.into_iter().try_for_each(|fresh| self.begin_seat(journal, fresh))?;
-            }
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use super::timers::Timer;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
+use crate::node::Home;
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey, Trouble};
 
@@ -24,26 +25,26 @@ pub(super) fn challenged_at_s(nonce: &Hash) -> Option<u64> {
 impl Node {
     /// Challenges every guardian now. Each answers in its next wake.
     pub fn check_health(&mut self) -> Result<()> {
-        self.with(self.own()?, |node, journal| {
-            let phase = node.phase(journal)?;
+        self.with(self.home.own()?, |node, journal| {
+            let phase = node.net.phase(&node.home, journal)?;
             if phase != Phase::Active {
-                return Err(node.inactive(journal, phase)?);
+                return Err(node.net.inactive(&mut node.home, journal, phase)?);
             }
-            node.note_proofs(journal)?;
-            node.keeper.record_mut(journal.id)?.device.wants_challenge = true;
-            node.due.insert(journal.id);
+            node.home.note_proofs(journal)?;
+            node.home.keeper.record_mut(journal.id)?.device.wants_challenge = true;
+            node.home.due.insert(journal.id);
             Ok(())
         })
     }
 
     /// Whether the owner could recover today, as far as this device can tell.
     pub fn health(&mut self) -> Result<Health> {
-        self.with(self.own()?, |node, journal| {
+        self.with(self.home.own()?, |node, journal| {
             let members =
                 node.members(journal)?.into_iter().filter(|member| member.role == Role::Guardian);
-            let stances = journal.stances(&mut node.rows)?;
+            let stances = journal.stances(&mut node.home.rows)?;
             let DeviceRecord { challenged, wants_challenge, ref proved, .. } =
-                node.keeper.record(journal.id)?.device;
+                node.home.keeper.record(journal.id)?.device;
             let guardians =
                 members.zip(&journal.epoch.circle.guardians).map(|(member, seat)| GuardianHealth {
                     phone: member.phone,
@@ -57,25 +58,28 @@ impl Node {
                         .find(|(by, _)| *by == seat.key)
                         .and_then(|(_, s)| s.resigned_until_s),
                 });
-            let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.now.wall_s);
+            let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.home.now.wall_s);
             let threshold = journal.epoch.quorum();
             let seats = journal.epoch.circle.guardians.iter().zip(&guardians);
             let left = seats.filter(|(_, guardian)| !has_failed(guardian, wall_s));
             let (mut ages_s, mut fresh) = (Vec::new(), 0);
             for (seat, _) in left.clone().filter(|(_, it)| it.trouble != Some(Trouble::CatchingUp))
             {
-                if let Some(at) = node.proved(journal, seat.key)? {
-                    let age = node.age_s(at);
-                    fresh += usize::from(age <= PROOF_AGE_S_MAX && node.knows_age_of(journal, at)?);
+                if let Some(at) = node.home.proved(journal, seat.key)? {
+                    let age = node.home.age_s(at);
+                    fresh +=
+                        usize::from(age <= PROOF_AGE_S_MAX && node.home.knows_age_of(journal, at)?);
                     ages_s.push(age);
                 }
             }
             ages_s.sort_unstable();
             let evidence_age_s =
                 threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
-            let recoverable = match node.phase(journal)? {
+            let recoverable = match node.net.phase(&node.home, journal)? {
                 Phase::Draft | Phase::Halted | Phase::Deleted => Some(false),
-                Phase::Active if left.count() < threshold || node.has_bad_wrap(journal)? => {
+                Phase::Active
+                    if left.count() < threshold || node.owner().has_bad_wrap(journal)? =>
+                {
                     Some(false)
                 }
                 Phase::Active if fresh >= threshold => Some(true),
@@ -84,7 +88,9 @@ impl Node {
             Ok(Health { recoverable, evidence_age_s, threshold, guardians })
         })
     }
+}
 
+impl Home {
     pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
         let DeviceRecord { challenged, wants_challenge, .. } =
             self.keeper.record(journal.id)?.device;

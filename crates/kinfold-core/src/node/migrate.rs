@@ -21,13 +21,14 @@ impl Node {
     /// the next commit, or not at all.
     pub(super) fn migrate_from_2(&mut self) -> Result<()> {
         let key = RowKey::new(0, Table::Totals);
-        let numbers = self.rows.get::<Totals2>(&key)?.map_or(0, |totals| totals.numbers);
-        self.totals = Totals { numbers, is_untidy: true, ..self.totals.clone() };
+        let numbers = self.home.rows.get::<Totals2>(&key)?.map_or(0, |totals| totals.numbers);
+        self.home.totals = Totals { numbers, is_untidy: true, ..self.home.totals.clone() };
         self.for_each_root(|node, _, id| {
-            node.totals.bytes += Journal::migrate_from_2(&mut node.rows, id)?.total_bytes();
+            node.home.totals.bytes +=
+                Journal::migrate_from_2(&mut node.home.rows, id)?.total_bytes();
             Ok(())
         })?;
-        self.rows.put(&key, &self.totals)
+        self.home.rows.put(&key, &self.home.totals)
     }
 
     /// Visits each stored journal, with the key of its summary. A key that names no journal is
@@ -38,7 +39,7 @@ impl Node {
     ) -> Result<()> {
         let roots = RowKey::new(0, Table::Root);
         let (mut from, to) = (roots.clone(), roots.clone().end());
-        while let Some((key, ())) = self.rows.scan(&from, &to, 1)?.pop() {
+        while let Some((key, ())) = self.home.rows.scan(&from, &to, 1)?.pop() {
             let id = key.after(&roots).try_into().map_err(|_| unreadable())?;
             visit(self, &key, JournalId(id))?;
             from = key.end();

@@ -13,6 +13,7 @@ use crate::crypto::{DataKey, Sealed};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::PARCEL_PAGE_BYTES_FULL;
+use crate::node::Home;
 use crate::rows::{RowKey, Table};
 use crate::{DiskError, Error, KeyRange, MoveRequest, Result};
 
@@ -57,42 +58,42 @@ impl Node {
     /// unless the vault is put back from a copy. A parcel for an earlier request is still taken.
     pub fn request_move(&mut self) -> Result<MoveRequest> {
         self.check_vacant()?;
-        Ok(self.keeper.ask(&mut self.rng))
+        Ok(self.home.keeper.ask(&mut self.home.rng))
     }
 
     /// On the old phone: gives all its keys to the phone that made `request`, for good. Open the
     /// node again afterwards. From then on it can only give out [the parcel](Self::parcel_page).
     pub fn move_out(&mut self, request: &MoveRequest) -> Result<()> {
-        if let Moving::Left { to, .. } = self.keeper.moving() {
+        if let Moving::Left { to, .. } = self.home.keeper.moving() {
             let why = format!("this phone has moved to another, whose request was {to}");
             return if to == request { Ok(()) } else { Err(Error::Refused(why)) };
         }
-        self.check_not_moving()?;
-        if self.keeper.has_asked(*request) {
+        self.home.check_not_moving()?;
+        if self.home.keeper.has_asked(*request) {
             let why = "this phone made that request itself: it is for the old phone";
             return Err(Error::Refused(why.into()));
         }
-        if self.keeper.records().is_empty() {
+        if self.home.keeper.records().is_empty() {
             return Err(Error::Refused("this phone holds nothing to move".into()));
         }
         // The new phone's app may list other relays.
-        for id in self.journals() {
-            self.keeper.record_mut(id)?.mailboxes = self.mailboxes_to_name(id);
+        for id in self.home.journals() {
+            self.home.keeper.record_mut(id)?.mailboxes = self.net.mailboxes_to_name(&self.home, id);
         }
         self.seal_own()?;
         self.commit()?;
-        self.keeper.leave(*request, &mut self.rng)
+        self.home.keeper.leave(*request, &mut self.home.rng)
     }
 
     /// On a phone that has moved out: the pages of its parcel in turn, and then `None`. Page 0
     /// starts again, however often that is needed.
     pub fn parcel_page(&mut self, index: u64) -> Result<Option<Vec<u8>>> {
-        self.check_not_spent()?;
-        let Moving::Left { key, vault, .. } = self.keeper.moving() else {
+        self.home.check_not_spent()?;
+        let Moving::Left { key, vault, .. } = self.home.keeper.moving() else {
             return Err(Error::Refused("this phone has not moved out, so it has no parcel".into()));
         };
         if index == 0 {
-            let place = Place { reading: self.rng.u64(), index };
+            let place = Place { reading: self.home.rng.u64(), index };
             self.parcel.reading = Some((place.next(), Some(RowKey::journal(0))));
             return Ok(Some(place.page(&encode(vault))));
         }
@@ -100,7 +101,7 @@ impl Node {
         let (place, from) = reading.ok_or_else(out_of_turn)?;
         let Some(from) = from else { return Ok(None) };
         let (mut rows, mut bytes, mut next) = (Vec::new(), 0, None);
-        self.rows.visit(&from, &RowKey::journal(u64::MAX), &mut |key, value| {
+        self.home.rows.visit(&from, &RowKey::journal(u64::MAX), &mut |key, value| {
             if bytes >= PARCEL_PAGE_BYTES_FULL {
                 next = Some(RowKey::from(key));
                 return false;
@@ -116,18 +117,22 @@ impl Node {
 
     /// On the new phone: takes the pages of a parcel in turn. Page 0 starts again.
     pub fn move_in(&mut self, page: &[u8]) -> Result<Taken> {
-        self.check_not_spent()?;
+        self.home.check_not_spent()?;
         let (place, body) = Place::of(page)?;
         if place.index == 0 {
             let vault = decode::<Sealed>(body).ok_or_else(damaged)?;
-            let (asking, opened) = self.keeper.open_parcel(&vault)?;
-            if !self.keeper.moving().is_frozen() {
+            let (asking, opened) = self.home.keeper.open_parcel(&vault)?;
+            if !self.home.keeper.moving().is_frozen() {
                 self.check_vacant()?;
-                return self.keeper.begin_arrival(asking, &mut self.rng).map(|()| Taken::Again);
+                return self
+                    .home
+                    .keeper
+                    .begin_arrival(asking, &mut self.home.rng)
+                    .map(|()| Taken::Again);
             }
-            self.rows.delete_range(&RowKey::journal(0), &RowKey::journal(u64::MAX))?;
+            self.home.rows.delete_range(&RowKey::journal(0), &RowKey::journal(u64::MAX))?;
             // Each page is committed, so a backup may hold only some of them.
-            self.rows.put(&arriving_key(), &())?;
+            self.home.rows.put(&arriving_key(), &())?;
             self.parcel.taking = Some((place.next(), asking, opened));
             return Ok(Taken::More);
         }
@@ -139,67 +144,56 @@ impl Node {
             return Err(damaged());
         }
         for (key, value) in rows {
-            self.rows.put_bytes(&RowKey::from(&key[..]), &value)?;
+            self.home.rows.put_bytes(&RowKey::from(&key[..]), &value)?;
         }
         *next = place.next();
         if !is_last {
             return Ok(Taken::More);
         }
-        self.rows.delete(&arriving_key())?;
-        self.rows.commit()?;
-        self.keeper.arrive(asking, opened, self.now).map(|()| Taken::Done)
+        self.home.rows.delete(&arriving_key())?;
+        self.home.rows.commit()?;
+        self.home.keeper.arrive(asking, opened, self.home.now).map(|()| Taken::Done)
     }
 
     /// On the old phone, before it moves out: adds to the parcel what the runtime keeps outside the
     /// store, such as its list of relays.
     pub fn pack(&mut self, luggage: &[u8]) -> Result<()> {
-        self.check_not_spent()?;
-        if self.keeper.moving().is_frozen() {
+        self.home.check_not_spent()?;
+        if self.home.keeper.moving().is_frozen() {
             return Ok(());
         }
-        self.rows.put_bytes(&luggage_key(), luggage)
+        self.home.rows.put_bytes(&luggage_key(), luggage)
     }
 
     /// What the old phone [packed](Self::pack), if this phone has moved in.
     pub fn unpack(&mut self) -> Result<Option<Vec<u8>>> {
-        let Moving::Arrived { .. } = self.keeper.moving() else { return Ok(None) };
-        Ok(self.rows.first_bytes(&luggage_key(), &luggage_key().next())?.map(|(_, bytes)| bytes))
+        let Moving::Arrived { .. } = self.home.keeper.moving() else { return Ok(None) };
+        Ok(self
+            .home
+            .rows
+            .first_bytes(&luggage_key(), &luggage_key().next())?
+            .map(|(_, bytes)| bytes))
     }
 
     /// Whether a step of a move has replaced the vault, so that the node must be opened again.
     pub fn is_spent(&self) -> bool {
-        self.keeper.is_spent()
-    }
-
-    pub(super) fn check_not_spent(&self) -> Result<()> {
-        match self.is_spent() {
-            true => Err(DiskError::Failed("a move has replaced the vault".into()).into()),
-            false => Ok(()),
-        }
-    }
-
-    pub(super) fn check_not_moving(&self) -> Result<()> {
-        Err(Error::Refused(match self.keeper.moving() {
-            Moving::Left { .. } => "this phone has moved to another".into(),
-            Moving::Arriving(_) => "this phone is moving in: give it the parcel again".into(),
-            _ => return self.check_not_spent(),
-        }))
+        self.home.is_spent()
     }
 
     /// A store amid a move has no keys to mend it with, so it only notes what is to be mended.
     pub(super) fn open_frozen(&mut self, repair: bool) -> Result<()> {
         if repair {
-            let lost = self.rows.salvage()?;
+            let lost = self.home.rows.salvage()?;
             let lost = self.with_lost_in_move(lost)?;
-            self.rows.put(&cut_key(), &lost)?;
-            self.rows.commit()?;
+            self.home.rows.put(&cut_key(), &lost)?;
+            self.home.rows.commit()?;
         }
         Ok(())
     }
 
     /// Whether a move has left rows out of the store.
     pub(super) fn is_incomplete(&mut self) -> Result<bool> {
-        Ok(self.rows.first_bytes(&arriving_key(), &arriving_key().end())?.is_some())
+        Ok(self.home.rows.first_bytes(&arriving_key(), &arriving_key().end())?.is_some())
     }
 
     /// 0.6.0 did not mark a store that had only the first pages of a parcel. Rows come in order,
@@ -219,8 +213,8 @@ impl Node {
         needed.extend(journal.branches().last().map(|(tip, _)| runs(tip)));
         needed.extend(root.recent.last().map(|item| journal.slot_key(item.slot)));
         for start in needed {
-            if self.rows.first_bytes(&start, &start.clone().end())?.is_none() {
-                return self.make_again(journal);
+            if self.home.rows.first_bytes(&start, &start.clone().end())?.is_none() {
+                return self.home.make_again(journal);
             }
         }
         Ok(())
@@ -231,24 +225,28 @@ impl Node {
         &mut self,
         lost: Option<Vec<KeyRange>>,
     ) -> Result<Option<Vec<KeyRange>>> {
-        let is_partial = self.rows.get::<()>(&arriving_key())?.is_some()
+        let is_partial = self.home.rows.get::<()>(&arriving_key())?.is_some()
             || lost.iter().flatten().any(|range| cut_key().starts_any_of(range));
-        let cut = self.rows.get::<Option<Vec<KeyRange>>>(&cut_key())?.unwrap_or(Some(Vec::new()));
-        self.rows.delete_range(&arriving_key(), &arriving_key().end())?;
+        let cut =
+            self.home.rows.get::<Option<Vec<KeyRange>>>(&cut_key())?.unwrap_or(Some(Vec::new()));
+        self.home.rows.delete_range(&arriving_key(), &arriving_key().end())?;
         Ok(lost.zip(cut).filter(|_| !is_partial).map(|(lost, cut)| [lost, cut].concat()))
     }
 
     /// Forgets the mailboxes that came with a move, where this phone's own list has them anyway.
     pub(super) fn settle_in(&mut self) -> Result<()> {
-        if let Moving::Arrived { .. } = self.keeper.moving() {
-            self.journals().into_iter().try_for_each(|id| self.learn_mailboxes(id, &[]))?;
+        if let Moving::Arrived { .. } = self.home.keeper.moving() {
+            self.home
+                .journals()
+                .into_iter()
+                .try_for_each(|id| self.net.learn_mailboxes(&mut self.home, id, &[]))?;
         }
         Ok(())
     }
 
     /// A holder's seat cannot be given up at once, so it would block a move that has begun.
     pub(super) fn check_not_asking(&self) -> Result<()> {
-        if self.keeper.moving().asking().is_some() && self.own_journal().is_none() {
+        if self.home.keeper.moving().asking().is_some() && self.home.own_journal().is_none() {
             let why = "this phone has asked for a move, which a seat would block: finish the move \
                        first, or abandon it";
             return Err(Error::Refused(why.into()));
@@ -258,19 +256,40 @@ impl Node {
 
     /// Fails if a move to this phone would replace anything that it needs.
     fn check_vacant(&self) -> Result<()> {
-        if let Moving::Left { .. } = self.keeper.moving() {
-            return self.check_not_moving();
+        if let Moving::Left { .. } = self.home.keeper.moving() {
+            return self.home.check_not_moving();
         }
         // A seat that was resigned before this phone fetched anything has vouched for nothing.
         let is_void = |it: &Record| it.chain == 0 && it.guardian.resigned_until_s.is_some();
         let has_seats =
-            self.keeper.records().values().any(|it| !it.seats.is_empty() && !is_void(it));
-        if has_seats || self.own_journal().is_some() {
+            self.home.keeper.records().values().any(|it| !it.seats.is_empty() && !is_void(it));
+        if has_seats || self.home.own_journal().is_some() {
             let why = "a move would replace this phone's own identity or seats: abandon the \
                        identity and resign the seats first, or move to a new home";
             return Err(Error::Refused(why.into()));
         }
         Ok(())
+    }
+}
+
+impl Home {
+    pub fn is_spent(&self) -> bool {
+        self.keeper.is_spent()
+    }
+
+    pub(super) fn check_not_spent(&self) -> Result<()> {
+        match self.is_spent() {
+            true => Err(DiskError::Failed("a move has replaced the vault".into()).into()),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn check_not_moving(&self) -> Result<()> {
+        Err(Error::Refused(match self.keeper.moving() {
+            Moving::Left { .. } => "this phone has moved to another".into(),
+            Moving::Arriving(_) => "this phone is moving in: give it the parcel again".into(),
+            _ => return self.check_not_spent(),
+        }))
     }
 }
 

@@ -7,6 +7,7 @@
 use super::Node;
 use super::record::Record;
 use crate::journal::{Journal, Work};
+use crate::node::Home;
 use crate::rows::{Dirty, RowKey, Table};
 use crate::{JournalId, Result, Role};
 
@@ -24,15 +25,15 @@ impl Node {
     /// Does a journal's duties, and looks after its parked rows.
     pub(super) fn tend(&mut self, id: JournalId) -> Result<()> {
         // A phone that was restored without its vault may just have asked for a seat.
-        if self.own_journal() == Some(id) && !self.keeper.record(id)?.device.ready {
+        if self.home.own_journal() == Some(id) && !self.home.keeper.record(id)?.device.ready {
             self.with(id, Self::shed_foreign_keys)?;
         }
-        if !self.is_repairing(id) {
+        if !self.home.is_repairing(id) {
             self.offer_all_parked(id)?;
         }
         self.with(id, |node, journal| {
             node.do_duties(journal)?;
-            node.mark_loss(journal)?;
+            node.owner().mark_loss(journal)?;
             node.forget_spread_genesis(journal)?;
             node.erase_parked(journal)
         })?;
@@ -41,13 +42,13 @@ impl Node {
 
     /// Takes in what has become placeable, and saves again what never will be.
     pub(super) fn mend(&mut self, id: JournalId) -> Result<()> {
-        self.with(id, Self::note_still_seated)?;
+        self.with(id, |node, journal| node.owner().note_still_seated(journal))?;
         self.offer_all_parked(id)?;
         self.rescue_saves(id)
     }
 
     fn offer_all_parked(&mut self, id: JournalId) -> Result<()> {
-        while !self.parked(id)?.is_empty()
+        while !self.home.parked(id)?.is_empty()
             && !self.with(id, |node, journal| node.offer_parked(journal, &mut { STEP }))?
         {
             self.commit()?;
@@ -55,6 +56,136 @@ impl Node {
         Ok(())
     }
 
+    /// Those, and the prefix of the rows that it holds.
+    pub(super) fn prefixes(&mut self, journal: &Journal) -> Result<Vec<u64>> {
+        let mut prefixes = self.home.parked(journal.id)?;
+        prefixes.extend(Some(journal.root.number).filter(|number| *number != 0));
+        Ok(prefixes)
+    }
+
+    /// Has a journal made again if its keys and its index are another vault's.
+    pub(super) fn shed_foreign_keys(&mut self, journal: &mut Journal) -> Result<()> {
+        let keys = journal.key(Table::DataKey);
+        match self.home.rows.first_bytes(&keys, &keys.clone().end())? {
+            Some((_, key)) if !self.home.opens_key(journal.id, &key) => {
+                self.home.keeper.record_mut(journal.id)?.behind = true;
+                self.home.make_again(journal)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Each parked prefix, with its journal.
+    pub(super) fn all_parked(&mut self) -> Result<Vec<(u64, JournalId)>> {
+        let table = RowKey::new(0, Table::Parked);
+        let rows = self.home.rows.scan::<()>(&table, &table.clone().end(), usize::MAX)?;
+        let entry = |key: &RowKey| {
+            let (id, number) = key.after(&table).split_first_chunk()?;
+            Some((u64::from_be_bytes(number.try_into().ok()?), JournalId(*id)))
+        };
+        Ok(rows.iter().filter_map(|(key, ())| entry(key)).collect())
+    }
+
+    /// Takes in parked rows until `work` runs out, and says whether all that are left must wait.
+    pub(super) fn offer_parked(&mut self, journal: &mut Journal, work: &mut Work) -> Result<bool> {
+        self.erase_parked(journal)?;
+        let is_behind = self.home.keeper.record(journal.id).map_or(true, |record| record.behind);
+        let state = |it: &Journal| Some((it.root.chain, it.fact_count(), is_behind));
+        loop {
+            let before = state(journal);
+            for old in self.home.parked(journal.id)? {
+                let row = list_key(journal.id).number(old);
+                if self.home.rows.need::<Offered>(&row)? == state(journal) {
+                    continue;
+                }
+                let dirty = self.home.rows.dirty;
+                journal.take_commits(
+                    &mut self.home.rows,
+                    old,
+                    || self.home.totals.allocate(),
+                    work,
+                )?;
+                self.take_keys(journal, old)?;
+                let taken = journal.take_runs(&mut self.home.rows, old, work)?;
+                self.owner().remember_unparked(journal, old, &taken)?;
+                journal.take_statements(&mut self.home.rows, old, !is_behind, work)?;
+                if !work.is_left() {
+                    return Ok(false);
+                }
+                self.home.rows.put(&row, &state(journal))?;
+                self.home.unpark_if_empty(journal.id, old)?;
+                // A crash costs only doing this again, so it forces no sync amid a long fetch.
+                self.home.rows.dirty = if dirty == Dirty::Yes { dirty } else { Dirty::Hearsay };
+            }
+            if state(journal) == before {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// A phone that keeps only a journal's commits keeps no other parked row of it.
+    fn erase_parked(&mut self, journal: &Journal) -> Result<()> {
+        let record = self.home.keeper.record(journal.id);
+        let has_let_go = |it: &Record| it.is_deleted() || (it.retired && it.role != Role::Device);
+        if !journal.epoch.has_ended() && !record.is_ok_and(has_let_go) {
+            return Ok(());
+        }
+        let astray = super::owner::astray_key(journal.id);
+        if self.home.rows.first_bytes(&astray, &astray.clone().next())?.is_some() {
+            self.home.rows.delete(&astray)?;
+        }
+        for old in self.home.parked(journal.id)? {
+            let commits = RowKey::new(old, Table::Beginning);
+            let (before, after) = (RowKey::journal(old), RowKey::journal(old + 1));
+            for (from, to) in [(before, commits.clone()), (commits.end(), after)] {
+                if self.home.rows.first_bytes(&from, &to)?.is_some() {
+                    self.home.rows.delete_range(&from, &to)?;
+                    self.home.rows.has_dropped = true;
+                }
+            }
+            self.home.unpark_if_empty(journal.id, old)?;
+        }
+        Ok(())
+    }
+
+    /// Moves a device's keys, which it may have no way to get again. Those of another vault stay
+    /// parked, in case that comes back, unless the whole journal is that vault's.
+    fn take_keys(&mut self, journal: &mut Journal, old: u64) -> Result<()> {
+        if journal.root.number == 0 {
+            return Ok(());
+        }
+        let is_foreign = self.home.keeper.record(journal.id).is_err();
+        for table in
+            [Table::DataKey, Table::WrapKey, Table::Admitted, Table::Awaited, Table::Stripped]
+        {
+            let (start, is_key) =
+                (RowKey::new(old, table), matches!(table, Table::DataKey | Table::WrapKey));
+            let mut from = start.clone();
+            // Its notes are overtaken by whatever it does after the repair.
+            while (is_key || self.home.is_repairing(journal.id))
+                && let Some((key, value)) =
+                    self.home.rows.first_bytes(&from, &start.clone().end())?
+            {
+                from = key.clone().next();
+                if is_key && !is_foreign && !self.home.opens_key(journal.id, &value) {
+                    continue;
+                }
+                let (rest, local) = (key.after(&start), &mut journal.root.local);
+                if let (Table::DataKey, Ok(number)) = (table, rest.try_into()) {
+                    local.newest_key = local.newest_key.max(Some(u64::from_be_bytes(number)));
+                    journal.dirty = true;
+                }
+                self.home.rows.put_bytes(&journal.key(table).bytes(rest), &value)?;
+                self.home.rows.delete(&key)?;
+                // A draft of 0.5.0 has another first key than the one that it was just given.
+                self.state.reader = Default::default();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Home {
     pub(super) fn park(&mut self, id: JournalId, number: u64) -> Result<()> {
         Journal::infer_legend(&mut self.rows, number)?;
         self.rows.put(&list_key(id).number(number), &Offered::None)
@@ -68,68 +199,6 @@ impl Node {
         Ok(numbers.map(u64::from_be_bytes).collect())
     }
 
-    /// Those, and the prefix of the rows that it holds.
-    pub(super) fn prefixes(&mut self, journal: &Journal) -> Result<Vec<u64>> {
-        let mut prefixes = self.parked(journal.id)?;
-        prefixes.extend(Some(journal.root.number).filter(|number| *number != 0));
-        Ok(prefixes)
-    }
-
-    /// Has a journal made again if its keys and its index are another vault's.
-    pub(super) fn shed_foreign_keys(&mut self, journal: &mut Journal) -> Result<()> {
-        let keys = journal.key(Table::DataKey);
-        match self.rows.first_bytes(&keys, &keys.clone().end())? {
-            Some((_, key)) if !self.opens_key(journal.id, &key) => {
-                self.keeper.record_mut(journal.id)?.behind = true;
-                self.make_again(journal)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Each parked prefix, with its journal.
-    pub(super) fn all_parked(&mut self) -> Result<Vec<(u64, JournalId)>> {
-        let table = RowKey::new(0, Table::Parked);
-        let rows = self.rows.scan::<()>(&table, &table.clone().end(), usize::MAX)?;
-        let entry = |key: &RowKey| {
-            let (id, number) = key.after(&table).split_first_chunk()?;
-            Some((u64::from_be_bytes(number.try_into().ok()?), JournalId(*id)))
-        };
-        Ok(rows.iter().filter_map(|(key, ())| entry(key)).collect())
-    }
-
-    /// Takes in parked rows until `work` runs out, and says whether all that are left must wait.
-    pub(super) fn offer_parked(&mut self, journal: &mut Journal, work: &mut Work) -> Result<bool> {
-        self.erase_parked(journal)?;
-        let is_behind = self.keeper.record(journal.id).map_or(true, |record| record.behind);
-        let state = |it: &Journal| Some((it.root.chain, it.fact_count(), is_behind));
-        loop {
-            let before = state(journal);
-            for old in self.parked(journal.id)? {
-                let row = list_key(journal.id).number(old);
-                if self.rows.need::<Offered>(&row)? == state(journal) {
-                    continue;
-                }
-                let dirty = self.rows.dirty;
-                journal.take_commits(&mut self.rows, old, || self.totals.allocate(), work)?;
-                self.take_keys(journal, old)?;
-                let taken = journal.take_runs(&mut self.rows, old, work)?;
-                self.remember_unparked(journal, old, &taken)?;
-                journal.take_statements(&mut self.rows, old, !is_behind, work)?;
-                if !work.is_left() {
-                    return Ok(false);
-                }
-                self.rows.put(&row, &state(journal))?;
-                self.unpark_if_empty(journal.id, old)?;
-                // A crash costs only doing this again, so it forces no sync amid a long fetch.
-                self.rows.dirty = if dirty == Dirty::Yes { dirty } else { Dirty::Hearsay };
-            }
-            if state(journal) == before {
-                return Ok(true);
-            }
-        }
-    }
-
     /// Drops a prefix in which only rows are left that the journal has made anew.
     pub(super) fn unpark_if_empty(&mut self, id: JournalId, old: u64) -> Result<()> {
         for table in SOURCES.map(|table| RowKey::new(old, table)) {
@@ -139,66 +208,6 @@ impl Node {
         }
         self.rows.drop_journal(old)?;
         self.rows.delete(&list_key(id).number(old))
-    }
-
-    /// A phone that keeps only a journal's commits keeps no other parked row of it.
-    fn erase_parked(&mut self, journal: &Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id);
-        let has_let_go = |it: &Record| it.is_deleted() || (it.retired && it.role != Role::Device);
-        if !journal.epoch.has_ended() && !record.is_ok_and(has_let_go) {
-            return Ok(());
-        }
-        let astray = super::owner::astray_key(journal.id);
-        if self.rows.first_bytes(&astray, &astray.clone().next())?.is_some() {
-            self.rows.delete(&astray)?;
-        }
-        for old in self.parked(journal.id)? {
-            let commits = RowKey::new(old, Table::Beginning);
-            let (before, after) = (RowKey::journal(old), RowKey::journal(old + 1));
-            for (from, to) in [(before, commits.clone()), (commits.end(), after)] {
-                if self.rows.first_bytes(&from, &to)?.is_some() {
-                    self.rows.delete_range(&from, &to)?;
-                    self.rows.has_dropped = true;
-                }
-            }
-            self.unpark_if_empty(journal.id, old)?;
-        }
-        Ok(())
-    }
-
-    /// Moves a device's keys, which it may have no way to get again. Those of another vault stay
-    /// parked, in case that comes back, unless the whole journal is that vault's.
-    fn take_keys(&mut self, journal: &mut Journal, old: u64) -> Result<()> {
-        if journal.root.number == 0 {
-            return Ok(());
-        }
-        let is_foreign = self.keeper.record(journal.id).is_err();
-        for table in
-            [Table::DataKey, Table::WrapKey, Table::Admitted, Table::Awaited, Table::Stripped]
-        {
-            let (start, is_key) =
-                (RowKey::new(old, table), matches!(table, Table::DataKey | Table::WrapKey));
-            let mut from = start.clone();
-            // Its notes are overtaken by whatever it does after the repair.
-            while (is_key || self.is_repairing(journal.id))
-                && let Some((key, value)) = self.rows.first_bytes(&from, &start.clone().end())?
-            {
-                from = key.clone().next();
-                if is_key && !is_foreign && !self.opens_key(journal.id, &value) {
-                    continue;
-                }
-                let (rest, local) = (key.after(&start), &mut journal.root.local);
-                if let (Table::DataKey, Ok(number)) = (table, rest.try_into()) {
-                    local.newest_key = local.newest_key.max(Some(u64::from_be_bytes(number)));
-                    journal.dirty = true;
-                }
-                self.rows.put_bytes(&journal.key(table).bytes(rest), &value)?;
-                self.rows.delete(&key)?;
-                // A draft of 0.5.0 has another first key than the one that it was just given.
-                self.reader = Default::default();
-            }
-        }
-        Ok(())
     }
 
     /// Whether `row` holds a key of journal `id` that this vault has encrypted.

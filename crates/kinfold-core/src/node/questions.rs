@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Node;
 use crate::journal::Journal;
 use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
+use crate::node::Home;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Seat};
 use crate::{
@@ -18,7 +19,7 @@ impl Node {
         let id = request.journal();
         self.check_guardian(id)?;
         if !request.is_genuine()
-            || self.keeper.record(id)?.identity.is_some_and(|known| known != request.identity)
+            || self.home.keeper.record(id)?.identity.is_some_and(|known| known != request.identity)
         {
             return Err(Error::Invalid(
                 "this request has a bad signature, or names another identity".into(),
@@ -29,15 +30,15 @@ impl Node {
             return Err(Error::Refused(why.into()));
         }
         self.remember(request)?;
-        self.emit(Event::Asked(id));
+        self.home.emit(Event::Asked(id));
         Ok(request.id())
     }
 
     /// What this phone is asked as a guardian, and the requests to recover its own identity.
     pub fn questions(&mut self) -> Result<Vec<Question>> {
         let mut questions = Vec::new();
-        for id in self.journals() {
-            let record = self.keeper.record(id)?;
+        for id in self.home.journals() {
+            let record = self.home.keeper.record(id)?;
             if !record.retired && record.role != Role::Friend {
                 questions.extend(self.with(id, |node, journal| node.questions_in(journal))?);
             }
@@ -48,7 +49,7 @@ impl Node {
     /// Gives this guardian's answer. A yes is final once it is no longer held back.
     pub fn answer(&mut self, journal: JournalId, question: Hash, yes: bool) -> Result<()> {
         self.check_guardian(journal)?;
-        self.due.insert(journal);
+        self.home.due.insert(journal);
         self.with(journal, |node, journal| {
             if node.is_revoked_in(journal)? {
                 let why =
@@ -56,6 +57,7 @@ impl Node {
                 return Err(Error::Refused(why.into()));
             }
             let (asked, _) = node
+                .home
                 .asked(journal)?
                 .into_iter()
                 .find(|(p, _)| p.question() == Some(question))
@@ -75,12 +77,12 @@ impl Node {
                 {
                     Answer::Waiting(UNTIMED)
                 }
-                (_, true) => node.timed_yes(journal),
+                (_, true) => node.home.timed_yes(journal),
             };
             if let Motion::Recover(request) = &asked.motion {
                 *node.remember(request)? = answer;
             } else {
-                let answers = &mut node.keeper.record_mut(journal.id)?.guardian.answers;
+                let answers = &mut node.home.keeper.record_mut(journal.id)?.guardian.answers;
                 answers.retain(|(answered, _)| *answered != question);
                 answers.drain(..answers.len().saturating_sub(APPROVALS_MAX - 1));
                 answers.push((question, yes));
@@ -91,18 +93,18 @@ impl Node {
 
     /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
-        self.with(self.own()?, |node, journal| {
-            match node.asked(journal)?.iter().find(|(it, _)| it.question() == Some(question)) {
-                Some((proposal, _)) => node.cancel_if_destructive(journal, proposal)?,
+        self.with(self.home.own()?, |node, journal| {
+            match node.home.asked(journal)?.iter().find(|(it, _)| it.question() == Some(question)) {
+                Some((proposal, _)) => node.owner().cancel_if_destructive(journal, proposal)?,
                 // Its yeses may have come in since the person read it.
-                None if journal.names_of_waits(&mut node.rows)?.contains(&question) => {
-                    if node.device(journal).is_some() {
-                        node.queue_cancel(journal)?;
+                None if journal.names_of_waits(&mut node.home.rows)?.contains(&question) => {
+                    if node.home.device(journal).is_some() {
+                        node.owner().queue_cancel(journal)?;
                     }
                 }
                 None => return Err(unknown(question)),
             }
-            node.add_objection(journal, question)
+            node.owner().add_objection(journal, question)
         })
     }
 
@@ -110,70 +112,34 @@ impl Node {
     /// of one generation have the same waiting period.
     fn has_roster_of(&self, journal: &Journal, asked: &Proposal) -> Result<bool> {
         let is_later = |request: &Request| request.generation > journal.epoch.generation;
-        Ok(journal.root.chain >= self.keeper.record(journal.id)?.chain.max(1)
+        Ok(journal.root.chain >= self.home.keeper.record(journal.id)?.chain.max(1)
             && !matches!(&asked.motion, Motion::Recover(request) if is_later(request)))
     }
 
     /// Whether another guardian's stance names this request. Its own may never have left the phone,
     /// and one that came through a spare may be in no mailbox.
     fn is_abroad(&mut self, journal: &Journal, request: Hash) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if record.guardian.unheard_until_s.is_some() {
             return Ok(false);
         }
         let own = &record.seats;
-        let stances = journal.stances(&mut self.rows)?;
+        let stances = journal.stances(&mut self.home.rows)?;
         let others = stances.iter().filter(|(by, _)| !own.contains(by));
         Ok(others.flat_map(|(_, stance)| &stance.requests).any(|(it, _)| it.id() == request))
     }
 
-    /// A yes to a recovery that is given now, with the steady time at which its wait is over.
-    pub(super) fn timed_yes(&self, journal: &Journal) -> Answer {
-        match journal.epoch.circle.wait_s {
-            0 => Answer::Approved,
-            wait_s => Answer::Waiting(self.end_of_wait(wait_s).min(UNTIMED - 1)),
-        }
-    }
-
-    /// The open proposals that need a yes, each with its approvals. A device sees them all, so
-    /// that its person can read out the code of their own change, or object to a thief's.
-    pub(super) fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {
-        let (poll, record) = (journal.poll(&mut self.rows)?, self.keeper.record(journal.id)?);
-        let handed = record.guardian.requests.iter().map(|(request, _)| request);
-        let handed = handed.filter(|request| request.generation >= journal.epoch.generation);
-        let handed = handed.map(|request| Proposal {
-            prior: journal.epoch.state,
-            motion: Motion::Recover(request.clone()),
-        });
-        let sees_changes =
-            record.role == Role::Device || record.guardian_in(&journal.epoch.circle).is_some();
-        let own = self.keeper.own().request().map(Request::id);
-        let mut asked: Vec<(Proposal, usize)> = Vec::new();
-        for proposal in poll.proposals.values().cloned().chain(handed) {
-            let (id, question) = (proposal.id(), proposal.question());
-            if question.is_some()
-                && !proposal.is_outdated()
-                && question != own
-                && (sees_changes || id.recovery)
-                && asked.iter().all(|(p, _)| p.question() != question)
-            {
-                asked.push((proposal, poll.approvals(id)));
-            }
-        }
-        Ok(asked)
-    }
-
     fn questions_in(&mut self, journal: &Journal) -> Result<Vec<Question>> {
-        let asked = self.asked(journal)?;
+        let asked = self.home.asked(journal)?;
         let requests: Vec<Hash> = asked
             .iter()
             .filter(|(p, _)| p.change().is_none())
             .filter_map(|(p, _)| p.question())
             .collect();
-        let objections = self.objectors(journal)?;
+        let objections = self.owner().objectors(journal)?;
         let mut names = BTreeMap::new();
         for device in &journal.epoch.devices {
-            names.insert(device.seat.key, self.card_of(journal, &device.seat)?.name);
+            names.insert(device.seat.key, self.home.card_of(journal, &device.seat)?.name);
         }
         let name = |key| names.get(&key).cloned();
         let mut questions = Vec::new();
@@ -182,7 +148,7 @@ impl Node {
             let (mut joining, mut leaving) = Default::default();
             let (asker, subject) = match proposal.motion {
                 Motion::Recover(request) => {
-                    (Some(self.first_card(journal.id, &request.seat).name), Subject::Recovery)
+                    (Some(self.home.first_card(journal.id, &request.seat).name), Subject::Recovery)
                 }
                 Motion::Change { proposer, change: Change::Deal { circle, .. }, .. } => {
                     let subject;
@@ -234,7 +200,7 @@ impl Node {
         let mut holders = |circle: &Circle| -> Result<BTreeMap<SeatKey, Holder>> {
             let holder = |seat: &Seat| {
                 let role = circle.guardian(seat.key).map_or(Role::Friend, |_| Role::Guardian);
-                let name = self.card_of(journal, seat)?.name;
+                let name = self.home.card_of(journal, seat)?.name;
                 Ok((seat.key, Holder { name, phone: seat.phone(), role }))
             };
             circle.seats().map(holder).collect()
@@ -266,13 +232,13 @@ impl Node {
     }
 
     fn answer_given(&self, id: JournalId, question: Hash) -> Result<Answer> {
-        let guardian = &self.keeper.record(id)?.guardian;
+        let guardian = &self.home.keeper.record(id)?.guardian;
         let request = guardian.requests.iter().find(|(request, _)| request.id() == question);
         Ok(match (request, guardian.answers.iter().find(|(answered, _)| *answered == question)) {
             (Some((_, Answer::Waiting(until_s))), _) => match *until_s {
                 UNTIMED => Answer::Waiting(UNTIMED),
-                until_s if until_s <= self.steady_s() => Answer::Approved,
-                until_s => Answer::Waiting(self.wall_of(until_s).min(UNTIMED - 1)),
+                until_s if until_s <= self.home.steady_s() => Answer::Approved,
+                until_s => Answer::Waiting(self.home.wall_of(until_s).min(UNTIMED - 1)),
             },
             (Some((_, answer)), _) => *answer,
             (None, Some((_, true))) => Answer::Approved,
@@ -283,8 +249,8 @@ impl Node {
 
     /// Puts a request in the vault, in place of the oldest one without a yes if there is no room.
     fn remember(&mut self, request: &Request) -> Result<&mut Answer> {
-        self.due.insert(request.journal());
-        let requests = &mut self.keeper.record_mut(request.journal())?.guardian.requests;
+        self.home.due.insert(request.journal());
+        let requests = &mut self.home.keeper.record_mut(request.journal())?.guardian.requests;
         if let Some(index) = requests.iter().position(|(known, _)| known.id() == request.id()) {
             return Ok(&mut requests[index].1);
         }
@@ -302,7 +268,7 @@ impl Node {
     }
 
     fn check_guardian(&self, id: JournalId) -> Result<()> {
-        let record = self.keeper.record(id)?;
+        let record = self.home.keeper.record(id)?;
         let may_be = record.role == Role::Guardian
             || (record.role == Role::Friend && record.unseated.is_some());
         if !may_be || record.seats.is_empty() {
@@ -312,6 +278,44 @@ impl Node {
             )));
         }
         Ok(())
+    }
+}
+
+impl Home {
+    /// A yes to a recovery that is given now, with the steady time at which its wait is over.
+    pub(super) fn timed_yes(&self, journal: &Journal) -> Answer {
+        match journal.epoch.circle.wait_s {
+            0 => Answer::Approved,
+            wait_s => Answer::Waiting(self.end_of_wait(wait_s).min(UNTIMED - 1)),
+        }
+    }
+
+    /// The open proposals that need a yes, each with its approvals. A device sees them all, so
+    /// that its person can read out the code of their own change, or object to a thief's.
+    pub(super) fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {
+        let (poll, record) = (journal.poll(&mut self.rows)?, self.keeper.record(journal.id)?);
+        let handed = record.guardian.requests.iter().map(|(request, _)| request);
+        let handed = handed.filter(|request| request.generation >= journal.epoch.generation);
+        let handed = handed.map(|request| Proposal {
+            prior: journal.epoch.state,
+            motion: Motion::Recover(request.clone()),
+        });
+        let sees_changes =
+            record.role == Role::Device || record.guardian_in(&journal.epoch.circle).is_some();
+        let own = self.keeper.own().request().map(Request::id);
+        let mut asked: Vec<(Proposal, usize)> = Vec::new();
+        for proposal in poll.proposals.values().cloned().chain(handed) {
+            let (id, question) = (proposal.id(), proposal.question());
+            if question.is_some()
+                && !proposal.is_outdated()
+                && question != own
+                && (sees_changes || id.recovery)
+                && asked.iter().all(|(p, _)| p.question() != question)
+            {
+                asked.push((proposal, poll.approvals(id)));
+            }
+        }
+        Ok(asked)
     }
 }
 

@@ -13,6 +13,7 @@ use super::parked::STEP;
 use super::{Node, Totals};
 use crate::ids::decode;
 use crate::journal::{Journal, Segment, Work};
+use crate::node::Home;
 use crate::rows::{RowKey, Table};
 use crate::statement::Statement;
 use crate::{DiskError, Error, JournalId, KeyRange, Result};
@@ -30,61 +31,10 @@ pub(super) struct Repair {
     old: Option<u64>,
 }
 
-impl Node {
+impl Home {
     /// Whether the journal is still being made again from its own rows.
     pub(super) fn is_repairing(&self, id: JournalId) -> bool {
         self.totals.repairs.iter().any(|repair| repair.journal == id)
-    }
-
-    /// Lists the journals that have no summary or had rows in `lost`. With `None`, any row may be
-    /// missing or wrong.
-    pub(super) fn begin_repairs(&mut self, lost: Option<&[KeyRange]>) -> Result<()> {
-        let key = RowKey::new(0, Table::Totals);
-        let totals = lost.map(|_| unless_damaged(self.rows.get::<Totals>(&key))).transpose()?;
-        let (totals, parked) =
-            (totals.flatten().flatten(), BTreeMap::from_iter(self.all_parked()?));
-        // A journal that was being mended has a sound summary, and its vault may not know yet.
-        let unfinished: Vec<_> = match &totals {
-            Some(totals) => totals.repairs.iter().map(|repair| repair.journal).collect(),
-            None => parked.values().copied().collect(),
-        };
-        self.totals = totals.unwrap_or(self.totals.clone());
-        let named = self.named_prefixes()?;
-        let sound = self.keep_sound_summaries(lost)?;
-        let (mut hit, mut unnamed) = (BTreeSet::from_iter(unfinished), Vec::new());
-        while let from = RowKey::journal(self.totals.numbers + 1)
-            && let Some((key, ())) = self.rows.scan(&from, &RowKey::journal(u64::MAX), 1)?.pop()
-        {
-            let number = key.journal_number();
-            self.totals.numbers = number;
-            if !sound.contains_key(&number) && !parked.contains_key(&number) {
-                match self.owner_of(number)?.or(named.get(&number).copied()) {
-                    Some(id) => self.park(id, number).map(|()| _ = hit.insert(id))?,
-                    None => unnamed.push(number),
-                }
-            }
-        }
-        let numbers = sound.keys().chain(parked.keys());
-        self.totals.numbers = numbers.copied().fold(self.totals.numbers, u64::max);
-        let mut known: BTreeSet<_> = sound.into_values().collect();
-        // One that was being mended has a sound summary, and may have no other rows left.
-        known.retain(|id| !self.keeper.record(*id).is_ok_and(|record| record.behind));
-        let emptied = self.journals().into_iter().filter(|id| !known.contains(id));
-        let emptied = Vec::from_iter(emptied.filter(|id| !hit.contains(id)));
-        for number in unnamed {
-            match emptied[..] {
-                [only] => self.park(only, number)?,
-                _ => self.rows.drop_journal(number)?,
-            }
-        }
-        for (number, id) in parked {
-            // What it was offered to may be gone.
-            self.park(id, number)?;
-            hit.extend((!known.contains(&id)).then_some(id));
-        }
-        self.totals.repairs.clear();
-        hit.into_iter().chain(emptied).for_each(|id| self.list_repair(id));
-        self.rows.put(&key, &self.totals)
     }
 
     /// Has a journal made again though none of its rows was damaged.
@@ -101,15 +51,76 @@ impl Node {
         Ok(())
     }
 
+    fn list_repair(&mut self, journal: JournalId) {
+        if !self.is_repairing(journal) {
+            self.totals.repairs.push(Repair { journal, old: None });
+        }
+    }
+}
+
+impl Node {
+    /// Lists the journals that have no summary or had rows in `lost`. With `None`, any row may be
+    /// missing or wrong.
+    pub(super) fn begin_repairs(&mut self, lost: Option<&[KeyRange]>) -> Result<()> {
+        let key = RowKey::new(0, Table::Totals);
+        let totals =
+            lost.map(|_| unless_damaged(self.home.rows.get::<Totals>(&key))).transpose()?;
+        let (totals, parked) =
+            (totals.flatten().flatten(), BTreeMap::from_iter(self.all_parked()?));
+        // A journal that was being mended has a sound summary, and its vault may not know yet.
+        let unfinished: Vec<_> = match &totals {
+            Some(totals) => totals.repairs.iter().map(|repair| repair.journal).collect(),
+            None => parked.values().copied().collect(),
+        };
+        self.home.totals = totals.unwrap_or(self.home.totals.clone());
+        let named = self.named_prefixes()?;
+        let sound = self.keep_sound_summaries(lost)?;
+        let (mut hit, mut unnamed) = (BTreeSet::from_iter(unfinished), Vec::new());
+        while let from = RowKey::journal(self.home.totals.numbers + 1)
+            && let Some((key, ())) =
+                self.home.rows.scan(&from, &RowKey::journal(u64::MAX), 1)?.pop()
+        {
+            let number = key.journal_number();
+            self.home.totals.numbers = number;
+            if !sound.contains_key(&number) && !parked.contains_key(&number) {
+                match self.owner_of(number)?.or(named.get(&number).copied()) {
+                    Some(id) => self.home.park(id, number).map(|()| _ = hit.insert(id))?,
+                    None => unnamed.push(number),
+                }
+            }
+        }
+        let numbers = sound.keys().chain(parked.keys());
+        self.home.totals.numbers = numbers.copied().fold(self.home.totals.numbers, u64::max);
+        let mut known: BTreeSet<_> = sound.into_values().collect();
+        // One that was being mended has a sound summary, and may have no other rows left.
+        known.retain(|id| !self.home.keeper.record(*id).is_ok_and(|record| record.behind));
+        let emptied = self.home.journals().into_iter().filter(|id| !known.contains(id));
+        let emptied = Vec::from_iter(emptied.filter(|id| !hit.contains(id)));
+        for number in unnamed {
+            match emptied[..] {
+                [only] => self.home.park(only, number)?,
+                _ => self.home.rows.drop_journal(number)?,
+            }
+        }
+        for (number, id) in parked {
+            // What it was offered to may be gone.
+            self.home.park(id, number)?;
+            hit.extend((!known.contains(&id)).then_some(id));
+        }
+        self.home.totals.repairs.clear();
+        hit.into_iter().chain(emptied).for_each(|id| self.home.list_repair(id));
+        self.home.rows.put(&key, &self.home.totals)
+    }
+
     /// Keeps a phone from acting on the journals that are being mended, and mends what it quickly can.
     pub(super) fn resume_repairs(&mut self) -> Result<()> {
-        for Repair { journal, .. } in self.totals.repairs.clone() {
-            if self.keeper.record(journal).is_ok_and(|record| !record.behind) {
-                self.keeper.record_mut(journal)?.behind = true;
+        for Repair { journal, .. } in self.home.totals.repairs.clone() {
+            if self.home.keeper.record(journal).is_ok_and(|record| !record.behind) {
+                self.home.keeper.record_mut(journal)?.behind = true;
             }
         }
         let mut units = OPENING_UNITS;
-        while units > 0 && !self.totals.repairs.is_empty() {
+        while units > 0 && !self.home.totals.repairs.is_empty() {
             units = self.repair_step(units)?;
             self.commit()?;
         }
@@ -118,9 +129,9 @@ impl Node {
 
     /// Parks the rows that a repair of 0.6.0 had yet to take in.
     pub(super) fn park_old_repairs(&mut self) -> Result<()> {
-        for Repair { journal, old } in std::mem::take(&mut self.totals.repairs) {
-            old.map(|old| self.park(journal, old)).transpose()?;
-            self.list_repair(journal);
+        for Repair { journal, old } in std::mem::take(&mut self.home.totals.repairs) {
+            old.map(|old| self.home.park(journal, old)).transpose()?;
+            self.home.list_repair(journal);
         }
         Ok(())
     }
@@ -134,10 +145,10 @@ impl Node {
     fn repair_step(&mut self, units: u64) -> Result<u64> {
         let work = &mut Work { units, ..STEP };
         while let Some(&Repair { journal: id, .. }) =
-            self.totals.repairs.last().filter(|_| work.is_left())
+            self.home.totals.repairs.last().filter(|_| work.is_left())
         {
             self.with(id, |node, journal| {
-                let is_held = node.keeper.record(id).is_ok();
+                let is_held = node.home.keeper.record(id).is_ok();
                 if is_held {
                     node.redraft(journal)?;
                 }
@@ -145,32 +156,26 @@ impl Node {
                 // What it held before is no news to anyone.
                 journal.news.clear();
                 if is_done {
-                    node.totals.repairs.pop();
+                    node.home.totals.repairs.pop();
                 }
                 if is_done && is_held {
                     node.fall_behind(journal)?;
-                    node.due.insert(id);
+                    node.home.due.insert(id);
                 }
                 Ok(())
             })?;
-            if !self.is_repairing(id) && self.keeper.record(id).is_ok() {
+            if !self.home.is_repairing(id) && self.home.keeper.record(id).is_ok() {
                 self.mend(id)?;
             }
         }
         Ok(work.units)
     }
 
-    fn list_repair(&mut self, journal: JournalId) {
-        if !self.is_repairing(journal) {
-            self.totals.repairs.push(Repair { journal, old: None });
-        }
-    }
-
     /// The journals that summaries name, by their prefixes.
     fn named_prefixes(&mut self) -> Result<BTreeMap<u64, JournalId>> {
         let (mut named, roots) = (BTreeMap::new(), RowKey::new(0, Table::Root));
         let mut from = roots.clone();
-        while let Some((key, value)) = self.rows.first_bytes(&from, &roots.clone().end())? {
+        while let Some((key, value)) = self.home.rows.first_bytes(&from, &roots.clone().end())? {
             // The prefix is a summary's first field, in every layout.
             let number = postcard::take_from_bytes::<u64>(&value).ok().map(|(it, _)| it);
             named.extend(number.zip(key.after(&roots).try_into().map(JournalId).ok()));
@@ -182,21 +187,22 @@ impl Node {
     /// The journal that the rows under a prefix show themselves to be of: by its genesis, or else
     /// by a key, a statement or a log's first fact, each of which fits only one.
     fn owner_of(&mut self, number: u64) -> Result<Option<JournalId>> {
-        if let Some(id) = unless_damaged(Journal::id_under(&mut self.rows, number))?.flatten() {
+        if let Some(id) = unless_damaged(Journal::id_under(&mut self.home.rows, number))?.flatten()
+        {
             return Ok(Some(id));
         }
         let mut first = |table| {
             let table = RowKey::new(number, table);
-            let row = self.rows.first_bytes(&table, &table.clone().end());
+            let row = self.home.rows.first_bytes(&table, &table.clone().end());
             row.map(|row| row.map(|(_, value)| value).unwrap_or_default())
         };
         let (key, statement, segment) =
             (first(Table::DataKey)?, first(Table::Statement)?, first(Table::Segment)?);
         let statement = decode::<Statement>(&statement);
         let segment = decode::<Segment>(&segment).filter(|it| it.run.first == 1);
-        Ok(self.journals().into_iter().find(|id| {
+        Ok(self.home.journals().into_iter().find(|id| {
             let is_signed = |it: &Statement| it.signature.verify(&it.author.0, &it.digest(*id));
-            self.opens_key(*id, &key)
+            self.home.opens_key(*id, &key)
                 || statement.as_ref().is_some_and(is_signed)
                 || segment.as_ref().is_some_and(|it| it.run.ids(*id) == it.index.ids)
         }))
@@ -209,25 +215,25 @@ impl Node {
         lost: Option<&[KeyRange]>,
     ) -> Result<BTreeMap<u64, JournalId>> {
         let (mut sound, roots) = (BTreeMap::new(), RowKey::new(0, Table::Root));
-        (self.totals.numbers, self.totals.bytes) = (0, 0);
+        (self.home.totals.numbers, self.home.totals.bytes) = (0, 0);
         let Some(lost) = lost else {
-            return self.rows.delete_range(&roots, &roots.clone().end()).map(|()| sound);
+            return self.home.rows.delete_range(&roots, &roots.clone().end()).map(|()| sound);
         };
         let mut from = roots.clone();
-        while let Some((key, ())) = self.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
+        while let Some((key, ())) = self.home.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
             from = key.clone().end();
             let id = key.after(&roots).try_into().map(JournalId).ok();
-            let journal = id.map(|id| unless_damaged(Journal::load(&mut self.rows, id)));
+            let journal = id.map(|id| unless_damaged(Journal::load(&mut self.home.rows, id)));
             if let Some(journal) = journal.transpose()?.flatten() {
                 let prefix = RowKey::journal(journal.root.number);
                 if !lost.iter().any(|range| prefix.starts_any_of(range)) {
-                    self.totals.bytes += journal.total_bytes();
+                    self.home.totals.bytes += journal.total_bytes();
                     sound.insert(journal.root.number, journal.id);
                     continue;
                 }
-                journal.note_legend(&mut self.rows)?;
+                journal.note_legend(&mut self.home.rows)?;
             }
-            self.rows.delete_range(&key, &from)?;
+            self.home.rows.delete_range(&key, &from)?;
         }
         Ok(sound)
     }

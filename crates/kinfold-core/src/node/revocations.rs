@@ -11,6 +11,8 @@ use super::timers::Timer;
 use super::{DAY_S, Node};
 use crate::journal::Journal;
 use crate::limits::{REVOKING_DAYS, WARD_NOTES_MAX};
+use crate::node::Home;
+use crate::node::Owner;
 use crate::proposal::Change;
 use crate::statement::{Body, Kind, Section, Statement};
 use crate::{JournalId, Result, Role};
@@ -18,147 +20,39 @@ use crate::{JournalId, Result, Role};
 /// A device that stays online delivers the revocations again this often.
 const ROUND_S: u64 = 10 * 60;
 
-impl Node {
+impl Owner<'_> {
     /// On a device: delivers the revocations of removed phones, in each wake of its first days
     /// online after a removal, and once a day from then on. Nobody confirms them: a mailbox may be
     /// wiped, or a ward may seat the phone at any later time.
     pub(super) fn deliver_revocations(&mut self, journal: &Journal) -> Result<()> {
-        let before = self.keeper.record(journal.id)?.device.revoking;
-        let (mut revoking, day) = (before, self.steady_s() / DAY_S);
+        let before = self.home.keeper.record(journal.id)?.device.revoking;
+        let (mut revoking, day) = (before, self.home.steady_s() / DAY_S);
         let looked = revoking.epoch.unwrap_or(0);
         if looked < journal.epoch.removal {
             revoking.epoch = Some(journal.epoch.removal);
-            if self.has_removed_since(journal, looked)? {
+            if self.home.has_removed_since(journal, looked)? {
                 // The day's count falls with its first wake, and the rest of that day counts too.
                 (revoking.days_left, revoking.day) = (REVOKING_DAYS + 1, 0);
             }
         }
         let is_due = revoking.days_left > 0 || ![0, day].contains(&revoking.day);
-        let round = (journal.epoch.removal, self.steady_s() / ROUND_S);
+        let round = (journal.epoch.removal, self.home.steady_s() / ROUND_S);
         if is_due
             && self.net.errands.round != Some(round)
             && self.net.has_drained(journal.id)
             && self.has_opened(journal, &journal.root.settled)?
         {
             if self.send_revocations(journal, round)? {
-                self.arm(Timer::Due(journal.id), ROUND_S * 1000);
+                self.home.arm(Timer::Due(journal.id), ROUND_S * 1000);
             }
             let days_left = revoking.days_left.saturating_sub((revoking.day != day).into());
             revoking = Revoking { days_left, day, ..revoking };
         }
         if revoking != before {
-            self.keeper.keep_clock();
-            self.keeper.record_mut(journal.id)?.device.revoking = revoking;
+            self.home.keeper.keep_clock();
+            self.home.keeper.record_mut(journal.id)?.device.revoking = revoking;
         }
         Ok(())
-    }
-
-    /// On a holder: gives up its seats if it has heard of its own removal, in case that left no
-    /// revocations behind. Once its seat is revoked, it leaves as if it had resigned.
-    pub(super) fn heed_removal(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.own_journal() == Some(journal.id) {
-            self.revoke_if_removed(journal)?;
-        }
-        self.keep_revocations(journal)?;
-        let record = self.keeper.record(journal.id)?;
-        if record.role == Role::Device {
-            return Ok(());
-        }
-        let own = self.own_journal().map(|own| self.keeper.record(own)).transpose()?;
-        if own.is_some_and(|own| own.retired && !own.is_deleted()) {
-            self.revoke_own_seats(journal.id)?;
-            self.keep_revocations(journal)?;
-        }
-        let record = self.keeper.record(journal.id)?;
-        let stays = journal.root.chain < record.chain.max(1)
-            || record.unseated.is_some()
-            || record.guardian.resigned_until_s.is_some();
-        if !stays && record.role == Role::Guardian && self.is_revoked_in(journal)? {
-            self.resign(journal.id)?;
-        }
-        Ok(())
-    }
-
-    /// A removed device does not retire while it has accepted a seat that it may still get. It gives up
-    /// its seats as a holder all the same, but not one that it may have accepted for the time after.
-    fn revoke_if_removed(&mut self, own: &Journal) -> Result<()> {
-        let record = self.keeper.record(own.id)?;
-        if record.unseated.is_none()
-            || record.seat_in(&own.epoch).is_some()
-            || own.root.chain < record.chain
-        {
-            return Ok(());
-        }
-        let mut is_removed = false;
-        for seat in &record.seats {
-            is_removed |= own.was_seated(&mut self.rows, *seat)?;
-        }
-        for id in self.journals().into_iter().filter(|_| is_removed) {
-            let record = self.keeper.record(id)?;
-            if record.role != Role::Device && (record.invited.is_none() || record.is_noted()) {
-                self.revoke_own_seats(id)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A removed phone writes no notes, so the seats that it takes from now on are left alone.
-    fn revoke_own_seats(&mut self, id: JournalId) -> Result<()> {
-        let record = self.keeper.record(id)?;
-        if record.noted.is_some() {
-            let signed = record.seats.iter().map(|seat| self.revocation(id, *seat));
-            let signed = signed.collect::<Result<Vec<_>>>()?;
-            let record = self.keeper.record_mut(id)?;
-            record.revoked.extend(signed);
-            record.noted = None;
-            self.due.insert(id);
-        }
-        Ok(())
-    }
-
-    /// Keeps the journal's revocations in the vault, and puts them back in a store that has lost them.
-    /// A stolen phone's yes would otherwise count again, until they are next delivered.
-    fn keep_revocations(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
-        if record.retired || journal.root.chain == 0 {
-            return Ok(());
-        }
-        let mut kept = Vec::new();
-        for revocation in &record.revoked {
-            if !journal.is_revoked(revocation.author) {
-                journal.keep_statement(&mut self.rows, revocation)?;
-            }
-            // A commit that is still to come may seat it.
-            if journal.is_revoked(revocation.author)
-                || !journal.was_seated(&mut self.rows, revocation.author)?
-            {
-                kept.push(revocation.clone());
-            }
-        }
-        for said in journal.statements(&mut self.rows, Section::STANDING, Kind::Revoked)? {
-            kept.extend(kept.iter().all(|it| it.author != said.author).then_some(said));
-        }
-        if kept != record.revoked {
-            self.keeper.record_mut(journal.id)?.revoked = kept;
-        }
-        Ok(())
-    }
-
-    /// Whether this phone's seat in the roster is revoked.
-    pub(super) fn is_revoked_in(&self, journal: &Journal) -> Result<bool> {
-        let seat = self.keeper.record(journal.id)?.seat_in(&journal.epoch);
-        Ok(seat.is_some_and(|(_, seat)| journal.is_revoked(seat)))
-    }
-
-    /// Whether a commit since `epoch` took a phone out, and did not only replace its key.
-    pub(super) fn has_removed_since(&mut self, journal: &Journal, epoch: u64) -> Result<bool> {
-        for number in (epoch..journal.epoch.removal).rev() {
-            let winner = journal.winner(&mut self.rows, number)?;
-            if matches!(winner.change(), None | Some(Change::RemoveDevice(_))) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Returns whether there are any.
@@ -178,7 +72,124 @@ impl Node {
                 );
             }
         })?;
-        self.begin_errands(round, revocations.into_values().map(|(_, errand)| errand));
+        self.net.begin_errands(
+            self.home,
+            round,
+            revocations.into_values().map(|(_, errand)| errand),
+        );
         Ok(count > 0)
+    }
+}
+
+impl Node {
+    /// On a holder: gives up its seats if it has heard of its own removal, in case that left no
+    /// revocations behind. Once its seat is revoked, it leaves as if it had resigned.
+    pub(super) fn heed_removal(&mut self, journal: &mut Journal) -> Result<()> {
+        if self.home.own_journal() == Some(journal.id) {
+            self.revoke_if_removed(journal)?;
+        }
+        self.keep_revocations(journal)?;
+        let record = self.home.keeper.record(journal.id)?;
+        if record.role == Role::Device {
+            return Ok(());
+        }
+        let own = self.home.own_journal().map(|own| self.home.keeper.record(own)).transpose()?;
+        if own.is_some_and(|own| own.retired && !own.is_deleted()) {
+            self.revoke_own_seats(journal.id)?;
+            self.keep_revocations(journal)?;
+        }
+        let record = self.home.keeper.record(journal.id)?;
+        let stays = journal.root.chain < record.chain.max(1)
+            || record.unseated.is_some()
+            || record.guardian.resigned_until_s.is_some();
+        if !stays && record.role == Role::Guardian && self.is_revoked_in(journal)? {
+            self.resign(journal.id)?;
+        }
+        Ok(())
+    }
+
+    /// A removed device does not retire while it has accepted a seat that it may still get. It gives up
+    /// its seats as a holder all the same, but not one that it may have accepted for the time after.
+    fn revoke_if_removed(&mut self, own: &Journal) -> Result<()> {
+        let record = self.home.keeper.record(own.id)?;
+        if record.unseated.is_none()
+            || record.seat_in(&own.epoch).is_some()
+            || own.root.chain < record.chain
+        {
+            return Ok(());
+        }
+        let mut is_removed = false;
+        for seat in &record.seats {
+            is_removed |= own.was_seated(&mut self.home.rows, *seat)?;
+        }
+        for id in self.home.journals().into_iter().filter(|_| is_removed) {
+            let record = self.home.keeper.record(id)?;
+            if record.role != Role::Device && (record.invited.is_none() || record.is_noted()) {
+                self.revoke_own_seats(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A removed phone writes no notes, so the seats that it takes from now on are left alone.
+    fn revoke_own_seats(&mut self, id: JournalId) -> Result<()> {
+        let record = self.home.keeper.record(id)?;
+        if record.noted.is_some() {
+            let seats = record.seats.clone();
+            let signed = seats.into_iter().map(|seat| self.owner().revocation(id, seat));
+            let signed = signed.collect::<Result<Vec<_>>>()?;
+            let record = self.home.keeper.record_mut(id)?;
+            record.revoked.extend(signed);
+            record.noted = None;
+            self.home.due.insert(id);
+        }
+        Ok(())
+    }
+
+    /// Keeps the journal's revocations in the vault, and puts them back in a store that has lost them.
+    /// A stolen phone's yes would otherwise count again, until they are next delivered.
+    fn keep_revocations(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.home.keeper.record(journal.id)?;
+        if record.retired || journal.root.chain == 0 {
+            return Ok(());
+        }
+        let mut kept = Vec::new();
+        for revocation in &record.revoked {
+            if !journal.is_revoked(revocation.author) {
+                journal.keep_statement(&mut self.home.rows, revocation)?;
+            }
+            // A commit that is still to come may seat it.
+            if journal.is_revoked(revocation.author)
+                || !journal.was_seated(&mut self.home.rows, revocation.author)?
+            {
+                kept.push(revocation.clone());
+            }
+        }
+        for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Revoked)? {
+            kept.extend(kept.iter().all(|it| it.author != said.author).then_some(said));
+        }
+        if kept != record.revoked {
+            self.home.keeper.record_mut(journal.id)?.revoked = kept;
+        }
+        Ok(())
+    }
+
+    /// Whether this phone's seat in the roster is revoked.
+    pub(super) fn is_revoked_in(&self, journal: &Journal) -> Result<bool> {
+        let seat = self.home.keeper.record(journal.id)?.seat_in(&journal.epoch);
+        Ok(seat.is_some_and(|(_, seat)| journal.is_revoked(seat)))
+    }
+}
+
+impl Home {
+    /// Whether a commit since `epoch` took a phone out, and did not only replace its key.
+    pub(super) fn has_removed_since(&mut self, journal: &Journal, epoch: u64) -> Result<bool> {
+        for number in (epoch..journal.epoch.removal).rev() {
+            let winner = journal.winner(&mut self.rows, number)?;
+            if matches!(winner.change(), None | Some(Change::RemoveDevice(_))) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -10,6 +10,7 @@ use super::Node;
 use crate::crypto::{SealKey, SigningSecret};
 use crate::journal::Journal;
 use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
+use crate::node::Home;
 use crate::roster::{Deal, Seat};
 use crate::statement::{Body, Slot};
 use crate::{Hash, JournalId, Result};
@@ -25,7 +26,7 @@ pub(super) struct Given {
     proposed: Option<u64>,
 }
 
-impl Node {
+impl Home {
     /// The key that this guardian gives in answer to a device's challenge.
     pub(super) fn give_seal_key(
         &mut self,
@@ -90,14 +91,6 @@ impl Node {
         Ok(challenges.contains(&short(nonce)).then_some(seal))
     }
 
-    pub(crate) fn opens_a_share(&self, replica: &mut Self, id: JournalId) -> Result<bool> {
-        let deal = replica.with(id, |node, journal| node.deal_at(journal, journal.epoch.dealt))?;
-        let opens = |seat| {
-            (0..deal.shares.len()).any(|at| self.open_share(id, &deal, (at, seat)).is_some())
-        };
-        Ok(self.keeper.record(id)?.keys().copied().any(opens))
-    }
-
     /// Each deal from that of the first closing or handover that this guardian may owe, with its index
     /// in each.
     fn deals_in_use(&mut self, journal: &Journal) -> Result<Vec<(Deal, usize)>> {
@@ -115,6 +108,17 @@ impl Node {
             }
             epoch = journal.epoch_at(&mut self.rows, epoch.dealt - 1)?;
         }
+    }
+}
+
+impl Node {
+    pub(crate) fn opens_a_share(&self, replica: &mut Self, id: JournalId) -> Result<bool> {
+        let deal =
+            replica.with(id, |node, journal| node.home.deal_at(journal, journal.epoch.dealt))?;
+        let opens = |seat| {
+            (0..deal.shares.len()).any(|at| self.home.open_share(id, &deal, (at, seat)).is_some())
+        };
+        Ok(self.home.keeper.record(id)?.keys().copied().any(opens))
     }
 }
 

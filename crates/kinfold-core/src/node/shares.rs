@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(super) use self::peppers::Latest;
-use super::Node;
 use crate::crypto::threshold::{GroupSignature, Share};
 use crate::crypto::{DataKey, SigningSecret};
 use crate::ids::{decode, encode, encode_into};
 use crate::journal::Journal;
 use crate::limits::WRAPPED_KEYS_MAX;
+use crate::node::Home;
 use crate::roster::Deal;
 use crate::rows::missing;
 use crate::statement::{Kind, Section};
@@ -87,7 +87,7 @@ pub(super) fn handover_context(journal: JournalId, guardian: SeatKey) -> Vec<u8>
     encode(&("kinfold 1 handover", journal, guardian))
 }
 
-impl Node {
+impl Home {
     /// What the group signs for `label`: the epoch's state hash, or the deal's prior.
     pub(super) fn key_message(&mut self, journal: &Journal, label: Label) -> Result<[u8; 32]> {
         Ok(match label {

@@ -31,13 +31,13 @@ pub enum Situation {
 impl Node {
     /// What this phone is. Ask it before offering to create an identity.
     pub fn situation(&mut self) -> Result<Situation> {
-        match self.keeper.moving() {
+        match self.home.keeper.moving() {
             Moving::Left { .. } => return Ok(Situation::MovedOut),
             Moving::Arriving(_) => return Ok(Situation::MovingIn),
             _ => {}
         }
         let identity = self.restored_identity()?.map(|(_, identity)| identity);
-        Ok(if identity.is_none() && !self.keeper.records().is_empty() {
+        Ok(if identity.is_none() && !self.home.keeper.records().is_empty() {
             Situation::InUse
         } else if self.keyless_journals()?.is_empty() {
             Situation::New
@@ -61,7 +61,7 @@ impl Node {
             found = true;
             self.with(id, |node, journal| {
                 (journal.root.local.newest_key, journal.dirty) = (None, true);
-                journal.save(&mut node.rows)
+                journal.save(&mut node.home.rows)
             })?;
         }
         Ok(found)
@@ -69,11 +69,11 @@ impl Node {
 
     /// On a phone with no identity: one whose keys the data folder had, and the vault does not.
     fn restored_identity(&mut self) -> Result<Option<(JournalId, IdentityId)>> {
-        if self.own_journal().is_some() {
+        if self.home.own_journal().is_some() {
             return Ok(None);
         }
         // A phone keeps the keys of an identity that it has abandoned. Earlier releases have no such row.
-        let own = self.rows.get::<Option<JournalId>>(&super::binding::own_key())?;
+        let own = self.home.rows.get::<Option<JournalId>>(&super::binding::own_key())?;
         for id in self.keyless_journals()? {
             if own.is_some_and(|own| own != Some(id)) {
                 continue;
@@ -93,9 +93,9 @@ impl Node {
     pub(super) fn keyless_journals(&mut self) -> Result<Vec<JournalId>> {
         let (mut found, roots) = (Vec::new(), RowKey::new(0, Table::Root));
         let mut from = roots.clone();
-        while let Some((key, ())) = self.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
+        while let Some((key, ())) = self.home.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
             let id = key.after(&roots).try_into().map(JournalId).ok();
-            found.extend(id.filter(|id| !self.keeper.records().contains_key(id)));
+            found.extend(id.filter(|id| !self.home.keeper.records().contains_key(id)));
             from = key.end();
         }
         Ok(found)

@@ -4,6 +4,8 @@ use super::Node;
 use super::record::{Intent, Recall};
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
+use crate::node::Home;
+use crate::node::sync::Net;
 use crate::proposal::Motion;
 use crate::rows::{Dirty, missing};
 use crate::statement::{Kind, Section, Statement};
@@ -14,32 +16,33 @@ use crate::{
 impl Node {
     /// The journals that this phone holds or has held.
     pub fn journals(&self) -> Vec<JournalId> {
-        self.keeper.records().keys().copied().collect()
+        self.home.journals()
     }
 
     /// What is pending, and which guardian holds what.
     pub fn status(&mut self, journal: JournalId) -> Result<Status> {
         self.with_held(journal, |node, journal| {
-            let (phase, is_shown) = (node.phase(journal)?, node.bind_roster(journal)?);
+            let (phase, is_shown) =
+                (node.net.phase(&node.home, journal)?, node.bind_roster(journal)?);
             let members = if is_shown && phase != Phase::Deleted {
                 node.members(journal)?
             } else {
                 Vec::new()
             };
             let (carried, orphaned_saves) =
-                (node.carried_facts(journal)?, node.count_orphans(journal)?);
+                (node.owner().carried_facts(journal)?, node.owner().count_orphans(journal)?);
             let shows_values = match phase {
-                Phase::Active | Phase::Halted => node.device(journal).is_some(),
+                Phase::Active | Phase::Halted => node.home.device(journal).is_some(),
                 Phase::Removed => {
-                    node.own_journal() == Some(journal.id)
-                        && node.keeper.record(journal.id)?.device.ready
+                    node.home.own_journal() == Some(journal.id)
+                        && node.home.keeper.record(journal.id)?.device.ready
                 }
                 _ => false,
             };
-            let keys_wait = shows_values && node.lacks_keys(journal)?;
-            let unreadable_facts = node.count_unreadable(journal)?;
-            let unsettled = node.count_pending(journal)?;
-            let (record, epoch) = (node.keeper.record(journal.id)?, &journal.epoch);
+            let keys_wait = shows_values && node.owner().lacks_keys(journal)?;
+            let unreadable_facts = node.owner().count_unreadable(journal)?;
+            let unsettled = node.owner().count_pending(journal)?;
+            let (record, epoch) = (node.home.keeper.record(journal.id)?, &journal.epoch);
             let mut missing = 0;
             let mut lost_tips = Vec::new();
             for head in record.device.saves() {
@@ -47,7 +50,7 @@ impl Node {
                 let last = known.filter(|known| known.log == head.log).map(|known| known.seq).max();
                 // A rescue has lowered such a tip by the facts that it saved. Those may come back
                 // without the lost one, and then pass it.
-                let landmarks = node.keeper.landmarks(journal.id);
+                let landmarks = node.home.keeper.landmarks(journal.id);
                 let rescued = landmarks.and_then(|it| it.rescued_logs.get(&head.log));
                 let is_short = head.fact == FactId::default()
                     && rescued.is_some_and(|it| it.last_lost > last.unwrap_or(0));
@@ -79,7 +82,8 @@ impl Node {
                 unreadable_facts,
                 bytes: journal.root.bytes,
                 members,
-                space_low: node.device(journal).is_some() && node.is_space_low(journal),
+                space_low: node.home.device(journal).is_some()
+                    && node.owner().is_space_low(journal),
                 deleting_s: node.first_date(
                     journal,
                     journal
@@ -93,28 +97,29 @@ impl Node {
     /// This replica's view. A later one never shows less, whatever happens to the data folder.
     pub fn view(&mut self, journal: JournalId) -> Result<View> {
         self.with_held(journal, |node, journal| {
-            let (phase, device) = (node.phase(journal)?, node.device(journal).is_some());
+            let (phase, device) =
+                (node.net.phase(&node.home, journal)?, node.home.device(journal).is_some());
             if !matches!(phase, Phase::Draft | Phase::Active | Phase::Halted)
-                || node.keeper.record(journal.id)?.behind
+                || node.home.keeper.record(journal.id)?.behind
             {
-                return Err(node.inactive(journal, phase)?);
+                return Err(node.net.inactive(&mut node.home, journal, phase)?);
             }
-            if !device && node.keeper.record(journal.id)?.device.needs_base {
+            if !device && node.home.keeper.record(journal.id)?.device.needs_base {
                 // A stale vault does not know what it showed, so it waits for all that peers have.
-                let whole = journal.take_over(&mut node.rows, journal.epoch.number)?.is_some();
+                let whole = journal.take_over(&mut node.home.rows, journal.epoch.number)?.is_some();
                 if !whole || !node.net.has_drained(journal.id) {
                     return Err(Error::Busy(Busy::CatchingUp));
                 }
-                node.keeper.record_mut(journal.id)?.device.needs_base = false;
+                node.home.keeper.record_mut(journal.id)?.device.needs_base = false;
             }
             if device {
-                node.check_readable(journal)?;
+                node.owner().check_readable(journal)?;
                 // Its values must be those of every device with the same state.
-                if node.lacks_keys(journal)? {
+                if node.owner().lacks_keys(journal)? {
                     return Err(Error::Busy(Busy::Keys));
                 }
             } else {
-                node.bind_view(journal)?
+                node.home.bind_view(journal)?
             }
             let mut settled = std::collections::BTreeMap::new();
             for Place { branch, seq } in journal.root.settled.places() {
@@ -123,14 +128,14 @@ impl Node {
                 *settled.entry(format!("{seat}/{stream}/{lane:?}")).or_default() +=
                     seq - branch.start;
             }
-            let (holds, state) = (journal.holds(), journal.state(&mut node.rows)?);
+            let (holds, state) = (journal.holds(), journal.state(&mut node.home.rows)?);
             Ok(View { epoch: journal.epoch.number, holds, state, device, settled })
         })
     }
 
     /// How far this phone's recovery has come.
     pub fn recovery_progress(&mut self) -> Result<RecoveryProgress> {
-        self.with(self.own()?, |node, journal| node.progress(journal))
+        self.with(self.home.own()?, |node, journal| node.net.progress(&mut node.home, journal))
     }
 
     /// The first epoch without the device seat with `number`, and the motion that began it.
@@ -140,9 +145,9 @@ impl Node {
         number: u32,
     ) -> Result<Option<(u64, Motion)>> {
         self.with(journal, |node, journal| {
-            let tenure = journal.tenure(&mut node.rows, number)?;
+            let tenure = journal.tenure(&mut node.home.rows, number)?;
             let Some(left) = tenure.and_then(|tenure| tenure.left) else { return Ok(None) };
-            Ok(Some((left, journal.winner(&mut node.rows, left - 1)?.motion)))
+            Ok(Some((left, journal.winner(&mut node.home.rows, left - 1)?.motion)))
         })
     }
 
@@ -152,13 +157,13 @@ impl Node {
 
     pub(crate) fn closings(&mut self, journal: JournalId, epoch: u64) -> Result<Vec<Statement>> {
         self.with(journal, |node, journal| {
-            journal.statements(&mut node.rows, Section::of(epoch), Kind::Closing)
+            journal.statements(&mut node.home.rows, Section::of(epoch), Kind::Closing)
         })
     }
 
     /// The hash of every fact held. It takes memory in proportion, and is meant for audits.
     pub fn fact_ids(&mut self, journal: JournalId) -> Result<Vec<FactId>> {
-        self.with(journal, |node, journal| journal.fact_ids(&mut node.rows))
+        self.with(journal, |node, journal| journal.fact_ids(&mut node.home.rows))
     }
 
     /// The genesis and every commit, for checking offline.
@@ -168,25 +173,57 @@ impl Node {
             if journal.root.chain == 0 {
                 return Err(Error::NotFound("this phone holds no genesis of that identity".into()));
             }
-            let Beginning::Genesis(genesis) = journal.beginning(&mut node.rows, 0)? else {
+            let Beginning::Genesis(genesis) = journal.beginning(&mut node.home.rows, 0)? else {
                 return Err(missing());
             };
             let commits = (1..journal.root.chain).map(|number| {
-                match journal.beginning(&mut node.rows, number)? {
+                match journal.beginning(&mut node.home.rows, number)? {
                     Beginning::Commit(commit) => Ok(commit),
                     Beginning::Genesis(_) => Err(missing()),
                 }
             });
             let commits = commits.collect::<Result<_>>()?;
-            Ok(Chain::new(genesis, commits, &journal.epoch, node.card_key(journal.id)))
+            Ok(Chain::new(genesis, commits, &journal.epoch, node.home.card_key(journal.id)))
         })
     }
 
-    pub(super) fn phase(&self, journal: &Journal) -> Result<Phase> {
-        let record = self.keeper.record(journal.id)?;
+    /// Fails unless this phone may show its epoch and roster, and makes the vault remember them.
+    pub(super) fn check_roster(&mut self, journal: &Journal) -> Result<()> {
+        match self.bind_roster(journal)? {
+            true => Ok(()),
+            false => {
+                let phase = self.net.phase(&self.home, journal)?;
+                Err(self.net.inactive(&mut self.home, journal, phase)?)
+            }
+        }
+    }
+
+    fn with_held<T>(
+        &mut self,
+        id: JournalId,
+        work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.home.keeper.record(id)?;
+        // What is about to be shown must survive a crash.
+        if self.home.rows.dirty == Dirty::Hearsay {
+            self.home.rows.dirty = Dirty::Yes;
+        }
+        self.with(id, work)
+    }
+}
+
+impl Home {
+    pub fn journals(&self) -> Vec<JournalId> {
+        self.keeper.records().keys().copied().collect()
+    }
+}
+
+impl Net {
+    pub(super) fn phase(&self, home: &Home, journal: &Journal) -> Result<Phase> {
+        let record = home.keeper.record(journal.id)?;
         let seat = record.seat_in(&journal.epoch);
         // An invitation that it accepted earlier may seat it while its request is still open.
-        let recovering = self.keeper.own().request().is_some_and(|request| {
+        let recovering = home.keeper.own().request().is_some_and(|request| {
             let added = record.device.ready && seat.is_some_and(|(_, key)| key != request.seat.key);
             request.journal() == journal.id && !added
         });
@@ -202,7 +239,7 @@ impl Node {
                 record.unseated.map_or(Phase::Removed, |_| Phase::Invited)
             }
             _ if recovering => Phase::Recovering,
-            _ if record.behind && !self.only_awaits_seat(journal)? => Phase::CatchingUp,
+            _ if record.behind && !self.only_awaits_seat(home, journal)? => Phase::CatchingUp,
             // Its duties have yet to note the new seat.
             Some(_) if record.is_stale() => Phase::CatchingUp,
             _ if journal.root.halted => Phase::Halted,
@@ -221,30 +258,27 @@ impl Node {
 
     /// Whether this phone has an unused acceptance and no seat. Nobody then gives it what its data
     /// folder has lost, so it is not catching up.
-    pub(super) fn only_awaits_seat(&self, journal: &Journal) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
+    pub(super) fn only_awaits_seat(&self, home: &Home, journal: &Journal) -> Result<bool> {
+        let record = home.keeper.record(journal.id)?;
         let has_lost_no_seat = journal.root.chain >= record.chain
             || record.seats.len() == 1
-            || self.is_turned_away(journal.id);
+            || self.is_turned_away(home, journal.id);
         Ok(record.unseated.is_some()
             && record.seat_in(&journal.epoch).is_none()
             && has_lost_no_seat)
     }
 
-    /// Fails unless this phone may show its epoch and roster, and makes the vault remember them.
-    pub(super) fn check_roster(&mut self, journal: &Journal) -> Result<()> {
-        match self.bind_roster(journal)? {
-            true => Ok(()),
-            false => Err(self.inactive(journal, self.phase(journal)?)?),
-        }
-    }
-
     /// Why a phone in `phase` cannot do what it was asked.
-    pub(super) fn inactive(&mut self, journal: &Journal, phase: Phase) -> Result<Error> {
+    pub(super) fn inactive(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        phase: Phase,
+    ) -> Result<Error> {
         Ok(match phase {
-            Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(journal)?)),
+            Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(home, journal)?)),
             Phase::SeatLost => Error::Busy(Busy::SeatLost),
-            Phase::Removed if self.keeper.record(journal.id)?.is_stale() => {
+            Phase::Removed if home.keeper.record(journal.id)?.is_stale() => {
                 Error::Refused(Busy::SeatLost.to_string())
             }
             Phase::Removed => Error::Refused("this phone has no seat in that identity".into()),
@@ -260,25 +294,12 @@ impl Node {
         })
     }
 
-    fn with_held<T>(
-        &mut self,
-        id: JournalId,
-        work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
-    ) -> Result<T> {
-        self.keeper.record(id)?;
-        // What is about to be shown must survive a crash.
-        if self.rows.dirty == Dirty::Hearsay {
-            self.rows.dirty = Dirty::Yes;
-        }
-        self.with(id, work)
-    }
-
-    fn progress(&mut self, journal: &Journal) -> Result<RecoveryProgress> {
-        let intent = self.keeper.own().open.first().map(|operation| &operation.intent);
+    fn progress(&mut self, home: &mut Home, journal: &Journal) -> Result<RecoveryProgress> {
+        let intent = home.keeper.own().open.first().map(|operation| &operation.intent);
         let Some(Intent::Recover { request, threshold, expected_bytes }) = intent else {
             return Err(Error::NotFound("this phone is not recovering".into()));
         };
-        let (poll, threshold) = (journal.poll(&mut self.rows)?, usize::from(*threshold));
+        let (poll, threshold) = (journal.poll(&mut home.rows)?, usize::from(*threshold));
         let own = poll
             .proposals
             .iter()

@@ -11,15 +11,15 @@ impl Node {
     /// The roster, with what is wrong with each seat as far as this phone knows.
     pub(super) fn members(&mut self, journal: &Journal) -> Result<Vec<Member>> {
         self.check_roster(journal)?;
-        self.note_proofs(journal)?;
-        let (stances, mut members) = (journal.stances(&mut self.rows)?, Vec::new());
+        self.home.note_proofs(journal)?;
+        let (stances, mut members) = (journal.stances(&mut self.home.rows)?, Vec::new());
         for (role, seat) in journal.epoch.seats() {
             let stance = stances.iter().find(|(by, _)| *by == seat.key).map(|(_, stance)| stance);
             let trouble = self.trouble(journal, seat.key, role, stance)?;
             let guardian = journal.epoch.circle.guardian(seat.key);
             members.push(Member {
                 phone: seat.phone(),
-                name: self.card_of(journal, seat)?.name,
+                name: self.home.card_of(journal, seat)?.name,
                 role,
                 receipted_facts: guardian.map(|index| journal.count(&journal.root.covers[index])),
                 needs_seat: matches!(
@@ -32,7 +32,7 @@ impl Node {
                     )
                 ),
                 trouble,
-                proved_s: self.proved(journal, seat.key)?.map(|at| at.wall_s),
+                proved_s: self.home.proved(journal, seat.key)?.map(|at| at.wall_s),
             });
         }
         Ok(members)
@@ -41,15 +41,15 @@ impl Node {
     /// Says that this guardian has fetched all that a peer has and is still behind, or that it no
     /// longer is. It cannot know whether the rest exists anywhere, so it names what it needs.
     pub(super) fn report_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         if record.behind && !self.net.has_drained(journal.id) {
             return Ok(());
         }
         let needs = record.behind.then(|| [&record.guardian.held[..], &record.shown].concat());
-        let said = journal.statement(&mut self.rows, behind_slot(seat))?.map(|said| said.body);
+        let said = journal.statement(&mut self.home.rows, behind_slot(seat))?.map(|said| said.body);
         if said.unwrap_or(Body::Behind(None)) != Body::Behind(needs.clone()) {
-            self.say(journal, seat, 0, Body::Behind(needs))?;
+            self.home.say(journal, seat, 0, Body::Behind(needs))?;
         }
         Ok(())
     }
@@ -61,7 +61,7 @@ impl Node {
         role: Role,
         stance: Option<&Stance>,
     ) -> Result<Option<Trouble>> {
-        if journal.is_liar(&mut self.rows, seat)? {
+        if journal.is_liar(&mut self.home.rows, seat)? {
             return Ok(Some(Trouble::Lied));
         }
         if journal.is_revoked(seat) {
@@ -71,21 +71,21 @@ impl Node {
             return Ok(Some(Trouble::SeatLost));
         }
         // A phone that has left gets only some statements, and each alone can mislead.
-        if self.keeper.record(journal.id)?.retired {
+        if self.home.keeper.record(journal.id)?.retired {
             return Ok(None);
         }
         if stance.is_some_and(|stance| stance.bad_share) {
             return Ok(Some(Trouble::BadShare));
         }
-        if let Some(said) = journal.statement(&mut self.rows, behind_slot(seat))?
+        if let Some(said) = journal.statement(&mut self.home.rows, behind_slot(seat))?
             && let Body::Behind(Some(needs)) = said.body
         {
             // What this phone holds, it will pass on.
-            let held = journal.find_all(&mut self.rows, &needs)?.is_some();
+            let held = journal.find_all(&mut self.home.rows, &needs)?.is_some();
             return Ok(Some(if held { Trouble::CatchingUp } else { Trouble::DataLost }));
         }
         let until_s = stance.and_then(|stance| stance.resigned_until_s);
-        let left = until_s.is_some_and(|until_s| until_s <= self.now.wall_s);
+        let left = until_s.is_some_and(|until_s| until_s <= self.home.now.wall_s);
         let silent = role == Role::Guardian && !left && self.is_silent(journal, seat)?;
         Ok(silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned)))
     }

@@ -65,12 +65,12 @@ impl Node {
     pub(super) fn unsay(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
         let prefixes = self.prefixes(journal)?;
         let built_on = self.built_on(journal)?;
-        let (record, rows) = (self.keeper.record(journal.id)?, &mut self.rows);
+        let (record, rows) = (self.home.keeper.record(journal.id)?, &mut self.home.rows);
         // 0.6.0 may have gone on from such a genesis, and saved under its key.
-        let has_gone_on = self.keeper.has_old_binding() && record.identity.is_some();
+        let has_gone_on = self.home.keeper.has_old_binding() && record.identity.is_some();
         let astray = has_gone_on.then(|| super::owner::astray_key(journal.id));
         let (landmarks, is_unbound) =
-            (self.keeper.landmarks(journal.id), self.keeper.had_no_binding());
+            (self.home.keeper.landmarks(journal.id), self.home.keeper.had_no_binding());
         let (mut sieve, mut has_cut) =
             (Sieve { record, landmarks, doubt, is_unbound, built_on, chain: u64::MAX }, false);
         let mut chain = 0;
@@ -92,19 +92,19 @@ impl Node {
         for &number in &prefixes {
             has_cut |= retain(rows, number, Table::Statement, |it| !sieve.is_unsaid(&it))?;
         }
-        if has_cut { self.make_again(journal) } else { Ok(()) }
+        if has_cut { self.home.make_again(journal) } else { Ok(()) }
     }
 
     /// An earlier release noted neither what a change signed nor any closing but the last. So in its
     /// folder, the closings before the vault's are trusted if nothing that it vouches for is missing.
     fn built_on(&mut self, journal: &Journal) -> Result<u64> {
-        let guardian = &self.keeper.record(journal.id)?.guardian;
-        let closed = guardian.closing.as_ref().filter(|_| self.keeper.has_old_binding());
+        let guardian = &self.home.keeper.record(journal.id)?.guardian;
+        let closed = guardian.closing.as_ref().filter(|_| self.home.keeper.has_old_binding());
         let Some(epoch) = closed.map(|closing| closing.epoch) else { return Ok(0) };
-        let mut lacking = journal.not_held(&mut self.rows, &guardian.held)?;
+        let mut lacking = journal.not_held(&mut self.home.rows, &guardian.held)?;
         // A repair has yet to take these in.
-        for number in self.parked(journal.id)? {
-            retain(&mut self.rows, number, Table::Segment, |it: Segment| {
+        for number in self.home.parked(journal.id)? {
+            retain(&mut self.home.rows, number, Table::Segment, |it: Segment| {
                 lacking.retain(|head| !it.index.ids.contains(&head.fact));
                 true
             })?;

@@ -6,6 +6,8 @@ use super::repair::STEP_WORK;
 use super::timers::Timer;
 use super::{DAY_S, HEARSAY_COMMIT_MS, Node};
 use crate::journal::Journal;
+use crate::node::Home;
+use crate::node::sync::Net;
 use crate::{FactId, JournalId, Result};
 
 /// A phone reads all of its store in this long. That leaves days to spare, of the 30 that it promises.
@@ -34,20 +36,82 @@ impl Node {
     /// Reads about `bytes` of the store, from where the last scrub stopped, and says whether it
     /// reached the end. Damage is an error, after which a repair refetches what was hit.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
-        let from = std::mem::take(&mut self.totals.scrub_from);
-        let rest = self.rows.read_through(from, bytes)?;
+        let from = std::mem::take(&mut self.home.totals.scrub_from);
+        let rest = self.home.rows.read_through(from, bytes)?;
         let owed_s =
-            self.unscrubbed_s().saturating_sub(scale(SCRUB_PASS_S, bytes, self.pass_bytes()));
-        self.totals.scrubbed_s = self.now.wall_s.saturating_sub(owed_s);
-        self.totals.scrub_from = rest.unwrap_or_default();
-        Ok(self.totals.scrub_from.is_empty())
+            self.home.unscrubbed_s().saturating_sub(scale(SCRUB_PASS_S, bytes, self.pass_bytes()));
+        self.home.totals.scrubbed_s = self.home.now.wall_s.saturating_sub(owed_s);
+        self.home.totals.scrub_from = rest.unwrap_or_default();
+        Ok(self.home.totals.scrub_from.is_empty())
     }
 
     pub(super) fn set_upkeep(&mut self, online: bool) {
-        let until_ms = online.then(|| self.now.monotonic_ms.saturating_add(WAKE_UPKEEP_MS));
-        (self.upkeep.until_ms, self.upkeep.is_scrubbing) = (until_ms, false);
+        let until_ms = online.then(|| self.home.now.monotonic_ms.saturating_add(WAKE_UPKEEP_MS));
+        (self.home.upkeep.until_ms, self.home.upkeep.is_scrubbing) = (until_ms, false);
     }
 
+    pub(super) fn do_upkeep(&mut self) -> Result<()> {
+        if !self.home.totals.repairs.is_empty() {
+            return self.repair(STEP_WORK);
+        }
+        if !self.home.has_upkeep() {
+            return Ok(());
+        }
+        if !self.home.upkeep.unfinished.is_empty() {
+            self.home.due.append(&mut self.home.upkeep.unfinished);
+        } else if self.home.totals.is_untidy {
+            self.tidy()?;
+        } else {
+            self.home.upkeep.is_scrubbing = self.scrub_owed(SCRUB_STEP_BYTES)?;
+        }
+        self.home.arm(Timer::Commit, HEARSAY_COMMIT_MS);
+        Ok(())
+    }
+
+    /// Drops some of the bodies that have been released, unless this flush has had its step.
+    pub(super) fn drop_released(&mut self, journal: &mut Journal) -> Result<()> {
+        let mut bytes = COMPACT_STEP_BYTES;
+        if !self.home.upkeep.unfinished.contains(&journal.id) {
+            let stripped = journal.drop_some(&mut self.home.rows, &mut bytes)?;
+            if !stripped.is_empty() {
+                self.refetch(journal, &stripped)?;
+            }
+        }
+        if bytes < COMPACT_STEP_BYTES {
+            self.owner().drop_parked_runs(journal)?;
+            self.state.reader = Default::default();
+        }
+        self.home.upkeep.unfinished.extend((bytes == 0).then_some(journal.id));
+        Ok(())
+    }
+
+    /// Makes the journal again without `facts`, which a peer had stripped of their bodies. What
+    /// descends from them is parked until they are back.
+    fn refetch(&mut self, journal: &mut Journal, facts: &[FactId]) -> Result<()> {
+        journal.demand_bodies(&mut self.home.rows, facts)?;
+        self.net.renumber(&mut self.home, journal)
+    }
+
+    pub(super) fn tidy(&mut self) -> Result<()> {
+        // The store commits as it tidies, and must not do so without the vault's binding.
+        self.commit()?;
+        self.home.totals.is_untidy = !self.home.rows.tidy()?;
+        Ok(())
+    }
+
+    /// Reads what the time since the last scrub calls for, up to `bytes_max`. Says if more is owed.
+    fn scrub_owed(&mut self, bytes_max: u64) -> Result<bool> {
+        let owed_bytes = scale(self.pass_bytes(), self.home.unscrubbed_s(), SCRUB_PASS_S) + 1;
+        self.scrub(owed_bytes.min(bytes_max))?;
+        Ok(owed_bytes > bytes_max)
+    }
+
+    fn pass_bytes(&self) -> u64 {
+        self.home.totals.bytes.saturating_add(self.home.totals.bytes.clamp(1, INDEX_BYTES_MAX))
+    }
+}
+
+impl Home {
     /// Whether the next flush has a step to do. Only a repair goes on while the phone is offline.
     pub(super) fn has_upkeep(&self) -> bool {
         let scrubs = self.upkeep.is_scrubbing || self.unscrubbed_s() >= DAY_S;
@@ -62,79 +126,21 @@ impl Node {
             || (self.has_upkeep() && Some(self.now.monotonic_ms) < self.upkeep.until_ms)
     }
 
-    pub(super) fn do_upkeep(&mut self) -> Result<()> {
-        if !self.totals.repairs.is_empty() {
-            return self.repair(STEP_WORK);
-        }
-        if !self.has_upkeep() {
-            return Ok(());
-        }
-        if !self.upkeep.unfinished.is_empty() {
-            self.due.append(&mut self.upkeep.unfinished);
-        } else if self.totals.is_untidy {
-            self.tidy()?;
-        } else {
-            self.upkeep.is_scrubbing = self.scrub_owed(SCRUB_STEP_BYTES)?;
-        }
-        self.arm(Timer::Commit, HEARSAY_COMMIT_MS);
-        Ok(())
-    }
-
-    /// Drops some of the bodies that have been released, unless this flush has had its step.
-    pub(super) fn drop_released(&mut self, journal: &mut Journal) -> Result<()> {
-        let mut bytes = COMPACT_STEP_BYTES;
-        if !self.upkeep.unfinished.contains(&journal.id) {
-            let stripped = journal.drop_some(&mut self.rows, &mut bytes)?;
-            if !stripped.is_empty() {
-                self.refetch(journal, &stripped)?;
-            }
-        }
-        if bytes < COMPACT_STEP_BYTES {
-            self.drop_parked_runs(journal)?;
-            self.reader = Default::default();
-        }
-        self.upkeep.unfinished.extend((bytes == 0).then_some(journal.id));
-        Ok(())
-    }
-
-    /// Makes the journal again without `facts`, which a peer had stripped of their bodies. What
-    /// descends from them is parked until they are back.
-    fn refetch(&mut self, journal: &mut Journal, facts: &[FactId]) -> Result<()> {
-        journal.demand_bodies(&mut self.rows, facts)?;
-        self.renumber(journal)
-    }
-
-    /// Makes a journal again while the phone is at work on it.
-    pub(super) fn renumber(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.keeper.record(journal.id).is_ok() {
-            self.keeper.record_mut(journal.id)?.behind = true;
-        }
-        // Their transfers go by places, which the repair numbers anew.
-        self.close_links_of(journal.id);
-        self.make_again(journal)
-    }
-
-    pub(super) fn tidy(&mut self) -> Result<()> {
-        // The store commits as it tidies, and must not do so without the vault's binding.
-        self.commit()?;
-        self.totals.is_untidy = !self.rows.tidy()?;
-        Ok(())
-    }
-
-    /// Reads what the time since the last scrub calls for, up to `bytes_max`. Says if more is owed.
-    fn scrub_owed(&mut self, bytes_max: u64) -> Result<bool> {
-        let owed_bytes = scale(self.pass_bytes(), self.unscrubbed_s(), SCRUB_PASS_S) + 1;
-        self.scrub(owed_bytes.min(bytes_max))?;
-        Ok(owed_bytes > bytes_max)
-    }
-
     /// By the wall clock, which counts the time that a phone was off. A wrong one costs one pass.
     fn unscrubbed_s(&self) -> u64 {
         self.now.wall_s.abs_diff(self.totals.scrubbed_s).min(SCRUB_PASS_S)
     }
+}
 
-    fn pass_bytes(&self) -> u64 {
-        self.totals.bytes.saturating_add(self.totals.bytes.clamp(1, INDEX_BYTES_MAX))
+impl Net {
+    /// Makes a journal again while the phone is at work on it.
+    pub(super) fn renumber(&mut self, home: &mut Home, journal: &mut Journal) -> Result<()> {
+        if home.keeper.record(journal.id).is_ok() {
+            home.keeper.record_mut(journal.id)?.behind = true;
+        }
+        // Their transfers go by places, which the repair numbers anew.
+        self.close_links_of(home, journal.id);
+        home.make_again(journal)
     }
 }
 

@@ -26,10 +26,11 @@ struct Stolen {
 impl Forger {
     /// Copies the keys that `node` holds now.
     pub fn steal(&mut self, node: &Node) {
-        let records = node.keeper.records().values();
+        let records = node.home.keeper.records().values();
         for key in records.flat_map(|record| record.seats.iter().chain(&record.founding)) {
-            if let Ok(seat) = node.keeper.secret(*key) {
-                let stolen = || Stolen { seat: seat.clone(), phone: node.keeper.phone().clone() };
+            if let Ok(seat) = node.home.keeper.secret(*key) {
+                let stolen =
+                    || Stolen { seat: seat.clone(), phone: node.home.keeper.phone().clone() };
                 self.seats.entry(*key).or_insert_with(stolen);
             }
         }

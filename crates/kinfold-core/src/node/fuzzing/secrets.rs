@@ -52,7 +52,7 @@ fn play(scene: &Scene, place: u8, plain: &[u8]) -> Result<(Node, Option<Vec<u8>>
     let mut node = scene.open(&scene.disk.to_disk(), false)?;
     let mut frames = scene.frames.clone();
     let replaced = match place {
-        _ if !node.keeper.records().contains_key(&story().journal) => None,
+        _ if !node.home.keeper.records().contains_key(&story().journal) => None,
         SHARE => change_deal(&mut node, plain, replace_share)?,
         WRAPPED => change_deal(&mut node, plain, replace_wrapped)?,
         _ => replace_key_shares(&node, &mut frames, place - KEY_SHARES, plain),
@@ -72,7 +72,7 @@ fn change_deal(node: &mut Node, plain: &[u8], replace: Replace) -> Result<Option
             return Ok(None);
         }
         let dealt = journal.epoch.dealt;
-        let mut beginning = journal.beginning(&mut node.rows, dealt)?;
+        let mut beginning = journal.beginning(&mut node.home.rows, dealt)?;
         let deal = match &mut beginning {
             Beginning::Genesis(genesis) => &mut genesis.deal,
             Beginning::Commit(commit) => match &mut commit.proposal.motion {
@@ -81,8 +81,8 @@ fn change_deal(node: &mut Node, plain: &[u8], replace: Replace) -> Result<Option
             },
         };
         let replaced = replace(node, journal, deal, plain);
-        node.rows.put(&journal.key(Table::Beginning).number(dealt), &beginning)?;
-        node.gather_keys(journal)?;
+        node.home.rows.put(&journal.key(Table::Beginning).number(dealt), &beginning)?;
+        node.owner().gather_keys(journal)?;
         Ok(replaced)
     })
 }
@@ -93,7 +93,8 @@ fn replace_share(
     deal: &mut Deal,
     plain: &[u8],
 ) -> Option<Vec<u8>> {
-    let (index, seat) = node.keeper.record(journal.id).ok()?.guardian_in(&journal.epoch.circle)?;
+    let (index, seat) =
+        node.home.keeper.record(journal.id).ok()?.guardian_in(&journal.epoch.circle)?;
     journal.root.local.checked = None;
     let context = share_context(journal.id, deal.group.public_key());
     reseal(&mut deal.shares[index], seat, &context, plain)
@@ -107,13 +108,13 @@ fn replace_wrapped(
     plain: &[u8],
 ) -> Option<Vec<u8>> {
     let row = journal.key(Table::WrapKey).number(journal.epoch.dealt);
-    let stored: Vec<u8> = node.rows.get(&row).ok()??;
-    let key: DataKey = decode(&node.keeper.local_key().decrypt(&journal.id.0, &stored)?)?;
+    let stored: Vec<u8> = node.home.rows.get(&row).ok()??;
+    let key: DataKey = decode(&node.home.keeper.local_key().decrypt(&journal.id.0, &stored)?)?;
     let old = std::mem::replace(&mut deal.wrapped, key.encrypt(&journal.id.0, plain));
     for number in 0..=journal.epoch.dealt {
-        node.rows.delete(&journal.key(Table::DataKey).number(number)).ok()?;
+        node.home.rows.delete(&journal.key(Table::DataKey).number(number)).ok()?;
     }
-    node.reader = Default::default();
+    node.state.reader = Default::default();
     journal.root.local.keys = 0;
     key.decrypt(&journal.id.0, &old)
 }
@@ -125,7 +126,7 @@ fn replace_key_shares(
     skipped: u8,
     plain: &[u8],
 ) -> Option<Vec<u8>> {
-    let seats = &node.keeper.record(story().journal).ok()?.seats;
+    let seats = &node.home.keeper.record(story().journal).ok()?.seats;
     let (mut numbers, mut replaced) = (-i32::from(skipped).., None);
     for frame in frames {
         *frame = rewrite(frame, 0, |id, message| {

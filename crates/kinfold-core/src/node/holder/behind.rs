@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 
 use crate::journal::Journal;
+use crate::node::Guardian;
+use crate::node::Home;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
 use crate::statement::{Kind, Section, Statement};
@@ -15,25 +17,27 @@ impl Node {
     /// Gives out again what it has signed, and goes back to its duties as soon as it holds all that
     /// it has vouched for. Only its view waits for more.
     pub(in crate::node) fn guard_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if record.retired || record.role == crate::Role::Device {
             return Ok(());
         }
-        self.restore_vote(journal)?;
-        journal.try_commit(&mut self.rows)?;
+        self.guardian().restore_vote(journal)?;
+        journal.try_commit(&mut self.home.rows)?;
         self.catch_up(journal)?;
-        if self.keeper.record(journal.id)?.behind
+        if self.home.keeper.record(journal.id)?.behind
             && self.net.has_fetched(journal.id)
             && !journal.root.halted
-            && self.holds_all_vouched(journal)?
+            && self.guardian().holds_all_vouched(journal)?
         {
-            self.guard(journal)?;
-            self.keep_grounds(journal)?;
+            self.guardian().guard(journal)?;
+            self.guardian().keep_grounds(journal)?;
             self.catch_up(journal)?;
         }
-        self.fetch_vouched(journal)
+        self.net.fetch_vouched(&mut self.home, journal)
     }
+}
 
+impl Home {
     /// Whether an agreement may wait for this guardian, which can do nothing until it is no longer
     /// behind: for its yes, its vote, its closing or its key shares. A save may too. Only what is stored
     /// decides, so that each wake asks a relay that streams the journal for the same.
@@ -67,18 +71,20 @@ impl Node {
             || (owes_closing
                 && may_fall_short(&said(epoch.number - 1, Kind::Closing)?, epoch.quorum())))
     }
+}
 
+impl Guardian<'_> {
     /// Whether it holds each commit that it has acted on, and each fact that it has vouched for.
     pub(in crate::node) fn holds_all_vouched(&mut self, journal: &Journal) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         Ok(journal.root.chain >= record.chain
-            && journal.find_all(&mut self.rows, &record.guardian.held)?.is_some())
+            && journal.find_all(&mut self.home.rows, &record.guardian.held)?.is_some())
     }
 
     /// Notes that a holder has got the seat that it waited for.
     pub(in crate::node) fn begin_seat(&mut self, journal: &Journal, fresh: SeatKey) -> Result<()> {
         let is_whole = self.holds_all_vouched(journal)?;
-        let record = self.keeper.record_mut(journal.id)?;
+        let record = self.home.keeper.record_mut(journal.id)?;
         let guardian = &mut record.guardian;
         // The owner hears of a notice only from a seat, and has counted on this one until now.
         (guardian.resigned_until_s, guardian.free_at_s) =

@@ -3,29 +3,31 @@
 use crate::chain::COMMIT_NAMESPACE;
 use crate::journal::Journal;
 use crate::limits::LATE_CLOSINGS_MAX;
-use crate::node::Node;
+use crate::node::Guardian;
 use crate::proposal::ProposalId;
 use crate::roster::Epoch;
 use crate::statement::{Body, Closing, Statement};
 use crate::{Lane, Result};
 
-impl Node {
+impl Guardian<'_> {
     /// Signs the closings that this guardian owes for epochs whose commits it already holds.
     pub(super) fn close_past_epochs(&mut self, journal: &mut Journal) -> Result<()> {
         let (mut owes, pulls) = (false, self.net.expects(journal, Lane::Main));
-        for number in self.keeper.record(journal.id)?.guardian.next_closing..journal.epoch.number {
+        for number in
+            self.home.keeper.record(journal.id)?.guardian.next_closing..journal.epoch.number
+        {
             // Trying every epoch after each run would make a long catch-up quadratic. They are all
             // tried when the pull ends, and the last one always is, so a flood cannot put it off.
             if owes && pulls && number + 1 < journal.epoch.number {
                 continue;
             }
-            let epoch = journal.epoch_at(&mut self.rows, number)?;
-            if self.keeper.record(journal.id)?.guardian_in(&epoch.circle).is_some() {
-                let won = journal.winner(&mut self.rows, number)?.id();
+            let epoch = journal.epoch_at(&mut self.home.rows, number)?;
+            if self.home.keeper.record(journal.id)?.guardian_in(&epoch.circle).is_some() {
+                let won = journal.winner(&mut self.home.rows, number)?.id();
                 self.close_epoch(journal, &epoch, won)?;
-                owes = self.keeper.record(journal.id)?.guardian.next_closing <= number;
+                owes = self.home.keeper.record(journal.id)?.guardian.next_closing <= number;
             } else if !owes {
-                self.keeper.record_mut(journal.id)?.guardian.next_closing = number + 1;
+                self.home.keeper.record_mut(journal.id)?.guardian.next_closing = number + 1;
             }
         }
         Ok(())
@@ -33,10 +35,10 @@ impl Node {
 
     /// The next epoch, if this guardian has closed the current one.
     pub(super) fn decided(&mut self, journal: &Journal) -> Result<Option<Epoch>> {
-        let closing = self.keeper.record(journal.id)?.guardian.closing.as_ref();
+        let closing = self.home.keeper.record(journal.id)?.guardian.closing.as_ref();
         let closing = closing.filter(|statement| statement.epoch == journal.epoch.number);
         let Some(closing) = closing.and_then(Statement::closing) else { return Ok(None) };
-        let poll = journal.poll(&mut self.rows)?;
+        let poll = journal.poll(&mut self.home.rows)?;
         Ok(poll.proposal(closing.proposal).and_then(|proposal| journal.epoch.follow(proposal).ok()))
     }
 
@@ -47,31 +49,33 @@ impl Node {
         epoch: &Epoch,
         proposal: ProposalId,
     ) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let Some(me) = record.guardian_in(&epoch.circle) else { return Ok(()) };
         let (mut vouched, earlier) = (record.guardian.held.clone(), &record.guardian.earlier);
         vouched.extend(earlier.held.iter().filter(|_| earlier.seats.contains(&me.1)));
-        let Some(taken_over) = self.closings_to_take_over(journal, epoch.number)? else {
+        let Some(taken_over) = self.net.closings_to_take_over(self.home, journal, epoch.number)?
+        else {
             // Once the commit exists, this closing is awaited only if the others fall short.
-            let is_awaited =
-                epoch.number == journal.epoch.number || self.lacks_closings(journal)?;
-            return if is_awaited { self.fetch_closed(journal) } else { Ok(()) };
+            let is_awaited = epoch.number == journal.epoch.number
+                || self.net.lacks_closings(self.home, journal)?;
+            return if is_awaited { self.net.fetch_closed(self.home, journal) } else { Ok(()) };
         };
-        if journal.has_unproven_gap(&mut self.rows)? {
-            return self.fetch_closed(journal);
+        if journal.has_unproven_gap(&mut self.home.rows)? {
+            return self.net.fetch_closed(self.home, journal);
         }
-        let Some(heads) = journal.heads_to_close(&mut self.rows, epoch, &taken_over, &vouched)?
+        let Some(heads) =
+            journal.heads_to_close(&mut self.home.rows, epoch, &taken_over, &vouched)?
         else {
             return Ok(());
         };
-        let deal = self.deal_at(journal, epoch.dealt)?;
-        let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(()) };
+        let deal = self.home.deal_at(journal, epoch.dealt)?;
+        let Some(share) = self.home.open_share(journal.id, &deal, me) else { return Ok(()) };
         self.hand_over(journal, epoch, proposal, (me.1, &share))?;
         let share = share.sign(COMMIT_NAMESPACE, &epoch.commit_message(proposal));
         let closing = Closing { proposal, share, heads: heads.clone() };
-        let statement = self.say(journal, me.1, epoch.number, Body::Closing(closing))?;
+        let statement = self.home.say(journal, me.1, epoch.number, Body::Closing(closing))?;
         let late_closings = self.closings_still_needed(journal)?;
-        let guardian = &mut self.keeper.record_mut(journal.id)?.guardian;
+        let guardian = &mut self.home.keeper.record_mut(journal.id)?.guardian;
         guardian.held = heads;
         if !guardian.earlier.seats.contains(&me.1) {
             // Its earlier seats close only epochs before this one.
@@ -86,9 +90,9 @@ impl Node {
     /// The closings in the vault without which a take-over may fall short, because the commit's
     /// own name facts that are not here.
     fn closings_still_needed(&mut self, journal: &Journal) -> Result<Vec<Statement>> {
-        let (guardian, mut needed) = (&self.keeper.record(journal.id)?.guardian, Vec::new());
+        let (guardian, mut needed) = (&self.home.keeper.record(journal.id)?.guardian, Vec::new());
         for closing in guardian.late_closings.iter().chain(&guardian.closing) {
-            if !journal.lacking_of_commit(&mut self.rows, closing.epoch + 1)?.is_empty() {
+            if !journal.lacking_of_commit(&mut self.home.rows, closing.epoch + 1)?.is_empty() {
                 needed.push(closing.clone());
             }
         }

@@ -3,7 +3,7 @@
 use crate::crypto::threshold::Share;
 use crate::journal::Journal;
 use crate::limits::KEY_SHARES_PAGE_MAX;
-use crate::node::Node;
+use crate::node::Guardian;
 use crate::node::shares::{Label, encode_peppered, handover_context, key_shares_context};
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::Epoch;
@@ -11,7 +11,7 @@ use crate::rows::Table;
 use crate::statement::{Body, Kind, Slot};
 use crate::{Result, SeatKey};
 
-impl Node {
+impl Guardian<'_> {
     /// Gives the key shares of every epoch so far, and of the one that is decided.
     pub(super) fn give_key_shares(
         &mut self,
@@ -19,7 +19,7 @@ impl Node {
         decided: Option<&Epoch>,
     ) -> Result<()> {
         for number in journal.root.local.shared..journal.root.chain {
-            let epoch = journal.epoch_at(&mut self.rows, number)?;
+            let epoch = journal.epoch_at(&mut self.home.rows, number)?;
             self.share_epoch(journal, &epoch)?;
             journal.root.local.shared = number + 1;
             journal.dirty = true;
@@ -40,23 +40,25 @@ impl Node {
         won: ProposalId,
         (seat, share): (SeatKey, &Share),
     ) -> Result<()> {
-        if journal.item(&mut self.rows, Slot::new(epoch.number, Kind::Handover, seat, 0))?.is_some()
+        if journal
+            .item(&mut self.home.rows, Slot::new(epoch.number, Kind::Handover, seat, 0))?
+            .is_some()
         {
             return Ok(());
         }
         let proposal = match epoch.number < journal.epoch.number {
-            true => Some(journal.winner(&mut self.rows, epoch.number)?),
-            false => journal.poll(&mut self.rows)?.proposals.remove(&won),
+            true => Some(journal.winner(&mut self.home.rows, epoch.number)?),
+            false => journal.poll(&mut self.home.rows)?.proposals.remove(&won),
         };
         let Some(Change::Deal { deal, .. }) = proposal.as_ref().and_then(Proposal::change) else {
             return Ok(());
         };
         let label = Label::Wrap(epoch.number + 1);
-        let to = (label.namespace(), &self.key_message(journal, label)?[..]);
-        let plain = encode_peppered(share, self.pepper(journal, epoch, seat)?.as_ref());
+        let to = (label.namespace(), &self.home.key_message(journal, label)?[..]);
+        let plain = encode_peppered(share, self.home.pepper(journal, epoch, seat)?.as_ref());
         let context = handover_context(journal.id, seat);
-        if let Some(locked) = deal.group.lock(&mut self.rng, to, &context, &plain) {
-            self.say(journal, seat, epoch.number, Body::Handover(locked))?;
+        if let Some(locked) = deal.group.lock(&mut self.home.rng, to, &context, &plain) {
+            self.home.say(journal, seat, epoch.number, Body::Handover(locked))?;
         }
         Ok(())
     }
@@ -69,25 +71,30 @@ impl Node {
             return Ok(());
         }
         // The last deal that it has looked at.
-        let seen = self.rows.get::<u64>(&row)?.unwrap_or(0);
+        let seen = self.home.rows.get::<u64>(&row)?.unwrap_or(0);
         while dealt > seen || (dealt == journal.epoch.dealt && !journal.root.leavers_free) {
-            let old = journal.epoch_at(&mut self.rows, dealt - 1)?;
-            if let Some(me) = self.keeper.record(journal.id)?.guardian_in(&old.circle)
+            let old = journal.epoch_at(&mut self.home.rows, dealt - 1)?;
+            if let Some(me) = self.home.keeper.record(journal.id)?.guardian_in(&old.circle)
                 && let slot = Slot::new(old.number, Kind::Handover, me.1, 0)
-                && journal.item(&mut self.rows, slot)?.is_none()
-                && let deal = self.deal_at(journal, old.dealt)?
-                && let Some(share) = self.open_share(journal.id, &deal, me)
+                && journal.item(&mut self.home.rows, slot)?.is_none()
+                && let deal = self.home.deal_at(journal, old.dealt)?
+                && let Some(share) = self.home.open_share(journal.id, &deal, me)
             {
-                let won = journal.winner(&mut self.rows, old.number)?.id();
+                let won = journal.winner(&mut self.home.rows, old.number)?.id();
                 self.hand_over(journal, &old, won, (me.1, &share))?;
             }
             dealt = old.dealt;
         }
-        if seen < journal.epoch.dealt { self.rows.put(&row, &journal.epoch.dealt) } else { Ok(()) }
+        if seen < journal.epoch.dealt {
+            self.home.rows.put(&row, &journal.epoch.dealt)
+        } else {
+            Ok(())
+        }
     }
 
     fn share_epoch(&mut self, journal: &mut Journal, epoch: &Epoch) -> Result<()> {
-        let Some((index, seat)) = self.keeper.record(journal.id)?.guardian_in(&epoch.circle) else {
+        let Some((index, seat)) = self.home.keeper.record(journal.id)?.guardian_in(&epoch.circle)
+        else {
             return Ok(());
         };
         // A device that is new, or meets a new group, needs every key since the deal.
@@ -99,30 +106,34 @@ impl Node {
         }
         for (page, labels) in (0..).zip(labels.chunks(KEY_SHARES_PAGE_MAX)) {
             if journal
-                .item(&mut self.rows, Slot::new(epoch.number, Kind::KeyShares, seat, page))?
+                .item(&mut self.home.rows, Slot::new(epoch.number, Kind::KeyShares, seat, page))?
                 .is_some()
             {
                 continue;
             }
-            let deal = self.deal_at(journal, epoch.dealt)?;
-            let Some(share) = self.open_share(journal.id, &deal, (index, seat)) else { break };
+            let deal = self.home.deal_at(journal, epoch.dealt)?;
+            let Some(share) = self.home.open_share(journal.id, &deal, (index, seat)) else { break };
             let mut partials = Vec::new();
             for &label in labels {
                 let own = label == Label::Data(epoch.number);
-                let message = if own { epoch.state.0 } else { self.key_message(journal, label)? };
+                let message =
+                    if own { epoch.state.0 } else { self.home.key_message(journal, label)? };
                 partials.push((label, share.sign(label.namespace(), &message)));
             }
-            let pepper = self.pepper(journal, epoch, seat)?;
+            let pepper = self.home.pepper(journal, epoch, seat)?;
             let context = key_shares_context(journal.id, seat, epoch.number);
             let sealed = epoch.devices.iter().filter_map(|device| {
                 let count =
                     if needs_all(device.joined) { partials.len() } else { usize::from(page == 0) };
                 let plain =
                     (count > 0).then(|| encode_peppered(&partials[..count], pepper.as_ref()))?;
-                Some((device.seat.key, device.seat.seal.seal(&mut self.rng, &context, &plain)?))
+                Some((
+                    device.seat.key,
+                    device.seat.seal.seal(&mut self.home.rng, &context, &plain)?,
+                ))
             });
             let body = Body::KeyShares { page, sealed: sealed.collect() };
-            self.say(journal, seat, epoch.number, body)?;
+            self.home.say(journal, seat, epoch.number, body)?;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
+use crate::node::Guardian;
 use crate::node::Node;
 use crate::node::questions::UNTIMED;
 use crate::node::record::{GuardianRecord, Record};
@@ -16,32 +17,36 @@ impl Node {
     /// until the new guardians have taken over. A phone that is only a friend promises nothing, so
     /// it leaves at once and tells nobody.
     pub fn resign(&mut self, journal: JournalId) -> Result<()> {
-        let record = self.keeper.record(journal)?;
+        let record = self.home.keeper.record(journal)?;
         if record.role == Role::Device {
             let why = "a device cannot resign; another device can remove it";
             return Err(Error::Refused(why.into()));
         }
         if record.retired {
-            return self.keeper.record_mut(journal).map(Record::retire);
+            return self.home.keeper.record_mut(journal).map(Record::retire);
         }
-        self.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(UNTIMED);
-        self.speak_up(journal)?;
-        self.due.insert(journal);
+        self.home.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(UNTIMED);
+        self.guardian().speak_up(journal)?;
+        self.home.due.insert(journal);
         Ok(())
     }
+}
 
+impl Guardian<'_> {
     /// Starts a notice once a peer is there to hear of it, so that none runs out unheard. A phone
     /// that has confirmed no seat, or whose mailboxes know of none, has nobody to tell. It begins
     /// again if it gets one.
     pub(in crate::node) fn start_notice(&mut self, journal: &Journal) -> Result<()> {
-        let (id, record) = (journal.id, self.keeper.record(journal.id)?);
-        let is_seatless = (journal.root.chain >= record.chain || self.is_turned_away(id))
+        let (id, record) = (journal.id, self.home.keeper.record(journal.id)?);
+        let is_seatless = (journal.root.chain >= record.chain
+            || self.net.is_turned_away(self.home, id))
             && record.seat_in(&journal.epoch).is_none();
         let is_seatless = is_seatless && (record.version == 0 || self.net.is_denied(id));
         if record.guardian.resigned_until_s == Some(UNTIMED)
             && (is_seatless || (self.is_heard(id)? && self.net.is_in_touch(id)))
         {
-            self.keeper.record_mut(id)?.guardian.resigned_until_s = Some(self.end_of_wait(GRACE_S));
+            self.home.keeper.record_mut(id)?.guardian.resigned_until_s =
+                Some(self.home.end_of_wait(GRACE_S));
         }
         Ok(())
     }
@@ -53,21 +58,21 @@ impl Node {
         journal: &Journal,
         seat: SeatKey,
     ) -> Result<Option<u64>> {
-        let until_s = self.keeper.record(journal.id)?.guardian.resigned_until_s;
+        let until_s = self.home.keeper.record(journal.id)?.guardian.resigned_until_s;
         let Some(until_s) = until_s.filter(|until_s| *until_s != UNTIMED) else {
             return Ok(until_s);
         };
-        let own = journal.stances(&mut self.rows)?.into_iter().find(|(by, _)| *by == seat);
+        let own = journal.stances(&mut self.home.rows)?.into_iter().find(|(by, _)| *by == seat);
         let said_s =
             own.and_then(|(_, stance)| stance.resigned_until_s).filter(|at_s| *at_s != UNTIMED);
-        Ok(said_s.or(Some(self.wall_of(until_s))))
+        Ok(said_s.or(Some(self.home.wall_of(until_s))))
     }
 
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.keeper.record(journal.id)?.retired || !self.is_free(journal)? {
+        if self.home.keeper.record(journal.id)?.retired || !self.is_free(journal)? {
             return Ok(());
         }
-        let record = self.keeper.record_mut(journal.id)?;
+        let record = self.home.keeper.record_mut(journal.id)?;
         record.retire();
         (record.unseated, record.contacts) = (None, Vec::new());
         record.guardian = GuardianRecord::default();
@@ -77,26 +82,26 @@ impl Node {
             if journal.root.number != 0 {
                 self.keep_only_commits(journal)?;
             }
-            self.due.extend(self.own_journal());
+            self.home.due.extend(self.home.own_journal());
         } else {
-            self.forget_admitted(journal)?;
+            self.home.forget_admitted(journal)?;
             // The seats that it holds for others end with this one.
-            self.due.extend(self.journals());
+            self.home.due.extend(self.home.journals());
         }
-        self.review_access(journal)
+        self.net.review_access(self.home, journal)
     }
 
     /// Drops every fact and statement of the journal.
     pub(in crate::node) fn keep_only_commits(&mut self, journal: &mut Journal) -> Result<()> {
-        let (old, new) = (journal.root.number, self.totals.allocate());
-        let rebuilt = Journal::rebuild(&mut self.rows, old, new, Kept::COMMITS)?;
+        let (old, new) = (journal.root.number, self.home.totals.allocate());
+        let rebuilt = Journal::rebuild(&mut self.home.rows, old, new, Kept::COMMITS)?;
         *journal = rebuilt.unwrap_or_else(|| Journal::empty(journal.id));
         Ok(())
     }
 
     /// Whether this phone has no seat or has given it up, and nobody counts on its keys or facts.
     fn is_free(&mut self, journal: &Journal) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let notice = record.guardian.resigned_until_s;
         let stays = journal.root.chain == 0
             || record.unseated.is_some()
@@ -109,15 +114,16 @@ impl Node {
         }
         let is_relieved = !self.has_been_replaced(journal)? || self.is_relieved(journal)?;
         let Some(until_s) = notice.filter(|_| stays) else { return Ok(is_relieved) };
-        let is_over = self.has_waited(journal.id, until_s);
-        let is_long_over = is_over && self.has_waited(journal.id, until_s.saturating_add(GRACE_S));
+        let is_over = self.net.has_waited(self.home, journal.id, until_s);
+        let is_long_over =
+            is_over && self.net.has_waited(self.home, journal.id, until_s.saturating_add(GRACE_S));
 
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         // A guardian change may have given such a key a seat since this phone last heard. It has
         // confirmed none if it has never said anything.
         let (mut may_be_seated, has_spoken) = (false, record.version > 0);
         for key in &record.seats {
-            may_be_seated |= has_spoken && !journal.was_seated(&mut self.rows, *key)?;
+            may_be_seated |= has_spoken && !journal.was_seated(&mut self.home.rows, *key)?;
         }
         // A genesis needs no word of its guardians.
         let may_be_founded = journal.root.chain == 0
@@ -134,14 +140,15 @@ impl Node {
 
     /// Whether a guardian change has ended a guardian's seat of this phone.
     fn has_been_replaced(&mut self, journal: &Journal) -> Result<bool> {
-        let (role, phone) = (self.keeper.record(journal.id)?.role, self.keeper.phone().public());
+        let (role, phone) =
+            (self.home.keeper.record(journal.id)?.role, self.home.keeper.phone().public());
         let mut dealt = journal.epoch.dealt;
         while dealt > 0 && role != Role::Device {
-            let leavers = journal.epoch_at(&mut self.rows, dealt)?.leavers;
+            let leavers = journal.epoch_at(&mut self.home.rows, dealt)?.leavers;
             if leavers.iter().any(|seat| seat.phone().0 == phone) {
                 return Ok(true);
             }
-            dealt = journal.epoch_at(&mut self.rows, dealt - 1)?.dealt;
+            dealt = journal.epoch_at(&mut self.home.rows, dealt - 1)?.dealt;
         }
         Ok(false)
     }
@@ -151,13 +158,13 @@ impl Node {
         if journal.root.leavers_free {
             return Ok(true);
         }
-        let free_at_s = self.keeper.record(journal.id)?.guardian.free_at_s;
+        let free_at_s = self.home.keeper.record(journal.id)?.guardian.free_at_s;
         // The days of an earlier guardian change count for nothing in a later one.
-        let due_s = (journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum())
-            .then(|| free_at_s.unwrap_or(self.end_of_wait(GRACE_S)));
+        let due_s = (journal.taken_over_count(&mut self.home.rows)? >= journal.epoch.quorum())
+            .then(|| free_at_s.unwrap_or(self.home.end_of_wait(GRACE_S)));
         if due_s != free_at_s {
-            self.keeper.record_mut(journal.id)?.guardian.free_at_s = due_s;
+            self.home.keeper.record_mut(journal.id)?.guardian.free_at_s = due_s;
         }
-        Ok(due_s.is_some_and(|at_s| self.has_waited(journal.id, at_s)))
+        Ok(due_s.is_some_and(|at_s| self.net.has_waited(self.home, journal.id, at_s)))
     }
 }

@@ -11,14 +11,14 @@ mod stance;
 mod vote;
 mod waits;
 
-use super::Node;
 use crate::journal::Journal;
+use crate::node::Guardian;
 use crate::{Result, Role};
 
-impl Node {
+impl Guardian<'_> {
     /// A guardian's duties. It has fetched, and holds all that it has vouched for.
     pub(super) fn guard(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if journal.root.chain == 0 || record.retired || record.role == Role::Device {
             return Ok(());
         }
@@ -31,7 +31,7 @@ impl Node {
             self.publish_waits(journal)?;
             self.confirm_deals(journal)?;
             self.vote(journal)?;
-            journal.try_commit(&mut self.rows)?;
+            journal.try_commit(&mut self.home.rows)?;
             if journal.epoch.has_ended() {
                 return Ok(());
             }
@@ -42,6 +42,6 @@ impl Node {
         let decided = self.decided(journal)?;
         self.give_key_shares(journal, decided.as_ref())?;
         self.give_receipts(journal, decided.as_ref())?;
-        self.prove(journal)
+        self.home.prove(journal)
     }
 }

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
-use crate::node::Node;
+use crate::node::Guardian;
+use crate::node::Home;
 use crate::rows::{RowKey, Table};
 use crate::{LogId, Result};
 
@@ -22,14 +23,14 @@ struct Pending {
     is_overdue: bool,
 }
 
-impl Node {
+impl Guardian<'_> {
     /// Notes that a peer has just called the saves from these `positions` on pending.
     pub(in crate::node) fn note_pending(
         &mut self,
         journal: &Journal,
         positions: &[(LogId, u64)],
     ) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if positions.is_empty()
             || !record.behind
             || record.guardian_in(&journal.epoch.circle).is_none()
@@ -37,7 +38,7 @@ impl Node {
             return Ok(());
         }
         let row = row(journal);
-        let mut pending = self.rows.get::<Pending>(&row)?.unwrap_or_default();
+        let mut pending = self.home.rows.get::<Pending>(&row)?.unwrap_or_default();
         let before = (pending.logs.clone(), pending.is_overdue);
         pending.logs.retain(|log, _| journal.epoch.has_device(log.seat));
         for &(log, seq) in positions {
@@ -45,28 +46,34 @@ impl Node {
                 // A mailbox that has missed some receipts says a lower position.
                 Some(&(known, _)) if known > seq => {}
                 Some(&(known, due_s)) if known == seq => {
-                    pending.is_overdue |= self.has_waited(journal.id, due_s);
+                    pending.is_overdue |= self.net.has_waited(self.home, journal.id, due_s);
                 }
                 None if pending.logs.len() >= HEADS_MAX => {}
-                _ => _ = pending.logs.insert(log, (seq, self.end_of_wait(PATIENCE_S))),
+                _ => _ = pending.logs.insert(log, (seq, self.home.end_of_wait(PATIENCE_S))),
             }
         }
         if (&pending.logs, pending.is_overdue) != (&before.0, before.1) {
-            self.keeper.keep_clock();
-            self.due.insert(journal.id);
-            self.rows.put(&row, &pending)?;
+            self.home.keeper.keep_clock();
+            self.home.due.insert(journal.id);
+            self.home.rows.put(&row, &pending)?;
         }
         Ok(())
-    }
-
-    pub(super) fn has_overdue_save(&mut self, journal: &Journal) -> Result<bool> {
-        Ok(self.rows.get::<Pending>(&row(journal))?.is_some_and(|it| it.is_overdue))
     }
 
     /// Call it when the phone has caught up.
     pub(in crate::node) fn forget_pending(&mut self, journal: &Journal) -> Result<()> {
         let row = row(journal);
-        if self.rows.get::<Pending>(&row)?.is_some() { self.rows.delete(&row) } else { Ok(()) }
+        if self.home.rows.get::<Pending>(&row)?.is_some() {
+            self.home.rows.delete(&row)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Home {
+    pub(super) fn has_overdue_save(&mut self, journal: &Journal) -> Result<bool> {
+        Ok(self.rows.get::<Pending>(&row(journal))?.is_some_and(|it| it.is_overdue))
     }
 }
 

@@ -1,13 +1,13 @@
 //! A guardian's receipts (R3).
 
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Guardian;
 use crate::node::record::advance;
 use crate::roster::Epoch;
 use crate::statement::{Body, Kind, Slot};
 use crate::{Lane, Result};
 
-impl Node {
+impl Guardian<'_> {
     /// Signs a receipt for each lane in which it holds more than it has said.
     ///
     /// Once it has closed the epoch, `decided` is the next one and the receipt is given there. It
@@ -17,7 +17,7 @@ impl Node {
         journal: &mut Journal,
         decided: Option<&Epoch>,
     ) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let Some((index, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         let number = journal.epoch.number + u64::from(decided.is_some());
         if number < record.guardian.next_closing
@@ -28,22 +28,22 @@ impl Node {
         for lane in [Lane::Main, Lane::Bulk] {
             let tips = || journal.live_branches().filter(|(_, branch)| branch.tip.log.lane == lane);
             if tips().all(|(tip, _)| journal.root.covers[index].has(tip))
-                || self.delays_receipt(journal, lane)
+                || self.net.delays_receipt(self.home, journal, lane)
             {
                 continue;
             }
-            if journal.has_unproven_gap(&mut self.rows)? {
+            if journal.has_unproven_gap(&mut self.home.rows)? {
                 // What the last closings name includes the heads of each release.
-                return self.fetch_closed(journal);
+                return self.net.fetch_closed(self.home, journal);
             }
             let heads: Vec<_> = tips().map(|(_, branch)| branch.tip).collect();
             let body = Body::Receipt { lane, heads: heads.clone() };
             let slot = Slot::new(number, Kind::Receipt, seat, lane as u64);
             if decided.is_none()
-                || journal.statement(&mut self.rows, slot)?.is_none_or(|s| s.body != body)
+                || journal.statement(&mut self.home.rows, slot)?.is_none_or(|s| s.body != body)
             {
-                self.say(journal, seat, number, body)?;
-                advance(&mut self.keeper.record_mut(journal.id)?.guardian.held, &heads);
+                self.home.say(journal, seat, number, body)?;
+                advance(&mut self.home.keeper.record_mut(journal.id)?.guardian.held, &heads);
             }
         }
         Ok(())

@@ -3,26 +3,26 @@
 use crate::agreement::{Known, Vote};
 use crate::journal::{Journal, Poll};
 use crate::limits::APPROVALS_MAX;
-use crate::node::Node;
+use crate::node::Guardian;
 use crate::proposal::{Change, ProposalId};
 use crate::statement::{Body, Statement};
 use crate::sync::disowning;
 use crate::wire::Seating;
 use crate::{Result, SeatKey};
 
-impl Node {
+impl Guardian<'_> {
     pub(super) fn vote(&mut self, journal: &mut Journal) -> Result<()> {
-        let (record, number) = (self.keeper.record(journal.id)?, journal.epoch.number);
+        let (record, number) = (self.home.keeper.record(journal.id)?, journal.epoch.number);
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         if record.guardian.next_closing > number {
             return Ok(());
         }
-        let mut poll = journal.poll(&mut self.rows)?;
-        if poll.proposals.is_empty() || self.awaits_mailbox(journal.id) {
+        let mut poll = journal.poll(&mut self.home.rows)?;
+        if poll.proposals.is_empty() || self.net.awaits_mailbox(self.home, journal.id) {
             return Ok(());
         }
         // Its own vote comes from the vault, never from the store.
-        let before = match &self.keeper.record(journal.id)?.guardian.vote {
+        let before = match &self.home.keeper.record(journal.id)?.guardian.vote {
             Some(Statement { epoch, body: Body::Vote { approved, vote }, .. })
                 if *epoch == number =>
             {
@@ -44,12 +44,12 @@ impl Node {
             approved: poll.approvers.iter().filter(|(_, by)| *by == seat).map(|(id, _)| *id).max(),
         });
         if (&approved, vote) != (&before.0, before.1) {
-            let statement = self.say(journal, seat, number, Body::Vote { approved, vote })?;
-            self.keeper.record_mut(journal.id)?.guardian.vote = Some(statement);
+            let statement = self.home.say(journal, seat, number, Body::Vote { approved, vote })?;
+            self.home.keeper.record_mut(journal.id)?.guardian.vote = Some(statement);
         }
         match decision {
             // What arrives after its closing counts only once the commit exists, wakes from now.
-            Some(_) if self.awaits_fetch(journal.id) => Ok(()),
+            Some(_) if self.net.awaits_fetch(self.home, journal.id) => Ok(()),
             Some(proposal) => self.close_epoch(journal, &journal.epoch.clone(), proposal),
             None => Ok(()),
         }
@@ -58,10 +58,10 @@ impl Node {
     /// Says that it is ready for each proposed deal whose share is good and whose heads it holds.
     /// A newcomer that has resigned says that it is not, and so does a guardian whose share does not open.
     pub(in crate::node) fn confirm_deals(&mut self, journal: &mut Journal) -> Result<()> {
-        let (poll, epoch) = (journal.poll(&mut self.rows)?, journal.epoch.number);
+        let (poll, epoch) = (journal.poll(&mut self.home.rows)?, journal.epoch.number);
         for (id, proposal) in &poll.proposals {
             let Some(Change::Deal { circle, deal, heads }) = proposal.change() else { continue };
-            let record = self.keeper.record(journal.id)?;
+            let record = self.home.keeper.record(journal.id)?;
             let Some((index, seat)) = record.guardian_in(circle) else { continue };
             let is_fresh = record.unseated == Some(seat);
             if record.guardian.resigned_until_s.is_some() && journal.epoch.seat(seat).is_none() {
@@ -72,18 +72,18 @@ impl Node {
                 continue;
             }
             // The change can win without this guardian's word.
-            self.keep_seal_key(journal, deal, index);
-            let Some(share) = self.open_share(journal.id, deal, (index, seat)) else {
+            self.home.keep_seal_key(journal, deal, index);
+            let Some(share) = self.home.open_share(journal.id, deal, (index, seat)) else {
                 if journal.epoch.circle.guardian(seat).is_some() && !journal.is_revoked(seat) {
                     self.say_unready(journal, seat, *id)?;
                 }
                 continue;
             };
             if (is_fresh || self.holds_all_vouched(journal)?)
-                && journal.find_all(&mut self.rows, heads)?.is_some()
+                && journal.find_all(&mut self.home.rows, heads)?.is_some()
                 && deal.group.check_share(index, &share)
             {
-                self.say(journal, seat, epoch, Body::Ready(*id))?;
+                self.home.say(journal, seat, epoch, Body::Ready(*id))?;
             }
         }
         Ok(())
@@ -92,8 +92,8 @@ impl Node {
     fn say_unready(&mut self, journal: &mut Journal, seat: SeatKey, id: ProposalId) -> Result<()> {
         let change = Some((journal.epoch.number, id));
         let statement = disowning(&Seating { journal: journal.id, seat, change });
-        let statement = statement.sign(journal.id, self.keeper.phone());
-        journal.keep_statement(&mut self.rows, &statement).map(drop)
+        let statement = statement.sign(journal.id, self.home.keeper.phone());
+        journal.keep_statement(&mut self.home.rows, &statement).map(drop)
     }
 
     /// Adds the devices' proposals that this guardian may now approve (R6, R12).
@@ -110,14 +110,18 @@ impl Node {
         for (id, proposal) in poll.proposals.iter().rev() {
             let Some(change) = proposal.change() else { continue };
             let wanted = match proposal.question() {
-                Some(question) => {
-                    self.keeper.record(journal.id)?.guardian.answers.contains(&(question, true))
-                }
+                Some(question) => self
+                    .home
+                    .keeper
+                    .record(journal.id)?
+                    .guardian
+                    .answers
+                    .contains(&(question, true)),
                 // Half of the quota is kept for what people approve.
                 None => {
-                    let quota = self.quota().for_proposal(proposal, poll);
-                    (self.has_room_for(journal, change)
-                        || quota.may_approve_unasked(journal, &self.rows))
+                    let quota = self.home.quota().for_proposal(proposal, poll);
+                    (self.home.has_room_for(journal, change)
+                        || quota.may_approve_unasked(journal, &self.home.rows))
                         && eligible.is_empty()
                         && approved.len() < APPROVALS_MAX / 2
                 }

@@ -30,11 +30,11 @@ pub(super) struct Guardian {
 
 impl Guardian {
     pub fn new(node: &mut Node, journal: &mut Journal) -> Result<Option<Self>> {
-        let record = node.keeper.record(journal.id)?.clone();
+        let record = node.home.keeper.record(journal.id)?.clone();
         let Some(me) = record.guardian_in(&journal.epoch.circle) else { return Ok(None) };
-        let deal = node.deal_at(journal, journal.epoch.dealt)?;
-        let stance = journal.stances(&mut node.rows)?.into_iter().find(|(by, _)| *by == me.1);
-        Ok(node.open_share(journal.id, &deal, me).map(|share| Self {
+        let deal = node.home.deal_at(journal, journal.epoch.dealt)?;
+        let stance = journal.stances(&mut node.home.rows)?.into_iter().find(|(by, _)| *by == me.1);
+        Ok(node.home.open_share(journal.id, &deal, me).map(|share| Self {
             share,
             vote: record.guardian.vote,
             stance: stance.map(|(_, stance)| stance).unwrap_or_default(),

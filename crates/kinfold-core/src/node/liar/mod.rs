@@ -36,13 +36,13 @@ impl Liar {
     /// The node must never sign for that seat again.
     pub fn turn(node: &mut Node, journal: JournalId, seed: [u8; 32]) -> Result<Option<Self>> {
         node.with(journal, |node, journal| {
-            let record = node.keeper.record(journal.id)?.clone();
+            let record = node.home.keeper.record(journal.id)?.clone();
             let seat = record.seat_in(&journal.epoch).filter(|_| !record.behind);
             let Some((role, seat)) = seat else {
                 return Ok(None);
             };
-            let secret = node.keeper.secret(seat)?.clone();
-            let phone = PeerKey(node.keeper.phone().public());
+            let secret = node.home.keeper.secret(seat)?.clone();
+            let phone = PeerKey(node.home.keeper.phone().public());
             let part = match role {
                 Role::Device => Some(Part::Thief(Thief::default())),
                 Role::Guardian => Guardian::new(node, journal)?.map(Box::new).map(Part::Guardian),
@@ -68,8 +68,10 @@ impl Liar {
     pub fn lie(&mut self, replica: &mut Node) -> Result<Lie> {
         replica.with(self.pen.journal, |node, journal| {
             let told = match &mut self.part {
-                Part::Thief(thief) => thief.lie(&mut self.pen, &mut node.rows, journal)?,
-                Part::Guardian(guardian) => guardian.lie(&mut self.pen, &mut node.rows, journal)?,
+                Part::Thief(thief) => thief.lie(&mut self.pen, &mut node.home.rows, journal)?,
+                Part::Guardian(guardian) => {
+                    guardian.lie(&mut self.pen, &mut node.home.rows, journal)?
+                }
             };
             Ok(Lie::new(journal, told))
         })

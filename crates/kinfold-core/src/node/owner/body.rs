@@ -6,7 +6,7 @@ use crate::crypto::DataKey;
 use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::proposal::Span;
 use crate::{Head, JournalId, Key, LogId, Result};
 
@@ -137,7 +137,7 @@ pub(super) fn decode_end(rest: &[u8]) -> Option<(Option<Dismissed>, Option<Head>
     (logs.len() <= DISMISSED_MAX).then_some((Some(logs), original))
 }
 
-impl Node {
+impl Owner<'_> {
     /// The plaintext of the fact at `place`, unless it was dropped or does not open.
     pub(super) fn plaintext(&mut self, journal: &Journal, place: Place) -> Result<Option<Vec<u8>>> {
         let run = self.take_run_at(journal, place)?;

@@ -4,6 +4,8 @@
 use super::survey::{Finds, Survey};
 use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
+use crate::node::Home;
+use crate::node::Owner;
 use crate::node::record::Intent;
 use crate::node::{DAY_S, Node};
 use crate::proposal::{Change, Compaction, Motion, Proposal};
@@ -26,51 +28,55 @@ impl Node {
     /// whole index.
     pub fn space(&mut self) -> Result<Space> {
         self.reading(|node, journal| {
-            let Finds { reclaimable_bytes, unnamed_bytes, .. } = node.survey(journal)?.finds;
+            let Finds { reclaimable_bytes, unnamed_bytes, .. } =
+                node.owner().survey(journal)?.finds;
             let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
             Ok(Space {
                 used_bytes: journal.root.bytes,
-                quota_bytes: node.config.limits.journal_bytes_max,
+                quota_bytes: node.home.config.limits.journal_bytes_max,
                 reclaimable_bytes,
                 waiting_bytes: reclaimable_bytes - unnamed_bytes.unwrap_or(0),
                 release_s: node.first_date(journal, waiting)?,
             })
         })
     }
+}
 
+impl Owner<'_> {
     /// A compaction for which the guardians' people will be asked.
     pub(super) fn asked_compaction(&mut self, journal: &Journal) -> Result<Compaction> {
-        let (survey, named) = (self.survey(journal)?, self.named_by_waiting(journal, true)?);
+        let (survey, named) = (self.survey(journal)?, self.home.named_by_waiting(journal, true)?);
         self.plan_compaction(journal, &survey, &named, Compaction::ASKED)
     }
 
     pub(in crate::node) fn is_space_low(&self, journal: &Journal) -> bool {
-        journal.root.bytes >= self.config.limits.journal_bytes_max / 5 * 4
+        journal.root.bytes >= self.home.config.limits.journal_bytes_max / 5 * 4
     }
 
     /// Warns once a day while the journal is four fifths full.
     pub(super) fn warn_of_space(&mut self, journal: &mut Journal) {
-        let (used_bytes, quota_bytes) = (journal.root.bytes, self.config.limits.journal_bytes_max);
+        let (used_bytes, quota_bytes) =
+            (journal.root.bytes, self.home.config.limits.journal_bytes_max);
         let is_low = self.is_space_low(journal);
-        let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.steady_s());
+        let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.home.steady_s());
         if is_low && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S) {
             (*warned_s, journal.dirty) = (Some(now_s), true);
-            self.emit(Event::SpaceLow { used_bytes, quota_bytes });
+            self.home.emit(Event::SpaceLow { used_bytes, quota_bytes });
         }
     }
 
     /// Proposes whichever is due first: a cancellation, a release or a compaction.
     pub(super) fn reclaim_space(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        self.time_compactions(journal)?;
+        self.net.time_compactions(self.home, journal)?;
         let survey = &mut None;
         self.check_compactions(journal, survey)?;
         let is_indexed = journal.root.local.indexed.covers(&journal.root.settled);
         if is_indexed {
             self.look_for_space(journal, survey)?;
         }
-        let opposition = journal.opposition(&mut self.rows)?;
+        let opposition = journal.opposition(&mut self.home.rows)?;
         let cancels = self.must_cancel(journal, &opposition)?
-            && self.has_room_for(journal, &Change::CancelCompactions);
+            && self.home.has_room_for(journal, &Change::CancelCompactions);
         let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
         let due = compactions.waiting.iter().filter(|it| {
             it.is_agreed && !it.deletes && !self.doubts(journal, it) && !opposition.holds_back(it)
@@ -79,13 +85,13 @@ impl Node {
             (due.clone().map(|it| it.until_s).min(), Vec::from_iter(due.map(|it| it.epoch)));
         let wanted_s =
             compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
-        if self.open_cancel().is_some()
+        if self.home.open_cancel().is_some()
             || !(cancels || (is_indexed && due_s.or(wanted_s).is_some()))
         {
             return Ok(());
         }
 
-        let poll = journal.poll(&mut self.rows)?;
+        let poll = journal.poll(&mut self.home.rows)?;
         let is_open =
             |is: fn(&Change) -> bool| poll.proposals.values().filter_map(Proposal::change).any(is);
         let left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
@@ -116,26 +122,16 @@ impl Node {
     /// Whether this device holds the release of `waiting` back. After a theft, the owner gets the whole
     /// wait again to undo what the thief wrote, unless the journal would run out of room meanwhile.
     pub(super) fn doubts(&self, journal: &Journal, waiting: &Waiting) -> bool {
-        let has_room = journal.root.bytes < self.config.limits.journal_bytes_max / 3;
+        let has_room = journal.root.bytes < self.home.config.limits.journal_bytes_max / 3;
         !waiting.deletes
             && (waiting.check != Check::Passed || (waiting.since > waiting.epoch && has_room))
     }
 
-    /// Whether this phone is a device whose doubt will soon be all that holds a release back. It then
-    /// fetches large values even on a metered link, or no space would ever come back.
-    pub(in crate::node) fn is_late_to_check(&self, journal: &Journal) -> bool {
-        let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
-        let mut unchecked = waiting.skip_while(|it| it.check == Check::Passed);
-        self.device(journal).is_some()
-            && self.keeper.record(journal.id).is_ok_and(|record| record.device.ready)
-            && unchecked.any(|it| it.left_s(self.steady_s()) <= GRACE_S)
-    }
-
     /// What a device does about the waits while it is catching up.
     pub(in crate::node) fn doubt_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        self.time_compactions(journal)?;
-        if self.is_late_to_check(journal) {
-            self.fetch_closed(journal)?;
+        self.net.time_compactions(self.home, journal)?;
+        if self.home.is_late_to_check(journal) {
+            self.net.fetch_closed(self.home, journal)?;
         }
         self.publish_objections(journal)
     }
@@ -144,7 +140,7 @@ impl Node {
         if opposition.objects || self.objects_to_waits(journal)? {
             return Ok(true);
         }
-        let now_s = self.steady_s();
+        let now_s = self.home.steady_s();
         let is_stuck = |it: &Waiting| {
             opposition.has_unseated(it)
                 || (opposition.holds_back(it) && now_s >= it.until_s.saturating_add(DOUBT_S))
@@ -167,7 +163,7 @@ impl Node {
         for index in 0..journal.root.compactions.waiting.len() {
             let waiting = journal.root.compactions.waiting[index];
             if waiting.check == Check::Unseen {
-                self.emit(if waiting.deletes {
+                self.home.emit(if waiting.deletes {
                     Event::DeletionWaits
                 } else {
                     Event::CompactionWaits
@@ -182,10 +178,10 @@ impl Node {
                     let check = self.check(journal, survey, waiting.epoch)?;
                     (is_blind, is_surveying) = (check == Some(Check::Pending), check.is_none());
                     if check == Some(Check::Passed)
-                        && journal.compaction(&mut self.rows, waiting.epoch)?.is_crowded()
+                        && journal.compaction(&mut self.home.rows, waiting.epoch)?.is_crowded()
                     {
                         // What it had no room for follows at once.
-                        journal.root.compactions.plan.wanted_s.get_or_insert(self.steady_s());
+                        journal.root.compactions.plan.wanted_s.get_or_insert(self.home.steady_s());
                     }
                     check
                 }
@@ -194,8 +190,8 @@ impl Node {
             journal.dirty |= check != waiting.check;
             journal.root.compactions.waiting[index].check = check;
         }
-        if is_blind && self.is_late_to_check(journal) {
-            self.fetch_closed(journal)?;
+        if is_blind && self.home.is_late_to_check(journal) {
+            self.net.fetch_closed(self.home, journal)?;
         }
         Ok(())
     }
@@ -207,18 +203,18 @@ impl Node {
         made: &mut Option<Survey>,
         epoch: u64,
     ) -> Result<Option<Check>> {
-        let compaction = journal.compaction(&mut self.rows, epoch)?;
-        let below = journal.settled_below(&mut self.rows, &compaction)?;
+        let compaction = journal.compaction(&mut self.home.rows, epoch)?;
+        let below = journal.settled_below(&mut self.home.rows, &compaction)?;
         let Some(below) = below.filter(|below| journal.root.local.indexed.covers(below)) else {
             return Ok(Some(Check::Pending));
         };
         let Some(survey) = self.survey_once(journal, made)? else { return Ok(None) };
         if !survey.covered.covers(&below) {
             // It began too early, so it takes another.
-            self.upkeep.unfinished.insert(journal.id);
+            self.home.upkeep.unfinished.insert(journal.id);
             return Ok(None);
         }
-        let is_sound = survey.allows(journal, &mut self.rows, &compaction)?;
+        let is_sound = survey.allows(journal, &mut self.home.rows, &compaction)?;
         Ok(Some(if is_sound { Check::Passed } else { Check::Failed }))
     }
 
@@ -237,7 +233,7 @@ impl Node {
             let Some(check) = self.check(journal, survey, epoch)? else { return Ok(None) };
             if check != Check::Passed {
                 (journal.root.compactions.waiting[index].check, journal.dirty) = (check, true);
-                self.due.insert(journal.id);
+                self.home.due.insert(journal.id);
                 return Ok(None);
             }
         }
@@ -245,13 +241,13 @@ impl Node {
     }
 
     fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {
-        let (mut plan, now_s) = (journal.root.compactions.plan, self.steady_s());
+        let (mut plan, now_s) = (journal.root.compactions.plan, self.home.steady_s());
         if let Some(look_s) = plan.look_s {
             // Checking a compaction takes a survey too. So a look uses one that is at hand, and
             // waits for one that is coming.
             if plan.wanted_s.is_some()
                 || (survey.is_none()
-                    && (now_s < look_s || is_compacting(&journal.poll(&mut self.rows)?)))
+                    && (now_s < look_s || is_compacting(&journal.poll(&mut self.home.rows)?)))
             {
                 return Ok(());
             }
@@ -260,7 +256,7 @@ impl Node {
             plan.found_s = found.and(plan.found_s);
             if let Some(bytes) = found
                 && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
-                    || bytes >= self.config.limits.journal_bytes_max / QUOTA_PARTS)
+                    || bytes >= self.home.config.limits.journal_bytes_max / QUOTA_PARTS)
             {
                 plan.wanted_s = Some(now_s);
             }
@@ -276,7 +272,7 @@ impl Node {
         survey: &mut Option<Survey>,
     ) -> Result<Option<Compaction>> {
         let Some(survey) = self.survey_once(journal, survey)? else { return Ok(None) };
-        let named = self.named_by_waiting(journal, false)?;
+        let named = self.home.named_by_waiting(journal, false)?;
         let compaction = self.plan_compaction(journal, survey, &named, Compaction::UNASKED)?;
         if compaction.logs.iter().all(|(_, spans)| spans.is_empty()) {
             let plan = &mut journal.root.compactions.plan;
@@ -301,8 +297,8 @@ impl Node {
     /// Whether a proposal that has been due since `due_s` should wait: for a removal, and for a
     /// while for a change that needs yeses. Another device's may have been cancelled.
     fn gives_way(&self, poll: &Poll, device: &Device, due_s: u64) -> bool {
-        let is_overdue = self.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
-        let mut own = self.keeper.own().open.iter();
+        let is_overdue = self.home.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
+        let mut own = self.home.keeper.own().open.iter();
         let asks = own
             .any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete));
         (asks && !is_overdue)
@@ -313,6 +309,18 @@ impl Node {
                 }
                 Motion::Recover(_) => false,
             })
+    }
+}
+
+impl Home {
+    /// Whether this phone is a device whose doubt will soon be all that holds a release back. It then
+    /// fetches large values even on a metered link, or no space would ever come back.
+    pub(in crate::node) fn is_late_to_check(&self, journal: &Journal) -> bool {
+        let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
+        let mut unchecked = waiting.skip_while(|it| it.check == Check::Passed);
+        self.device(journal).is_some()
+            && self.keeper.record(journal.id).is_ok_and(|record| record.device.ready)
+            && unchecked.any(|it| it.left_s(self.steady_s()) <= GRACE_S)
     }
 }
 

@@ -9,6 +9,7 @@ use super::body::{Envelope, Value};
 use super::write::{Lost, check_own_key};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
+use crate::node::Owner;
 use crate::{Busy, Error, Head, Key, Lane, Result, Scope};
 
 impl Node {
@@ -29,16 +30,18 @@ impl Node {
     /// Fails unless a write of `key` that came next would replace exactly the saves in `replaces`.
     pub(super) fn check_unchanged(&mut self, key: &Key, replaces: &[Head]) -> Result<()> {
         // The key may have a large value of this phone's own, which is still to come back.
-        if self.keeper.record(self.own()?)?.device.awaits_large {
+        if self.home.keeper.record(self.home.own()?)?.device.awaits_large {
             return Err(Error::Busy(Busy::CatchingUp));
         }
         let latest: BTreeSet<_> = self.get(key, Scope::Latest)?.iter().map(|v| v.save).collect();
         if latest != replaces.iter().copied().collect() {
             return Err(Error::Conflict);
         }
-        self.reading(|node, journal| node.check_all_opened(journal))
+        self.reading(|node, journal| node.owner().check_all_opened(journal))
     }
+}
 
+impl Owner<'_> {
     /// Fails while a write would replace some that wait for their data key, which no read shows yet.
     pub(in crate::node) fn check_all_opened(&mut self, journal: &Journal) -> Result<()> {
         let followed = self.followed(journal)?;
@@ -63,12 +66,12 @@ impl Node {
     /// The last fact of the branch of `tip` that a write descends from, if any.
     pub(super) fn last_to_follow(&mut self, journal: &Journal, tip: Place) -> Result<Option<Head>> {
         let branch = &journal.root.branches[tip.branch];
-        let is_own = self.device(journal).is_some_and(|own| own.number == branch.tip.log.seat);
+        let is_own = self.home.device(journal).is_some_and(|own| own.number == branch.tip.log.seat);
         if is_own || !self.is_ahead(journal, tip.branch)? {
             return Ok(Some(branch.tip));
         }
         let seq = journal.root.local.indexed.get(tip.branch).max(branch.start);
-        journal.below(tip, seq).map(|last| journal.head_at(&mut self.rows, last)).transpose()
+        journal.below(tip, seq).map(|last| journal.head_at(&mut self.home.rows, last)).transpose()
     }
 
     /// Whether the index stops in `branch` at a fact under the key of an epoch that has not begun here.

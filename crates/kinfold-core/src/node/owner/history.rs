@@ -7,6 +7,7 @@ use super::index::check_key;
 use super::writes::{Write, visit_older};
 use crate::journal::{Journal, Place};
 use crate::node::Node;
+use crate::node::Owner;
 use crate::{Error, FactId, Head, Key, Result, Version};
 
 /// A write's number of ancestors, and its hash. The highest is the latest.
@@ -23,12 +24,14 @@ impl Node {
     ) -> Result<Vec<Version>> {
         check_key(&key.context, &key.name)?;
         self.reading(|node, journal| {
-            let newest = node.newest(journal, key)?;
-            let writes = node.earlier_puts(journal, key, newest, after, count)?;
-            node.versions(journal, writes)
+            let newest = node.owner().newest(journal, key)?;
+            let writes = node.owner().earlier_puts(journal, key, newest, after, count)?;
+            node.owner().versions(journal, writes)
         })
     }
+}
 
+impl Owner<'_> {
     /// One page of the history of `key`, given its [`newest`](Self::newest) writes.
     pub(super) fn earlier_puts(
         &mut self,
@@ -69,7 +72,7 @@ impl Node {
 
     /// Whether no release has dropped any of `write`. One goes in steps, from the first chunk on.
     fn is_held_whole(&mut self, journal: &Journal, write: &Write) -> Result<bool> {
-        if !journal.has_released(&mut self.rows)? {
+        if !journal.has_released(&mut self.home.rows)? {
             return Ok(true);
         }
         let first = write.chunks.first().and_then(|span| journal.below(write.place, span.first));
@@ -89,7 +92,7 @@ impl Node {
         place: Place,
     ) -> Result<Option<Write>> {
         let mut found = None;
-        visit_older(journal, &mut self.rows, key, place, |write| {
+        visit_older(journal, &mut self.home.rows, key, place, |write| {
             found = Some(write);
             false
         })?;
@@ -101,7 +104,7 @@ impl Node {
         let (mut low, mut high) = (journal.root.branches[top.branch].start, top.seq);
         while low < high {
             let middle = Place { seq: high - (high - low) / 2, ..top };
-            let fact = journal.head_at(&mut self.rows, middle)?.fact;
+            let fact = journal.head_at(&mut self.home.rows, middle)?.fact;
             match (self.ancestors(journal, middle)?, fact) < bound {
                 true => low = middle.seq,
                 false => high = middle.seq - 1,
@@ -112,11 +115,11 @@ impl Node {
 
     fn rank_of_save(&mut self, journal: &Journal, save: &Head) -> Result<Rank> {
         let unknown = || Error::NotFound("this phone does not hold the save to go on from".into());
-        let place = journal.find(&mut self.rows, save)?.ok_or_else(unknown)?;
+        let place = journal.find(&mut self.home.rows, save)?.ok_or_else(unknown)?;
         Ok((self.ancestors(journal, place)?, save.fact))
     }
 
     pub(super) fn ancestors(&mut self, journal: &Journal, place: Place) -> Result<u64> {
-        Ok(journal.count(&journal.closure(&mut self.rows, place)?.ancestors))
+        Ok(journal.count(&journal.closure(&mut self.home.rows, place)?.ancestors))
     }
 }

@@ -7,13 +7,13 @@
 use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{KEY_BYTES_MAX, NAME_BYTES_MAX};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::{Error, Key, Result, SaveState, Scope, Version};
 
-impl Node {
+impl Owner<'_> {
     /// The last write of `key` in each branch.
     pub(super) fn newest(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
-        Keys::at(journal, &key.context, &key.name).newest(&mut self.rows)
+        Keys::at(journal, &key.context, &key.name).newest(&mut self.home.rows)
     }
 
     /// The last settled write of `key` in the branch of `newest`.
@@ -113,8 +113,8 @@ impl Node {
         for orphan in self.rank(journal, orphans)?.0 {
             let mut is_dismissed = false;
             for write in &current {
-                is_dismissed |= write.dismisses(journal, &mut self.rows, &orphan)?
-                    || write.hides(journal, &mut self.rows, &orphan, branches)?;
+                is_dismissed |= write.dismisses(journal, &mut self.home.rows, &orphan)?
+                    || write.hides(journal, &mut self.home.rows, &orphan, branches)?;
             }
             shown.extend((!is_dismissed).then_some(orphan));
         }
@@ -126,7 +126,7 @@ impl Node {
     pub(super) fn live(&mut self, journal: &Journal) -> Result<Cut> {
         let mut live = self.followed(journal)?;
         for (tip, _) in journal.live_branches() {
-            live.join(&journal.closure(&mut self.rows, tip)?.ancestors);
+            live.join(&journal.closure(&mut self.home.rows, tip)?.ancestors);
         }
         Ok(live)
     }
@@ -160,7 +160,7 @@ impl Node {
                 replaced.push(write);
                 continue;
             }
-            let cut = journal.closure(&mut self.rows, write.place)?.ancestors;
+            let cut = journal.closure(&mut self.home.rows, write.place)?.ancestors;
             let below = current.extract_if(.., |(_, other)| cut.has(other.place));
             replaced.extend(below.map(|(_, other)| other));
             current.push((cut, write));
@@ -170,8 +170,8 @@ impl Node {
         for (_, write) in &current {
             let mut is_dismissed = false;
             for (cut, other) in &current {
-                is_dismissed |= other.dismisses(journal, &mut self.rows, write)?
-                    || other.replaces_original(journal, &mut self.rows, cut, write)?;
+                is_dismissed |= other.dismisses(journal, &mut self.home.rows, write)?
+                    || other.replaces_original(journal, &mut self.home.rows, cut, write)?;
             }
             if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
         }

@@ -11,7 +11,7 @@ use crate::crypto::DataKey;
 use crate::fact::Run;
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHANGED_KEYS_MAX;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::rows::Table;
 use crate::{Event, FactId, Key, Lane, Result};
 
@@ -27,25 +27,25 @@ pub(in crate::node) struct Indexing {
     unreadable: Unreadable,
 }
 
-impl Node {
+impl Owner<'_> {
     /// Opens the new facts, and adds them to the index unless more are on their way.
     pub(in crate::node) fn index_in_batches(&mut self, journal: &mut Journal) -> Result<()> {
         self.note_orphaned(journal)?;
         if !self.net.expects(journal, Lane::Main) {
             return self.index(journal);
         }
-        (self.indexing, self.index_waits) = (Some(self.open_facts(journal)?), true);
+        (self.state.indexing, self.state.index_waits) = (Some(self.open_facts(journal)?), true);
         Ok(())
     }
 
     /// Indexes the facts that wait for more to come. Reads and saves need them at once.
     pub(super) fn index_waiting(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.index_waits { self.index(journal) } else { Ok(()) }
+        if self.state.index_waits { self.index(journal) } else { Ok(()) }
     }
 
     /// Whether some settled facts wait for their data key, so that reads leave them out.
     pub(in crate::node) fn lacks_keys(&mut self, journal: &mut Journal) -> Result<bool> {
-        let batch = self.indexing.as_ref().filter(|it| it.number == journal.root.number);
+        let batch = self.state.indexing.as_ref().filter(|it| it.number == journal.root.number);
         let opened = batch.map_or(&journal.root.local.indexed, |it| &it.opened);
         if !opened.covers(&journal.root.settled) {
             // An upgrade or a kill may have left facts unopened whose keys are here.
@@ -59,7 +59,7 @@ impl Node {
 
     /// Adds the new facts to the index.
     pub(super) fn index(&mut self, journal: &mut Journal) -> Result<()> {
-        self.index_waits = false;
+        self.state.index_waits = false;
         let mut indexing = self.open_facts(journal)?;
         self.merge_writes(journal, &mut indexing)
     }
@@ -79,25 +79,25 @@ impl Node {
         {
             self.open_run(journal, first, run, ids, &mut indexing)?;
         }
-        (self.indexing, self.index_waits) = (Some(indexing), true);
+        (self.state.indexing, self.state.index_waits) = (Some(indexing), true);
         Ok(())
     }
 
     /// Has every fact opened again, because the keys have changed.
     pub(super) fn forget_index(&mut self, journal: &mut Journal) -> Result<()> {
         for table in [Table::Newest, Table::Older, Table::Spill, Table::Unreadable] {
-            self.rows.delete_range(&journal.key(table), &journal.key(table).end())?;
+            self.home.rows.delete_range(&journal.key(table), &journal.key(table).end())?;
         }
         self.reader(journal).keys.clear();
         *self.without_orphans(journal) = Cut::default();
-        (self.indexing, self.index_waits) = (None, true);
+        (self.state.indexing, self.state.index_waits) = (None, true);
         (journal.root.local.indexed, journal.dirty) = (Cut::default(), true);
         self.doubt_index(journal)
     }
 
     fn take_indexing(&mut self, journal: &Journal) -> Indexing {
         let number = journal.root.number;
-        let earlier = self.indexing.take().filter(|earlier| earlier.number == number);
+        let earlier = self.state.indexing.take().filter(|earlier| earlier.number == number);
         earlier.unwrap_or_else(|| Indexing {
             number,
             opened: journal.root.local.indexed.clone(),
@@ -112,7 +112,7 @@ impl Node {
         let mut indexing = self.take_indexing(journal);
         for branch in 0..journal.root.branches.len() {
             while let Some(first) = indexing.next_in(journal, branch)
-                && let Segment { index, run } = journal.run_from(&mut self.rows, first)?
+                && let Segment { index, run } = journal.run_from(&mut self.home.rows, first)?
                 && self.open_run(journal, first, &run, &index.ids, &mut indexing)?
             {}
         }
@@ -129,7 +129,7 @@ impl Node {
         indexing: &mut Indexing,
     ) -> Result<bool> {
         let log = journal.root.branches[first.branch].tip.log;
-        let left = journal.tenure(&mut self.rows, log.seat)?.and_then(|tenure| tenure.left);
+        let left = journal.tenure(&mut self.home.rows, log.seat)?.and_then(|tenure| tenure.left);
         // A removed device never had the keys from after it left, so such a fact is junk.
         let opens =
             |(envelope, _): &(Envelope, _)| left.is_none_or(|left| envelope.key_number <= left);
@@ -160,7 +160,7 @@ impl Node {
                 {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
-                    indexing.writes.add(&mut self.rows, context, name, &write)?;
+                    indexing.writes.add(&mut self.home.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
                         indexing.changed.push(Key::new(context, name));
@@ -183,12 +183,12 @@ impl Node {
     }
 
     fn merge_writes(&mut self, journal: &mut Journal, indexing: &mut Indexing) -> Result<()> {
-        indexing.writes.merge(&mut self.rows)?;
+        indexing.writes.merge(&mut self.home.rows)?;
         self.note_unreadable(journal, std::mem::take(&mut indexing.unreadable))?;
         journal.dirty |= journal.root.local.indexed.join(&indexing.opened);
         let changed = std::mem::take(&mut indexing.changed);
-        if !changed.is_empty() && self.keeper.record(journal.id)?.device.ready {
-            self.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
+        if !changed.is_empty() && self.home.keeper.record(journal.id)?.device.ready {
+            self.home.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
         }
         Ok(())
     }

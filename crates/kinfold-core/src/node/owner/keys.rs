@@ -10,7 +10,7 @@ use crate::crypto::threshold::{self, GroupSecret, GroupSignature, Partial};
 use crate::crypto::{DataKey, Peppers};
 use crate::ids::encode;
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::shares::{
     Label, Latest, Wrapped, decode_peppered, derive_key, encode_peppered, key_shares_context,
     share_context,
@@ -25,7 +25,7 @@ const CACHED_KEYS_MAX: usize = 8;
 /// The parts of each signature, with their guardians' indices.
 type Parts = BTreeMap<Label, Vec<(usize, Partial)>>;
 
-impl Node {
+impl Owner<'_> {
     /// Makes every key for which a quorum's shares are held, and opens what those keys wrap.
     pub(in crate::node) fn gather_keys(&mut self, journal: &mut Journal) -> Result<()> {
         if journal.root.chain == 0 {
@@ -47,8 +47,8 @@ impl Node {
     fn find_newest_key(&mut self, journal: &mut Journal) -> Result<()> {
         let table = journal.key(Table::DataKey);
         let mut from = table.clone();
-        while let Some((row, key)) = self.rows.first_bytes(&from, &table.clone().end())?
-            && self.opens_key(journal.id, &key)
+        while let Some((row, key)) = self.home.rows.first_bytes(&from, &table.clone().end())?
+            && self.home.opens_key(journal.id, &key)
         {
             journal.root.local.newest_key =
                 row.after(&table).try_into().ok().map(u64::from_be_bytes);
@@ -84,7 +84,7 @@ impl Node {
                 self.keep_data_key(journal, number, key)?;
             }
             let Some((earlier, before)) = earlier.zip(dealt.checked_sub(1)) else { break };
-            dealt = journal.epoch_at(&mut self.rows, before)?.dealt;
+            dealt = journal.epoch_at(&mut self.home.rows, before)?.dealt;
             // One that is held may be from the handovers, and this one false.
             if self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?.is_none() {
                 self.keep_key(journal, Label::Wrap(dealt), &earlier)?;
@@ -148,11 +148,11 @@ impl Node {
     ) -> Result<Option<(Deal, GroupSecret)>> {
         let Some(wrapped) = self.keys_to_wrap(journal)? else { return Ok(None) };
         let (group, secret, shares) =
-            threshold::deal(&mut self.rng, circle.guardians.len(), circle.quorum());
+            threshold::deal(&mut self.home.rng, circle.guardians.len(), circle.quorum());
         let label = Label::Wrap(journal.root.chain);
         let wrap_key =
-            derive_key(&secret.sign(label.namespace(), &self.key_message(journal, label)?));
-        let latest = self.latest_peppers(journal, wrapped.first_number, &wrapped.keys)?;
+            derive_key(&secret.sign(label.namespace(), &self.home.key_message(journal, label)?));
+        let latest = self.home.latest_peppers(journal, wrapped.first_number, &wrapped.keys)?;
         let plain = encode_peppered(&wrapped, Some(&latest).filter(|it| !it.is_empty()));
         let wrapped = wrap_key.encrypt(&journal.id.0, &plain);
         let context = share_context(journal.id, group.public_key());
@@ -163,12 +163,12 @@ impl Node {
             } else {
                 encode(share)
             });
-            let mut keys = self.newest_seal_key(journal, seat)?.into_iter().chain([seat.seal]);
-            let sealed = keys.find_map(|key| key.seal(&mut self.rng, &context, &share));
+            let mut keys = self.home.newest_seal_key(journal, seat)?.into_iter().chain([seat.seal]);
+            let sealed = keys.find_map(|key| key.seal(&mut self.home.rng, &context, &share));
             sealed.ok_or_else(|| {
                 Error::Invalid(format!(
                     "{:?} accepted with a bad key",
-                    self.first_card(journal.id, seat).name
+                    self.home.first_card(journal.id, seat).name
                 ))
             })
         });
@@ -187,7 +187,7 @@ impl Node {
 
     /// This phone's seat. A lost one still opens its key shares, so that its data can be read out (R15).
     fn keyed_device(&self, journal: &Journal) -> Result<Option<Device>> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let mut seats = record.seats.iter().chain(&record.lost);
         Ok(seats.find_map(|seat| journal.epoch.device(*seat)).cloned())
     }
@@ -203,11 +203,11 @@ impl Node {
     ) -> Result<Vec<(Label, GroupSignature, Peppers)>> {
         let mut made = Vec::new();
         let statements =
-            journal.statements(&mut self.rows, Section::of(number), Kind::KeyShares)?;
+            journal.statements(&mut self.home.rows, Section::of(number), Kind::KeyShares)?;
         if statements.is_empty() {
             return Ok(made);
         }
-        let epoch = journal.epoch_at(&mut self.rows, number)?;
+        let epoch = journal.epoch_at(&mut self.home.rows, number)?;
         let Some(group) = epoch.group.as_ref().filter(|_| statements.len() >= epoch.quorum())
         else {
             return Ok(made);
@@ -220,8 +220,11 @@ impl Node {
             };
             if of_this_group
                 && is_wanted(self, label)?
-                && let Some(signature) =
-                    group.combine(label.namespace(), &self.key_message(journal, label)?, &shares)
+                && let Some(signature) = group.combine(
+                    label.namespace(),
+                    &self.home.key_message(journal, label)?,
+                    &shares,
+                )
             {
                 let peppers = match label {
                     Label::Data(of) if of == number => {
@@ -251,7 +254,7 @@ impl Node {
             if let Body::KeyShares { sealed, .. } = &statement.body
                 && let Some(index) = epoch.circle.guardian(statement.author)
                 && let Some((_, sealed)) = sealed.iter().find(|(device, _)| *device == seat)
-                && let Ok(secret) = self.keeper.secret(seat)
+                && let Ok(secret) = self.home.keeper.secret(seat)
                 && let Some(plain) = secret.open(&context, sealed)
                 && let Some((parts, pepper)) = decode_peppered::<Vec<(Label, Partial)>, _>(&plain)
             {
@@ -279,7 +282,7 @@ impl Node {
                 return Ok(false);
             }
         }
-        self.rows.delete(&journal.key(Table::DataKey).number(number))?;
+        self.home.rows.delete(&journal.key(Table::DataKey).number(number))?;
         self.reader(journal).keys.clear();
         self.keep_data_key(journal, number, &kept).map(|()| true)
     }
@@ -289,8 +292,9 @@ impl Node {
         journal: &Journal,
         row: &RowKey,
     ) -> Result<Option<DataKey>> {
-        let Some(cipher) = self.rows.get::<Vec<u8>>(row)? else { return Ok(None) };
-        let plain = self.keeper.local_key().decrypt(&journal.id.0, &cipher).map(Zeroizing::new);
+        let Some(cipher) = self.home.rows.get::<Vec<u8>>(row)? else { return Ok(None) };
+        let plain =
+            self.home.keeper.local_key().decrypt(&journal.id.0, &cipher).map(Zeroizing::new);
         let (key, peppers): (DataKey, _) =
             plain.and_then(|plain| decode_peppered(&plain)).ok_or_else(missing)?;
         Ok(Some(key.with(peppers.unwrap_or_default())))
@@ -303,7 +307,7 @@ impl Node {
         key: &DataKey,
     ) -> Result<()> {
         let plain = encode_peppered(key, Some(&key.peppers).filter(|it| !it.all().is_empty()));
-        self.rows.put(row, &self.keeper.local_key().encrypt(&journal.id.0, &plain))
+        self.home.rows.put(row, &self.home.keeper.local_key().encrypt(&journal.id.0, &plain))
     }
 }
 

@@ -34,11 +34,19 @@ pub use self::upload::Upload;
 pub(super) use self::write::Unsigned;
 use super::Node;
 use crate::journal::Journal;
+use crate::node::Home;
+use crate::node::Owner;
 use crate::roster::Device;
 use crate::{Error, JournalId, Result};
 
 impl Node {
     /// The journal of the identity of which this phone is, or is becoming, a device.
+    pub fn own_journal(&self) -> Option<JournalId> {
+        self.home.own_journal()
+    }
+}
+
+impl Home {
     pub fn own_journal(&self) -> Option<JournalId> {
         self.keeper.own().journal
     }
@@ -53,23 +61,25 @@ impl Node {
         let (_, seat) = self.keeper.record(journal.id).ok()?.seat_in(&journal.epoch)?;
         journal.epoch.device(seat).cloned()
     }
+}
 
+impl Owner<'_> {
     /// A device's duties. It holds all that its vault remembers.
     pub(super) fn serve_owner(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
         self.end_removed_seats(journal)?;
-        if let Some(device) = self.device(journal) {
+        if let Some(device) = self.home.device(journal) {
             if may_sign {
                 self.sign_base(journal, &device)?;
-                let record = &self.keeper.record(journal.id)?.device;
+                let record = &self.home.keeper.record(journal.id)?.device;
                 if record.needs_base && !record.ready && record.challenges.is_empty() {
                     // The guardians who acknowledge its base then give it seal keys too.
-                    self.challenge_when_due(journal)?;
+                    self.home.challenge_when_due(journal)?;
                 }
             }
             self.note_request(journal, &device)?;
             self.become_ready(journal, &device)?;
             self.review_saves(journal, &device)?;
-            if self.keeper.record(journal.id)?.device.ready {
+            if self.home.keeper.record(journal.id)?.device.ready {
                 self.tell_if_readable(journal)?;
                 self.warn_of_space(journal);
                 self.deliver_revocations(journal)?;
@@ -80,7 +90,7 @@ impl Node {
                     self.dismiss_old_discards(journal, &device)?;
                     self.save_orphans(journal, &device)?;
                     self.remember_orphans(journal)?;
-                    self.challenge_when_due(journal)?;
+                    self.home.challenge_when_due(journal)?;
                     self.reclaim_space(journal, &device)?;
                 }
             }
@@ -91,7 +101,7 @@ impl Node {
 
     /// Signs a base if a removal has none yet, or if this device needs one of its own (R11).
     fn sign_base(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        let record = &self.keeper.record(journal.id)?.device;
+        let record = &self.home.keeper.record(journal.id)?.device;
         let mut own = journal.branches().filter(|(_, branch)| branch.tip.log.seat == device.number);
         let lacks_own =
             record.needs_base && !own.any(|(_, branch)| branch.lineage.based >= device.joined);
@@ -99,17 +109,17 @@ impl Node {
         // A backup can bring such facts back after its first base.
         let (adopted, mut below) = (self.adopted(journal)?, journal.root.settled.clone());
         for (tip, _) in journal.live_branches().filter(|_| !adopted.is_empty()) {
-            below.join(&journal.closure(&mut self.rows, tip)?.ancestors);
+            below.join(&journal.closure(&mut self.home.rows, tip)?.ancestors);
         }
-        let adopts = !below.covers(&journal.find_held(&mut self.rows, &adopted)?.ancestors);
+        let adopts = !below.covers(&journal.find_held(&mut self.home.rows, &adopted)?.ancestors);
         let epoch = journal.epoch.removal.max(device.joined);
         if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
             return Ok(());
         }
-        let Some(closings) = self.closings_to_take_over(journal, epoch)? else {
-            return self.fetch_closed(journal);
+        let Some(closings) = self.net.closings_to_take_over(self.home, journal, epoch)? else {
+            return self.net.fetch_closed(self.home, journal);
         };
-        let (base, mut parents) = journal.plan_base(&mut self.rows, epoch, closings)?;
+        let (base, mut parents) = journal.plan_base(&mut self.home.rows, epoch, closings)?;
         parents.extend(self.seen(journal)?);
         match self.write_base(journal, device, base, parents) {
             // It has no log left. Another device signs the base, or this one with a new key.
@@ -121,7 +131,7 @@ impl Node {
     /// A new device shows the data only once it has the keys and all that was acknowledged before.
     /// None of that is under the key of a later epoch, so it waits for no such fact.
     fn become_ready(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        let record = &self.keeper.record(journal.id)?.device;
+        let record = &self.home.keeper.record(journal.id)?.device;
         let (root, needs_base) = (&journal.root, record.needs_base);
         if record.ready
             || root.local.keys < device.joined + 2
@@ -129,19 +139,21 @@ impl Node {
         {
             return Ok(());
         }
-        let mut ready = !needs_base && journal.take_over(&mut self.rows, device.joined)?.is_some();
+        let mut ready =
+            !needs_base && journal.take_over(&mut self.home.rows, device.joined)?.is_some();
         for place in root.settled.places() {
             let own = root.branches[place.branch].tip.log.seat == device.number;
-            ready |= own && journal.closure(&mut self.rows, place)?.based >= device.joined.max(1);
+            ready |=
+                own && journal.closure(&mut self.home.rows, place)?.based >= device.joined.max(1);
         }
         if ready && !self.has_base_in_doubt(journal)? {
-            let record = &mut self.keeper.record_mut(journal.id)?.device;
+            let record = &mut self.home.keeper.record_mut(journal.id)?.device;
             (record.ready, record.needs_base, record.wants_challenge) = (true, false, true);
-            self.expect_no_answers(journal)?;
-            self.bind_view(journal)?;
-            self.emit(crate::Event::Changed(None));
+            self.home.expect_no_answers(journal)?;
+            self.home.bind_view(journal)?;
+            self.home.emit(crate::Event::Changed(None));
             // It cannot save until its recovery is done, at the end of these duties.
-            self.due.insert(journal.id);
+            self.home.due.insert(journal.id);
         }
         Ok(())
     }
@@ -149,7 +161,7 @@ impl Node {
     /// Binds the view when one of this device's saves is newly acknowledged, in the same sync as
     /// the receipts, and forgets the logs of its earlier seats once they are settled.
     fn review_saves(&mut self, journal: &Journal, device: &Device) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let shown = |log, seq| record.shown.iter().any(|head| head.log == log && head.seq >= seq);
         let acknowledged = journal.root.settled.places().any(|place| {
             let log = journal.root.branches[place.branch].tip.log;
@@ -164,11 +176,11 @@ impl Node {
         let written: Vec<_> =
             record.device.written.iter().copied().filter(|head| !done(head)).collect();
         if written != record.device.written {
-            self.keeper.record_mut(journal.id)?.device.written = written;
-            self.emit(crate::Event::Settled(journal.id));
+            self.home.keeper.record_mut(journal.id)?.device.written = written;
+            self.home.emit(crate::Event::Settled(journal.id));
         }
         if acknowledged {
-            self.bind_view(journal)?;
+            self.home.bind_view(journal)?;
         }
         Ok(())
     }

@@ -5,7 +5,9 @@ mod stalled;
 
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::{DEVICE_PROPOSALS_MAX, DEVICES_MAX, OPERATIONS_MAX};
+use crate::node::Home;
 use crate::node::Node;
+use crate::node::Owner;
 use crate::node::record::{Intent, OpenOperation};
 use crate::node::seats::check_not_holder;
 use crate::proposal::{Change, Motion, Proposal};
@@ -26,20 +28,20 @@ impl Node {
     /// Queues an operation behind this device's earlier ones, but the removal of another device
     /// before them. It outlives a crash.
     pub fn propose(&mut self, operation: Operation) -> Result<OperationId> {
-        self.with(self.own()?, |node, journal| {
+        self.with(self.home.own()?, |node, journal| {
             let cancels =
                 matches!(operation, Operation::CancelCompactions | Operation::CancelDeletion);
-            match node.phase(journal)? {
+            match node.net.phase(&node.home, journal)? {
                 Phase::Active => node.check_roster(journal)?,
                 // Whatever needs no roster can wait in the queue.
                 Phase::CatchingUp
                     if cancels || matches!(operation, Operation::Rotate | Operation::Compact) => {}
                 Phase::SeatLost => return Err(Error::Refused(Busy::SeatLost.to_string())),
-                phase => return Err(node.inactive(journal, phase)?),
+                phase => return Err(node.net.inactive(&mut node.home, journal, phase)?),
             }
-            node.end_removed_seats(journal)?;
+            node.owner().end_removed_seats(journal)?;
             let removes = matches!(operation, Operation::RemoveDevice(_));
-            let queued = node.keeper.own().open.len();
+            let queued = node.home.keeper.own().open.len();
             if !cancels && queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
                 return Err(Error::Busy(Busy::Overloaded));
             }
@@ -47,7 +49,7 @@ impl Node {
                 operation,
                 Operation::Compact | Operation::SetHolders(_) | Operation::Delete
             ) && !cancels
-                && !node.may_propose_unasked(journal)?
+                && !node.owner().may_propose_unasked(journal)?
             {
                 return Err(Error::Refused(NO_ROOM.into()));
             }
@@ -56,7 +58,7 @@ impl Node {
                 Operation::Compact => Intent::Compact,
                 Operation::Delete => Intent::Delete,
                 Operation::CancelCompactions | Operation::CancelDeletion => {
-                    return node.queue_cancel(journal);
+                    return node.owner().queue_cancel(journal);
                 }
                 Operation::RemoveDevice(phone) => Intent::RemoveDevice(phone),
                 Operation::ReplaceKey => {
@@ -75,14 +77,14 @@ impl Node {
             if queued == 0 && (node.net.has_fetched(journal.id) || !may_be_new) {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
-            node.due.insert(journal.id);
-            Ok(node.queue(intent))
+            node.home.due.insert(journal.id);
+            Ok(node.owner().queue(intent))
         })
     }
 
     /// Stops waiting for an operation that has not won. Guardians who hold it may still commit it.
     pub fn cancel(&mut self, id: OperationId) -> Result<()> {
-        let operation = self.keeper.own().open.iter().find(|operation| operation.id == id);
+        let operation = self.home.keeper.own().open.iter().find(|operation| operation.id == id);
         let operation =
             operation.ok_or_else(|| Error::NotFound(format!("operation {} is not open", id.0)))?;
         let why = match (&operation.state, &operation.intent) {
@@ -97,41 +99,46 @@ impl Node {
         let operation = operation.clone();
         let why = match operation.intent.clone() {
             Intent::Delete | Intent::Compact => {
-                self.with(self.own()?, |node, journal| node.object_to_own(journal, &operation))?;
+                self.with(self.home.own()?, |node, journal| {
+                    node.owner().object_to_own(journal, &operation)
+                })?;
                 "it was cancelled".into()
             }
-            Intent::Deal(circle) => self.with(self.own()?, |node, journal| {
-                node.forget_acceptances(journal, &circle, why.into())
+            Intent::Deal(circle) => self.with(self.home.own()?, |node, journal| {
+                node.home.forget_acceptances(journal, &circle, why.into())
             })?,
             Intent::Recover { request, .. } => {
                 // Guardians may still approve it, and `recover` could no longer move the note.
-                self.with(request.journal(), |node, journal| node.forget_awaited(journal))?;
+                self.with(request.journal(), |node, journal| node.owner().forget_awaited(journal))?;
                 why.into()
             }
             _ => why.into(),
         };
-        self.set_state(id, OperationState::Refused(why));
-        self.due.extend(self.own_journal());
+        self.home.set_state(id, OperationState::Refused(why));
+        self.home.due.extend(self.home.own_journal());
         Ok(())
     }
 
     /// The last finished operations, then the open ones.
     pub fn operations(&self) -> Vec<(OperationId, OperationState)> {
-        let own = self.keeper.own();
+        let own = self.home.keeper.own();
         own.finished
             .iter()
             .cloned()
             .chain(own.open.iter().map(|open| (open.id, open.state.clone())))
             .collect()
     }
+}
 
+impl Owner<'_> {
     pub(in crate::node) fn queue(&mut self, intent: Intent) -> OperationId {
         let journal = match &intent {
             Intent::Recover { request, .. } => Some(request.journal()),
-            _ => self.own_journal(),
+            _ => self.home.own_journal(),
         };
-        let chain = journal.and_then(|id| self.keeper.records().get(&id)).map_or(0, |it| it.chain);
-        let (nonce, own) = (self.rng.u64(), self.keeper.own_mut());
+        let chain =
+            journal.and_then(|id| self.home.keeper.records().get(&id)).map_or(0, |it| it.chain);
+        let (nonce, own) = (self.home.rng.u64(), self.home.keeper.own_mut());
         own.operations = own.operations.wrapping_add(1);
         let id = OperationId(own.operations);
         own.open.push(OpenOperation {
@@ -145,26 +152,22 @@ impl Node {
         id
     }
 
-    pub(in crate::node) fn refuse_all(&mut self, why: &str) {
-        while let Some(operation) = self.keeper.own().open.first() {
-            self.set_state(operation.id, OperationState::Refused(why.into()));
-        }
-    }
-
     pub(super) fn advance_operations(
         &mut self,
         journal: &mut Journal,
         may_sign: bool,
     ) -> Result<()> {
         self.put_urgent_first();
-        while let Some(operation) = self.keeper.own().open.first().cloned() {
+        while let Some(operation) = self.home.keeper.own().open.first().cloned() {
             match &operation.intent {
                 Intent::Recover { request, .. } => {
                     self.advance_recovery(journal, &operation, request)?
                 }
-                _ => self.advance_change(journal, &operation, self.device(journal), may_sign)?,
+                _ => {
+                    self.advance_change(journal, &operation, self.home.device(journal), may_sign)?
+                }
             }
-            if self.keeper.own().open.first().is_some_and(|first| first.id == operation.id) {
+            if self.home.keeper.own().open.first().is_some_and(|first| first.id == operation.id) {
                 return Ok(());
             }
         }
@@ -174,7 +177,7 @@ impl Node {
     /// Moves the removals of other devices to the front of the queue, since those may be stolen,
     /// and cancels behind them. An operation that seats such a device comes along, or it would undo the removal.
     fn put_urgent_first(&mut self) {
-        let (open, own) = (&self.keeper.own().open, self.keeper.phone().public());
+        let (open, own) = (&self.home.keeper.own().open, self.home.keeper.phone().public());
         let removes = |operation: &OpenOperation| match operation.intent {
             Intent::RemoveDevice(phone) if phone.0 != own => Some(phone),
             _ => None,
@@ -190,7 +193,7 @@ impl Node {
             (!urgent.contains(&it.id), !matches!(it.intent, Intent::CancelCompactions))
         };
         if !open.is_sorted_by_key(can_wait) {
-            self.keeper.own_mut().open.sort_by_key(can_wait);
+            self.home.keeper.own_mut().open.sort_by_key(can_wait);
         }
     }
 
@@ -207,53 +210,53 @@ impl Node {
         let committed = matches!(operation.state, OperationState::Committed(_));
         // An earlier request of its own, which it replaced or cancelled, may have won in its place.
         let (mut has_won, mut generation) = (false, request.generation);
-        if let Some(Device { joined, .. }) = self.device(journal)
+        if let Some(Device { joined, .. }) = self.home.device(journal)
             && joined >= operation.chain.max(generation).max(1)
-            && journal.winner(&mut self.rows, joined - 1)?.change().is_none()
+            && journal.winner(&mut self.home.rows, joined - 1)?.change().is_none()
         {
             (has_won, generation) =
-                (true, journal.epoch_at(&mut self.rows, joined - 1)?.generation);
+                (true, journal.epoch_at(&mut self.home.rows, joined - 1)?.generation);
         }
         if epoch.generation == generation {
             let state = match check_not_holder(epoch, request.seat.phone()) {
                 Ok(()) => OperationState::Proposed(epoch.state),
                 Err(why) => {
-                    self.keeper.record_mut(journal.id)?.unseated = None;
+                    self.home.keeper.record_mut(journal.id)?.unseated = None;
                     OperationState::Refused(why)
                 }
             };
-            self.set_state(id, state);
+            self.home.set_state(id, state);
             return Ok(());
         }
         // The epoch in which the request's generation ended.
-        let mut last = journal.epoch_at(&mut self.rows, epoch.generation.saturating_sub(1))?;
+        let mut last = journal.epoch_at(&mut self.home.rows, epoch.generation.saturating_sub(1))?;
         while last.generation > generation {
-            last = journal.epoch_at(&mut self.rows, last.generation - 1)?;
+            last = journal.epoch_at(&mut self.home.rows, last.generation - 1)?;
         }
         if !committed {
-            self.set_state(id, OperationState::Proposed(last.state));
+            self.home.set_state(id, OperationState::Proposed(last.state));
         }
         if has_won || epoch.device(request.seat.key).is_some() {
             if !committed {
                 // It may have been ready in a seat that it was invited to.
-                let device = &mut self.keeper.record_mut(journal.id)?.device;
+                let device = &mut self.home.keeper.record_mut(journal.id)?.device;
                 (device.ready, device.needs_base) = (false, true);
             }
-            self.set_state(id, OperationState::Committed(last.state));
-            if self.keeper.record(journal.id)?.device.ready {
-                self.set_state(id, OperationState::Done(last.state));
+            self.home.set_state(id, OperationState::Committed(last.state));
+            if self.home.keeper.record(journal.id)?.device.ready {
+                self.home.set_state(id, OperationState::Done(last.state));
             }
             return Ok(());
         }
-        let seated = journal.was_seated(&mut self.rows, request.seat.key)?;
+        let seated = journal.was_seated(&mut self.home.rows, request.seat.key)?;
         let ended = if seated { epoch.removal.saturating_sub(1) } else { last.number };
         let winner = if epoch.number > 0 {
-            journal.winner(&mut self.rows, ended)?.describe(self.card_key(journal.id))
+            journal.winner(&mut self.home.rows, ended)?.describe(self.home.card_key(journal.id))
         } else {
             "the genesis".into()
         };
-        self.keeper.record_mut(journal.id)?.unseated = None;
-        self.set_state(id, OperationState::Refused(format!("it lost to {winner}")));
+        self.home.keeper.record_mut(journal.id)?.unseated = None;
+        self.home.set_state(id, OperationState::Refused(format!("it lost to {winner}")));
         Ok(())
     }
 
@@ -266,12 +269,12 @@ impl Node {
     ) -> Result<()> {
         let id = operation.id;
         if let Some(number) = self.won_in(journal, operation)? {
-            let prior = journal.winner(&mut self.rows, number)?.prior;
-            self.set_state(id, OperationState::Committed(prior));
+            let prior = journal.winner(&mut self.home.rows, number)?.prior;
+            self.home.set_state(id, OperationState::Committed(prior));
             let done = match operation.intent {
                 Intent::Deal(_) | Intent::Withdraw(_) => {
                     journal.epoch.number > number + 1
-                        || journal.taken_over_count(&mut self.rows)? >= journal.epoch.quorum()
+                        || journal.taken_over_count(&mut self.home.rows)? >= journal.epoch.quorum()
                 }
                 _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
             };
@@ -288,25 +291,25 @@ impl Node {
             }
             if done {
                 self.erase_old_seats(journal)?;
-                self.set_state(id, end);
+                self.home.set_state(id, end);
             }
             return Ok(());
         }
         if let Some((number, _)) = operation.proposed.filter(|it| it.0 < journal.epoch.number) {
-            let winner = journal.winner(&mut self.rows, number)?;
+            let winner = journal.winner(&mut self.home.rows, number)?;
             if let Intent::Withdraw(why) = &operation.intent {
-                self.set_state(id, OperationState::Refused(why.clone()));
+                self.home.set_state(id, OperationState::Refused(why.clone()));
                 return Ok(());
             }
             // A change of guardians makes these no less urgent.
             let lasts =
                 matches!(operation.intent, Intent::RemoveDevice(_) | Intent::CancelCompactions);
             if device.is_none() || (journal.epoch.generation > number && !lasts) {
-                let why = format!("it lost to {}", winner.describe(self.card_key(journal.id)));
+                let why = format!("it lost to {}", winner.describe(self.home.card_key(journal.id)));
                 return self.refuse_change(journal, operation, why);
             }
             if matches!(operation.intent, Intent::Delete)
-                && self.has_removed_since(journal, number)?
+                && self.home.has_removed_since(journal, number)?
             {
                 let why = "a device has been removed since it was asked for, and may have objected";
                 return self.refuse_change(journal, operation, why.into());
@@ -317,14 +320,14 @@ impl Node {
             return self.refuse_change(journal, operation, why);
         };
         if let Some(winner) = self.overtaken_by(journal, operation)? {
-            let winner = winner.describe(self.card_key(journal.id));
+            let winner = winner.describe(self.home.card_key(journal.id));
             let why = format!("it would undo {winner}, of which this phone had not heard");
             return self.refuse_change(journal, operation, why);
         }
         let proposer = device.seat.key;
-        let poll = journal.poll(&mut self.rows)?;
+        let poll = journal.poll(&mut self.home.rows)?;
         if may_sign && self.withdraw_if_stalled(journal, &poll, (operation, proposer))? {
-            self.due.insert(journal.id);
+            self.home.due.insert(journal.id);
             return Ok(());
         }
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
@@ -357,14 +360,14 @@ impl Node {
         let rotates = poll.made_by(proposer).any(|(_, it)| it.change() == Some(&Change::Rotate));
         if (needs_yes
             && rotates
-            && self.quota().beside(&poll).may_approve_unasked(journal, &self.rows))
+            && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows))
             || (matches!(intent, Intent::Deal(_)) && self.awaits_seal_keys(journal, nonce)?)
         {
             return Ok(());
         }
         if needs_yes
             && proposals_left == 1
-            && self.quota().beside(&poll).may_approve_unasked(journal, &self.rows)
+            && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows)
         {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
             return self.say_proposal(
@@ -383,17 +386,17 @@ impl Node {
         let mut proposal = change
             .map(|change| Proposal { prior, motion: Motion::Change { proposer, nonce, change } });
         if let Ok(made) = &proposal {
-            proposal = journal.admit(&mut self.rows, made)?.and(proposal);
+            proposal = journal.admit(&mut self.home.rows, made)?.and(proposal);
         }
         match proposal {
             Err(why) => self.refuse_change(journal, operation, why)?,
             Ok(proposal) => {
                 let number = journal.epoch.number;
                 self.say_proposal(journal, proposer, proposal)?;
-                self.keeper.own_mut().open[0].proposed = Some((number, proposer));
-                self.set_state(id, OperationState::Proposed(prior));
+                self.home.keeper.own_mut().open[0].proposed = Some((number, proposer));
+                self.home.set_state(id, OperationState::Proposed(prior));
                 // Its wait for newcomers begins now.
-                self.due.extend(matches!(intent, Intent::Deal(_)).then_some(journal.id));
+                self.home.due.extend(matches!(intent, Intent::Deal(_)).then_some(journal.id));
             }
         }
         Ok(())
@@ -403,10 +406,10 @@ impl Node {
     fn won_in(&mut self, journal: &Journal, operation: &OpenOperation) -> Result<Option<u64>> {
         if matches!(operation.intent, Intent::CancelCompactions) {
             // Each of the owner's devices proposes the last one, in any epoch, and that does for all.
-            let open = self.keeper.own().open.iter().skip_while(|it| it.id != operation.id);
+            let open = self.home.keeper.own().open.iter().skip_while(|it| it.id != operation.id);
             for it in open.filter(|it| matches!(it.intent, Intent::CancelCompactions)) {
                 if let won @ Some(_) =
-                    journal.cancelled_in(&mut self.rows, it.first_epoch(), it.nonce)?
+                    journal.cancelled_in(&mut self.home.rows, it.first_epoch(), it.nonce)?
                 {
                     return Ok(won);
                 }
@@ -415,7 +418,7 @@ impl Node {
         }
         let ended = operation.proposed.filter(|(number, _)| *number < journal.epoch.number);
         let Some((number, seat)) = ended else { return Ok(None) };
-        let motion = journal.winner(&mut self.rows, number)?.motion;
+        let motion = journal.winner(&mut self.home.rows, number)?.motion;
         let is_it = |proposer, nonce| proposer == seat && nonce == operation.nonce;
         Ok(matches!(motion, Motion::Change { proposer, nonce, .. } if is_it(proposer, nonce))
             .then_some(number))
@@ -424,12 +427,12 @@ impl Node {
     /// Whether guardians will approve by themselves what this device proposes now. It stops before
     /// they do, since the proposal and its votes take room too.
     fn may_propose_unasked(&mut self, journal: &Journal) -> Result<bool> {
-        let mut limits = self.config.limits.clone();
+        let mut limits = self.home.config.limits.clone();
         let slack_bytes = (limits.chain_bytes_max / 64).max(SLACK_BYTES_MIN);
         limits.chain_bytes_max -= slack_bytes.min(limits.chain_bytes_max / 4);
-        let quota =
-            Quota::of_phone(&limits, self.totals.bytes).beside(&journal.poll(&mut self.rows)?);
-        Ok(quota.may_approve_unasked(journal, &self.rows))
+        let quota = Quota::of_phone(&limits, self.home.totals.bytes)
+            .beside(&journal.poll(&mut self.home.rows)?);
+        Ok(quota.may_approve_unasked(journal, &self.home.rows))
     }
 
     fn refuse_change(
@@ -439,9 +442,9 @@ impl Node {
         mut why: String,
     ) -> Result<()> {
         if let Intent::Deal(circle) = &operation.intent {
-            why = self.forget_acceptances(journal, circle, why)?;
+            why = self.home.forget_acceptances(journal, circle, why)?;
         }
-        self.set_state(operation.id, OperationState::Refused(why));
+        self.home.set_state(operation.id, OperationState::Refused(why));
         Ok(())
     }
 
@@ -452,8 +455,13 @@ impl Node {
         proposer: SeatKey,
         proposal: Proposal,
     ) -> Result<()> {
-        self.say(journal, proposer, journal.epoch.number, Body::Proposal(Box::new(proposal)))?;
-        journal.try_commit(&mut self.rows)
+        self.home.say(
+            journal,
+            proposer,
+            journal.epoch.number,
+            Body::Proposal(Box::new(proposal)),
+        )?;
+        journal.try_commit(&mut self.home.rows)
     }
 
     /// Withdraws the first operation if it is a guardian change with a newcomer that has lost its
@@ -470,7 +478,7 @@ impl Node {
         let Intent::Deal(circle) = intent else { return Ok(intent.clone()) };
         let section = Section::of(journal.epoch.number);
         let mut names = Vec::new();
-        for said in journal.statements(&mut self.rows, section, Kind::Unready)? {
+        for said in journal.statements(&mut self.home.rows, section, Kind::Unready)? {
             // It was signed by the phone that its own proposal names.
             if let Body::Unready(id) = said.body
                 && let Some(Change::Deal { circle: named, .. }) =
@@ -479,8 +487,8 @@ impl Node {
                 && circle.guardians.contains(seat)
                 && journal.epoch.seat(seat.key).is_none()
             {
-                self.forget_acceptance(journal, seat)?;
-                names.push(format!("{:?}", self.first_card(journal.id, seat).name));
+                self.home.forget_acceptance(journal, seat)?;
+                names.push(format!("{:?}", self.home.first_card(journal.id, seat).name));
             }
         }
         if names.is_empty() {
@@ -493,8 +501,8 @@ impl Node {
              invitation",
             names.join(" and ")
         );
-        let withdraw = Intent::Withdraw(self.forget_acceptances(journal, circle, why)?);
-        self.keeper.own_mut().open[0].intent = withdraw.clone();
+        let withdraw = Intent::Withdraw(self.home.forget_acceptances(journal, circle, why)?);
+        self.home.keeper.own_mut().open[0].intent = withdraw.clone();
         Ok(withdraw)
     }
 
@@ -507,7 +515,7 @@ impl Node {
             Intent::Delete => Some(Change::Delete),
             Intent::SeatDevice(seat, consent) => {
                 let next = journal.epoch.devices_seated;
-                if !journal.has_room_for_branch(&mut self.rows, next, Starter::Here)? {
+                if !journal.has_room_for_branch(&mut self.home.rows, next, Starter::Here)? {
                     let why = "a new seat could start no log: that takes a guardian change first, \
                                which may keep the same guardians";
                     return Err(Error::Invalid(why.into()));
@@ -519,7 +527,7 @@ impl Node {
                 seats.find(|seat| seat.phone() == *phone).map(|seat| Change::RemoveDevice(seat.key))
             }
             Intent::Deal(circle) => {
-                let heads = journal.heads(&mut self.rows, &journal.root.settled)?;
+                let heads = journal.heads(&mut self.home.rows, &journal.root.settled)?;
                 self.deal(journal, circle)?.map(|(deal, _)| Change::Deal {
                     circle: circle.clone(),
                     deal,
@@ -534,12 +542,22 @@ impl Node {
     }
 
     fn erase_old_seats(&mut self, journal: &Journal) -> Result<()> {
-        for seat in self.keeper.record(journal.id)?.seats.clone() {
-            if journal.epoch.seat(seat).is_none() && journal.was_seated(&mut self.rows, seat)? {
-                self.keeper.record_mut(journal.id)?.seats.retain(|kept| *kept != seat);
+        for seat in self.home.keeper.record(journal.id)?.seats.clone() {
+            if journal.epoch.seat(seat).is_none()
+                && journal.was_seated(&mut self.home.rows, seat)?
+            {
+                self.home.keeper.record_mut(journal.id)?.seats.retain(|kept| *kept != seat);
             }
         }
         Ok(())
+    }
+}
+
+impl Home {
+    pub(in crate::node) fn refuse_all(&mut self, why: &str) {
+        while let Some(operation) = self.keeper.own().open.first() {
+            self.set_state(operation.id, OperationState::Refused(why.into()));
+        }
     }
 
     pub(super) fn set_state(&mut self, id: OperationId, state: OperationState) {

@@ -12,28 +12,21 @@ use super::read::gone;
 use super::write::Lost;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Node;
+use crate::node::Owner;
 use crate::roster::Device;
 use crate::rows::{Table, missing};
 use crate::{Error, Head, Key, Lane, Result, SeatKey};
 
-impl Node {
+impl Owner<'_> {
     /// Notes where the writes begin that this phone makes while it waits for `seat`. The last
     /// acceptance or request counts, because a thief can make an earlier one.
     pub(in crate::node) fn note_awaited(&mut self, journal: &Journal, seat: SeatKey) -> Result<()> {
-        if self.device(journal).is_none() {
+        if self.home.device(journal).is_none() {
             return self.forget_awaited(journal);
         }
         // The vault is written too, so that a store with an earlier note is seen to be behind.
-        let written = &self.keeper.record_mut(journal.id)?.device.written;
-        self.rows.put(&journal.key(Table::Awaited), &(seat, written))
-    }
-
-    /// Lets this phone's pending saves become orphans if its open request to recover wins, where
-    /// it would have saved them again. This is for a phone that has been in other hands.
-    pub fn disown_pending(&mut self) -> Result<()> {
-        let id = self.own()?;
-        let Some(seat) = self.requested_seat(id) else { return Ok(()) };
-        self.with(id, |node, journal| node.note_awaited(journal, seat))
+        let written = &self.home.keeper.record_mut(journal.id)?.device.written;
+        self.home.rows.put(&journal.key(Table::Awaited), &(seat, written))
     }
 
     /// Notes that this phone asks for `seat` again. The note moves past all that it has written, so
@@ -44,10 +37,10 @@ impl Node {
         seat: SeatKey,
     ) -> Result<()> {
         if let Some(noted) = self.written_before(journal, seat)?
-            && self.device(journal).is_some()
+            && self.home.device(journal).is_some()
         {
-            for tip in self.keeper.record(journal.id)?.device.written.clone() {
-                let place = journal.find(&mut self.rows, &tip)?;
+            for tip in self.home.keeper.record(journal.id)?.device.written.clone() {
+                let place = journal.find(&mut self.home.rows, &tip)?;
                 if !noted.contains(&tip) && place.is_some_and(|it| !journal.root.settled.has(it)) {
                     return Err(Error::Refused(
                         "this phone has asked to recover already, and has pending saves that asking \
@@ -63,7 +56,7 @@ impl Node {
 
     /// An earlier invitation can seat a phone while its request is open, and so let it write.
     pub(super) fn note_request(&mut self, journal: &Journal, device: &Device) -> Result<()> {
-        match self.requested_seat(journal.id).filter(|seat| *seat != device.seat.key) {
+        match self.home.requested_seat(journal.id).filter(|seat| *seat != device.seat.key) {
             Some(seat) if self.written_before(journal, seat)?.is_none() => {
                 self.note_awaited(journal, seat)
             }
@@ -73,12 +66,12 @@ impl Node {
 
     /// Without a note, nothing is saved again.
     pub(in crate::node) fn forget_awaited(&mut self, journal: &Journal) -> Result<()> {
-        self.rows.delete(&journal.key(Table::Awaited))
+        self.home.rows.delete(&journal.key(Table::Awaited))
     }
 
     pub(super) fn save_orphans(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
         self.save_strays(journal)?;
-        let mut tips = self.keeper.record(journal.id)?.device.written.clone();
+        let mut tips = self.home.keeper.record(journal.id)?.device.written.clone();
         tips.retain(|tip| tip.log.seat != device.number);
         if tips.is_empty() || !self.sees_newer_writes(journal)? {
             return Ok(());
@@ -88,13 +81,13 @@ impl Node {
         let followed = self.followed(journal)?;
         // Only a recovery both seats a device and begins a generation.
         let has_recovered =
-            journal.epoch_at(&mut self.rows, device.joined)?.generation == device.joined;
+            journal.epoch_at(&mut self.home.rows, device.joined)?.generation == device.joined;
         tips.sort_by_key(|tip| Reverse(tip.log.seat));
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
-            let Some(last) = journal.find(&mut self.rows, &tip)? else { continue };
+            let Some(last) = journal.find(&mut self.home.rows, &tip)? else { continue };
             // A request stays open through a removal, so there the note alone shows no consent.
             let is_trusted = !has_recovered
-                || journal.removal_of(&mut self.rows, tip.log.seat)? == Some(device.joined);
+                || journal.removal_of(&mut self.home.rows, tip.log.seat)? == Some(device.joined);
             let earlier = before.as_ref().filter(|_| is_trusted).map_or(last.seq, |before| {
                 before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
             });
@@ -112,32 +105,32 @@ impl Node {
             if saved.is_err() {
                 break;
             }
-            self.keeper.record_mut(journal.id)?.device.written.retain(|head| *head != tip);
+            self.home.keeper.record_mut(journal.id)?.device.written.retain(|head| *head != tip);
         }
         Ok(())
     }
 
     /// The tips of its logs when it began to wait for `seat`, unless the store has lost them.
     fn written_before(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<Vec<Head>>> {
-        let noted = self.rows.get::<(SeatKey, Vec<Head>)>(&journal.key(Table::Awaited))?;
+        let noted = self.home.rows.get::<(SeatKey, Vec<Head>)>(&journal.key(Table::Awaited))?;
         Ok(noted.filter(|(awaited, _)| *awaited == seat).map(|(_, heads)| heads))
     }
 
     /// Whether its index has all that was acknowledged while it was out, and all that a peer has.
     pub(super) fn sees_newer_writes(&mut self, journal: &mut Journal) -> Result<bool> {
-        let Some(device) = self.device(journal) else { return Ok(false) };
+        let Some(device) = self.home.device(journal) else { return Ok(false) };
         if !self.net.has_drained(journal.id) || journal.root.local.keys <= journal.root.chain {
             return Ok(false);
         }
         self.index(journal)?;
         Ok(journal.live_branches().all(|(tip, _)| journal.root.local.indexed.has(tip))
-            && journal.take_over(&mut self.rows, device.joined)?.is_some())
+            && journal.take_over(&mut self.home.rows, device.joined)?.is_some())
     }
 
     /// What is settled, and what settles with this device's next write.
     pub(super) fn followed(&mut self, journal: &Journal) -> Result<Cut> {
         let heads = self.seen(journal)?;
-        let mut cut = journal.find_all(&mut self.rows, &heads)?.ok_or_else(missing)?.ancestors;
+        let mut cut = journal.find_all(&mut self.home.rows, &heads)?.ok_or_else(missing)?.ancestors;
         cut.join(&journal.root.settled);
         Ok(cut)
     }
@@ -167,7 +160,7 @@ impl Node {
             return self.write_mutation(journal, key, Lane::Main, value, lost);
         };
         self.check_value_fits(journal, bytes)?;
-        let (save, mut spans) = (journal.head_at(&mut self.rows, place)?, Vec::new());
+        let (save, mut spans) = (journal.head_at(&mut self.home.rows, place)?, Vec::new());
         for index in 0.. {
             let Some(chunk) = self.chunk(journal, &save, index)? else { break };
             self.write_chunk(journal, key, &mut spans, &chunk)?;
@@ -195,5 +188,15 @@ impl Node {
             }
         }
         Ok(matches!(&self.rank(journal, writes)?.0[..], [only] if only.place == place))
+    }
+}
+
+impl Node {
+    /// Lets this phone's pending saves become orphans if its open request to recover wins, where
+    /// it would have saved them again. This is for a phone that has been in other hands.
+    pub fn disown_pending(&mut self) -> Result<()> {
+        let id = self.home.own()?;
+        let Some(seat) = self.home.requested_seat(id) else { return Ok(()) };
+        self.with(id, |node, journal| node.owner().note_awaited(journal, seat))
     }
 }

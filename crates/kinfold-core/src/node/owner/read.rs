@@ -7,6 +7,7 @@ use super::writes::Keys;
 use crate::journal::Journal;
 use crate::limits::LISTED_VERSIONS_MAX;
 use crate::node::Node;
+use crate::node::Owner;
 use crate::rows::Table;
 use crate::{Busy, Entry, Error, Head, Key, Phase, Result, SaveState, Scope, Version};
 
@@ -15,8 +16,8 @@ impl Node {
     pub fn get(&mut self, key: &Key, scope: Scope) -> Result<Vec<Version>> {
         check_key(&key.context, &key.name)?;
         self.reading(|node, journal| {
-            let newest = node.newest(journal, key)?;
-            node.reduce(journal, key, newest, scope, usize::MAX)
+            let newest = node.owner().newest(journal, key)?;
+            node.owner().reduce(journal, key, newest, scope, usize::MAX)
         })
     }
 
@@ -30,7 +31,9 @@ impl Node {
         scope: Scope,
     ) -> Result<Vec<Entry>> {
         check_key(context, if prefix.is_empty() { "/" } else { prefix })?;
-        self.reading(|node, journal| node.entries(journal, context, prefix, after, count, scope))
+        self.reading(|node, journal| {
+            node.owner().entries(journal, context, prefix, after, count, scope)
+        })
     }
 
     /// The contexts that have a key with a value, in order.
@@ -40,34 +43,35 @@ impl Node {
 
     /// The contexts in which [`Self::list`] finds a key with `scope`, in order.
     pub fn contexts_within(&mut self, scope: Scope) -> Result<Vec<String>> {
-        self.reading(|node, journal| node.contexts_in(journal, scope))
+        self.reading(|node, journal| node.owner().contexts_in(journal, scope))
     }
 
     /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
     pub fn read_chunk(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
-        self.reading(|node, journal| node.chunk(journal, &version.save, index))
+        self.reading(|node, journal| node.owner().chunk(journal, &version.save, index))
     }
 
     /// A whole value.
     pub fn read(&mut self, version: &Version) -> Result<Vec<u8>> {
-        self.reading(|node, journal| node.value(journal, version))
+        self.reading(|node, journal| node.owner().value(journal, version))
     }
 
     /// How safe a save is. Within one log, saves are acknowledged in order.
     pub fn save_state(&mut self, save: &Head) -> Result<SaveState> {
-        self.with(self.own()?, |node, journal| {
-            let record = node.keeper.record(journal.id)?;
+        self.with(self.home.own()?, |node, journal| {
+            let record = node.home.keeper.record(journal.id)?;
             let shown =
                 record.shown.iter().any(|head| head.log == save.log && head.seq >= save.seq);
             let own = record.device.written.iter().any(|head| head.log == save.log);
             // It may have called the save acknowledged, and must not take that back.
             if record.is_stale() {
-                return Err(node.inactive(journal, node.phase(journal)?)?);
+                let phase = node.net.phase(&node.home, journal)?;
+                return Err(node.net.inactive(&mut node.home, journal, phase)?);
             }
             if record.behind {
                 // A position proves nothing: the save may be from an identity that was abandoned.
-                let is_known =
-                    record.shown.contains(save) || journal.find(&mut node.rows, save)?.is_some();
+                let is_known = record.shown.contains(save)
+                    || journal.find(&mut node.home.rows, save)?.is_some();
                 return match (own, shown) {
                     // Its own logs cannot have forked, or it would have lost its seat.
                     (true, true) if is_known => Ok(SaveState::Acknowledged),
@@ -75,28 +79,41 @@ impl Node {
                     _ => Err(Error::Busy(Busy::CatchingUp)),
                 };
             }
-            let Some(place) = journal.find(&mut node.rows, save)? else {
+            let Some(place) = journal.find(&mut node.home.rows, save)? else {
                 let unsure = record.device.unsure || !record.device.ready;
                 return Ok(if unsure { SaveState::Pending } else { SaveState::Lost });
             };
-            Ok(match node.state_at(journal, place)? {
+            Ok(match node.owner().state_at(journal, place)? {
                 SaveState::Acknowledged if !shown => {
-                    node.bind_view(journal).map(|()| SaveState::Acknowledged)?
+                    node.home.bind_view(journal).map(|()| SaveState::Acknowledged)?
                 }
                 state => state,
             })
         })
     }
 
+    pub(super) fn reading<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.with(self.home.own()?, |node, journal| {
+            node.owner().check_readable(journal)?;
+            read(node, journal)
+        })
+    }
+}
+
+impl Owner<'_> {
     /// Fails unless this device may show its data, and binds the view that it is about to show.
     pub(in crate::node) fn check_readable(&mut self, journal: &mut Journal) -> Result<()> {
-        let (phase, record) = (self.phase(journal)?, self.keeper.record(journal.id)?);
+        let (phase, record) =
+            (self.net.phase(self.home, journal)?, self.home.keeper.record(journal.id)?);
         let readable =
             matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
         if !readable || !record.device.ready || record.behind || record.is_stale() {
             let is_ready = record.device.ready && !record.behind;
             self.reader(journal).has_refused |= is_ready;
-            return Err(self.inactive(journal, phase)?);
+            return Err(self.net.inactive(self.home, journal, phase)?);
         }
         self.index_waiting(journal)?;
         if self.reader(journal).key_check == KeyCheck::Due
@@ -119,7 +136,7 @@ impl Node {
         if self.reader(journal).orphaned.is_none() {
             self.note_orphaned(journal)?;
         }
-        self.bind_view(journal)
+        self.home.bind_view(journal)
     }
 
     /// Tells the app when reads that were refused work again, also those of values that stay the same.
@@ -130,7 +147,7 @@ impl Node {
         match self.check_readable(journal) {
             Ok(()) => {
                 self.reader(journal).has_refused = false;
-                self.emit(crate::Event::Changed(None));
+                self.home.emit(crate::Event::Changed(None));
                 Ok(())
             }
             Err(error @ Error::Disk(_)) => Err(error),
@@ -142,12 +159,12 @@ impl Node {
     fn has_indexed_all_shown(&mut self, journal: &Journal) -> Result<bool> {
         let row = journal.key(Table::IndexShown);
         if !self.reader(journal).has_all_shown {
-            if self.rows.get::<()>(&row)?.is_none() {
+            if self.home.rows.get::<()>(&row)?.is_none() {
                 // It has shown nothing from an epoch whose commit it lacks, or it would be behind.
                 if !self.can_show(journal, &journal.root.settled)? {
                     return Ok(false);
                 }
-                self.rows.put(&row, &())?;
+                self.home.rows.put(&row, &())?;
             }
             self.reader(journal).has_all_shown = true;
         }
@@ -157,17 +174,7 @@ impl Node {
     /// Has reads wait for a whole index, since this one may lack what they have shown.
     pub(in crate::node) fn doubt_index(&mut self, journal: &Journal) -> Result<()> {
         self.reader(journal).has_all_shown = false;
-        self.rows.delete(&journal.key(Table::IndexShown))
-    }
-
-    pub(super) fn reading<T>(
-        &mut self,
-        read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
-    ) -> Result<T> {
-        self.with(self.own()?, |node, journal| {
-            node.check_readable(journal)?;
-            read(node, journal)
-        })
+        self.home.rows.delete(&journal.key(Table::IndexShown))
     }
 
     pub(super) fn contexts_in(
@@ -176,7 +183,9 @@ impl Node {
         scope: Scope,
     ) -> Result<Vec<String>> {
         let (mut from, mut contexts) = (String::new(), Vec::new());
-        while let Some(Key { context, .. }) = Keys::at(journal, &from, "").key(&mut self.rows)? {
+        while let Some(Key { context, .. }) =
+            Keys::at(journal, &from, "").key(&mut self.home.rows)?
+        {
             from = format!("{context}\0");
             if !context.starts_with(RESERVED)
                 && !self.entries(journal, &context, "", None, 1, scope)?.is_empty()
@@ -203,11 +212,11 @@ impl Node {
         }
         let mut entries = Vec::new();
         while entries.len() < count
-            && let Some(key) = keys.key(&mut self.rows)?
+            && let Some(key) = keys.key(&mut self.home.rows)?
             && key.context == context
             && key.name.starts_with(prefix)
         {
-            let newest = keys.newest(&mut self.rows)?;
+            let newest = keys.newest(&mut self.home.rows)?;
             let mut versions =
                 self.reduce(journal, &key, newest, scope, LISTED_VERSIONS_MAX + 1)?;
             let more = scope == Scope::History && versions.len() > LISTED_VERSIONS_MAX;

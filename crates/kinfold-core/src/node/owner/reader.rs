@@ -6,7 +6,7 @@ use super::stray_keys::KeyCheck;
 use crate::crypto::DataKey;
 use crate::fact::{Base, FactBody};
 use crate::journal::{Cut, Journal, Place, Segment};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::rows::missing;
 use crate::{FactId, Hash, Head, PeerKey, Result};
 
@@ -58,7 +58,7 @@ impl Reader {
     }
 }
 
-impl Node {
+impl Owner<'_> {
     /// The run that holds `place`. Hand it back with [`Reader::keep`].
     pub(super) fn take_run_at(&mut self, journal: &Journal, place: Place) -> Result<Opened> {
         let runs = &mut self.reader(journal).runs;
@@ -69,7 +69,7 @@ impl Node {
         if let Some(index) = held {
             return Ok(runs.remove(index));
         }
-        let Segment { index, run } = journal.segment(&mut self.rows, place)?;
+        let Segment { index, run } = journal.segment(&mut self.home.rows, place)?;
         Ok(Opened { first: Place { seq: run.first, ..place }, bodies: run.bodies, ids: index.ids })
     }
 
@@ -90,10 +90,10 @@ impl Node {
     }
 
     pub(super) fn reader(&mut self, journal: &Journal) -> &mut Reader {
-        if self.reader.number != journal.root.number {
-            self.reader = Reader { number: journal.root.number, ..Reader::default() };
+        if self.state.reader.number != journal.root.number {
+            self.state.reader = Reader { number: journal.root.number, ..Reader::default() };
         }
-        &mut self.reader
+        &mut self.state.reader
     }
 
     pub(super) fn without_orphans(&mut self, journal: &Journal) -> &mut Cut {
@@ -121,11 +121,12 @@ impl Node {
         let seat = match seat_in(&journal.epoch) {
             Some(seat) => seat,
             None => {
-                let joined = journal.tenure(&mut self.rows, number)?.ok_or_else(missing)?.joined;
-                seat_in(&journal.epoch_at(&mut self.rows, joined)?).ok_or_else(missing)?
+                let joined =
+                    journal.tenure(&mut self.home.rows, number)?.ok_or_else(missing)?.joined;
+                seat_in(&journal.epoch_at(&mut self.home.rows, joined)?).ok_or_else(missing)?
             }
         };
-        let author = (seat.phone(), self.card_of(journal, &seat)?.name);
+        let author = (seat.phone(), self.home.card_of(journal, &seat)?.name);
         let authors = &mut self.reader(journal).authors;
         authors.truncate(AUTHORS_MAX - 1);
         authors.insert(0, (number, author.clone()));

@@ -5,20 +5,20 @@
 
 use crate::Result;
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::record::Intent;
 
-impl Node {
+impl Owner<'_> {
     pub(in crate::node) fn end_removed_seats(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         if record.behind || record.seats.len() < 2 {
             return Ok(());
         }
-        let Some(device) = self.device(journal) else { return Ok(()) };
+        let Some(device) = self.home.device(journal) else { return Ok(()) };
         let mut removed = Vec::new();
         for &seat in record.seats.iter().filter(|seat| **seat != device.seat.key) {
-            if journal.was_seated(&mut self.rows, seat)?
-                && !journal.has_replaced(&mut self.rows, &device, seat)?
+            if journal.was_seated(&mut self.home.rows, seat)?
+                && !journal.has_replaced(&mut self.home.rows, &device, seat)?
             {
                 removed.push(seat);
             }
@@ -27,7 +27,7 @@ impl Node {
             return Ok(());
         }
         // They end as if the phone had no seat. A rotation or a cancel harms nobody.
-        for operation in self.keeper.own().open.clone() {
+        for operation in self.home.keeper.own().open.clone() {
             if !matches!(
                 operation.intent,
                 Intent::Recover { .. } | Intent::Rotate | Intent::CancelCompactions
@@ -36,8 +36,8 @@ impl Node {
                 self.advance_change(journal, &operation, None, false)?;
             }
         }
-        self.forget_admitted(journal)?;
-        let record = self.keeper.record_mut(journal.id)?;
+        self.home.forget_admitted(journal)?;
+        let record = self.home.keeper.record_mut(journal.id)?;
         record.seats.retain(|seat| !removed.contains(seat));
         record.device.objections.clear();
         // Or an earlier roster would show it a seat that it seems to have forgotten.

@@ -17,7 +17,7 @@ use super::body::{Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
 use crate::fact::Run;
 use crate::journal::{Journal, Place, Segment};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::rows::RowKey;
 use crate::{Head, Key, LogId, PeerKey, Result};
 
@@ -28,7 +28,7 @@ pub(super) struct Stranded {
     pub saved_s: Option<u64>,
 }
 
-impl Node {
+impl Owner<'_> {
     /// The last parked put of each of the first `count` keys after `after` that have one.
     pub(super) fn stranded(
         &mut self,
@@ -38,7 +38,9 @@ impl Node {
     ) -> Result<BTreeMap<(String, String), Stranded>> {
         let mut found = BTreeMap::<_, Stranded>::new();
         for (mut from, to) in self.parked_branches(journal)? {
-            while let Some((row, Segment { run, index })) = self.rows.scan(&from, &to, 1)?.pop() {
+            while let Some((row, Segment { run, index })) =
+                self.home.rows.scan(&from, &to, 1)?.pop()
+            {
                 from = row.next();
                 for (seq, fact) in (run.first..).zip(index.ids).filter(|it| is_write(&run, it.0)) {
                     let plain = self.open_parked(journal, &run, seq)?.unwrap_or_default();
@@ -95,21 +97,21 @@ impl Node {
     /// Lets a compaction take the parked runs of other phones along, since their values may have been
     /// saved again and replaced. A phone that has caught up has neither shown nor vouched for them.
     pub(in crate::node) fn drop_parked_runs(&mut self, journal: &Journal) -> Result<()> {
-        if self.keeper.record(journal.id).map_or(true, |record| record.behind) {
+        if self.home.keeper.record(journal.id).map_or(true, |record| record.behind) {
             return Ok(());
         }
-        let phone = PeerKey(self.keeper.phone().public());
-        for old in self.parked(journal.id)? {
-            for (start, end) in Journal::branches_under(&mut self.rows, old)? {
-                if let Some((_, Segment { run, .. })) = self.rows.scan(&start, &end, 1)?.pop()
-                    && journal.tenure(&mut self.rows, run.log.seat)?.is_some()
+        let phone = PeerKey(self.home.keeper.phone().public());
+        for old in self.home.parked(journal.id)? {
+            for (start, end) in Journal::branches_under(&mut self.home.rows, old)? {
+                if let Some((_, Segment { run, .. })) = self.home.rows.scan(&start, &end, 1)?.pop()
+                    && journal.tenure(&mut self.home.rows, run.log.seat)?.is_some()
                     && self.author(journal, run.log.seat)?.0 != phone
                 {
-                    self.rows.delete_range(&start, &end)?;
-                    self.rows.has_dropped = true;
+                    self.home.rows.delete_range(&start, &end)?;
+                    self.home.rows.has_dropped = true;
                 }
             }
-            self.unpark_if_empty(journal.id, old)?;
+            self.home.unpark_if_empty(journal.id, old)?;
         }
         Ok(())
     }
@@ -127,7 +129,7 @@ impl Node {
     fn plain_at(&mut self, journal: &Journal, log: LogId, seq: u64) -> Result<Option<Vec<u8>>> {
         for (start, end) in self.parked_branches(journal)? {
             if let Some((_, Segment { run, .. })) =
-                self.rows.scan(&start.number(seq), &end, 1)?.pop()
+                self.home.rows.scan(&start.number(seq), &end, 1)?.pop()
                 && run.log == log
                 && run.first <= seq
             {
@@ -147,8 +149,8 @@ impl Node {
 
     fn parked_branches(&mut self, journal: &Journal) -> Result<Vec<(RowKey, RowKey)>> {
         let mut ranges = Vec::new();
-        for number in self.parked(journal.id)? {
-            ranges.extend(Journal::branches_under(&mut self.rows, number)?);
+        for number in self.home.parked(journal.id)? {
+            ranges.extend(Journal::branches_under(&mut self.home.rows, number)?);
         }
         Ok(ranges)
     }

@@ -11,7 +11,7 @@ use super::write::Lost;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::shares::{Label, Wrapped};
 use crate::rows::{RowKey, Table};
 use crate::{Error, Key, Result};
@@ -28,11 +28,11 @@ pub(super) enum KeyCheck {
     Done,
 }
 
-impl Node {
+impl Owner<'_> {
     /// Takes the check as far as the keys allow. Returns whether there are keys to make again.
     pub(super) fn check_keys(&mut self, journal: &mut Journal) -> Result<bool> {
         if self.reader(journal).key_check == KeyCheck::Due {
-            let is_checked = self.rows.get::<()>(&journal.key(Table::KeysChecked))?.is_some();
+            let is_checked = self.home.rows.get::<()>(&journal.key(Table::KeysChecked))?.is_some();
             self.reader(journal).key_check =
                 if is_checked { KeyCheck::Done } else { KeyCheck::Counted };
             for number in (0..journal.root.local.keys).take_while(|_| !is_checked) {
@@ -92,12 +92,12 @@ impl Node {
                 Err(_) => return self.seal(journal),
             }
         }
-        self.rows.delete(&stray_row(journal))?;
+        self.home.rows.delete(&stray_row(journal))?;
         self.end_key_check(journal)
     }
 
     fn save_stray(&mut self, journal: &mut Journal, place: Place) -> Result<()> {
-        let body = journal.body(&mut self.rows, place)?;
+        let body = journal.body(&mut self.home.rows, place)?;
         let is_drafted = |(envelope, _): (Envelope, _)| envelope.key_number == 0 && !envelope.chunk;
         if Envelope::split(body.bytes()).is_some_and(is_drafted)
             && let Some(plain) = self.plaintext(journal, place)?
@@ -115,7 +115,7 @@ impl Node {
 
     fn end_key_check(&mut self, journal: &Journal) -> Result<()> {
         self.reader(journal).key_check = KeyCheck::Done;
-        self.rows.put(&journal.key(Table::KeysChecked), &())
+        self.home.rows.put(&journal.key(Table::KeysChecked), &())
     }
 }
 

@@ -11,36 +11,36 @@
 use crate::Result;
 use crate::fact::Run;
 use crate::journal::{Cut, Journal, Place, Starter};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::rows::Table;
 
-impl Node {
+impl Owner<'_> {
     /// Notes that a peer which holds `theirs` has no room for the rest. Its duties then act on that.
     pub(in crate::node) fn note_no_room(&mut self, journal: &Journal, theirs: &Cut) -> Result<()> {
         if let Some(base) = self.last_lone_base(journal)?.filter(|it| !theirs.has(*it))
             && let seat = journal.root.branches[base.branch].tip.log.seat
-            && journal.has_room_for_branch(&mut self.rows, seat, Starter::Here)?
-            && let lineage = journal.closure(&mut self.rows, base)?
+            && journal.has_room_for_branch(&mut self.home.rows, seat, Starter::Here)?
+            && let lineage = journal.closure(&mut self.home.rows, base)?
             // With no want of ancestors, another base would fit no better.
             && lineage.ancestors.places().any(|it| it != base && !theirs.has(it))
-            && let Some(plan) = journal.plan_base_within(&mut self.rows, lineage.based, theirs)?
+            && let Some(plan) = journal.plan_base_within(&mut self.home.rows, lineage.based, theirs)?
             && self.is_new_plan(journal, &plan.1)?
         {
             self.reader(journal).better_base = Some(plan);
-            self.due.insert(journal.id);
+            self.home.due.insert(journal.id);
         }
         Ok(())
     }
 
     pub(in crate::node) fn replace_stuck_base(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.own_journal() != Some(journal.id) {
+        if self.home.own_journal() != Some(journal.id) {
             return Ok(());
         }
         if let Some((base, parents)) = self.reader(journal).better_base.take()
             && self.last_lone_base(journal)?.is_some()
-            && let Some(device) = self.device(journal)
+            && let Some(device) = self.home.device(journal)
         {
-            self.keeper.record_mut(journal.id)?.device.take_unused_stream();
+            self.home.keeper.record_mut(journal.id)?.device.take_unused_stream();
             self.write_base(journal, &device, base, parents)?;
         }
         let bases = self.lone_bases(journal)?;
@@ -50,10 +50,10 @@ impl Node {
         let branch = bases[stuck].branch;
         let log = journal.root.branches[branch].tip.log;
         // Should a peer bring it after all, it comes back as a fact of an earlier log.
-        self.keeper.record_mut(journal.id)?.device.written.retain(|head| head.log != log);
+        self.home.keeper.record_mut(journal.id)?.device.written.retain(|head| head.log != log);
         let rows = journal.key(Table::Segment).index(branch);
-        self.rows.delete_range(&rows, &rows.clone().end())?;
-        self.renumber(journal)
+        self.home.rows.delete_range(&rows, &rows.clone().end())?;
+        self.net.renumber(self.home, journal)
     }
 
     /// Whether a base that it has replaced is neither acknowledged nor taken back.
@@ -79,14 +79,15 @@ impl Node {
         if tip.seq > 1 || journal.root.settled.has(tip) {
             return Ok(false);
         }
-        let Run { log, base: Some(base), .. } = journal.segment(&mut self.rows, tip)?.run else {
+        let Run { log, base: Some(base), .. } = journal.segment(&mut self.home.rows, tip)?.run
+        else {
             return Ok(false);
         };
         for place in journal.root.settled.places() {
             let other = journal.root.branches[place.branch].tip.log;
             if other.seat == log.seat
                 && other.device_stream() > log.device_stream()
-                && journal.closure(&mut self.rows, place)?.based >= base.epoch
+                && journal.closure(&mut self.home.rows, place)?.based >= base.epoch
             {
                 return Ok(true);
             }
@@ -97,9 +98,9 @@ impl Node {
     /// Whether each base so far has an ancestor that one with `parents` would not have. Or two
     /// full peers could make the device sign the same two by turns.
     fn is_new_plan(&mut self, journal: &Journal, parents: &[crate::Head]) -> Result<bool> {
-        let below = journal.find_held(&mut self.rows, parents)?.ancestors;
+        let below = journal.find_held(&mut self.home.rows, parents)?.ancestors;
         for base in self.lone_bases(journal)? {
-            let lineage = journal.closure(&mut self.rows, base)?;
+            let lineage = journal.closure(&mut self.home.rows, base)?;
             if lineage.ancestors.places().all(|it| it == base || below.has(it)) {
                 return Ok(false);
             }
@@ -116,8 +117,8 @@ impl Node {
     /// The bases that this new device waits on, oldest first, if it has written nothing else and no
     /// fact descends from one.
     fn lone_bases(&mut self, journal: &Journal) -> Result<Vec<Place>> {
-        let Some(device) = self.device(journal) else { return Ok(Vec::new()) };
-        let record = self.keeper.record(journal.id)?;
+        let Some(device) = self.home.device(journal) else { return Ok(Vec::new()) };
+        let record = self.home.keeper.record(journal.id)?;
         if record.device.ready || record.behind || journal.root.halted {
             return Ok(Vec::new());
         }
@@ -127,12 +128,12 @@ impl Node {
         for (base, branch) in &own {
             if base.seq > 1
                 || !record.device.written.contains(&branch.tip)
-                || journal.segment(&mut self.rows, *base)?.run.base.is_none()
+                || journal.segment(&mut self.home.rows, *base)?.run.base.is_none()
             {
                 return Ok(Vec::new());
             }
             for (tip, _) in journal.named_branches().filter(|(tip, _)| tip != base) {
-                if journal.closure(&mut self.rows, tip)?.ancestors.has(*base) {
+                if journal.closure(&mut self.home.rows, tip)?.ancestors.has(*base) {
                     return Ok(Vec::new());
                 }
             }

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use self::positions::Positions;
 use crate::journal::{Cut, Journal, Place, Spans};
 use crate::limits::COMPACTION_SPANS_MAX;
-use crate::node::Node;
+use crate::node::Home;
+use crate::node::Owner;
 use crate::proposal::{Compaction, Span};
 use crate::rows::Rows;
 use crate::{Head, Lane, LogId, Result};
@@ -99,7 +100,7 @@ fn has(positions: &ByLog, log: LogId, seq: u64) -> bool {
     positions.get(&log).is_some_and(|positions| positions.has(seq))
 }
 
-impl Node {
+impl Home {
     /// What the waiting compactions name. With `asked`, only those that have yeses.
     pub(in crate::node) fn named_by_waiting(
         &mut self,
@@ -120,7 +121,9 @@ impl Node {
         }
         Ok(named.into_iter().map(|(log, spans)| (log, spans.into_iter().collect())).collect())
     }
+}
 
+impl Owner<'_> {
     /// A compaction of what can go and is not in `named`. If that is too much for one, it takes
     /// the large values first, and the next one takes the rest.
     pub(super) fn plan_compaction(
@@ -156,7 +159,7 @@ impl Node {
         // With these heads, a replica drops nothing before it has what replaced it.
         logs.extend(
             journal
-                .heads(&mut self.rows, &journal.root.settled)?
+                .heads(&mut self.home.rows, &journal.root.settled)?
                 .into_iter()
                 .map(|head| (head, Vec::new())),
         );
@@ -164,7 +167,7 @@ impl Node {
             let spans = survey.spans(journal, place.branch, named, room);
             if !spans.is_empty() {
                 room -= spans.len();
-                logs.insert(journal.head_at(&mut self.rows, place)?, spans);
+                logs.insert(journal.head_at(&mut self.home.rows, place)?, spans);
             }
         }
         Ok(logs.into_iter().collect())

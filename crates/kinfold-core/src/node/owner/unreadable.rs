@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::Result;
 use crate::journal::{Journal, Place};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::rows::Table;
 
 /// By branch: the position of the first such fact, and how many there are.
@@ -16,10 +16,10 @@ pub(super) fn add(all: &mut Unreadable, first: Place, count: u64) {
     *sum = sum.saturating_add(count);
 }
 
-impl Node {
+impl Owner<'_> {
     /// How many there are, in the branches where one is settled.
     pub(in crate::node) fn count_unreadable(&mut self, journal: &Journal) -> Result<u64> {
-        if self.own_journal() != Some(journal.id) {
+        if self.home.own_journal() != Some(journal.id) {
             return Ok(0);
         }
         let settled = self.unreadable(journal)?.into_iter().map(|(branch, (seq, count))| {
@@ -29,7 +29,7 @@ impl Node {
     }
 
     pub(super) fn unreadable(&mut self, journal: &Journal) -> Result<Unreadable> {
-        Ok(self.rows.get(&journal.key(Table::Unreadable))?.unwrap_or_default())
+        Ok(self.home.rows.get(&journal.key(Table::Unreadable))?.unwrap_or_default())
     }
 
     /// Adds those that are about to count as indexed.
@@ -38,11 +38,11 @@ impl Node {
             return Ok(());
         }
         // Its keys may be false ones, which it then makes again.
-        self.due.insert(journal.id);
+        self.home.due.insert(journal.id);
         let mut all = self.unreadable(journal)?;
         for (branch, (seq, count)) in new {
             add(&mut all, Place { branch, seq }, count);
         }
-        self.rows.put(&journal.key(Table::Unreadable), &all)
+        self.home.rows.put(&journal.key(Table::Unreadable), &all)
     }
 }

@@ -15,6 +15,7 @@ use super::writes::Write;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Node;
+use crate::node::Owner;
 use crate::node::record::{DeviceRecord, advance};
 use crate::{Error, Event, Head, Key, Lane, Orphan, PeerKey, Result, Scope};
 
@@ -23,11 +24,12 @@ impl Node {
     pub fn orphans(&mut self, after: Option<&Head>, count: usize) -> Result<Vec<Orphan>> {
         self.reading(|node, journal| {
             let unknown = || Error::NotFound("this phone does not hold that orphan".into());
-            let after = after.map(|save| journal.find(&mut node.rows, save)?.ok_or_else(unknown));
-            let found = node.find_orphans(journal, after.transpose()?, count)?;
+            let after =
+                after.map(|save| journal.find(&mut node.home.rows, save)?.ok_or_else(unknown));
+            let found = node.owner().find_orphans(journal, after.transpose()?, count)?;
             let orphans = found.into_iter().map(|(key, write)| {
                 let (save, saved_s) = (write.head(journal), write.saved_s);
-                let (device, device_name) = node.author(journal, save.log.seat)?;
+                let (device, device_name) = node.owner().author(journal, save.log.seat)?;
                 Ok(Orphan { key, save, bytes: write.bytes, device, device_name, saved_s })
             });
             orphans.collect()
@@ -37,8 +39,8 @@ impl Node {
     /// Makes the put or delete of `orphan` again, as a save of this device.
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
-            let (_, write) = node.split_orphan(journal, orphan)?;
-            node.write_again(journal, &orphan.key, write.place, Lost::Keep)
+            let (_, write) = node.owner().split_orphan(journal, orphan)?;
+            node.owner().write_again(journal, &orphan.key, write.place, Lost::Keep)
         })
     }
 
@@ -47,26 +49,28 @@ impl Node {
     /// save would replace them all.
     pub fn discard_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
-            let (current, _) = node.split_orphan(journal, orphan)?;
+            let (current, _) = node.owner().split_orphan(journal, orphan)?;
             match &distinct_puts(journal, &current)[..] {
-                [] => node.write_mutation(
+                [] => node.owner().write_mutation(
                     journal,
                     &orphan.key,
                     Lane::Main,
                     Value::Deleted,
                     Lost::Keep,
                 ),
-                [only] => node.write_again(journal, &orphan.key, only.place, Lost::Keep),
+                [only] => node.owner().write_again(journal, &orphan.key, only.place, Lost::Keep),
                 _ => Err(Error::Conflict),
             }
         })
     }
+}
 
+impl Owner<'_> {
     /// Tells the app of the keys whose writes have become orphans or have stopped being so.
     pub(super) fn note_orphaned(&mut self, journal: &Journal) -> Result<()> {
         let facts = self.orphaned_facts(journal)?.into_iter();
         let now = BTreeMap::from_iter(facts.map(|(branch, seqs)| (branch, *seqs.start())));
-        let record = self.keeper.record(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         let (is_ready, is_news) = (record.device.ready, journal.epoch.removal >= record.chain);
         let before = self.reader(journal).orphaned.replace(now.clone());
         let Some(before) = before.or(is_news.then(BTreeMap::new)).filter(|_| is_ready) else {
@@ -79,7 +83,7 @@ impl Node {
         });
         let places = Vec::from_iter(places.take(CHANGED_KEYS_MAX + 1));
         if places.len() > CHANGED_KEYS_MAX {
-            self.emit(Event::Changed(None));
+            self.home.emit(Event::Changed(None));
             return Ok(());
         }
         let mut keys = Vec::new();
@@ -87,7 +91,7 @@ impl Node {
             keys.extend(self.key_at(journal, place)?);
         }
         if !keys.is_empty() {
-            self.emit(Event::Changed(Some(keys)));
+            self.home.emit(Event::Changed(Some(keys)));
         }
         Ok(())
     }
@@ -95,9 +99,9 @@ impl Node {
     /// The facts of this phone's earlier seats that its present seat has yet to settle or repeat.
     pub(in crate::node) fn carried_facts(&mut self, journal: &Journal) -> Result<u64> {
         let mut carried = Cut::default();
-        for head in &self.keeper.record(journal.id)?.device.written {
+        for head in &self.home.keeper.record(journal.id)?.device.written {
             if !journal.epoch.has_device(head.log.seat)
-                && let Some(place) = journal.find(&mut self.rows, head)?
+                && let Some(place) = journal.find(&mut self.home.rows, head)?
             {
                 carried.raise(place);
             }
@@ -107,15 +111,15 @@ impl Node {
                 journal.root.settled.get(branch).max(journal.root.branches[branch].start),
             )
         });
-        Ok(if self.device(journal).is_some() { facts.sum() } else { 0 })
+        Ok(if self.home.device(journal).is_some() { facts.sum() } else { 0 })
     }
 
     /// For each of its logs whose tip the data folder lacks, has the vault remember the last fact that
     /// it does hold. A new key adopts only what the phone knows to be its own, and a fact that comes
     /// after the seat has left may be a thief's.
     pub(in crate::node) fn remember_held_part(&mut self, journal: &Journal) -> Result<()> {
-        let mut written = self.keeper.record(journal.id)?.device.written.clone();
-        for lost in journal.not_held(&mut self.rows, &written)? {
+        let mut written = self.home.keeper.record(journal.id)?.device.written.clone();
+        for lost in journal.not_held(&mut self.home.rows, &written)? {
             if written.iter().any(|it| it.log == lost.log && it.seq > lost.seq) {
                 written.retain(|it| *it != lost);
             }
@@ -130,17 +134,17 @@ impl Node {
                 written.push(branch.tip);
             }
         }
-        self.keeper.record_mut(journal.id)?.device.written = written;
+        self.home.keeper.record_mut(journal.id)?.device.written = written;
         Ok(())
     }
 
     /// Has the vault remember each of this phone's own logs in which an orphan stands. No peer need
     /// hold those, so their loss with the data folder would otherwise go unnoticed.
     pub(super) fn remember_orphans(&mut self, journal: &Journal) -> Result<()> {
-        let DeviceRecord { written, orphaned, .. } = &self.keeper.record(journal.id)?.device;
-        let mut tips = journal.not_held(&mut self.rows, orphaned)?;
+        let DeviceRecord { written, orphaned, .. } = &self.home.keeper.record(journal.id)?.device;
+        let mut tips = journal.not_held(&mut self.home.rows, orphaned)?;
         let known = Vec::from_iter(written.iter().chain(&tips).map(|head| head.log));
-        let phone = PeerKey(self.keeper.phone().public());
+        let phone = PeerKey(self.home.keeper.phone().public());
         for (branch, seqs) in self.orphaned_facts(journal)? {
             let tip = journal.root.branches[branch].tip;
             if !known.contains(&tip.log)
@@ -152,8 +156,8 @@ impl Node {
             }
         }
         tips.sort_unstable();
-        if tips != self.keeper.record(journal.id)?.device.orphaned {
-            self.keeper.record_mut(journal.id)?.device.orphaned = tips;
+        if tips != self.home.keeper.record(journal.id)?.device.orphaned {
+            self.home.keeper.record_mut(journal.id)?.device.orphaned = tips;
         }
         Ok(())
     }
@@ -161,12 +165,14 @@ impl Node {
     /// How many orphans this phone holds, up to [`ORPHANS_COUNTED_MAX`]. A fact that it cannot open
     /// yet may be one, so it counts, unless the phone has been removed and will get no more keys.
     pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
-        if self.own_journal() != Some(journal.id) || unsettled_of_the_departed(journal).is_empty() {
+        if self.home.own_journal() != Some(journal.id)
+            || unsettled_of_the_departed(journal).is_empty()
+        {
             return Ok(0);
         }
         self.index_waiting(journal)?;
         let mut count = self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64;
-        if self.keeper.record(journal.id)?.retired {
+        if self.home.keeper.record(journal.id)?.retired {
             return Ok(count);
         }
         for (branch, seqs) in self.orphaned_facts(journal)? {

@@ -11,6 +11,7 @@ use super::write::{Lost, check_own_key};
 use crate::crypto::DataKey;
 use crate::limits::CHUNK_BYTES;
 use crate::node::Node;
+use crate::node::Owner;
 use crate::proposal::Span;
 use crate::rows::{Dirty, RowKey, Table, missing};
 use crate::{Error, Head, JournalId, Key, Lane, Result};
@@ -47,7 +48,7 @@ impl Node {
     /// Starts to save a value of any length up to the limit.
     pub fn begin_put(&mut self, key: &Key) -> Result<Upload> {
         check_own_key(key)?;
-        let (journal, key, buffer) = (self.own_journal(), key.clone(), Vec::new());
+        let (journal, key, buffer) = (self.home.own_journal(), key.clone(), Vec::new());
         Ok(Upload { journal, key, replaces: None, bytes: 0, buffer, spool: None, failed: None })
     }
 
@@ -60,7 +61,9 @@ impl Node {
     /// Adds `bytes` to the value. After an error, the upload only repeats it.
     pub fn write(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
         let written = self.grow(upload, bytes).and_then(|()| {
-            cut_into_chunks(&mut upload.buffer, bytes, |chunk| self.spool(&mut upload.spool, chunk))
+            cut_into_chunks(&mut upload.buffer, bytes, |chunk| {
+                self.owner().spool(&mut upload.spool, chunk)
+            })
         });
         written.inspect_err(|error| (upload.failed, upload.spool) = (Some(error.clone()), None))
     }
@@ -86,12 +89,12 @@ impl Node {
             for index in 0..*chunks {
                 let row = spool_key(**id).number(index);
                 let (_, cipher) =
-                    self.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
+                    self.home.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
                 let chunk = key.decrypt(&index.to_be_bytes(), &cipher).ok_or_else(missing)?;
-                self.rows.delete_range(&row, &row.clone().next())?;
+                self.home.rows.delete_range(&row, &row.clone().next())?;
                 self.add_chunk(&upload.key, &mut spans, &chunk)?;
             }
-            self.rows.has_dropped = true;
+            self.home.rows.has_dropped = true;
         }
         cut_into_chunks(&mut upload.buffer, bytes, |chunk| {
             self.add_chunk(&upload.key, &mut spans, chunk)
@@ -100,39 +103,47 @@ impl Node {
         self.mutate(&upload.key, Lane::Bulk, Value::Chunks { bytes: upload.bytes, spans }, lost)
     }
 
-    /// Deletes the spools whose uploads have been dropped.
-    pub(in crate::node) fn sweep_spools(&mut self) -> Result<()> {
-        let mut gone = Vec::new();
-        if !std::mem::replace(&mut self.spools.is_swept, true) {
-            gone.push(RowKey::new(0, Table::Spool));
-        }
-        let dropped = self.spools.open.extract_if(.., |(_, id)| id.strong_count() == 0);
-        gone.extend(dropped.map(|(id, _)| spool_key(id)));
-        for rows in gone {
-            if self.rows.first_bytes(&rows, &rows.clone().end())?.is_some() {
-                self.rows.delete_range(&rows, &rows.clone().end())?;
-                self.rows.has_dropped = true;
-            }
-        }
-        Ok(())
-    }
-
     /// Counts `bytes` into the value, if this phone could still save all of it.
     fn grow(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
         upload.failed.clone().map_or(Ok(()), Err)?;
-        let is_here = |spool: &Spool| self.spools.open.iter().any(|(id, _)| *id == *spool.id);
-        if upload.journal.is_some_and(|id| Some(id) != self.own_journal())
+        let is_here = |spool: &Spool| self.state.spools.open.iter().any(|(id, _)| *id == *spool.id);
+        if upload.journal.is_some_and(|id| Some(id) != self.home.own_journal())
             || !upload.spool.as_ref().is_none_or(is_here)
         {
             return Err(Error::Refused("this save was interrupted: start it again".into()));
         }
         upload.bytes += bytes.len() as u64;
         if upload.bytes > CHUNK_BYTES as u64 {
-            self.with_unsealed(self.own()?, |node, journal| {
-                node.writer(journal)?;
-                node.check_shows_replaced(journal)
+            self.with_unsealed(self.home.own()?, |node, journal| {
+                node.owner().writer(journal)?;
+                node.owner().check_shows_replaced(journal)
             })?;
             self.check_fits(upload.bytes)?;
+        }
+        Ok(())
+    }
+
+    fn add_chunk(&mut self, key: &Key, spans: &mut Vec<Span>, chunk: &[u8]) -> Result<()> {
+        self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().write_chunk(journal, key, spans, chunk)
+        })
+    }
+}
+
+impl Owner<'_> {
+    /// Deletes the spools whose uploads have been dropped.
+    pub(in crate::node) fn sweep_spools(&mut self) -> Result<()> {
+        let mut gone = Vec::new();
+        if !std::mem::replace(&mut self.state.spools.is_swept, true) {
+            gone.push(RowKey::new(0, Table::Spool));
+        }
+        let dropped = self.state.spools.open.extract_if(.., |(_, id)| id.strong_count() == 0);
+        gone.extend(dropped.map(|(id, _)| spool_key(id)));
+        for rows in gone {
+            if self.home.rows.first_bytes(&rows, &rows.clone().end())?.is_some() {
+                self.home.rows.delete_range(&rows, &rows.clone().end())?;
+                self.home.rows.has_dropped = true;
+            }
         }
         Ok(())
     }
@@ -142,23 +153,17 @@ impl Node {
             Some(spool) => spool,
             None => {
                 self.sweep_spools()?;
-                let id = Arc::new(self.rng.u64());
-                self.spools.open.push((*id, Arc::downgrade(&id)));
-                spool.insert(Spool { id, key: DataKey::generate(&mut self.rng), chunks: 0 })
+                let id = Arc::new(self.home.rng.u64());
+                self.state.spools.open.push((*id, Arc::downgrade(&id)));
+                spool.insert(Spool { id, key: DataKey::generate(&mut self.home.rng), chunks: 0 })
             }
         };
-        let (before, cipher) = (self.rows.dirty, key.encrypt(&chunks.to_be_bytes(), chunk));
-        self.rows.put_bytes(&spool_key(**id).number(*chunks), &cipher)?;
+        let (before, cipher) = (self.home.rows.dirty, key.encrypt(&chunks.to_be_bytes(), chunk));
+        self.home.rows.put_bytes(&spool_key(**id).number(*chunks), &cipher)?;
         // It need not outlive a crash, so it is worth no sync of its own.
-        self.rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
+        self.home.rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
         *chunks += 1;
         Ok(())
-    }
-
-    fn add_chunk(&mut self, key: &Key, spans: &mut Vec<Span>, chunk: &[u8]) -> Result<()> {
-        self.with_unsealed(self.own()?, |node, journal| {
-            node.write_chunk(journal, key, spans, chunk)
-        })
     }
 }
 

@@ -14,6 +14,7 @@ use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
 use crate::node::Node;
+use crate::node::Owner;
 use crate::node::record::Record;
 use crate::node::revocations::Rationed;
 use crate::statement::{Body, Statement};
@@ -38,16 +39,18 @@ impl Node {
     pub fn wards(&mut self) -> Result<Vec<Invitation>> {
         self.reading(|node, journal| {
             let mut wards = Vec::new();
-            for entry in node.entries(journal, CONTEXT, "", None, usize::MAX, Scope::Latest)? {
+            for entry in
+                node.owner().entries(journal, CONTEXT, "", None, usize::MAX, Scope::Latest)?
+            {
                 // Another of this person's devices still has the seat that it noted.
                 let mut devices = journal.epoch.devices.iter();
                 if devices.any(|device| entry.key.name.ends_with(&device.seat.phone().to_string()))
                 {
                     continue;
                 }
-                let note = Note::read(&node.value(journal, &entry.versions[0])?);
+                let note = Note::read(&node.owner().value(journal, &entry.versions[0])?);
                 let known = |id| {
-                    node.keeper.record(id).is_ok()
+                    node.home.keeper.record(id).is_ok()
                         || wards.iter().any(|w: &Invitation| w.journal == id)
                 };
                 let invitation = note.map(|note| note.invitation).filter(|it| !known(it.journal));
@@ -56,24 +59,26 @@ impl Node {
             Ok(wards)
         })
     }
+}
 
+impl Owner<'_> {
     /// Writes a note for each journal in which this phone's seats or mailboxes have changed, and
     /// deletes the notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
     pub(super) fn note_wards(&mut self, journal: &mut Journal) -> Result<()> {
-        let records = self.keeper.records().iter().filter(|_| journal.root.chain > 0);
+        let records = self.home.keeper.records().iter().filter(|_| journal.root.chain > 0);
         let changed = records.filter(|(id, record)| record.noted != self.note_digest(**id, record));
         for id in changed.map(|(id, _)| *id).collect::<Vec<JournalId>>() {
-            let record = self.keeper.record(id)?;
+            let record = self.home.keeper.record(id)?;
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
             let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
-            let mailboxes = self.mailboxes_to_name(id);
+            let mailboxes = self.net.mailboxes_to_name(self.home, id);
             let invitation = Invitation { mailboxes, ..record.invitation(id, record.role) };
             let note = encode(&Note { invitation, revocations });
             let noted = self.note_digest(id, record);
-            let key = Key::new(CONTEXT, format!("{id}/{}", self.card()?.contact.key));
+            let key = Key::new(CONTEXT, format!("{id}/{}", self.home.card()?.contact.key));
             let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
             match self.write_mutation(journal, &key, Lane::Main, value, Lost::Dismiss) {
-                Ok(_) => self.keeper.record_mut(id)?.noted = noted,
+                Ok(_) => self.home.keeper.record_mut(id)?.noted = noted,
                 Err(error @ Error::Disk(_)) => return Err(error),
                 // It is tried again on the next wake.
                 Err(_) => break,
@@ -85,22 +90,22 @@ impl Node {
     /// Changes with all that makes it worth writing a journal's note again. It has none once it is left.
     fn note_digest(&self, id: JournalId, record: &Record) -> Option<u64> {
         let seats = seats_digest(record)?;
-        let mailboxes = (self.mailboxes_of(id), &record.mailboxes);
+        let mailboxes = (self.net.mailboxes_of(self.home, id), &record.mailboxes);
         Some(seats | Hash::of("kinfold 1 ward mailboxes", &mailboxes).short() & MAILBOX_BITS)
     }
 
     /// Has the notes written again, because they may be gone or in another journal.
     pub(in crate::node) fn renew_notes(&mut self) -> Result<()> {
-        for id in self.journals() {
-            if self.keeper.record(id)?.noted.is_some() {
-                self.keeper.record_mut(id)?.noted = Some(0);
+        for id in self.home.journals() {
+            if self.home.keeper.record(id)?.noted.is_some() {
+                self.home.keeper.record_mut(id)?.noted = Some(0);
             }
         }
         Ok(())
     }
 
     pub(in crate::node) fn revocation(&self, id: JournalId, seat: SeatKey) -> Result<Statement> {
-        Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.keeper.secret(seat)?))
+        Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.home.keeper.secret(seat)?))
     }
 
     /// Visits the notes that removed devices wrote, each with its device's number. A thief may have
@@ -112,8 +117,8 @@ impl Node {
         mut visit: impl FnMut(u32, Note),
     ) -> Result<()> {
         let (mut keys, mut saves) = (Keys::at(journal, CONTEXT, ""), Rationed::new(WARD_NOTES_MAX));
-        while let Some(key) = keys.key(&mut self.rows)?.filter(|key| key.context == CONTEXT) {
-            for newest in keys.newest(&mut self.rows)? {
+        while let Some(key) = keys.key(&mut self.home.rows)?.filter(|key| key.context == CONTEXT) {
+            for newest in keys.newest(&mut self.home.rows)? {
                 let (place, log) =
                     (newest.place, journal.root.branches[newest.place.branch].tip.log);
                 let mut keep = |write: Write| {
@@ -123,9 +128,9 @@ impl Node {
                     }
                     true
                 };
-                if journal.removal_of(&mut self.rows, log.seat)?.is_some() {
+                if journal.removal_of(&mut self.home.rows, log.seat)?.is_some() {
                     keep(newest);
-                    visit_older(journal, &mut self.rows, &key, place, keep)?;
+                    visit_older(journal, &mut self.home.rows, &key, place, keep)?;
                 }
             }
             keys.skip();

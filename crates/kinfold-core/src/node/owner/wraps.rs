@@ -16,14 +16,14 @@ use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::WRAPPED_KEYS_MAX;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::shares::{Label, Latest, Wrapped, decode_peppered, first_wrapped};
 use crate::rows::missing;
 
 /// What the wraps give a new device in place of this device's keys, by number.
 type Differences = BTreeMap<u64, Option<DataKey>>;
 
-impl Node {
+impl Owner<'_> {
     /// What a deal on the current state wraps, or `None` while this device lacks one of the keys.
     pub(super) fn keys_to_wrap(&mut self, journal: &Journal) -> Result<Option<Wrapped>> {
         let (chain, dealt) = (journal.root.chain, journal.epoch.dealt);
@@ -60,7 +60,7 @@ impl Node {
         dealt: u64,
         key: &DataKey,
     ) -> Result<Option<Wrapped>> {
-        let plain = key.decrypt(&journal.id.0, &self.deal_at(journal, dealt)?.wrapped);
+        let plain = key.decrypt(&journal.id.0, &self.home.deal_at(journal, dealt)?.wrapped);
         let opened = plain.and_then(|plain| decode_peppered(&Zeroizing::new(plain)));
         Ok(opened.map(|(mut wrapped, latest): (Wrapped, Option<Latest>)| {
             latest.unwrap_or_default().season(wrapped.first_number, &mut wrapped.keys);
@@ -88,7 +88,7 @@ impl Node {
                 }
             }
             wrap_key = wrapped.earlier.filter(|_| dealt > 0);
-            let before = journal.epoch_at(&mut self.rows, dealt.saturating_sub(1))?.dealt;
+            let before = journal.epoch_at(&mut self.home.rows, dealt.saturating_sub(1))?.dealt;
             // No wrap has room for these, and a new device makes them from the handovers.
             (before + 1..first_wrapped(before, dealt))
                 .for_each(|number| _ = lacking.remove(&number));
@@ -106,7 +106,8 @@ impl Node {
         for (tip, branch) in journal.branches() {
             let mut seq = branch.start + 1;
             while seq <= tip.seq && proven.len() < differences.len() {
-                for body in journal.run_from(&mut self.rows, Place { seq, ..tip })?.run.bodies {
+                for body in journal.run_from(&mut self.home.rows, Place { seq, ..tip })?.run.bodies
+                {
                     if let Some((envelope, cipher)) = Envelope::split(body.bytes())
                         && differences.contains_key(&envelope.key_number)
                         && let Some(key) = self.data_key(journal, envelope.key_number)?

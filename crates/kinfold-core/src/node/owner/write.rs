@@ -13,6 +13,7 @@ use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Node;
+use crate::node::Owner;
 use crate::node::record::advance;
 use crate::proposal::Span;
 use crate::roster::Device;
@@ -57,9 +58,40 @@ impl Node {
     /// Refuses a length that is past the limit or the quota, as saving such a value would.
     pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
         check_length(bytes)?;
-        self.with_unsealed(self.own()?, |node, journal| node.check_value_fits(journal, bytes))
+        self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().check_value_fits(journal, bytes)
+        })
     }
 
+    /// Deletes the values of `key` that this device holds. A concurrent put survives.
+    pub fn delete(&mut self, key: &Key) -> Result<Head> {
+        check_own_key(key)?;
+        self.mutate(key, Lane::Main, Value::Deleted, Lost::Dismiss)
+    }
+
+    /// Signs and stores the facts that wait for it.
+    pub(in crate::node) fn seal_own(&mut self) -> Result<()> {
+        match self.home.own_journal().filter(|_| self.state.unsigned.is_some()) {
+            Some(id) => self.with_unsealed(id, |node, journal| node.owner().seal(journal)),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn mutate(
+        &mut self,
+        key: &Key,
+        lane: Lane,
+        value: Value<'_>,
+        lost: Lost,
+    ) -> Result<Head> {
+        self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().check_shows_replaced(journal)?;
+            node.owner().write_mutation(journal, key, lane, value, lost)
+        })
+    }
+}
+
+impl Owner<'_> {
     /// Fails unless a value of `bytes` fits whole, so that no chunk is written in vain.
     pub(super) fn check_value_fits(&self, journal: &Journal, bytes: u64) -> Result<()> {
         let chunks =
@@ -71,20 +103,6 @@ impl Node {
         let beside_bytes =
             chunks * chunk_bytes + chunks.min(1) * (parents_bytes + LAST_FACT_BYTES_MAX);
         self.check_room(journal, bytes + beside_bytes, 0).map(drop)
-    }
-
-    /// Deletes the values of `key` that this device holds. A concurrent put survives.
-    pub fn delete(&mut self, key: &Key) -> Result<Head> {
-        check_own_key(key)?;
-        self.mutate(key, Lane::Main, Value::Deleted, Lost::Dismiss)
-    }
-
-    /// Signs and stores the facts that wait for it.
-    pub(in crate::node) fn seal_own(&mut self) -> Result<()> {
-        match self.own_journal().filter(|_| self.unsigned.is_some()) {
-            Some(id) => self.with_unsealed(id, Self::seal),
-            None => Ok(()),
-        }
     }
 
     pub(super) fn write_base(
@@ -111,10 +129,10 @@ impl Node {
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let is_delete = matches!(value, Value::Deleted);
-        let plain = Mutation::encode(key, value, self.now.wall_s, dismissed.as_ref());
+        let plain = Mutation::encode(key, value, self.home.now.wall_s, dismissed.as_ref());
         if must_fit
             && self.used_bytes(journal) + weight_bytes(journal, &plain)
-                > self.config.limits.journal_bytes_max
+                > self.home.config.limits.journal_bytes_max
         {
             return self.write_beyond_quota(journal, key, &plain, parents);
         }
@@ -151,7 +169,7 @@ impl Node {
         lane: Lane,
         lost: Lost,
     ) -> Result<(Vec<Head>, Option<Dismissed>)> {
-        if self.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
+        if self.state.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
             self.seal(journal)?;
         }
         self.index_waiting(journal)?;
@@ -167,7 +185,7 @@ impl Node {
     }
 
     pub(super) fn seal(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.unsigned.is_some() {
+        if self.state.unsigned.is_some() {
             self.sign_run(journal)?;
             self.index(journal)?;
         }
@@ -175,34 +193,22 @@ impl Node {
     }
 
     fn sign_run(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(Unsigned { seat, mut run, ids, after, lineage, .. }) = self.unsigned.take() else {
+        let Some(Unsigned { seat, mut run, ids, after, lineage, .. }) = self.state.unsigned.take()
+        else {
             return Ok(());
         };
         let head = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
-        run.signature = self.keeper.secret(seat)?.sign(&head.digest(journal.id));
-        journal.append(&mut self.rows, run, ids, after, lineage)?;
-        advance(&mut self.keeper.record_mut(journal.id)?.device.written, &[head]);
+        run.signature = self.home.keeper.secret(seat)?.sign(&head.digest(journal.id));
+        journal.append(&mut self.home.rows, run, ids, after, lineage)?;
+        advance(&mut self.home.keeper.record_mut(journal.id)?.device.written, &[head]);
         Ok(())
-    }
-
-    pub(super) fn mutate(
-        &mut self,
-        key: &Key,
-        lane: Lane,
-        value: Value<'_>,
-        lost: Lost,
-    ) -> Result<Head> {
-        self.with_unsealed(self.own()?, |node, journal| {
-            node.check_shows_replaced(journal)?;
-            node.write_mutation(journal, key, lane, value, lost)
-        })
     }
 
     /// Fails unless this phone can show all that it holds and a save would replace.
     pub(super) fn check_shows_replaced(&mut self, journal: &mut Journal) -> Result<()> {
         self.index_waiting(journal)?;
         // The log that it is writing is indexed as it is sealed.
-        let own = self.unsigned.as_ref().map(|unsigned| unsigned.run.log);
+        let own = self.state.unsigned.as_ref().map(|unsigned| unsigned.run.log);
         let indexed = &journal.root.local.indexed;
         if journal.branches().all(|(tip, it)| indexed.has(tip) || Some(it.tip.log) == own) {
             return Ok(());
@@ -255,23 +261,24 @@ impl Node {
     /// This phone's seat, if it may save now. One that is catching up may not: it would miss its own
     /// earlier writes, a removal, or most of what counts against the quota (R14).
     pub(super) fn writer(&mut self, journal: &Journal) -> Result<Device> {
-        match (self.phase(journal)?, self.device(journal)) {
+        match (self.net.phase(self.home, journal)?, self.home.device(journal)) {
             (Phase::Draft | Phase::Active | Phase::Halted, Some(device)) => Ok(device),
             (Phase::SeatLost, _) => Err(Error::Refused(Busy::SeatLost.to_string())),
-            (phase, _) => Err(self.inactive(journal, phase)?),
+            (phase, _) => Err(self.net.inactive(self.home, journal, phase)?),
         }
     }
 
     fn own_log(&self, journal: &Journal, device: &Device, lane: Lane) -> Result<LogId> {
         Ok(LogId {
             seat: device.number,
-            stream: self.keeper.record(journal.id)?.device.stream,
+            stream: self.home.keeper.record(journal.id)?.device.stream,
             lane,
         })
     }
 
     fn used_bytes(&self, journal: &Journal) -> u64 {
-        journal.root.bytes + self.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
+        journal.root.bytes
+            + self.state.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
     }
 
     /// The journal's room after a save of `bytes`.
@@ -283,7 +290,7 @@ impl Node {
     ) -> Result<Room> {
         let used_bytes = self.used_bytes(journal);
         let (limits, weight_bytes) =
-            (&self.config.limits, bytes + FACT_OVERHEAD_BYTES + pepper_bytes(journal));
+            (&self.home.config.limits, bytes + FACT_OVERHEAD_BYTES + pepper_bytes(journal));
         let quota_bytes = limits.journal_bytes_max;
         if used_bytes + weight_bytes <= quota_bytes.saturating_add(slack_bytes) {
             return Ok(journal.root.room);
@@ -297,12 +304,12 @@ impl Node {
     /// another device removed it or seated it afresh may be a thief's, and is not adopted.
     pub(super) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
-        let Some(device) = self.device(journal) else { return Ok(heads) };
-        for head in &self.keeper.record(journal.id)?.device.written {
-            if let Some(tenure) = journal.tenure(&mut self.rows, head.log.seat)?
+        let Some(device) = self.home.device(journal) else { return Ok(heads) };
+        for head in &self.home.keeper.record(journal.id)?.device.written {
+            if let Some(tenure) = journal.tenure(&mut self.home.rows, head.log.seat)?
                 && tenure.left.is_some()
-                && journal.has_replaced(&mut self.rows, &device, tenure.key)?
-                && journal.find(&mut self.rows, head)?.is_some()
+                && journal.has_replaced(&mut self.home.rows, &device, tenure.key)?
+                && journal.find(&mut self.home.rows, head)?.is_some()
             {
                 heads.push(*head);
             }
@@ -334,7 +341,7 @@ impl Node {
     ) -> Result<Vec<Head>> {
         if writes.iter().any(|write| journal.is_retired(write.place)) {
             // Naming a write takes a row to be read, and an old key has one in many retired logs.
-            let below = journal.find_held(&mut self.rows, seen)?.ancestors;
+            let below = journal.find_held(&mut self.home.rows, seen)?.ancestors;
             writes.retain(|write| !below.has(write.place));
         }
         let mut heads = Vec::new();
@@ -381,9 +388,10 @@ impl Node {
     /// This phone's logs of which it lacks the end, each with a position that covers all of it.
     /// Those that matter most come last.
     fn lost_logs(&mut self, journal: &Journal) -> Result<Dismissed> {
-        let written = &self.keeper.record(journal.id)?.device.written;
+        let written = &self.home.keeper.record(journal.id)?.device.written;
         // A backup may bring back the parked saves for which a rescue has lowered or dropped the tip.
-        let rescued = self.keeper.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
+        let rescued =
+            self.home.keeper.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
         let mut ends = BTreeMap::from_iter(rescued.map(|(log, it)| (*log, it.real_tip)));
         for head in written {
             let end = ends.entry(head.log).or_default();
@@ -391,7 +399,7 @@ impl Node {
         }
         let mut lost = Vec::new();
         for (log, end) in ends.into_iter().filter(|(log, end)| journal.highest(*log) < *end) {
-            if journal.removal_of(&mut self.rows, log.seat)?.is_none() {
+            if journal.removal_of(&mut self.home.rows, log.seat)?.is_none() {
                 // A rescue has lowered such a tip, so a lost save may be at any later position.
                 let is_lowered =
                     written.iter().any(|it| it.log == log && it.fact == FactId::default());
@@ -411,7 +419,7 @@ impl Node {
         base: Option<Base>,
         body: impl FnOnce(LogId, u64) -> Vec<u8>,
     ) -> Result<Head> {
-        let known = match self.unsigned.as_ref().filter(|unsigned| unsigned.run.log == log) {
+        let known = match self.state.unsigned.as_ref().filter(|unsigned| unsigned.run.log == log) {
             Some(unsigned) => Some(&unsigned.lineage),
             None => journal
                 .branches()
@@ -421,7 +429,7 @@ impl Node {
         // Only the last in each branch, or a base that names every closing's heads may not fit.
         let mut parents = BTreeMap::new();
         for head in heads.into_iter().filter(|head| head.log != log) {
-            let place = journal.find(&mut self.rows, &head)?.ok_or_else(missing)?;
+            let place = journal.find(&mut self.home.rows, &head)?.ok_or_else(missing)?;
             if !known.is_some_and(|known| known.ancestors.has(place)) {
                 let last = parents.entry(place.branch).or_insert(head);
                 *last = head.max(*last);
@@ -429,25 +437,28 @@ impl Node {
         }
         let parents: Vec<Head> = parents.into_values().collect();
         let continues = |u: &Unsigned| u.run.log == log && u.run.has_room(u.weight_bytes, 1);
-        let mut unsigned =
-            match self.unsigned.take_if(|u| continues(u) && parents.is_empty() && base.is_none()) {
-                Some(unsigned) => unsigned,
-                None => {
-                    // A save needs no index of its own log, so the last run's seal indexes them all.
-                    match self.unsigned.as_ref().is_some_and(|u| u.run.log == log) {
-                        true => self.sign_run(journal)?,
-                        false => self.seal(journal)?,
-                    }
-                    self.start_run(journal, device.seat.key, log, parents, base)?
+        let mut unsigned = match self
+            .state
+            .unsigned
+            .take_if(|u| continues(u) && parents.is_empty() && base.is_none())
+        {
+            Some(unsigned) => unsigned,
+            None => {
+                // A save needs no index of its own log, so the last run's seal indexes them all.
+                match self.state.unsigned.as_ref().is_some_and(|u| u.run.log == log) {
+                    true => self.sign_run(journal)?,
+                    false => self.seal(journal)?,
                 }
-            };
+                self.start_run(journal, device.seat.key, log, parents, base)?
+            }
+        };
         let seq = unsigned.run.first + unsigned.ids.len() as u64;
         let body = body(log, seq);
         unsigned.weight_bytes += body.len() as u64 + FACT_OVERHEAD_BYTES;
         unsigned.run.bodies.push(FactBody::Held(body));
         let fact = unsigned.run.next_id(journal.id, &unsigned.ids);
         unsigned.ids.push(fact);
-        self.unsigned = Some(unsigned);
+        self.state.unsigned = Some(unsigned);
         Ok(Head { log, seq, fact })
     }
 
@@ -460,7 +471,9 @@ impl Node {
         base: Option<Base>,
     ) -> Result<Unsigned> {
         let tip = journal.branches().find(|(_, branch)| branch.tip.log == log);
-        if tip.is_none() && !journal.has_room_for_branch(&mut self.rows, log.seat, Starter::Here)? {
+        if tip.is_none()
+            && !journal.has_room_for_branch(&mut self.home.rows, log.seat, Starter::Here)?
+        {
             let why = "this device can start no more logs: replace its key, after a guardian \
                        change if that is refused";
             return Err(Error::Refused(why.into()));
@@ -477,7 +490,7 @@ impl Node {
             signature: Signature::NONE,
         };
         let after = tip.map(|(place, _)| place);
-        let lineage = journal.lineage_of(&mut self.rows, &run, after)?.ok_or_else(missing)?;
+        let lineage = journal.lineage_of(&mut self.home.rows, &run, after)?.ok_or_else(missing)?;
         Ok(Unsigned { seat, run, ids: Vec::new(), after, lineage, weight_bytes: 0 })
     }
 }

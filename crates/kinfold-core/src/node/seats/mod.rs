@@ -9,6 +9,7 @@ use crate::cards::{CardKey, SeatCard};
 use crate::crypto::{Signature, SigningSecret};
 use crate::journal::Journal;
 use crate::limits::NAME_BYTES_MAX;
+use crate::node::Home;
 use crate::node::Node;
 use crate::node::record::{DeviceRecord, Record};
 use crate::roster::Seat;
@@ -20,26 +21,22 @@ const CONTACTS_MAX: usize = 32;
 impl Node {
     /// The key with which this phone authenticates its links.
     pub fn peer_secret(&self) -> Result<&SigningSecret> {
-        Ok(self.keeper.phone())
+        self.home.peer_secret()
     }
 
     /// This phone's name and contact.
     pub fn card(&self) -> Result<Card> {
-        let contact = Contact {
-            key: PeerKey(self.peer_secret()?.public()),
-            address: self.config.address.clone(),
-        };
-        Ok(Card { name: self.config.name.clone(), contact })
+        self.home.card()
     }
 
     /// Gives up an identity of which this phone is not a working device, so that it can take up
     /// another. It shows that identity's data no more, and saves that only it holds are lost.
     pub fn abandon_identity(&mut self) -> Result<()> {
-        let has_asked = self.own_journal().is_none() && self.keeper.withdraw_request();
+        let has_asked = self.home.own_journal().is_none() && self.home.keeper.withdraw_request();
         if self.abandon_restored()? || has_asked {
             return Ok(());
         }
-        match self.with(self.own()?, |node, journal| node.phase(journal))? {
+        match self.with(self.home.own()?, |node, journal| node.net.phase(&node.home, journal))? {
             Phase::Active => Err(Error::Refused(
                 "this phone is a device of its identity: remove it from another device first"
                     .into(),
@@ -49,19 +46,21 @@ impl Node {
     }
 
     pub(super) fn new_seat(&mut self, id: JournalId) -> Result<Seat> {
-        let key = self.keeper.new_secret(&mut self.rng);
-        self.keeper.record_mut(id)?.seats.push(key);
+        let key = self.home.keeper.new_secret(&mut self.home.rng);
+        self.home.keeper.record_mut(id)?.seats.push(key);
         self.seat(id, key)
     }
 
     pub(super) fn consent(&self, id: JournalId, seat: &Seat) -> Result<Signature> {
-        Ok(self.keeper.secret(seat.key)?.sign(&seat.consent(id)))
+        Ok(self.home.keeper.secret(seat.key)?.sign(&seat.consent(id)))
     }
 
     fn seat(&self, id: JournalId, key: SeatKey) -> Result<Seat> {
-        let card =
-            SeatCard::new(self.card()?, self.card_key(id).map(|it| it.for_seat(key)).as_ref());
-        Ok(Seat { key, seal: self.keeper.secret(key)?.seal_key(), card })
+        let card = SeatCard::new(
+            self.home.card()?,
+            self.home.card_key(id).map(|it| it.for_seat(key)).as_ref(),
+        );
+        Ok(Seat { key, seal: self.home.keeper.secret(key)?.seal_key(), card })
     }
 
     /// Checks that this phone may take a seat in journal `id`, and gives the journal a record.
@@ -83,7 +82,7 @@ impl Node {
         {
             return Err(Error::Invalid("a name or an address is over its limit".into()));
         }
-        if let Ok(record) = self.keeper.record(id) {
+        if let Ok(record) = self.home.keeper.record(id) {
             if record.identity.zip(identity).is_some_and(|(known, named)| known != named) {
                 return Err(Error::Invalid(
                     "this names another identity than the one that this phone holds".into(),
@@ -102,22 +101,22 @@ impl Node {
         }
         if role == Role::Device {
             self.check_free(Some(id))?;
-        } else if self.own_journal() == Some(id) {
+        } else if self.home.own_journal() == Some(id) {
             self.check_all_settled(id)?;
             self.leave_own("this phone became a holder of the identity")?;
         }
         let mut new = Record::new(role);
         // It may have shown this journal before it was put back. A draft had nothing to show.
-        if self.keeper.was_stale() && identity.is_some() {
+        if self.home.keeper.was_stale() && identity.is_some() {
             new.lose_seats();
         }
         self.add_record(id, new)?;
         let is_seated = self.with(id, |node, journal| {
-            Ok(node.keeper.record(id)?.seat_in(&journal.epoch).is_some())
+            Ok(node.home.keeper.record(id)?.seat_in(&journal.epoch).is_some())
         })?;
         // Anyone who has seen a token can write another. So a token says whose journal this is only
         // to a phone that has no key in it yet, and only until the journal itself does.
-        let record = self.keeper.record_mut(id)?;
+        let record = self.home.keeper.record_mut(id)?;
         if record.seats.is_empty() {
             (record.owner, record.renamed) = (owner.into(), (0, 0));
         }
@@ -133,7 +132,7 @@ impl Node {
     }
 
     fn await_seat(&mut self, id: JournalId, role: Role, seat: SeatKey) -> Result<()> {
-        let record = self.keeper.record_mut(id)?;
+        let record = self.home.keeper.record_mut(id)?;
         if std::mem::take(&mut record.retired) {
             record.role = role;
             // Its saves count as unsafe until they are settled, dismissed or known to be lost.
@@ -151,28 +150,30 @@ impl Node {
             self.forget_invitations()?;
         }
         self.with(id, |node, journal| {
-            node.note_awaited(journal, seat)?;
-            node.reopen_all(journal)
+            node.owner().note_awaited(journal, seat)?;
+            node.net.reopen_all(&mut node.home, journal)
         })
     }
 
     fn add_record(&mut self, id: JournalId, record: Record) -> Result<&mut Record> {
-        self.check_not_moving()?;
-        let (records, most) = (self.keeper.records(), self.config.limits.journals_max);
+        self.home.check_not_moving()?;
+        let (records, most) = (self.home.keeper.records(), self.home.config.limits.journals_max);
         if !records.contains_key(&id) && records.values().filter(|r| !r.retired).count() >= most {
             return Err(Error::Refused(format!(
                 "this phone already holds its limit of {most} journals"
             )));
         }
-        Ok(self.keeper.record_or(id, record))
+        Ok(self.home.keeper.record_or(id, record))
     }
 
     /// Fails if this phone is a device of an identity other than `except` that it would abandon.
     fn check_free(&mut self, except: Option<JournalId>) -> Result<()> {
-        let Some(own) = self.own_journal().filter(|own| Some(*own) != except) else {
+        let Some(own) = self.home.own_journal().filter(|own| Some(*own) != except) else {
             return Ok(());
         };
-        match self.with(own, |node, journal| Ok((node.phase(journal)?, holds_data(journal))))? {
+        match self.with(own, |node, journal| {
+            Ok((node.net.phase(&node.home, journal)?, holds_data(journal)))
+        })? {
             (Phase::Deleted, _) | (Phase::Removed | Phase::SeatLost | Phase::Invited, false) => {
                 Ok(())
             }
@@ -192,7 +193,7 @@ impl Node {
     fn check_all_settled(&mut self, id: JournalId) -> Result<()> {
         self.with(id, |node, journal| {
             let is_pending = journal.live_branches().any(|(tip, _)| !journal.root.settled.has(tip));
-            if holds_data(journal) && (is_pending || node.count_orphans(journal)? > 0) {
+            if holds_data(journal) && (is_pending || node.owner().count_orphans(journal)? > 0) {
                 return Err(Error::Refused(
                     "this phone holds saves of that identity that were never acknowledged, which a \
                      holder's seat would hide: export what you need and abandon the identity first"
@@ -206,36 +207,50 @@ impl Node {
     /// Makes each next acceptance use a new key. The ones that wait are in the notes of a device
     /// seat that may have been removed, so their revocations may be on the way.
     fn forget_invitations(&mut self) -> Result<()> {
-        for id in self.journals() {
-            let record = self.keeper.record(id)?;
+        for id in self.home.journals() {
+            let record = self.home.keeper.record(id)?;
             if record.role != Role::Device && record.invited.is_some() {
-                self.keeper.record_mut(id)?.invited = None;
+                self.home.keeper.record_mut(id)?.invited = None;
             }
         }
         Ok(())
     }
 
     fn become_own(&mut self, id: JournalId) -> Result<()> {
-        if self.own_journal().is_some_and(|old| old != id) {
+        if self.home.own_journal().is_some_and(|old| old != id) {
             self.leave_own("this phone joined another identity")?;
         }
-        if self.keeper.own_mut().journal.replace(id) != Some(id) {
-            self.renew_notes()?;
+        if self.home.keeper.own_mut().journal.replace(id) != Some(id) {
+            self.owner().renew_notes()?;
         }
         Ok(())
     }
 
     fn leave_own(&mut self, why: &str) -> Result<()> {
-        let old = self.own()?;
+        let old = self.home.own()?;
         self.seal_own()?;
-        self.refuse_all(why);
-        let record = self.keeper.record_mut(old)?;
+        self.home.refuse_all(why);
+        let record = self.home.keeper.record_mut(old)?;
         record.founding = None;
         record.retire();
-        (self.reader, self.indexing) = Default::default();
-        self.keeper.own_mut().journal = None;
-        self.emit(crate::Event::Changed(None));
+        (self.state.reader, self.state.indexing) = Default::default();
+        self.home.keeper.own_mut().journal = None;
+        self.home.emit(crate::Event::Changed(None));
         self.forget_invitations()
+    }
+}
+
+impl Home {
+    pub fn peer_secret(&self) -> Result<&SigningSecret> {
+        Ok(self.keeper.phone())
+    }
+
+    pub fn card(&self) -> Result<Card> {
+        let contact = Contact {
+            key: PeerKey(self.peer_secret()?.public()),
+            address: self.config.address.clone(),
+        };
+        Ok(Card { name: self.config.name.clone(), contact })
     }
 }
 

@@ -12,7 +12,7 @@ use crate::chain::Beginning;
 use crate::crypto::{DataKey, Pepper, Peppers};
 use crate::ids::encode;
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Home;
 use crate::proposal::Motion;
 use crate::roster::Epoch;
 use crate::{Result, SeatKey};
@@ -75,7 +75,7 @@ impl Epoch {
     }
 }
 
-impl Node {
+impl Home {
     /// The pepper of the guardian in `seat` for `epoch`, if the dealer has left by then.
     pub(in crate::node) fn pepper(
         &mut self,

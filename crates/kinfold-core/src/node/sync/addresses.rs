@@ -9,8 +9,9 @@
 
 use std::collections::BTreeSet;
 
+use super::Net;
 use super::outcome::Standing;
-use crate::node::Node;
+use crate::node::Home;
 use crate::{Cause, Contact, JournalId, PeerKey};
 
 /// How long a relay's own address may hang up before a token's is tried.
@@ -60,17 +61,17 @@ impl Tries {
     }
 }
 
-impl Node {
+impl Net {
     /// The relays that a token named for journal `id`, and that may yet be found at a second address.
     /// A level peer excuses them, unless it is a mailbox only by this phone's own list: the other
     /// members may never use that one.
     pub(super) fn still_sought(
         &self,
+        home: &Home,
         id: JournalId,
         peers: &[(PeerKey, Standing)],
     ) -> Vec<(Option<PeerKey>, Cause)> {
-        let (Some(record), Some(topic)) =
-            (self.keeper.records().get(&id), self.net.topics.get(&id))
+        let (Some(record), Some(topic)) = (home.keeper.records().get(&id), self.topics.get(&id))
         else {
             return Vec::new();
         };
@@ -82,47 +83,53 @@ impl Node {
             return Vec::new();
         }
         let is_sought = |key: &&PeerKey| {
-            let tries = self.net.peers.get(key).map(|state| &state.tries);
-            let mut later = self.addresses_of(**key).into_iter().skip(1);
+            let tries = self.peers.get(key).map(|state| &state.tries);
+            let mut later = self.addresses_of(home, **key).into_iter().skip(1);
             is_named(key) && tries.is_some_and(|tries| later.any(|it| tries.is_open(it)))
         };
         let sought = topic.mailboxes.iter().filter(is_sought);
         sought.map(|key| (Some(*key), Cause::Unreachable)).collect()
     }
 
-    pub(super) fn address_of(&self, peer: PeerKey) -> Option<String> {
-        let (state, all) = (self.net.peers.get(&peer)?, self.addresses_of(peer));
+    pub(super) fn address_of(&self, home: &Home, peer: PeerKey) -> Option<String> {
+        let (state, all) = (self.peers.get(&peer)?, self.addresses_of(home, peer));
         all.get(state.round.turn).or(all.first()).map(|address| address.to_string())
     }
 
     /// Moves on from an address that has failed. Returns whether the round has another.
-    pub(super) fn next_address(&mut self, peer: PeerKey, has_hung_up: bool) -> bool {
-        let Some(mut round) = self.net.peers.get(&peer).map(|it| it.round) else { return false };
-        let (all, now_ms) = (self.addresses_of(peer), self.now.monotonic_ms);
+    pub(super) fn next_address(
+        &mut self,
+        home: &mut Home,
+        peer: PeerKey,
+        has_hung_up: bool,
+    ) -> bool {
+        let Some(mut round) = self.peers.get(&peer).map(|it| it.round) else { return false };
+        let (all, now_ms) = (self.addresses_of(home, peer), home.now.monotonic_ms);
         if round.turn == 0 {
-            let hangs_up = has_hung_up && self.is_own_relay(peer);
+            let hangs_up = has_hung_up && self.is_own_relay(home, peer);
             round.hangs_up_ms = hangs_up.then(|| round.hangs_up_ms.unwrap_or(now_ms));
         }
         let due_ms = round.hangs_up_ms.map(|it| it + HANGING_UP_MS).filter(|it| now_ms < *it);
-        let may_dial = |turn: &usize| due_ms.is_none() || self.is_proven(peer, all[*turn]);
+        let may_dial = |turn: &usize| due_ms.is_none() || self.is_proven(home, peer, all[*turn]);
         let next = (round.turn + 1..all.len()).find(may_dial);
         if next.is_none() {
             round.put_off_ms = due_ms.filter(|_| !(0..all.len()).all(|turn| may_dial(&turn)));
         }
         round.turn = next.unwrap_or(0);
-        let state = self.net.peers.entry(peer).or_default();
+        let state = self.peers.entry(peer).or_default();
         state.round = round;
         state.tries.failed.extend(state.tries.dialled.take());
         next.is_some()
     }
 
-    fn addresses_of(&self, peer: PeerKey) -> Vec<&str> {
-        let state = self.net.peers.get(&peer);
+    fn addresses_of<'a>(&'a self, home: &'a Home, peer: PeerKey) -> Vec<&'a str> {
+        let state = self.peers.get(&peer);
         let wanted = state.and_then(|state| state.address.as_deref());
         let asked = state.into_iter().flat_map(|state| &state.tries.asked).map(String::as_str);
-        let named = self.keeper.records().values().flat_map(|record| &record.mailboxes);
+        let named = home.keeper.records().values().flat_map(|record| &record.mailboxes);
         let mut all = Vec::new();
-        for address in at(peer, self.own_relays()).chain(wanted).chain(at(peer, named)).chain(asked)
+        for address in
+            at(peer, self.own_relays(home)).chain(wanted).chain(at(peer, named)).chain(asked)
         {
             all.extend((!all.contains(&address)).then_some(address));
         }
@@ -130,9 +137,9 @@ impl Node {
     }
 
     /// Whether `address` rests on more than a token's word: it is the phone's own, or gave the last link.
-    fn is_proven(&self, peer: PeerKey, address: &str) -> bool {
-        let reached = self.keeper.records().values().flat_map(|record| &record.reached);
-        at(peer, self.own_relays().chain(reached)).any(|it| it == address)
+    fn is_proven(&self, home: &Home, peer: PeerKey, address: &str) -> bool {
+        let reached = home.keeper.records().values().flat_map(|record| &record.reached);
+        at(peer, self.own_relays(home).chain(reached)).any(|it| it == address)
     }
 }
 

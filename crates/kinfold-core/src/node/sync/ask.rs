@@ -1,8 +1,10 @@
 //! Asking peers about a journal, and acting on their answers.
 
+use super::Net;
 use super::channel::{Channel, Question, State};
 use crate::journal::{Holding, Journal};
 use crate::limits::RUN_BYTES_FULL;
+use crate::node::Home;
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
@@ -21,15 +23,15 @@ const BUSY_DOUBLINGS_MAX: u32 = 4;
 /// The longest wait that a peer can ask for.
 const BUSY_MS_MAX: u64 = 30_000;
 
-impl Node {
+impl Net {
     /// Asks each peer whose comparison is due, and notes when the next one is.
-    pub(super) fn ask_due(&mut self, journal: &Journal) -> Result<()> {
-        let (id, now_ms, hurry) = (journal.id, self.now.monotonic_ms, self.net.hurry);
-        let (digest, follows) = (journal.digest(), self.follows(id));
-        self.timers.cancel(Timer::Ask(id));
-        for link in self.net.links_of(id) {
-            let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(link));
-            let Some((channel, state)) = self.net.ends(id, link) else { continue };
+    pub(super) fn ask_due(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        let (id, now_ms, hurry) = (journal.id, home.now.monotonic_ms, self.hurry);
+        let (digest, follows) = (journal.digest(), self.follows(home, id));
+        home.timers.cancel(Timer::Ask(id));
+        for link in self.links_of(id) {
+            let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(home, link));
+            let Some((channel, state)) = self.ends(id, link) else { continue };
             if std::mem::take(&mut channel.owes_change) {
                 state.session.send(id, &Message::Changed(digest));
             }
@@ -49,38 +51,50 @@ impl Node {
                 if is_new { 0 } else { turn_ms },
             ];
             match at_ms.into_iter().max().filter(|at_ms| *at_ms > now_ms) {
-                Some(at_ms) => self.timers.arm(Timer::Ask(id), at_ms),
-                None => self.ask(journal, link, is_new && turn_ms > now_ms)?,
+                Some(at_ms) => home.timers.arm(Timer::Ask(id), at_ms),
+                None => self.ask(home, journal, link, is_new && turn_ms > now_ms)?,
             }
         }
         if let turn_ms = self.turn_free_ms(id)
             && turn_ms > now_ms
         {
-            self.timers.arm(Timer::Ask(id), turn_ms);
+            home.timers.arm(Timer::Ask(id), turn_ms);
         }
         Ok(())
     }
 
     /// The peer holds `digest`, and has sent nothing else.
-    pub(super) fn on_holds(&mut self, journal: &Journal, link: LinkId, digest: Digest) {
-        let Some(asked) = self.end_question(journal.id, link) else { return };
+    pub(super) fn on_holds(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        digest: Digest,
+    ) {
+        let Some(asked) = self.end_question(home, journal.id, link) else { return };
         let held_then = matches!(asked, State::Fetching(question) if question.holds == digest);
-        let Some(channel) = self.net.channel(journal.id, link) else { return };
+        let Some(channel) = self.channel(journal.id, link) else { return };
         let is_level = held_then || digest == journal.digest();
         (channel.theirs, channel.trouble) = (Some(digest), None);
         if is_level {
             channel.effort = Default::default();
             self.note_lacking(journal.id, link, Vec::new());
-            self.mark_fetched(journal.id, link);
+            self.mark_fetched(home, journal.id, link);
         } else {
             channel.expect(0, false);
         }
     }
 
     /// The peer has news that it did not push.
-    pub(super) fn on_changed(&mut self, journal: &Journal, link: LinkId, digest: Digest) {
-        let now_ms = self.now.monotonic_ms;
-        let Some(channel) = self.net.channel(journal.id, link) else { return };
+    pub(super) fn on_changed(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        digest: Digest,
+    ) {
+        let now_ms = home.now.monotonic_ms;
+        let Some(channel) = self.channel(journal.id, link) else { return };
         channel.theirs = Some(digest);
         if !channel.is_mailbox {
             channel.expect(now_ms + SOON_MS, true);
@@ -93,97 +107,55 @@ impl Node {
     }
 
     /// The peer has sent its statements, and names its facts.
-    pub(super) fn on_has(&mut self, journal: &Journal, link: LinkId, has: Holding) -> Result<()> {
-        if self.net.channel(journal.id, link).and_then(Channel::question).is_none() {
+    pub(super) fn on_has(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        has: Holding,
+    ) -> Result<()> {
+        if self.channel(journal.id, link).and_then(Channel::question).is_none() {
             return Ok(());
         }
-        let lacking = journal.not_held(&mut self.rows, &has.heads)?;
+        let lacking = journal.not_held(&mut home.rows, &has.heads)?;
         self.note_lacking(journal.id, link, lacking);
-        self.mark_fetched(journal.id, link);
-        if let Some(question) = self.net.channel(journal.id, link).and_then(Channel::question) {
+        self.mark_fetched(home, journal.id, link);
+        if let Some(question) = self.channel(journal.id, link).and_then(Channel::question) {
             question.has = Some(has);
         }
         Ok(())
     }
 
-    pub(super) fn on_done(&mut self, journal: &Journal, link: LinkId, done: &Done) -> Result<()> {
-        let id = journal.id;
-        // A `busy` that was meant for a push ends a question whose answer may still be on its way.
-        let Some(open) = self.net.channel(id, link).and_then(Channel::question) else {
-            return Ok(());
-        };
-        if open.salt != done.salt {
-            open.has = None;
-            return Ok(());
-        }
-        let Some(State::Fetching(question)) = self.end_question(id, link) else { return Ok(()) };
-        let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
-        let mut lacking = journal.not_held(&mut self.rows, has)?;
-        // This phone's own want of room is reported once, and not for each peer. An orphan that did
-        // not fit counts only if it has kept other facts out.
-        let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
-        // A fork may still fit, and only an exact question brings that.
-        let is_full =
-            question.is_full || (question.has_no_room && question.is_exact && !question.has_stored);
-        if is_full && lacking.iter().any(is_needed) {
-            self.net.topics.entry(id).or_default().evidence.is_full = true;
-        }
-        lacking.retain(|head| !is_full || question.leaves_out(head));
-        let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
-        self.note_lacking(id, link, lacking);
-        let is_peer_metered = !matches!(done.chunks, Chunks::All | Chunks::OnlyCommits);
-        self.blame_lacking(id, link, |head| match question.chunks {
-            // A small fact may follow from chunks.
-            Chunks::None => Cause::Metered,
-            _ if question.leaves_out(head) => Cause::Metered,
-            _ if is_peer_metered && head.log.lane == Lane::Bulk => Cause::Metered,
-            _ => Cause::Missing,
-        });
-        self.mark_fetched(id, link);
-        self.note_pending(journal, &done.pending)?;
-        let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
-        (channel.theirs, channel.trouble) = (Some(done.holds), None);
-        channel.effort.refusals = 0;
-        if done.holds == journal.digest() {
-            return Ok(());
-        }
-        let wants = lacks_wanted || question.has_missed || done.chain > journal.root.chain;
-        if wants && !question.is_full && (question.has_stored || !question.is_exact) {
-            channel.effort.is_exact = !question.has_stored;
-            channel.effort.wants_closed = question.chunks == Chunks::Closed;
-            channel.effort.shelves = question.shelves;
-            channel.expect(0, false);
-            return Ok(());
-        }
-        if !self.give(journal, link, &question, done)? || question.shelves.is_some() {
-            self.turn_to_shelves(journal, link, &question, done)?;
-        }
-        // A question about shelves leaves out the recent statements, and may have taken the place of
-        // one that was due for those.
-        if let Some(channel) = self.net.channel(id, link).filter(|_| question.shelves.is_some()) {
-            channel.expect(0, false);
-        }
-        Ok(())
-    }
-
-    pub(super) fn on_denied(&mut self, journal: &Journal, link: LinkId, chain: u64) -> Result<()> {
-        self.end_question(journal.id, link);
+    pub(super) fn on_denied(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        chain: u64,
+    ) -> Result<()> {
+        self.end_question(home, journal.id, link);
         self.note_lacking(journal.id, link, Vec::new());
-        let Some(channel) = self.net.channel(journal.id, link) else { return Ok(()) };
+        let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
         (channel.theirs, channel.trouble) = (None, Some(Cause::Denied));
         // A phone that does not hold the journal says the highest number.
         channel.denied_chain = if chain == u64::MAX { 0 } else { chain };
-        self.time_empty_mailboxes(journal.id, link)?;
-        self.give_commits(journal, link, chain)
+        self.time_empty_mailboxes(home, journal.id, link)?;
+        self.give_commits(home, journal, link, chain)
     }
 
     /// The peer is busy, or this phone's own gate is shut.
-    pub(super) fn on_busy(&mut self, journal: &Journal, link: LinkId, retry_ms: u32) {
-        let (id, now_ms) = (journal.id, self.now.monotonic_ms);
-        let asked = self.end_question(id, link);
+    pub(super) fn on_busy(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        retry_ms: u32,
+    ) {
+        let (id, now_ms) = (journal.id, home.now.monotonic_ms);
+        let asked = self.end_question(home, id, link);
         self.stop_giving(id, link);
         self.blame_lacking(id, link, |_| Cause::Busy);
-        let Some((channel, state)) = self.net.ends(id, link) else { return };
+        let Some((channel, state)) = self.ends(id, link) else { return };
         // A turn that has ended is no refusal, and a longer wait that a peer names is not doubled.
         if matches!(asked, Some(State::Fetching(question)) if question.has_stored) {
             channel.effort.refusals = 0;
@@ -192,7 +164,7 @@ impl Node {
         let wait_ms = u64::from(retry_ms.max(doubled_ms)).clamp(SOON_MS, BUSY_MS_MAX);
         // All journals of a link return together, in one frame.
         if state.retry_ms < now_ms + wait_ms / 2 {
-            state.retry_ms = now_ms + wait_ms + self.rng.below(wait_ms);
+            state.retry_ms = now_ms + wait_ms + home.rng.below(wait_ms);
         }
         (channel.rests_until_ms, channel.trouble) = (state.retry_ms, Some(Cause::Busy));
         (channel.effort.refusals, channel.effort.gave) = (channel.effort.refusals + 1, None);
@@ -202,24 +174,30 @@ impl Node {
     /// When the journal's turn is free, or may be taken from a peer that has stalled or is slow.
     fn turn_free_ms(&self, id: crate::JournalId) -> u64 {
         let free_ms = |channel: &Channel| {
-            let link = self.net.links.get(&channel.link).filter(|_| channel.has_turn())?;
+            let link = self.links.get(&channel.link).filter(|_| channel.has_turn())?;
             let useful_ms = if channel.is_fetching() { link.useful_ms } else { link.given_ms };
-            let flows_ms = self.net.fetched_ms.min(useful_ms + TURN_QUEUED_MS - TURN_STALL_MS);
+            let flows_ms = self.fetched_ms.min(useful_ms + TURN_QUEUED_MS - TURN_STALL_MS);
             Some(channel.turn_ends_ms().min(useful_ms.max(flows_ms) + TURN_STALL_MS))
         };
-        self.net.channels_of(id).filter_map(free_ms).max().unwrap_or(0)
+        self.channels_of(id).filter_map(free_ms).max().unwrap_or(0)
     }
 
-    fn ask(&mut self, journal: &Journal, link: LinkId, is_check: bool) -> Result<()> {
+    fn ask(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        is_check: bool,
+    ) -> Result<()> {
         let (id, now_ms, chunks) =
-            (journal.id, self.now.monotonic_ms, self.chunks_to_ask(journal)?);
-        let channels = self.net.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
+            (journal.id, home.now.monotonic_ms, self.chunks_to_ask(home, journal)?);
+        let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
         let mut sources = channels.filter(|it| it.link != link && it.is_mailbox && it.is_live);
         let has_source = sources.any(|source| source.trouble.is_none());
-        let claim = self.keeper.own().request_for(id).cloned();
-        let (wants_pass, turns) = (self.wants_pass(id, link)?, self.turns_of(link));
-        let has_no_room = self.has_no_room(journal);
-        let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
+        let claim = home.keeper.own().request_for(id).cloned();
+        let (wants_pass, turns) = (self.wants_pass(home, id, link)?, self.turns_of(home, link));
+        let has_no_room = self.has_no_room(home, journal);
+        let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
         channel.contest = None;
@@ -233,7 +211,7 @@ impl Node {
                 true => Chunks::Closed,
                 false => chunks,
             };
-            let (salt, rows) = (self.rng.bytes(), &mut self.rows);
+            let (salt, rows) = (home.rng.bytes(), &mut home.rows);
             let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
             (detail, channel.effort.is_exact) = (Some(Detail { has_no_room, ..described }), false);
             channel.state = State::Fetching(Box::new(Question {
@@ -270,34 +248,39 @@ impl Node {
 
     /// Whether this phone's disk may have no room for the next run. While it lacks what it has vouched
     /// for, what closings name or a base, that includes the reserve (R16).
-    fn has_no_room(&self, journal: &Journal) -> bool {
-        let quota = Quota::of_phone(&self.config.limits, self.totals.bytes);
+    fn has_no_room(&self, home: &Home, journal: &Journal) -> bool {
+        let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
         let may_use_reserve = journal.root.waiting > 0
             || journal.based() < journal.epoch.removal
-            || self.keeper.record(journal.id).is_ok_and(|record| record.behind);
+            || home.keeper.record(journal.id).is_ok_and(|record| record.behind);
         let room_bytes = match may_use_reserve {
-            true => quota.fact_terms(journal, &self.rows).disk_bytes,
-            false => quota.total_room_bytes(&self.rows),
+            true => quota.fact_terms(journal, &home.rows).disk_bytes,
+            false => quota.total_room_bytes(&home.rows),
         };
         room_bytes < 2 * RUN_BYTES_FULL as u64
     }
 
     /// Ends the question that `link` was asked, if any, and returns it. A peer whose answers go on
     /// bringing nothing gains no time by them, and goes behind the others that wait for the turn.
-    fn end_question(&mut self, id: crate::JournalId, link: LinkId) -> Option<State> {
-        let (channel, state) = self.net.ends(id, link).filter(|(it, _)| it.is_asking())?;
+    fn end_question(
+        &mut self,
+        home: &mut Home,
+        id: crate::JournalId,
+        link: LinkId,
+    ) -> Option<State> {
+        let (channel, state) = self.ends(id, link).filter(|(it, _)| it.is_asking())?;
         let is_vain = channel.question().is_some_and(|question| !question.has_stored);
         let gives_way = std::mem::replace(&mut channel.was_vain, is_vain) && is_vain;
         state.asked -= 1;
         state.session.parked.retain(|(of, _)| *of != id);
         if channel.has_turn() {
-            self.due.insert(id);
+            home.due.insert(id);
         }
         let asked = std::mem::replace(&mut channel.state, State::Idle);
         if gives_way {
-            self.net.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);
+            self.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);
         } else {
-            state.useful_ms = self.now.monotonic_ms;
+            state.useful_ms = home.now.monotonic_ms;
         }
         Some(asked)
     }
@@ -305,12 +288,13 @@ impl Node {
     /// Goes through the older epochs' statements, newest first, until the sums agree.
     fn turn_to_shelves(
         &mut self,
+        home: &mut Home,
         journal: &Journal,
         link: LinkId,
         asked: &Question,
         done: &Done,
     ) -> Result<()> {
-        let Some(channel) = self.net.channel(journal.id, link) else { return Ok(()) };
+        let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
         let (ours, effort) = (journal.root.shelved.to_le_bytes(), &mut channel.effort);
         let both = Hash::of("kinfold 1 shelves", &(ours, done.shelved, journal.tips()));
         if done.shelved.is_none_or(|theirs| theirs == ours)
@@ -320,11 +304,76 @@ impl Node {
         {
             return Ok(());
         }
-        effort.shelves = next_page(journal, &mut self.rows, asked.shelves, &done.pages)?;
+        effort.shelves = next_page(journal, &mut home.rows, asked.shelves, &done.pages)?;
         if effort.shelves.is_some() {
             channel.expect(0, false);
         } else {
             effort.shelved = Some(both);
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    pub(super) fn on_done(&mut self, journal: &Journal, link: LinkId, done: &Done) -> Result<()> {
+        let id = journal.id;
+        // A `busy` that was meant for a push ends a question whose answer may still be on its way.
+        let Some(open) = self.net.channel(id, link).and_then(Channel::question) else {
+            return Ok(());
+        };
+        if open.salt != done.salt {
+            open.has = None;
+            return Ok(());
+        }
+        let Some(State::Fetching(question)) = self.net.end_question(&mut self.home, id, link)
+        else {
+            return Ok(());
+        };
+        let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
+        let mut lacking = journal.not_held(&mut self.home.rows, has)?;
+        // This phone's own want of room is reported once, and not for each peer. An orphan that did
+        // not fit counts only if it has kept other facts out.
+        let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
+        // A fork may still fit, and only an exact question brings that.
+        let is_full =
+            question.is_full || (question.has_no_room && question.is_exact && !question.has_stored);
+        if is_full && lacking.iter().any(is_needed) {
+            self.net.topics.entry(id).or_default().evidence.is_full = true;
+        }
+        lacking.retain(|head| !is_full || question.leaves_out(head));
+        let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
+        self.net.note_lacking(id, link, lacking);
+        let is_peer_metered = !matches!(done.chunks, Chunks::All | Chunks::OnlyCommits);
+        self.net.blame_lacking(id, link, |head| match question.chunks {
+            // A small fact may follow from chunks.
+            Chunks::None => Cause::Metered,
+            _ if question.leaves_out(head) => Cause::Metered,
+            _ if is_peer_metered && head.log.lane == Lane::Bulk => Cause::Metered,
+            _ => Cause::Missing,
+        });
+        self.net.mark_fetched(&mut self.home, id, link);
+        self.guardian().note_pending(journal, &done.pending)?;
+        let Some(channel) = self.net.channel(id, link) else { return Ok(()) };
+        (channel.theirs, channel.trouble) = (Some(done.holds), None);
+        channel.effort.refusals = 0;
+        if done.holds == journal.digest() {
+            return Ok(());
+        }
+        let wants = lacks_wanted || question.has_missed || done.chain > journal.root.chain;
+        if wants && !question.is_full && (question.has_stored || !question.is_exact) {
+            channel.effort.is_exact = !question.has_stored;
+            channel.effort.wants_closed = question.chunks == Chunks::Closed;
+            channel.effort.shelves = question.shelves;
+            channel.expect(0, false);
+            return Ok(());
+        }
+        if !self.give(journal, link, &question, done)? || question.shelves.is_some() {
+            self.net.turn_to_shelves(&mut self.home, journal, link, &question, done)?;
+        }
+        // A question about shelves leaves out the recent statements, and may have taken the place of
+        // one that was due for those.
+        if let Some(channel) = self.net.channel(id, link).filter(|_| question.shelves.is_some()) {
+            channel.expect(0, false);
         }
         Ok(())
     }

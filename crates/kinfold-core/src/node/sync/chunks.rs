@@ -1,22 +1,23 @@
 //! Which chunks a phone asks for on a metered link. [`crate::sync`] has the sender's side.
 
+use super::Net;
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
-use crate::node::Node;
+use crate::node::Home;
 use crate::statement::{Kind, Section};
 use crate::wire::Chunks;
 use crate::{Cause, Head, Lane, Phase, Result, Role};
 
-impl Node {
+impl Net {
     /// A first copy of a journal would need nearly all of them, so it gets none. Nor does a guardian
     /// that has lost its copy, until an agreement waits for it.
-    pub(super) fn chunks_to_ask(&mut self, journal: &Journal) -> Result<Chunks> {
-        Ok(match self.net.metered {
-            _ if !self.has_part(journal.id) => Chunks::OnlyCommits,
+    pub(super) fn chunks_to_ask(&mut self, home: &mut Home, journal: &Journal) -> Result<Chunks> {
+        Ok(match self.metered {
+            _ if !self.has_part(home, journal.id) => Chunks::OnlyCommits,
             false => Chunks::All,
-            true => match self.is_counted_on(journal)? {
+            true => match self.is_counted_on(home, journal)? {
                 true => Chunks::Ancestors,
-                false if self.is_awaited_while_behind(journal)? => Chunks::All,
+                false if home.is_awaited_while_behind(journal)? => Chunks::All,
                 false => Chunks::None,
             },
         })
@@ -24,23 +25,31 @@ impl Node {
 
     /// Asks for what the last epoch's closings name, if either side's metered link has kept it back.
     /// Each peer is asked once in an epoch, and again when it has more.
-    pub(in crate::node) fn fetch_closed(&mut self, journal: &Journal) -> Result<()> {
-        if self.is_counted_on(journal)? {
+    pub(in crate::node) fn fetch_closed(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> Result<()> {
+        if self.is_counted_on(home, journal)? {
             self.ask_for_chunks(journal, true);
         }
         Ok(())
     }
 
     /// The same for what a guardian has vouched for and lost, once an agreement waits for it.
-    pub(in crate::node) fn fetch_vouched(&mut self, journal: &Journal) -> Result<()> {
-        if self.net.metered && self.is_awaited_while_behind(journal)? {
+    pub(in crate::node) fn fetch_vouched(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> Result<()> {
+        if self.metered && home.is_awaited_while_behind(journal)? {
             self.ask_for_chunks(journal, false);
         }
         Ok(())
     }
 
     fn ask_for_chunks(&mut self, journal: &Journal, wants_closed: bool) {
-        let Some(topic) = self.net.topics.get_mut(&journal.id) else { return };
+        let Some(topic) = self.topics.get_mut(&journal.id) else { return };
         for channel in
             topic.channels.iter_mut().filter(|it| !it.is_at_work() && it.theirs.is_some())
         {
@@ -52,20 +61,24 @@ impl Node {
             {
                 channel.effort.wants_closed = wants_closed;
                 channel.expect(0, false);
-                self.net.stirred.insert(journal.id);
+                self.stirred.insert(journal.id);
             }
         }
     }
 
     /// On a device: remembers which large values it has left unfetched, so that reads can say so
     /// after this wake too.
-    pub(in crate::node) fn note_waiting_values(&mut self, journal: &mut Journal) -> Result<()> {
-        let topic = self.net.topics.get(&journal.id);
-        let lacks = topic.into_iter().flat_map(|topic| topic.evidence.lacks(self.net.metered));
+    pub(in crate::node) fn note_waiting_values(
+        &mut self,
+        home: &mut Home,
+        journal: &mut Journal,
+    ) -> Result<()> {
+        let topic = self.topics.get(&journal.id);
+        let lacks = topic.into_iter().flat_map(|topic| topic.evidence.lacks(self.metered));
         let new = lacks.filter(|(.., why)| *why == Cause::Metered).map(|(head, ..)| head);
-        let is_drained = !self.net.metered && self.net.has_drained(journal.id);
+        let is_drained = !self.metered && self.has_drained(journal.id);
         let known = new.chain(journal.root.local.waiting.iter().copied()).filter(|_| !is_drained);
-        let mut heads = journal.not_held(&mut self.rows, &Vec::from_iter(known))?;
+        let mut heads = journal.not_held(&mut home.rows, &Vec::from_iter(known))?;
         heads.sort_unstable_by_key(|head| (head.log, std::cmp::Reverse(head.seq)));
         heads.dedup_by_key(|head| head.log);
         heads.truncate(HEADS_MAX);
@@ -77,28 +90,32 @@ impl Node {
 
     /// Whether too few of the last epoch's closings name only what this phone or a peer holds, so
     /// that nobody can take the current epoch over without another.
-    pub(in crate::node) fn lacks_closings(&mut self, journal: &Journal) -> Result<bool> {
+    pub(in crate::node) fn lacks_closings(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> Result<bool> {
         let Some(closed) = journal.epoch.number.checked_sub(1) else { return Ok(false) };
-        let topic = self.net.topics.get(&journal.id);
+        let topic = self.topics.get(&journal.id);
         let offered = topic.map_or(&[][..], |topic| &topic.evidence.lacking);
         let is_offered = |head: &Head| {
             offered.iter().any(|(tip, ..)| tip.log == head.log && tip.seq >= head.seq)
         };
         let mut whole = 0;
-        for said in journal.statements(&mut self.rows, Section::of(closed), Kind::Closing)? {
+        for said in journal.statements(&mut home.rows, Section::of(closed), Kind::Closing)? {
             let heads = said.closing().map_or(&[][..], |closing| &closing.heads);
-            whole += usize::from(journal.not_held(&mut self.rows, heads)?.iter().all(is_offered));
+            whole += usize::from(journal.not_held(&mut home.rows, heads)?.iter().all(is_offered));
         }
-        Ok(whole < journal.epoch_at(&mut self.rows, closed)?.quorum())
+        Ok(whole < journal.epoch_at(&mut home.rows, closed)?.quorum())
     }
 
     /// Whether this phone is a device, a guardian or a leaver that has had its first copy of the
     /// journal.
-    fn is_counted_on(&self, journal: &Journal) -> Result<bool> {
-        let Ok(record) = self.keeper.record(journal.id) else { return Ok(false) };
+    fn is_counted_on(&self, home: &Home, journal: &Journal) -> Result<bool> {
+        let Ok(record) = home.keeper.record(journal.id) else { return Ok(false) };
         let mut leavers = journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free);
-        Ok((record.role != Role::Friend && self.phase(journal)? == Phase::Active)
-            || self.is_late_to_check(journal)
+        Ok((record.role != Role::Friend && self.phase(home, journal)? == Phase::Active)
+            || home.is_late_to_check(journal)
             || (!record.behind && record.device.ready && record.device.unsure)
             || (!record.behind && leavers.any(|seat| record.seats.contains(&seat.key))))
     }

@@ -9,6 +9,7 @@ use super::addresses::{Round, Tries};
 use super::channel::Channel;
 use super::evidence::PeerEvidence;
 use crate::journal::Journal;
+use crate::node::Home;
 use crate::node::Node;
 use crate::node::timers::{Timer, Timers};
 use crate::proposal::{Change, Motion};
@@ -48,18 +49,18 @@ impl Node {
             return;
         }
         let (metered, hurry) = (self.net.metered, self.net.hurry);
-        let gate = Arc::new(Gate::new(&self.config.limits));
+        let gate = Arc::new(Gate::new(&self.home.config.limits));
         self.net = Net { online, metered, hurry, gate, ..Net::default() };
-        self.timers = Timers::default();
-        self.outputs.clear();
+        self.home.timers = Timers::default();
+        self.home.outputs.clear();
         self.set_upkeep(online);
         if online {
-            self.due.extend(self.journals());
-            if self.keeper.is_searching() {
-                self.arm(Timer::Search, 0);
+            self.home.due.extend(self.home.journals());
+            if self.home.keeper.is_searching() {
+                self.home.arm(Timer::Search, 0);
             }
-        } else if self.index_waits {
-            self.due.extend(self.own_journal());
+        } else if self.state.index_waits {
+            self.home.due.extend(self.home.own_journal());
         }
     }
 
@@ -67,110 +68,112 @@ impl Node {
     /// what they may read has changed. A relay with a new address is dialled there: its old machine
     /// may run on, but the other members have left it.
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
-        let before = std::mem::replace(&mut self.config.relays, relays);
-        self.note_retired(&before);
+        let before = std::mem::replace(&mut self.home.config.relays, relays);
+        self.net.note_retired(&mut self.home, &before);
         let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
-        let changed = |peer| lists(&before, peer) != lists(&self.config.relays, peer);
+        let changed = |peer| lists(&before, peer) != lists(&self.home.config.relays, peer);
         let links = self.net.links.iter().filter(|(_, link)| changed(link.session.peer));
         for link in links.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.close_link(link);
+            self.net.close_link(&mut self.home, link);
         }
-        let moved = self.config.relays.iter().filter(|relay| !before.contains(relay));
+        let moved = self.home.config.relays.iter().filter(|relay| !before.contains(relay));
         let moved = Vec::from_iter(moved.map(|relay| relay.key));
         let links = self.net.links.iter().filter(|(_, link)| moved.contains(&link.session.peer));
         for link in Vec::from_iter(links.map(|(id, _)| *id)) {
-            self.reconnect(link);
+            self.net.reconnect(&mut self.home, link);
         }
         for (_, peer) in self.net.peers.iter_mut().filter(|(key, _)| moved.contains(key)) {
             peer.round = Round::default();
         }
         self.net.topics.values_mut().for_each(|topic| topic.mailboxes.clear());
-        self.due.extend(self.journals());
+        self.home.due.extend(self.home.journals());
     }
 
     /// Reports that a dial did not give a link.
     pub fn dial_failed(&mut self, peer: PeerKey) {
-        self.dial_next(peer, false);
+        self.net.dial_next(&mut self.home, peer, false);
     }
 
     /// The same, where something at the address took the call and hung up without a word.
     pub fn dial_hung_up(&mut self, peer: PeerKey) {
-        self.dial_next(peer, true);
-    }
-
-    fn dial_next(&mut self, peer: PeerKey, has_hung_up: bool) {
-        if !self.next_address(peer, has_hung_up) {
-            return self.count_failure(peer);
-        }
-        let state = self.net.peers.entry(peer).or_default();
-        (state.dialling, state.evidence.fault) = (false, None);
-        self.dial(peer);
-    }
-
-    fn count_failure(&mut self, peer: PeerKey) {
-        let Some(state) = self.net.peers.get_mut(&peer) else { return };
-        state.dialling = false;
-        state.failures += 1;
-        state.evidence.failures += 1;
-        let failures = state.failures;
-        let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(self.now.monotonic_ms));
-        let is_former = |id: &JournalId| self.former_relays(*id).any(|it| it.key == peer);
-        let relay = self.is_mailbox(peer) || self.net.topics.keys().any(is_former);
-        let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
-        let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
-        if relay && failures == 1 {
-            self.net.stirred.extend(self.net.topics.keys());
-        }
-        let wait_ms = wait_ms / 2 + self.rng.below(wait_ms / 2);
-        self.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
-        self.reroute_errands(peer);
+        self.net.dial_next(&mut self.home, peer, true);
     }
 
     /// Reports that a relay answered a dial with `busy`.
     pub fn dial_refused(&mut self, relay: PeerKey) {
         // Anything at a token's address can say that.
         self.net.peers.get_mut(&relay).into_iter().for_each(|state| state.round = Round::default());
-        self.count_failure(relay);
-        self.leave_alone(relay, CROWD_MS.into());
+        self.net.count_failure(&mut self.home, relay);
+        self.net.leave_alone(&mut self.home, relay, CROWD_MS.into());
     }
 
     /// The rank for the dials of the last flush. `luck` is random, and lasts while the phone is online.
     pub fn dial_rank(&self, luck: u8) -> DialRank {
-        DialRank::new(self.net.has_pending || !self.keeper.own().open.is_empty(), luck)
+        DialRank::new(self.net.has_pending || !self.home.keeper.own().open.is_empty(), luck)
+    }
+}
+
+impl Net {
+    fn dial_next(&mut self, home: &mut Home, peer: PeerKey, has_hung_up: bool) {
+        if !self.next_address(home, peer, has_hung_up) {
+            return self.count_failure(home, peer);
+        }
+        let state = self.peers.entry(peer).or_default();
+        (state.dialling, state.evidence.fault) = (false, None);
+        self.dial(home, peer);
+    }
+
+    fn count_failure(&mut self, home: &mut Home, peer: PeerKey) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        state.dialling = false;
+        state.failures += 1;
+        state.evidence.failures += 1;
+        let failures = state.failures;
+        let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(home.now.monotonic_ms));
+        let is_former = |id: &JournalId| self.former_relays(*id).any(|it| it.key == peer);
+        let relay = self.is_mailbox(home, peer) || self.topics.keys().any(is_former);
+        let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
+        let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
+        if relay && failures == 1 {
+            self.stirred.extend(self.topics.keys());
+        }
+        let wait_ms = wait_ms / 2 + home.rng.below(wait_ms / 2);
+        home.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
+        self.reroute_errands(home, peer);
     }
 
     /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
-    pub(super) fn plan(&mut self, journal: &Journal) -> Result<()> {
+    pub(super) fn plan(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
         let id = journal.id;
-        if !self.net.online || !self.follows(id) {
-            self.net.topics.get_mut(&id).into_iter().for_each(|topic| topic.wanted.clear());
+        if !self.online || !self.follows(home, id) {
+            self.topics.get_mut(&id).into_iter().for_each(|topic| topic.wanted.clear());
             return Ok(());
         }
-        if self.own_journal() == Some(id) {
-            self.net.has_pending =
+        if home.own_journal() == Some(id) {
+            self.has_pending =
                 journal.live_branches().any(|(tip, _)| !journal.root.settled.has(tip));
         }
-        let topic = self.net.topics.entry(id).or_default();
+        let topic = self.topics.entry(id).or_default();
         // A relay is forgotten when its link ends while no journal wants it.
         if topic.mailboxes.is_empty()
-            || topic.mailboxes.iter().any(|key| !self.net.peers.contains_key(key))
+            || topic.mailboxes.iter().any(|key| !self.peers.contains_key(key))
         {
             topic.mailboxes.clear();
-            self.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
+            self.mailboxes_of(home, id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
         }
-        while let tried = &self.net.topics[&id].mailboxes
+        while let tried = &self.topics[&id].mailboxes
             && tried.iter().all(|mailbox| self.has_failed(*mailbox))
-            && let Some(spare) = self.next_spare(id, tried)
+            && let Some(spare) = self.next_spare(home, id, tried)
         {
             self.add_mailbox(id, spare);
         }
-        let former = self.review_former_mailboxes(journal)?;
-        let topic = &self.net.topics[&id];
+        let former = self.review_former_mailboxes(home, journal)?;
+        let topic = &self.topics[&id];
         let mut wanted = topic.mailboxes.clone();
         // A phone that its mailbox goes on denying can learn its fate only from the others.
         let is_denied = |it: &Channel| {
             let is_final = match it.trouble {
-                Some(Cause::Denied) => !self.is_only_invited(id),
+                Some(Cause::Denied) => !self.is_only_invited(home, id),
                 trouble => matches!(trouble, Some(Cause::NoPass | Cause::Banned)),
             };
             is_final && !it.is_at_work() && it.due.is_none()
@@ -179,154 +182,159 @@ impl Node {
             topic.channels.iter().any(|it| it.link == link && (it.is_unfit || is_denied(it)))
         };
         let failed = |key| {
-            self.net.peers.get(key).is_none_or(|peer| match peer.links.last() {
+            self.peers.get(key).is_none_or(|peer| match peer.links.last() {
                 Some(link) => is_unfit(*link),
                 None => peer.failures > 0,
             })
         };
         let is_stranded = wanted.iter().all(failed);
         let lacks_pass = topic.channels.iter().any(|it| it.trouble == Some(Cause::NoPass));
-        let sources = if is_stranded && lacks_pass { self.pass_sources(id) } else { Vec::new() };
+        let sources =
+            if is_stranded && lacks_pass { self.pass_sources(home, id) } else { Vec::new() };
         for Contact { key, address } in sources.into_iter().chain(former) {
             if !wanted.contains(&key) {
-                self.net.peers.entry(key).or_default().address = address;
+                self.peers.entry(key).or_default().address = address;
                 wanted.push(key);
             }
         }
-        let direct = match self.config.direct {
+        let direct = match home.config.direct {
             Direct::Fallback => is_stranded,
             Direct::Always => true,
             Direct::Never => false,
         };
         // Any relay can hand over a newer list, in which the journal has other mailboxes.
         if is_stranded
-            && !self.config.spare_relays.is_empty()
-            && let Some(relay) = self.next_listed(id, &wanted)
+            && !home.config.spare_relays.is_empty()
+            && let Some(relay) = self.next_listed(home, id, &wanted)
         {
-            self.dial_once(relay);
+            self.dial_once(home, relay);
         }
         if direct {
-            for Contact { key, address } in self.phones(journal)? {
+            for Contact { key, address } in self.phones(home, journal)? {
                 if !wanted.contains(&key)
                     && address.is_some()
-                    && key.0 != self.keeper.phone().public()
+                    && key.0 != home.keeper.phone().public()
                 {
-                    self.net.peers.entry(key).or_default().address = address;
+                    self.peers.entry(key).or_default().address = address;
                     wanted.push(key);
                 }
             }
         }
         for key in &wanted {
-            match self.net.peers.get(key).and_then(|peer| peer.links.last().copied()) {
+            match self.peers.get(key).and_then(|peer| peer.links.last().copied()) {
                 Some(link) => {
-                    self.note_reached(id, *key)?;
-                    self.open_channel(journal, link)?
+                    self.note_reached(home, id, *key)?;
+                    self.open_channel(home, journal, link)?
                 }
-                None if self.timers.is_armed(Timer::Dial(*key)) => {}
-                None => self.dial(*key),
+                None if home.timers.is_armed(Timer::Dial(*key)) => {}
+                None => self.dial(home, *key),
             }
         }
-        self.net.topics.entry(id).or_default().wanted = wanted;
+        self.topics.entry(id).or_default().wanted = wanted;
         Ok(())
     }
 
     /// Compares the journal again with every peer, because this phone's own part in it changed.
-    pub(in crate::node) fn reopen_all(&mut self, journal: &Journal) -> Result<()> {
-        self.review_access(journal)?;
-        self.net.doubt_all(journal.id);
-        self.due.insert(journal.id);
+    pub(in crate::node) fn reopen_all(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        self.review_access(home, journal)?;
+        self.doubt_all(journal.id);
+        home.due.insert(journal.id);
         Ok(())
     }
 
-    pub(in crate::node) fn redial(&mut self, peer: PeerKey) {
-        let owes_errand = self.net.peers.get(&peer).is_some_and(|it| it.tries.owes_errand());
+    pub(in crate::node) fn redial(&mut self, home: &mut Home, peer: PeerKey) {
+        let owes_errand = self.peers.get(&peer).is_some_and(|it| it.tries.owes_errand());
         if owes_errand || !self.wanting(peer).is_empty() {
-            self.dial(peer);
+            self.dial(home, peer);
         }
-        self.run_errands();
+        self.run_errands(home);
     }
 
-    pub(super) fn connected(&mut self, link: LinkId, peer: PeerKey) {
+    pub(super) fn connected(&mut self, home: &mut Home, link: LinkId, peer: PeerKey) {
         let wanting = self.wanting(peer);
-        let state = self.net.peers.entry(peer).or_default();
+        let state = self.peers.entry(peer).or_default();
         state.links.push(link);
         state.round.note_link();
         state.tries.is_found = true;
         // Whatever a relay has for a phone that only called, such as a list, comes before its answer.
         if std::mem::take(&mut state.dialling)
             && wanting.is_empty()
-            && let Some(state) = self.net.links.get_mut(&link)
+            && let Some(state) = self.links.get_mut(&link)
         {
-            state.session.await_confirmation(Awaits::Now, self.now.monotonic_ms);
+            state.session.await_confirmation(Awaits::Now, home.now.monotonic_ms);
         }
-        self.seek(link, JournalId::default());
-        self.run_errands();
-        self.net.stirred.extend(wanting);
+        self.seek(home, link, JournalId::default());
+        self.run_errands(home);
+        self.stirred.extend(wanting);
     }
 
     /// Makes sure that the peer on `link` is asked about the journal in this wake.
-    fn open_channel(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
-        if !self.join(journal, link)? {
-            self.arm(Timer::Due(journal.id), BUSY_MS.into());
-        } else if let Some(channel) =
-            self.net.channel(journal.id, link).filter(|it| it.is_unasked())
-        {
+    fn open_channel(&mut self, home: &mut Home, journal: &Journal, link: LinkId) -> Result<()> {
+        if !self.join(home, journal, link)? {
+            home.arm(Timer::Due(journal.id), BUSY_MS.into());
+        } else if let Some(channel) = self.channel(journal.id, link).filter(|it| it.is_unasked()) {
             channel.expect(0, false);
-            if channel.is_mailbox && self.own_journal() == Some(journal.id) {
-                self.give_pending(journal, link)?;
+            if channel.is_mailbox && home.own_journal() == Some(journal.id) {
+                self.give_pending(home, journal, link)?;
             }
         }
         Ok(())
     }
 
     /// `worked` says whether the peer sent anything on the link.
-    pub(super) fn disconnected(&mut self, link: LinkId, peer: PeerKey, worked: bool) {
+    pub(super) fn disconnected(
+        &mut self,
+        home: &mut Home,
+        link: LinkId,
+        peer: PeerKey,
+        worked: bool,
+    ) {
         let wanting = self.wanting(peer);
-        let Some(state) = self.net.peers.get_mut(&peer) else { return };
+        let Some(state) = self.peers.get_mut(&peer) else { return };
         state.links.retain(|other| *other != link);
         state.failures = if worked { 0 } else { state.failures };
         if state.links.is_empty() && wanting.is_empty() {
-            self.net.peers.remove(&peer);
+            self.peers.remove(&peer);
         } else if state.links.is_empty() {
             state.round = Round::default();
-            self.count_failure(peer);
+            self.count_failure(home, peer);
         }
-        self.net.stirred.extend(wanting);
+        self.stirred.extend(wanting);
     }
 
     /// Ends a link, which alone stops what its peer has queued, and dials again at once. The peer
     /// has not failed.
-    pub(super) fn reconnect(&mut self, link: LinkId) {
-        let Some(peer) = self.net.links.get(&link).map(|link| link.session.peer) else { return };
-        let round = self.net.peers.get(&peer).map(|state| state.round).unwrap_or_default();
-        self.close_link(link);
-        if let Some(state) = self.net.peers.get_mut(&peer) {
+    pub(super) fn reconnect(&mut self, home: &mut Home, link: LinkId) {
+        let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
+        let round = self.peers.get(&peer).map(|state| state.round).unwrap_or_default();
+        self.close_link(home, link);
+        if let Some(state) = self.peers.get_mut(&peer) {
             (state.failures, state.evidence.failures, state.round) = (0, 0, round);
-            self.arm(Timer::Dial(peer), 0);
+            home.arm(Timer::Dial(peer), 0);
         }
     }
 
     /// Ends a link whose peer said `busy`, and dials again no sooner than it asked.
-    pub(super) fn back_off(&mut self, link: LinkId, retry_ms: u64) {
-        let Some(peer) = self.net.links.get(&link).map(|link| link.session.peer) else { return };
-        self.close_link(link);
-        self.leave_alone(peer, retry_ms);
+    pub(super) fn back_off(&mut self, home: &mut Home, link: LinkId, retry_ms: u64) {
+        let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
+        self.close_link(home, link);
+        self.leave_alone(home, peer, retry_ms);
     }
 
-    fn leave_alone(&mut self, peer: PeerKey, retry_ms: u64) {
-        if let Some(state) = self.net.peers.get_mut(&peer) {
+    fn leave_alone(&mut self, home: &mut Home, peer: PeerKey, retry_ms: u64) {
+        if let Some(state) = self.peers.get_mut(&peer) {
             (state.evidence.fault, state.tries.is_found) = (Some(Cause::Busy), true);
-            self.timers.cancel(Timer::Dial(peer));
+            home.timers.cancel(Timer::Dial(peer));
             let wait_ms = retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX);
-            let wait_ms = wait_ms + self.rng.below(2 * wait_ms);
-            self.arm(Timer::Dial(peer), wait_ms);
+            let wait_ms = wait_ms + home.rng.below(2 * wait_ms);
+            home.arm(Timer::Dial(peer), wait_ms);
         }
     }
 
     /// Gives each peer without a link a new chance at once, unless it asked to be left alone.
-    pub(super) fn dial_afresh(&mut self) {
+    pub(super) fn dial_afresh(&mut self, home: &mut Home) {
         let mut unlinked = Vec::new();
-        for (key, peer) in &mut self.net.peers {
+        for (key, peer) in &mut self.peers {
             if peer.links.is_empty() && peer.evidence.fault == Some(Cause::Busy) {
                 peer.evidence.has_answered = true;
             } else {
@@ -335,50 +343,50 @@ impl Node {
                 unlinked.extend(peer.links.is_empty().then_some(*key));
             }
         }
-        unlinked.into_iter().for_each(|peer| self.arm(Timer::Dial(peer), 0));
+        unlinked.into_iter().for_each(|peer| home.arm(Timer::Dial(peer), 0));
     }
 
     /// Dials a relay that no journal may want, unless it must be left alone for now. The wake goes
     /// on until the relay is found or has failed at `address`.
-    pub(super) fn dial_once(&mut self, Contact { key, address }: Contact) {
-        let state = self.net.peers.entry(key).or_default();
+    pub(super) fn dial_once(&mut self, home: &mut Home, Contact { key, address }: Contact) {
+        let state = self.peers.entry(key).or_default();
         state.tries.asked.extend(address.clone());
         state.address = address;
-        if !self.timers.is_armed(Timer::Dial(key)) {
-            self.dial(key);
+        if !home.timers.is_armed(Timer::Dial(key)) {
+            self.dial(home, key);
         }
     }
 
     /// Whether `peer` has no link, and its last dial failed.
     pub(super) fn has_failed(&self, peer: PeerKey) -> bool {
-        self.net.peers.get(&peer).is_some_and(|it| it.links.is_empty() && it.failures > 0)
+        self.peers.get(&peer).is_some_and(|it| it.links.is_empty() && it.failures > 0)
     }
 
     fn add_mailbox(&mut self, id: JournalId, Contact { key, address }: Contact) {
-        self.net.topics.entry(id).or_default().mailboxes.push(key);
-        self.net.peers.entry(key).or_default().address = address;
+        self.topics.entry(id).or_default().mailboxes.push(key);
+        self.peers.entry(key).or_default().address = address;
     }
 
-    fn dial(&mut self, key: PeerKey) {
-        if let Some(peer) = self.net.peers.get_mut(&key)
+    fn dial(&mut self, home: &mut Home, key: PeerKey) {
+        if let Some(peer) = self.peers.get_mut(&key)
             && peer.links.is_empty()
             && !std::mem::replace(&mut peer.dialling, true)
         {
-            let address = self.address_of(key);
-            self.net.peers.entry(key).or_default().tries.dialled = address.clone();
-            self.outputs.push(Output::Dial(Contact { key, address }));
+            let address = self.address_of(home, key);
+            self.peers.entry(key).or_default().tries.dialled = address.clone();
+            home.outputs.push(Output::Dial(Contact { key, address }));
         }
     }
 
     pub(super) fn wanting(&self, peer: PeerKey) -> Vec<JournalId> {
-        let topics = self.net.topics.iter().filter(|(_, topic)| topic.wanted.contains(&peer));
+        let topics = self.topics.iter().filter(|(_, topic)| topic.wanted.contains(&peer));
         topics.map(|(id, _)| *id).collect()
     }
 
     /// Every phone that holds the journal, or is about to.
-    fn phones(&mut self, journal: &Journal) -> Result<Vec<Contact>> {
-        let poll = journal.poll(&mut self.rows)?;
-        let record = self.keeper.record(journal.id)?;
+    fn phones(&mut self, home: &mut Home, journal: &Journal) -> Result<Vec<Contact>> {
+        let poll = journal.poll(&mut home.rows)?;
+        let record = home.keeper.record(journal.id)?;
         let mut seats: Vec<_> =
             record.guardian.requests.iter().map(|(request, _)| &request.seat).collect();
         seats.extend(journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free));
@@ -391,8 +399,8 @@ impl Node {
                 Motion::Change { .. } => {}
             }
         }
-        let known = seats.into_iter().map(|seat| self.first_card(journal.id, seat).contact);
+        let known = seats.into_iter().map(|seat| home.first_card(journal.id, seat).contact);
         let known: Vec<_> = known.chain(record.contacts.iter().cloned()).collect();
-        Ok([self.contacts(journal)?, known].concat())
+        Ok([home.contacts(journal)?, known].concat())
     }
 }

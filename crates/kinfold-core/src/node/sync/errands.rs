@@ -3,7 +3,8 @@
 //! It goes to the journal's mailboxes, or to its phones if one of those cannot be reached. Its
 //! signature is the check, so it needs no channel.
 
-use crate::node::Node;
+use super::Net;
+use crate::node::Home;
 use crate::statement::Statement;
 use crate::wire::Message;
 use crate::{Contact, Direct, Invitation, JournalId, PeerKey, mailboxes};
@@ -25,16 +26,17 @@ struct Errand {
     fallback: Vec<Contact>,
 }
 
-impl Node {
+impl Net {
     /// Replaces the errands. Each is a statement, and the invitation that leads to its journal.
     pub(in crate::node) fn begin_errands(
         &mut self,
+        home: &mut Home,
         round: (u64, u64),
         errands: impl Iterator<Item = (Statement, Invitation)>,
     ) {
-        let (config, own) = (&self.config, self.keeper.phone().public());
+        let (config, own) = (&home.config, home.keeper.phone().public());
         // A phone that came with other relays may know of the present ones only through its own journal.
-        let record = self.own_journal().and_then(|id| self.keeper.records().get(&id));
+        let record = home.own_journal().and_then(|id| home.keeper.records().get(&id));
         let named = record.map_or(&[][..], |record| &record.mailboxes);
         let open = errands.map(|(statement, invitation)| {
             let Invitation { journal, contacts: mut fallback, mailboxes: mut peers, .. } =
@@ -50,37 +52,38 @@ impl Node {
             }
             Errand { journal, statement, peers, fallback }
         });
-        self.net.errands = Errands { round: Some(round), open: open.collect() };
-        self.run_errands();
+        self.errands = Errands { round: Some(round), open: open.collect() };
+        self.run_errands(home);
     }
 
     /// Sends what can be sent, and dials for the rest.
-    pub(super) fn run_errands(&mut self) {
-        for mut errand in std::mem::take(&mut self.net.errands.open) {
+    pub(super) fn run_errands(&mut self, home: &mut Home) {
+        for mut errand in std::mem::take(&mut self.errands.open) {
             errand.peers.retain(|peer| {
-                let link = self.net.links.iter().find(|(_, link)| link.session.peer == peer.key);
+                let link = self.links.iter().find(|(_, link)| link.session.peer == peer.key);
                 let link = link.map(|(id, _)| *id);
                 match link {
                     Some(link) => self.send_confirmed(
+                        home,
                         link,
                         Some(errand.journal),
                         &Message::Disown(errand.statement.clone()),
                     ),
-                    None => self.dial_once(peer.clone()),
+                    None => self.dial_once(home, peer.clone()),
                 }
                 link.is_none()
             });
-            self.net.errands.open.extend((!errand.peers.is_empty()).then_some(errand));
+            self.errands.open.extend((!errand.peers.is_empty()).then_some(errand));
         }
     }
 
     /// Turns to the phones of the journals for which `peer` could not be reached.
-    pub(super) fn reroute_errands(&mut self, peer: PeerKey) {
-        for errand in &mut self.net.errands.open {
+    pub(super) fn reroute_errands(&mut self, home: &mut Home, peer: PeerKey) {
+        for errand in &mut self.errands.open {
             if errand.peers.iter().any(|untold| untold.key == peer) {
                 errand.peers.append(&mut errand.fallback);
             }
         }
-        self.run_errands();
+        self.run_errands(home);
     }
 }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use super::Net;
 use super::Topic;
 use super::channel::{Channel, State};
 use super::outcome::{Findings, Standing, judge};
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
+use crate::node::Home;
 use crate::node::Node;
 use crate::sync::Access;
 use crate::wire::Message;
@@ -65,7 +67,7 @@ impl Node {
     /// Forgets what peers have shown so far, and asks each of them again. Going online does the
     /// same, so this is for a wake that begins while the phone is online already.
     pub fn begin_wake(&mut self) {
-        self.net.wake_began_ms = Some(self.now.monotonic_ms);
+        self.net.wake_began_ms = Some(self.home.now.monotonic_ms);
         self.net.alone = None;
         for id in Vec::from_iter(self.net.topics.keys().copied()) {
             let topic = self.net.topics.entry(id).or_default();
@@ -76,36 +78,38 @@ impl Node {
             self.net.stirred.insert(id);
         }
         if self.net.errands.round.take().is_some() {
-            self.due.extend(self.own_journal());
+            self.home.due.extend(self.home.own_journal());
         }
-        self.dial_afresh();
+        self.net.dial_afresh(&mut self.home);
     }
 
     /// What the present wake has come to. Ask after a flush.
     pub fn outcome(&self) -> Outcome {
-        self.judge_wake().0
+        self.net.judge_wake(&self.home).0
     }
 
     /// The mailboxes that it is not level with, where another peer has made up for that. News that
     /// only they hold has not arrived.
     pub fn excused(&self) -> Vec<Shortfall> {
-        self.judge_wake().1
-    }
-
-    pub(super) fn judge_wake(&self) -> (Outcome, Vec<Shortfall>) {
-        let followed = self.keeper.records().keys().filter(|id| self.has_part(**id));
-        let contact = |key| Contact { key, address: self.address_of(key) };
-        judge(followed.map(|id| (*id, self.findings(*id))), self.is_idle(), contact)
+        self.net.judge_wake(&self.home).1
     }
 
     /// Reports why a dial of `peer` failed, if the runtime knows more than that it did.
     pub fn note_fault(&mut self, peer: PeerKey, cause: Cause) {
         self.net.peers.get_mut(&peer).into_iter().for_each(|it| it.evidence.fault = Some(cause));
     }
+}
+
+impl Net {
+    pub(super) fn judge_wake(&self, home: &Home) -> (Outcome, Vec<Shortfall>) {
+        let followed = home.keeper.records().keys().filter(|id| self.has_part(home, **id));
+        let contact = |key| Contact { key, address: self.address_of(home, key) };
+        judge(followed.map(|id| (*id, self.findings(home, *id))), self.is_idle(home), contact)
+    }
 
     /// Notes that of the heads that the peer on `link` holds, this phone lacks these.
     pub(super) fn note_lacking(&mut self, id: JournalId, link: LinkId, heads: Vec<Head>) {
-        if let Some((state, topic)) = self.net.links.get(&link).zip(self.net.topics.get_mut(&id)) {
+        if let Some((state, topic)) = self.links.get(&link).zip(self.topics.get_mut(&id)) {
             let TopicEvidence { lacking, withdrawn, is_full, .. } = &mut topic.evidence;
             let peer = state.session.peer;
             for (head, ..) in lacking.extract_if(.., |(_, holder, _)| *holder == peer) {
@@ -125,11 +129,11 @@ impl Node {
     }
 
     /// Keeps the withdrawn heads that still matter. Nobody need name a log that a base has retired.
-    pub(super) fn review_withdrawn(&mut self, journal: &Journal) -> Result<()> {
-        if let Some(topic) = self.net.topics.get_mut(&journal.id) {
+    pub(super) fn review_withdrawn(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        if let Some(topic) = self.topics.get_mut(&journal.id) {
             let withdrawn = &mut topic.evidence.withdrawn;
             let heads = Vec::from_iter(withdrawn.values().copied());
-            let heads = journal.not_held(&mut self.rows, &heads)?;
+            let heads = journal.not_held(&mut home.rows, &heads)?;
             withdrawn
                 .retain(|_, head| heads.contains(head) && !journal.has_base_for(head.log.seat));
         }
@@ -137,13 +141,19 @@ impl Node {
     }
 
     /// Notes whether `message` shows that its sender may hold more than this phone, or says what.
-    pub(super) fn note_word(&mut self, journal: &Journal, link: LinkId, message: &Message) {
-        let is_behind = self.keeper.record(journal.id).is_ok_and(|record| record.behind);
-        let awaits_seat = is_behind && self.only_awaits_seat(journal) == Ok(true);
-        if let Some(topic) = self.net.topics.get_mut(&journal.id) {
+    pub(super) fn note_word(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        message: &Message,
+    ) {
+        let is_behind = home.keeper.record(journal.id).is_ok_and(|record| record.behind);
+        let awaits_seat = is_behind && self.only_awaits_seat(home, journal) == Ok(true);
+        if let Some(topic) = self.topics.get_mut(&journal.id) {
             topic.evidence.awaits_seat = awaits_seat;
         }
-        let Some(channel) = self.net.channel(journal.id, link) else { return };
+        let Some(channel) = self.channel(journal.id, link) else { return };
         let has_named = channel.question().is_some_and(|question| question.has.is_some());
         channel.may_have_more = match message {
             Message::Ask(ask) => ask.holds != journal.digest(),
@@ -165,79 +175,79 @@ impl Node {
         link: LinkId,
         why: impl Fn(&Head) -> Cause,
     ) -> bool {
-        let peer = self.net.links.get(&link).map(|state| state.session.peer);
-        let lacking =
-            self.net.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.evidence.lacking);
+        let peer = self.links.get(&link).map(|state| state.session.peer);
+        let lacking = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.evidence.lacking);
         let blamed = lacking.filter(|(_, holder, _)| Some(*holder) == peer);
         blamed.map(|(head, _, cause)| *cause = why(head)).count() > 0
     }
 
     pub(super) fn on_forgotten(
         &mut self,
+        home: &mut Home,
         journal: &Journal,
         link: LinkId,
         heads: &[Head],
     ) -> Result<()> {
-        let heads = journal.not_held(&mut self.rows, heads)?;
-        let mailbox = self.net.channel(journal.id, link).filter(|it| it.is_mailbox);
+        let heads = journal.not_held(&mut home.rows, heads)?;
+        let mailbox = self.channel(journal.id, link).filter(|it| it.is_mailbox);
         if let Some(peer) = mailbox.map(|it| it.reader.peer).filter(|_| !heads.is_empty()) {
-            self.net.topics.entry(journal.id).or_default().evidence.forgotten.insert(peer, heads);
+            self.topics.entry(journal.id).or_default().evidence.forgotten.insert(peer, heads);
         }
         Ok(())
     }
 
-    pub(super) fn drop_held_lacking(&mut self, journal: &Journal) -> Result<()> {
-        if let Some(topic) = self.net.topics.get_mut(&journal.id) {
+    pub(super) fn drop_held_lacking(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        if let Some(topic) = self.topics.get_mut(&journal.id) {
             let heads = Vec::from_iter(topic.evidence.lacking.iter().map(|(head, ..)| *head));
-            let heads = journal.not_held(&mut self.rows, &heads)?;
+            let heads = journal.not_held(&mut home.rows, &heads)?;
             topic.evidence.lacking.retain(|(head, ..)| heads.contains(head));
             for heads in topic.evidence.forgotten.values_mut() {
-                *heads = journal.not_held(&mut self.rows, heads)?;
+                *heads = journal.not_held(&mut home.rows, heads)?;
             }
         }
         Ok(())
     }
 
     /// Keeps what a link that is about to be forgotten has shown.
-    pub(super) fn note_parting(&mut self, link: LinkId) {
-        let Some(state) = self.net.links.get(&link) else { return };
+    pub(super) fn note_parting(&mut self, home: &mut Home, link: LinkId) {
+        let Some(state) = self.links.get(&link) else { return };
         let (peer, journals) = (state.session.peer, state.journals.clone());
-        let has_answered = state.frame_ms.is_some() && state.frame_ms >= self.net.wake_began_ms;
+        let has_answered = state.frame_ms.is_some() && state.frame_ms >= self.wake_began_ms;
         let mut was_cut = false;
         for id in journals {
-            let Some(topic) = self.net.topics.get(&id) else { continue };
+            let Some(topic) = self.topics.get(&id) else { continue };
             let Some(channel) = topic.channels.iter().find(|c| c.link == link) else { continue };
-            let standing = self.standing(id, topic, channel);
+            let standing = self.standing(home, id, topic, channel);
             let was_coming = channel.is_fetching() || channel.trouble == Some(Cause::Busy);
             if was_coming && self.blame_lacking(id, link, |_| Cause::Unreachable) {
-                self.await_lost(id);
+                self.await_lost(home, id);
             }
             was_cut |= standing == Some(Standing::Working);
             if standing == Some(Standing::Level) {
-                self.net.topics.entry(id).or_default().evidence.parted = Some(peer);
+                self.topics.entry(id).or_default().evidence.parted = Some(peer);
             }
         }
-        if let Some(state) = self.net.peers.get_mut(&peer).filter(|_| has_answered) {
+        if let Some(state) = self.peers.get_mut(&peer).filter(|_| has_answered) {
             state.evidence = PeerEvidence { failures: 0, has_answered, was_cut, fault: None };
         }
     }
 
-    fn findings(&self, id: JournalId) -> Findings {
-        if self.is_repairing(id) {
+    fn findings(&self, home: &Home, id: JournalId) -> Findings {
+        if home.is_repairing(id) {
             return Findings { lacks: vec![(None, Cause::OutOfTime)], ..Findings::default() };
         }
-        let Some(topic) = self.net.topics.get(&id) else { return Findings::default() };
+        let Some(topic) = self.topics.get(&id) else { return Findings::default() };
         let TopicEvidence { is_full, parted, .. } = &topic.evidence;
         let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));
-        let lacks = topic.evidence.lacks(self.net.metered);
+        let lacks = topic.evidence.lacks(self.metered);
         let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
-        let has_waited = self.has_waited_for_all(id);
+        let has_waited = self.has_waited_for_all(home, id);
         let lag = |standing, may_have_more: bool| match standing {
             Standing::Working if has_waited && !may_have_more => Standing::Lagging,
             standing => standing,
         };
         for channel in &topic.channels {
-            let standing = self.standing(id, topic, channel);
+            let standing = self.standing(home, id, topic, channel);
             peers.extend(standing.map(|it| (channel.reader.peer, lag(it, channel.may_have_more))));
         }
         for peer in &topic.wanted {
@@ -245,39 +255,39 @@ impl Node {
             let mut readers = topic.channels.iter().map(|channel| &channel.reader);
             let has_no_say = readers.any(|it| it.peer == *peer && it.access == Access::Commits);
             if !has_no_say && peers.iter().all(|(met, _)| met != peer) {
-                peers.push((*peer, lag(self.standing_unmet(*peer), false)));
+                peers.push((*peer, lag(self.standing_unmet(home, *peer), false)));
             }
         }
         peers.retain(|(peer, standing)| match standing {
             _ if topic.mailboxes.is_empty() || topic.mailboxes.contains(peer) => true,
             Standing::Working | Standing::Lagging => true,
             // Other members do not look for the journal on any other relay.
-            _ if self.is_relay_of(id, *peer) => false,
+            _ if self.is_relay_of(home, id, *peer) => false,
             // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
             standing => *standing != Standing::Failed(Cause::Unreachable),
         });
-        lacks.extend(self.still_sought(id, &peers));
-        if self.own_journal() == Some(id) {
+        lacks.extend(self.still_sought(home, id, &peers));
+        if home.own_journal() == Some(id) {
             // Guardians look for a cancel or an objection only in the mailboxes that they share, and
             // one that follows another list may share just one.
-            if self.is_objecting || self.open_cancel().is_some() {
-                let shared = self.shared_mailboxes(id, topic).surely;
+            if home.is_objecting || home.open_cancel().is_some() {
+                let shared = self.shared_mailboxes(home, id, topic).surely;
                 if !shared.iter().all(|mailbox| peers.contains(&(*mailbox, Standing::Level))) {
                     peers.retain(|(_, standing)| *standing != Standing::Level);
                 }
             }
             // A revocation waits to try the address in its note.
-            let owed = self.net.peers.iter();
+            let owed = self.peers.iter();
             let owed =
                 owed.filter(|(_, it)| it.round.put_off_ms.is_some() && it.tries.owes_errand());
             lacks.extend(owed.map(|(peer, _)| (Some(*peer), Cause::Unreachable)));
         }
         lacks.extend(is_full.then_some((None, Cause::Full)));
-        let has_work = self.due.contains(&id) || self.net.stirred.contains(&id);
+        let has_work = home.due.contains(&id) || self.stirred.contains(&id);
         lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
-        let is_behind = self.keeper.record(id).is_ok_and(|record| record.behind)
+        let is_behind = home.keeper.record(id).is_ok_and(|record| record.behind)
             && !topic.evidence.awaits_seat
-            && !self.is_turned_away(id);
+            && !self.is_turned_away(home, id);
         if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| *it == Standing::Level) {
             lacks.push((None, Cause::Missing));
         }
@@ -285,16 +295,22 @@ impl Node {
     }
 
     /// `None` for a peer that may not write the journal, and so says nothing about it.
-    fn standing(&self, id: JournalId, topic: &Topic, channel: &Channel) -> Option<Standing> {
-        let (link, peer) = (self.net.links.get(&channel.link)?, channel.reader.peer);
+    fn standing(
+        &self,
+        home: &Home,
+        id: JournalId,
+        topic: &Topic,
+        channel: &Channel,
+    ) -> Option<Standing> {
+        let (link, peer) = (self.links.get(&channel.link)?, channel.reader.peer);
         let access = channel.reader.access;
         if access == Access::Commits || (access == Access::None && !topic.wanted.contains(&peer)) {
             return None;
         }
         if link.frame_ms.is_none() {
-            return Some(self.standing_unmet(peer));
+            return Some(self.standing_unmet(home, peer));
         }
-        let level = match self.is_current(id, topic, channel) {
+        let level = match self.is_current(home, id, topic, channel) {
             true => Standing::Level,
             false => Standing::Failed(Cause::Refilling),
         };
@@ -304,9 +320,9 @@ impl Node {
             _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
             _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied)
-                if self.is_only_invited(id)
-                    && (self.denies_with_reason(id, channel)
-                        || self.is_invited_to_nothing(id, topic)) =>
+                if self.is_only_invited(home, id)
+                    && (self.denies_with_reason(home, id, channel)
+                        || self.is_invited_to_nothing(home, id, topic)) =>
             {
                 level
             }
@@ -317,8 +333,8 @@ impl Node {
     }
 
     /// The standing of a peer that has said nothing on any link that is up.
-    fn standing_unmet(&self, key: PeerKey) -> Standing {
-        let Some(peer) = self.net.peers.get(&key) else {
+    fn standing_unmet(&self, home: &Home, key: PeerKey) -> Standing {
+        let Some(peer) = self.peers.get(&key) else {
             return Standing::Failed(Cause::Unreachable);
         };
         let PeerEvidence { failures, has_answered, was_cut, fault } = peer.evidence;
@@ -327,7 +343,7 @@ impl Node {
             cause if peer.round.put_off_ms.is_some() => Standing::Redialling(cause),
             // A relay is always up, so one that has answered will be back. Any gets a second dial.
             cause @ (Cause::Unreachable | Cause::Busy)
-                if self.is_mailbox(key) && (has_answered || failures < 2) =>
+                if self.is_mailbox(home, key) && (has_answered || failures < 2) =>
             {
                 Standing::Redialling(cause)
             }
@@ -336,20 +352,20 @@ impl Node {
     }
 
     /// Whether this phone is only invited, and no peer has answered but to say that it has no seat.
-    pub(in crate::node) fn is_turned_away(&self, id: JournalId) -> bool {
-        let has_other_seat = self.keeper.record(id).is_ok_and(|record| record.seats.len() > 1);
+    pub(in crate::node) fn is_turned_away(&self, home: &Home, id: JournalId) -> bool {
+        let has_other_seat = home.keeper.record(id).is_ok_and(|record| record.seats.len() > 1);
         let denies = |it: &Channel| match has_other_seat {
-            true => self.denies_with_reason(id, it),
+            true => self.denies_with_reason(home, id, it),
             false => it.trouble == Some(Cause::Denied),
         };
-        self.is_only_invited(id)
-            && self.net.channels_of(id).any(denies)
-            && self.net.channels_of(id).all(|it| it.trouble.is_some())
+        self.is_only_invited(home, id)
+            && self.channels_of(id).any(denies)
+            && self.channels_of(id).all(|it| it.trouble.is_some())
     }
 
     /// Until the owner uses its acceptance, there is nothing for an invited phone to fetch.
-    pub(super) fn is_only_invited(&self, id: JournalId) -> bool {
-        self.keeper.own().request_for(id).is_none()
-            && self.keeper.record(id).is_ok_and(|record| record.unseated.is_some())
+    pub(super) fn is_only_invited(&self, home: &Home, id: JournalId) -> bool {
+        home.keeper.own().request_for(id).is_none()
+            && home.keeper.record(id).is_ok_and(|record| record.unseated.is_some())
     }
 }

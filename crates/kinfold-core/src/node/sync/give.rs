@@ -1,22 +1,29 @@
 //! Giving a peer what its answer showed that it lacks.
 
+use super::Net;
 use super::channel::{Channel, Question, State};
 use crate::journal::{Cut, Journal, Place};
+use crate::node::Home;
 use crate::node::Node;
 use crate::statement::{Body, Kind, Slot};
 use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send, is_recovering};
 use crate::wire::{Awaits, Digest, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 
-impl Node {
+impl Net {
     /// Sends a mailbox this device's saves that no guardian is known to hold, before it asks. So an
     /// upload costs no round trip of its own.
-    pub(super) fn give_pending(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
+    pub(super) fn give_pending(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+    ) -> Result<()> {
         let mut theirs = Cut::default();
         for (tip, branch) in journal.branches() {
             let vouched = journal.root.covers.iter().chain([&journal.root.settled]);
             let seq = vouched.map(|cut| cut.get(tip.branch)).max().unwrap_or(0);
-            let is_own = self.has_written(journal.id, branch.tip.log);
+            let is_own = self.has_written(home, journal.id, branch.tip.log);
             theirs.raise(if is_own { Place { seq, ..tip } } else { tip });
         }
         let pending = (!theirs.covers(&journal.whole_cut())).then(|| {
@@ -26,13 +33,137 @@ impl Node {
             Transfer::new(journal.root.chain, revocations, Some(theirs), Some(Cut::default()))
         });
         if let Some(mut pending) = pending.filter(|it| it.is_small(journal))
-            && let Some(state) = self.net.links.get_mut(&link).filter(|it| !it.session.is_crowded())
+            && let Some(state) = self.links.get_mut(&link).filter(|it| !it.session.is_crowded())
         {
-            pending.write_page(journal, &mut self.rows, state.session.writer(journal.id))?;
+            pending.write_page(journal, &mut home.rows, state.session.writer(journal.id))?;
         }
         Ok(())
     }
 
+    /// Whether each of `slots` is a receipt for an orphan that a peer holding `theirs` lacks. A peer
+    /// that has no room for those lacks nothing that could be acknowledged.
+    fn wait_for_orphans(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        theirs: &Cut,
+        slots: &[Slot],
+    ) -> Result<bool> {
+        for slot in slots {
+            let body = journal.statement(&mut home.rows, *slot)?.map(|it| it.body);
+            let Some(Body::Receipt { mut heads, .. }) = body else { return Ok(false) };
+            heads.retain(|head| journal.has_base_for(head.log.seat));
+            if theirs.covers(&journal.find_held(&mut home.rows, &heads)?.ancestors) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The branches that a device does not give to a peer that holds `theirs`: large orphans, and in a
+    /// full journal all orphans. They would count against every holder's quota for good. It still gives
+    /// those that a guardian has vouched for, or that any other fact descends from.
+    fn unshared_orphans(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        theirs: &Cut,
+    ) -> Result<Cut> {
+        let is_full = journal.root.bytes > home.config.limits.journal_bytes_max;
+        let (mut orphans, mut others): (Vec<_>, Vec<_>) =
+            journal.named_branches().partition(|(_, branch)| {
+                let log = branch.tip.log;
+                journal.has_base_for(log.seat) && (is_full || log.lane == Lane::Bulk)
+            });
+        let (mut unshared, mut needed) = (Cut::default(), journal.root.settled.clone());
+        if orphans.is_empty() || home.own_journal() != Some(journal.id) {
+            return Ok(unshared);
+        }
+        journal.root.covers.iter().for_each(|cover| _ = needed.join(cover));
+        // A branch is given whole or not at all, so one that is needed brings its own ancestors along.
+        while !others.is_empty() {
+            for (tip, _) in others {
+                needed.join(&journal.closure(&mut home.rows, tip)?.ancestors);
+            }
+            others = orphans
+                .extract_if(.., |(tip, _)| needed.get(tip.branch) > theirs.get(tip.branch))
+                .collect();
+        }
+        orphans.into_iter().for_each(|(tip, _)| _ = unshared.raise(tip));
+        Ok(unshared)
+    }
+
+    /// Gives the commits from `chain` on, which may be what lets the peer know this phone.
+    pub(super) fn give_commits(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        chain: u64,
+    ) -> Result<()> {
+        let both = both_chains(journal, chain);
+        if let Some(channel) = self.channel(journal.id, link)
+            && chain < journal.root.chain
+            && channel.reader.access > Access::None
+            && channel.effort.gave.replace(both) != Some(both)
+        {
+            if chain == 0 {
+                self.warn_unfounded(home, journal.id, link)?;
+            }
+            self.start_giving(home, journal, link, Transfer::new(chain, Vec::new(), None, None))?;
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::give_commits`] has been tried, to no effect so far.
+    pub(super) fn has_given_commits(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        chain: u64,
+    ) -> bool {
+        let channel = self.channel(journal.id, link);
+        channel.is_some_and(|it| it.effort.gave == Some(both_chains(journal, chain)))
+    }
+
+    /// Ends the giving on `link`. The next answer shows what came of it.
+    pub(super) fn stop_giving(&mut self, id: JournalId, link: LinkId) {
+        if let Some((channel, state)) = self.ends(id, link)
+            && matches!(channel.state, State::Giving)
+        {
+            state.session.stop_giving(id);
+            channel.state = State::Idle;
+            channel.doubt();
+            self.stirred.insert(id);
+        }
+    }
+
+    fn start_giving(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        transfer: Transfer,
+    ) -> Result<()> {
+        let (id, now_ms) = (journal.id, home.now.monotonic_ms);
+        let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
+        (channel.state, state.given_ms) = (State::Giving, now_ms);
+        let write =
+            |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut home.rows, out);
+        let is_done = state.session.start_transfer(id, transfer, write)?;
+        state.session.await_confirmation(Awaits::Soon, now_ms);
+        if is_done {
+            self.stop_giving(id, link);
+        }
+        Ok(())
+    }
+
+    fn has_written(&self, home: &Home, id: JournalId, log: crate::LogId) -> bool {
+        home.keeper.record(id).is_ok_and(|it| it.device.written.iter().any(|head| head.log == log))
+    }
+}
+
+impl Node {
     /// Gives what the peer lacked of what this phone held when it asked, now or after a wait.
     /// Returns whether there is any such thing that is worth sending.
     pub(super) fn give(
@@ -42,8 +173,8 @@ impl Node {
         asked: &Question,
         done: &Done,
     ) -> Result<bool> {
-        let (id, now_ms) = (journal.id, self.now.monotonic_ms);
-        let own = PeerKey(self.keeper.phone().public());
+        let (id, now_ms) = (journal.id, self.home.now.monotonic_ms);
+        let own = PeerKey(self.home.keeper.phone().public());
         let Some(channel) = self.net.channel(id, link) else { return Ok(false) };
         if done.shelved.is_none() || channel.reader.access < Access::Full {
             // The commits are all that a phone with no seat, or a revoked one, can expect.
@@ -51,12 +182,15 @@ impl Node {
             if seats.any(|(_, seat)| seat.phone() == own && !journal.is_revoked(seat.key)) {
                 channel.trouble = Some(Cause::Denied);
             }
-            return self.give_commits(journal, link, done.chain).map(|()| false);
+            return self
+                .net
+                .give_commits(&mut self.home, journal, link, done.chain)
+                .map(|()| false);
         }
         let mut slots = Vec::new();
         for item in done.lacks.iter().filter_map(|index| asked.items.get(usize::from(*index))) {
             slots.extend(
-                (journal.item(&mut self.rows, item.slot)? == Some(*item)).then_some(item.slot),
+                (journal.item(&mut self.home.rows, item.slot)? == Some(*item)).then_some(item.slot),
             );
         }
         let both = (journal.digest(), done.holds);
@@ -73,11 +207,12 @@ impl Node {
             (None, None, Vec::new(), false);
         let mut shown = None;
         if let Some(has) = &asked.has {
-            let mut held = journal.held_by(&mut self.rows, has, suspects_fork)?;
+            let mut held = journal.held_by(&mut self.home.rows, has, suspects_fork)?;
             shown = Some(held.clone());
-            self.warn_if_outdated(journal, link, &held)?;
-            held.join(&self.unshared_orphans(journal, &held)?);
-            chunks = chunks_to_send(journal, &mut self.rows, &held, done.chunks, self.net.metered)?;
+            self.net.warn_if_outdated(&mut self.home, journal, link, &held)?;
+            held.join(&self.net.unshared_orphans(&mut self.home, journal, &held)?);
+            chunks =
+                chunks_to_send(journal, &mut self.home.rows, &held, done.chunks, self.net.metered)?;
             for last in asked.facts.places().filter(|last| !held.has(*last)) {
                 let Some(log) = journal.root.branches.get(last.branch).map(|it| it.tip.log) else {
                     continue;
@@ -92,13 +227,16 @@ impl Node {
             }
             theirs = Some(held).filter(|_| !lacking.is_empty());
         }
-        let (has_facts, is_own) =
-            (theirs.is_some(), lacking.iter().any(|log| self.has_written(id, *log)));
+        let (has_facts, is_own) = (
+            theirs.is_some(),
+            lacking.iter().any(|log| self.net.has_written(&self.home, id, *log)),
+        );
         let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
         // During a recovery the author is most likely lost, and the wait may outlast every wake.
         let stands_in = has_facts
             && (self.net.awaits_any_holder(id, link)
-                || self.own_journal() != Some(id) && is_recovering(journal, &mut self.rows)?);
+                || self.home.own_journal() != Some(id)
+                    && is_recovering(journal, &mut self.home.rows)?);
 
         let Some((channel, state)) = self.net.ends(id, link) else { return Ok(false) };
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
@@ -106,10 +244,10 @@ impl Node {
             let cause = if channel.is_unfit { Cause::Full } else { Cause::Denied };
             let mut is_short = has_facts || (has_any && channel.is_unfit && !is_withheld);
             if let Some(shown) = shown.filter(|_| is_short && cause == Cause::Full) {
-                self.note_no_room(journal, &shown)?;
+                self.owner().note_no_room(journal, &shown)?;
                 is_short = done.chain < journal.root.chain
                     || lacking.iter().any(|log| !journal.has_base_for(log.seat))
-                    || !self.wait_for_orphans(journal, &shown, &slots)?;
+                    || !self.net.wait_for_orphans(&mut self.home, journal, &shown, &slots)?;
             }
             if let Some(channel) = self.net.channel(id, link) {
                 channel.trouble =
@@ -124,122 +262,13 @@ impl Node {
         let has_waited = channel.effort.waited.replace(facts) == Some(facts);
         if !is_prompt && (!has_waited || state.session.is_sending(id)) {
             let wait_ms = if channel.is_mailbox { UNHURRIED_MS } else { BEAT_MS };
-            channel.rests_until_ms = now_ms + wait_ms + self.rng.below(wait_ms / 2);
+            channel.rests_until_ms = now_ms + wait_ms + self.home.rng.below(wait_ms / 2);
             channel.effort.shelves = asked.shelves;
             channel.expect(0, false);
             return Ok(true);
         }
         channel.effort.gave = Some(both);
-        self.start_giving(journal, link, transfer).map(|()| true)
-    }
-
-    /// Whether each of `slots` is a receipt for an orphan that a peer holding `theirs` lacks. A peer
-    /// that has no room for those lacks nothing that could be acknowledged.
-    fn wait_for_orphans(
-        &mut self,
-        journal: &Journal,
-        theirs: &Cut,
-        slots: &[Slot],
-    ) -> Result<bool> {
-        for slot in slots {
-            let body = journal.statement(&mut self.rows, *slot)?.map(|it| it.body);
-            let Some(Body::Receipt { mut heads, .. }) = body else { return Ok(false) };
-            heads.retain(|head| journal.has_base_for(head.log.seat));
-            if theirs.covers(&journal.find_held(&mut self.rows, &heads)?.ancestors) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// The branches that a device does not give to a peer that holds `theirs`: large orphans, and in a
-    /// full journal all orphans. They would count against every holder's quota for good. It still gives
-    /// those that a guardian has vouched for, or that any other fact descends from.
-    fn unshared_orphans(&mut self, journal: &Journal, theirs: &Cut) -> Result<Cut> {
-        let is_full = journal.root.bytes > self.config.limits.journal_bytes_max;
-        let (mut orphans, mut others): (Vec<_>, Vec<_>) =
-            journal.named_branches().partition(|(_, branch)| {
-                let log = branch.tip.log;
-                journal.has_base_for(log.seat) && (is_full || log.lane == Lane::Bulk)
-            });
-        let (mut unshared, mut needed) = (Cut::default(), journal.root.settled.clone());
-        if orphans.is_empty() || self.own_journal() != Some(journal.id) {
-            return Ok(unshared);
-        }
-        journal.root.covers.iter().for_each(|cover| _ = needed.join(cover));
-        // A branch is given whole or not at all, so one that is needed brings its own ancestors along.
-        while !others.is_empty() {
-            for (tip, _) in others {
-                needed.join(&journal.closure(&mut self.rows, tip)?.ancestors);
-            }
-            others = orphans
-                .extract_if(.., |(tip, _)| needed.get(tip.branch) > theirs.get(tip.branch))
-                .collect();
-        }
-        orphans.into_iter().for_each(|(tip, _)| _ = unshared.raise(tip));
-        Ok(unshared)
-    }
-
-    /// Gives the commits from `chain` on, which may be what lets the peer know this phone.
-    pub(super) fn give_commits(
-        &mut self,
-        journal: &Journal,
-        link: LinkId,
-        chain: u64,
-    ) -> Result<()> {
-        let both = both_chains(journal, chain);
-        if let Some(channel) = self.net.channel(journal.id, link)
-            && chain < journal.root.chain
-            && channel.reader.access > Access::None
-            && channel.effort.gave.replace(both) != Some(both)
-        {
-            if chain == 0 {
-                self.warn_unfounded(journal.id, link)?;
-            }
-            self.start_giving(journal, link, Transfer::new(chain, Vec::new(), None, None))?;
-        }
-        Ok(())
-    }
-
-    /// Whether [`Self::give_commits`] has been tried, to no effect so far.
-    pub(super) fn has_given_commits(
-        &mut self,
-        journal: &Journal,
-        link: LinkId,
-        chain: u64,
-    ) -> bool {
-        let channel = self.net.channel(journal.id, link);
-        channel.is_some_and(|it| it.effort.gave == Some(both_chains(journal, chain)))
-    }
-
-    /// Ends the giving on `link`. The next answer shows what came of it.
-    pub(super) fn stop_giving(&mut self, id: JournalId, link: LinkId) {
-        if let Some((channel, state)) = self.net.ends(id, link)
-            && matches!(channel.state, State::Giving)
-        {
-            state.session.stop_giving(id);
-            channel.state = State::Idle;
-            channel.doubt();
-            self.net.stirred.insert(id);
-        }
-    }
-
-    fn start_giving(&mut self, journal: &Journal, link: LinkId, transfer: Transfer) -> Result<()> {
-        let (id, now_ms) = (journal.id, self.now.monotonic_ms);
-        let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
-        (channel.state, state.given_ms) = (State::Giving, now_ms);
-        let write =
-            |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut self.rows, out);
-        let is_done = state.session.start_transfer(id, transfer, write)?;
-        state.session.await_confirmation(Awaits::Soon, now_ms);
-        if is_done {
-            self.stop_giving(id, link);
-        }
-        Ok(())
-    }
-
-    fn has_written(&self, id: JournalId, log: crate::LogId) -> bool {
-        self.keeper.record(id).is_ok_and(|it| it.device.written.iter().any(|head| head.log == log))
+        self.net.start_giving(&mut self.home, journal, link, transfer).map(|()| true)
     }
 }
 

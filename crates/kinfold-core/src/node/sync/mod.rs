@@ -33,6 +33,7 @@ use self::link::Link;
 use super::Node;
 use crate::journal::Journal;
 use crate::limits::LINK_CHANNELS_MAX;
+use crate::node::Home;
 use crate::sync::{Access, Gate, Reader};
 use crate::wire::Message;
 use crate::{Cause, JournalId, LinkId, Outcome, PeerKey, Result};
@@ -114,7 +115,7 @@ impl Net {
 impl Node {
     /// Whether the link is [metered](Self::set_metered).
     pub fn is_metered(&self) -> bool {
-        self.net.metered
+        self.net.is_metered()
     }
 
     /// Skips the short delays that batch comparisons and confirmations, for a wake that ends once it is idle.
@@ -125,39 +126,28 @@ impl Node {
 
     /// Whether no dial, comparison, transfer or unconfirmed frame is outstanding.
     pub fn is_idle(&self) -> bool {
-        let mut channels = self.net.topics.values().flat_map(|topic| &topic.channels);
-        self.due.is_empty()
-            && !self.awaits_upkeep()
-            && self.net.stirred.is_empty()
-            && self.net.peers.values().all(Peer::is_idle)
-            && self.net.links.values().all(Link::is_idle)
-            && channels.all(|channel| channel.due.is_none())
+        self.net.is_idle(&self.home)
     }
 
     /// Whether the phone is online, its [outcome](Self::outcome) has no shortfall, and no mailbox is
     /// still at work.
     pub fn is_caught_up(&self) -> bool {
-        let (Outcome { shortfalls, .. }, excused) = self.judge_wake();
+        let (Outcome { shortfalls, .. }, excused) = self.net.judge_wake(&self.home);
         let is_at_work = excused.iter().any(|it| it.cause == Cause::OutOfTime);
         self.net.online && shortfalls.is_empty() && !is_at_work
-    }
-
-    /// Whether the wake is over or about to end, after which the platform may kill the process.
-    pub(super) fn is_wake_over(&self) -> bool {
-        !self.net.online || (self.net.hurry && self.is_idle())
     }
 
     /// Dials, asks and sends what is due. Returns whether that left more to do in this flush.
     pub(super) fn step_sync(&mut self) -> Result<bool> {
         if let Some(id) = self.net.stirred.pop_first() {
             self.with(id, |node, journal| {
-                node.plan(journal)?;
-                node.ask_due(journal)?;
-                node.review_pace(id);
-                node.review_withdrawn(journal)?;
-                node.witness_refills(journal)?;
-                node.review_drained(id);
-                node.review_handovers(journal);
+                node.net.plan(&mut node.home, journal)?;
+                node.net.ask_due(&mut node.home, journal)?;
+                node.net.review_pace(&mut node.home, id);
+                node.net.review_withdrawn(&mut node.home, journal)?;
+                node.net.witness_refills(&mut node.home, journal)?;
+                node.net.review_drained(&mut node.home, id);
+                node.owner().review_handovers(journal);
                 Ok(())
             })?;
             return Ok(true);
@@ -165,39 +155,24 @@ impl Node {
         for link in Vec::from_iter(self.net.links.keys().copied()) {
             self.send_backlog(link)?;
         }
-        Ok(!self.net.stirred.is_empty() || !self.due.is_empty())
-    }
-
-    /// Whether this phone syncs the journal when it wakes.
-    fn follows(&self, id: JournalId) -> bool {
-        self.has_part(id) || self.keeper.record(id).is_ok_and(|record| self.tells_of_end(record))
-    }
-
-    /// Whether it has, or awaits, a seat in a journal that is founded.
-    fn has_part(&self, id: JournalId) -> bool {
-        self.keeper.record(id).is_ok_and(|record| !record.retired && record.founding.is_none())
-    }
-
-    /// A phone that has left a journal serves only its commits.
-    fn access_max(&self, id: JournalId) -> Access {
-        if self.has_part(id) { Access::Full } else { Access::Commits }
+        Ok(!self.net.stirred.is_empty() || !self.home.due.is_empty())
     }
 
     /// Takes the messages of one frame about journal `id`.
     fn handle(&mut self, link: LinkId, id: JournalId, messages: Vec<Message>) -> Result<()> {
         let asks = messages.iter().any(|message| matches!(message, Message::Ask(_)));
-        let is_held = self.keeper.record(id).is_ok_and(|record| record.founding.is_none());
-        if !is_held || self.is_repairing(id) {
+        let is_held = self.home.keeper.record(id).is_ok_and(|record| record.founding.is_none());
+        if !is_held || self.home.is_repairing(id) {
             // No commits that it might be given would change that.
             let denied = asks.then_some(Message::Denied { chain: u64::MAX });
-            denied.into_iter().for_each(|denied| self.send(link, id, &denied));
+            denied.into_iter().for_each(|denied| self.net.send(link, id, &denied));
             return Ok(());
         }
         self.with(id, |node, journal| {
-            if !node.join(journal, link)? {
+            if !node.net.join(&mut node.home, journal, link)? {
                 if let Some(state) = node.net.links.get_mut(&link) {
                     let refuses = asks || messages.iter().any(Message::is_goods);
-                    refuses.then(|| state.session.send_busy(id, &mut node.counters));
+                    refuses.then(|| state.session.send_busy(id, &mut node.home.counters));
                 }
                 return Ok(());
             }
@@ -224,79 +199,133 @@ impl Node {
         if !matches!(message, Message::Busy { .. })
             && let Some(state) = self.net.links.get_mut(&link)
         {
-            state.used_ms = self.now.monotonic_ms;
+            state.used_ms = self.home.now.monotonic_ms;
         }
-        self.note_word(journal, link, &message);
+        self.net.note_word(&mut self.home, journal, link, &message);
         match message {
-            Message::Ask(ask) => self.on_ask(journal, link, &ask)?,
-            Message::Holds(digest) => self.on_holds(journal, link, digest),
-            Message::Has(has) => self.on_has(journal, link, has)?,
+            Message::Ask(ask) => self.net.on_ask(&mut self.home, journal, link, &ask)?,
+            Message::Holds(digest) => self.net.on_holds(&mut self.home, journal, link, digest),
+            Message::Has(has) => self.net.on_has(&mut self.home, journal, link, has)?,
             Message::Done(done) => self.on_done(journal, link, &done)?,
-            Message::Denied { chain } => self.on_denied(journal, link, chain)?,
-            Message::Unadmitted { is_banned } => self.on_unadmitted(journal, link, is_banned)?,
-            Message::Former(relays) => self.on_former(journal.id, link, relays),
-            Message::Pass(pass) => self.on_pass(journal.id, link, pass)?,
-            Message::Forgotten(heads) => self.on_forgotten(journal, link, &heads)?,
-            Message::Refilling(stage) => self.on_refilling(journal, link, stage),
-            Message::Changed(digest) => self.on_changed(journal, link, digest),
+            Message::Denied { chain } => {
+                self.net.on_denied(&mut self.home, journal, link, chain)?
+            }
+            Message::Unadmitted { is_banned } => {
+                self.net.on_unadmitted(&mut self.home, journal, link, is_banned)?
+            }
+            Message::Former(relays) => self.net.on_former(&mut self.home, journal.id, link, relays),
+            Message::Pass(pass) => self.net.on_pass(&mut self.home, journal.id, link, pass)?,
+            Message::Forgotten(heads) => {
+                self.net.on_forgotten(&mut self.home, journal, link, &heads)?
+            }
+            Message::Refilling(stage) => self.net.on_refilling(journal, link, stage),
+            Message::Changed(digest) => self.net.on_changed(&mut self.home, journal, link, digest),
             Message::Missed => {
                 self.net.channel(journal.id, link).into_iter().for_each(Channel::doubt)
             }
             Message::DiskFull => {
                 self.net.channel(journal.id, link).into_iter().for_each(|it| it.is_disk_full = true)
             }
-            Message::Full { is_final } => self.on_full(journal, link, is_final),
+            Message::Full { is_final } => self.net.on_full(journal, link, is_final),
             Message::Busy { retry_ms } => {
-                self.counters.busy_received += 1;
-                self.on_busy(journal, link, retry_ms);
+                self.home.counters.busy_received += 1;
+                self.net.on_busy(&mut self.home, journal, link, retry_ms);
             }
             first => {
                 let rest = std::iter::from_fn(|| rest.next_if(Message::is_goods));
-                self.take_goods(journal, link, [first].into_iter().chain(rest))?;
-                self.announce(journal, Some(link))?;
+                self.net.take_goods(
+                    &mut self.home,
+                    journal,
+                    link,
+                    [first].into_iter().chain(rest),
+                )?;
+                self.owner().announce(journal, Some(link))?;
             }
         }
         Ok(())
     }
+}
+
+impl Net {
+    pub fn is_metered(&self) -> bool {
+        self.metered
+    }
+
+    pub fn is_idle(&self, home: &Home) -> bool {
+        let mut channels = self.topics.values().flat_map(|topic| &topic.channels);
+        home.due.is_empty()
+            && !home.awaits_upkeep()
+            && self.stirred.is_empty()
+            && self.peers.values().all(Peer::is_idle)
+            && self.links.values().all(Link::is_idle)
+            && channels.all(|channel| channel.due.is_none())
+    }
+
+    /// Whether the wake is over or about to end, after which the platform may kill the process.
+    pub(super) fn is_wake_over(&self, home: &Home) -> bool {
+        !self.online || (self.hurry && self.is_idle(home))
+    }
+
+    /// Whether this phone syncs the journal when it wakes.
+    fn follows(&self, home: &Home, id: JournalId) -> bool {
+        self.has_part(home, id)
+            || home.keeper.record(id).is_ok_and(|record| home.tells_of_end(record))
+    }
+
+    /// Whether it has, or awaits, a seat in a journal that is founded.
+    fn has_part(&self, home: &Home, id: JournalId) -> bool {
+        home.keeper.record(id).is_ok_and(|record| !record.retired && record.founding.is_none())
+    }
+
+    /// A phone that has left a journal serves only its commits.
+    fn access_max(&self, home: &Home, id: JournalId) -> Access {
+        if self.has_part(home, id) { Access::Full } else { Access::Commits }
+    }
 
     /// Makes sure that the journal has a channel on `link`, unless a bound forbids it.
-    fn join(&mut self, journal: &Journal, link: LinkId) -> Result<bool> {
-        if self.net.channel(journal.id, link).is_some() {
+    fn join(&mut self, home: &mut Home, journal: &Journal, link: LinkId) -> Result<bool> {
+        if self.channel(journal.id, link).is_some() {
             return Ok(true);
         }
-        if self.net.channels >= self.config.limits.channels_max {
-            self.make_room();
+        if self.channels >= home.config.limits.channels_max {
+            self.make_room(home);
         }
-        let Some(state) = self.net.links.get_mut(&link) else { return Ok(false) };
+        let Some(state) = self.links.get_mut(&link) else { return Ok(false) };
         if state.journals.len() >= LINK_CHANNELS_MAX
-            || self.net.channels >= self.config.limits.channels_max
+            || self.channels >= home.config.limits.channels_max
         {
             return Ok(false);
         }
         state.journals.push(journal.id);
         let peer = state.session.peer;
-        let is_mailbox = self.is_relay_of(journal.id, peer);
+        let is_mailbox = self.is_relay_of(home, journal.id, peer);
         let reader = match is_mailbox {
             true => Reader::of_relay(peer),
-            false => Reader::new(journal, &mut self.rows, peer)?,
+            false => Reader::new(journal, &mut home.rows, peer)?,
         };
-        self.net.channels += 1;
-        let channels = &mut self.net.topics.entry(journal.id).or_default().channels;
+        self.channels += 1;
+        let channels = &mut self.topics.entry(journal.id).or_default().channels;
         channels.push(Channel::new(link, reader, is_mailbox));
         Ok(true)
     }
 
     fn send(&mut self, link: LinkId, id: JournalId, message: &Message) {
-        self.net.links.get_mut(&link).into_iter().for_each(|state| state.session.send(id, message));
+        self.links.get_mut(&link).into_iter().for_each(|state| state.session.send(id, message));
     }
 
     /// Sends a message that a wake must see confirmed before it ends.
-    fn send_confirmed(&mut self, link: LinkId, id: Option<JournalId>, message: &Message) {
-        let Some(Link { session, .. }) = self.net.links.get_mut(&link) else { return };
+    fn send_confirmed(
+        &mut self,
+        home: &mut Home,
+        link: LinkId,
+        id: Option<JournalId>,
+        message: &Message,
+    ) {
+        let Some(Link { session, .. }) = self.links.get_mut(&link) else { return };
         match id {
             Some(id) => session.send(id, message),
             None => session.send_general(message),
         }
-        session.await_confirmation(crate::wire::Awaits::Now, self.now.monotonic_ms);
+        session.await_confirmation(crate::wire::Awaits::Now, home.now.monotonic_ms);
     }
 }

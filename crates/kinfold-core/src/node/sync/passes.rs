@@ -5,9 +5,11 @@
 //! one takes the place of no other. Members that meet hand each other one too, since a phone that has
 //! never reached a mailbox may outlast the one that was given the pass.
 
+use super::Net;
 use crate::ids::decode;
 use crate::journal::Journal;
 use crate::limits::MAILBOX_PASSES_MAX;
+use crate::node::Home;
 use crate::node::Node;
 use crate::rows::{Dirty, RowKey, Table};
 use crate::sync::Access;
@@ -24,50 +26,63 @@ impl Node {
         if !pass.is_genuine() {
             return Err(Error::Invalid("this pass has a bad signature".into()));
         }
-        let is_draft = self.keeper.record(pass.journal).is_ok_and(|it| it.founding.is_some());
-        if !is_draft && !self.follows(pass.journal) {
+        let is_draft = self.home.keeper.record(pass.journal).is_ok_and(|it| it.founding.is_some());
+        if !is_draft && !self.net.follows(&self.home, pass.journal) {
             let why = format!(
                 "this pass is for journal {}, which this phone does not hold",
                 pass.journal
             );
             return Err(Error::NotFound(why));
         }
-        let mut held = self.passes(pass.journal)?;
+        let mut held = self.net.passes(&mut self.home, pass.journal)?;
         held.retain(|(source, _)| source.is_some());
         held.push((None, *pass));
-        self.rows.put(&row(pass.journal), &held)?;
+        self.home.rows.put(&row(pass.journal), &held)?;
         if is_draft {
             return Ok(());
         }
-        self.try_passes_again(pass.journal);
-        self.with(pass.journal, |node, journal| node.reopen_all(journal))
+        self.net.try_passes_again(pass.journal);
+        self.with(pass.journal, |node, journal| node.net.reopen_all(&mut node.home, journal))
     }
+}
 
+impl Net {
     /// Whether the peer on `link` has given this phone no pass yet, and one would be kept. A phone's
     /// takes the place of no other.
-    pub(super) fn wants_pass(&mut self, id: JournalId, link: LinkId) -> Result<bool> {
-        let held = self.passes(id)?;
-        Ok(self.net.channel(id, link).is_some_and(|channel| {
+    pub(super) fn wants_pass(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+        link: LinkId,
+    ) -> Result<bool> {
+        let held = self.passes(home, id)?;
+        Ok(self.channel(id, link).is_some_and(|channel| {
             held.iter().all(|(source, _)| *source != Some(channel.reader.peer))
                 && (channel.is_mailbox || held.len() < MAILBOX_PASSES_MAX)
         }))
     }
 
     /// Gives a member the app's pass, or else the newest.
-    pub(super) fn give_pass(&mut self, id: JournalId, link: LinkId) -> Result<()> {
-        let best = self.passes(id)?.into_iter().max_by_key(|(source, _)| source.is_none());
+    pub(super) fn give_pass(&mut self, home: &mut Home, id: JournalId, link: LinkId) -> Result<()> {
+        let best = self.passes(home, id)?.into_iter().max_by_key(|(source, _)| source.is_none());
         best.into_iter().for_each(|(_, pass)| self.send(link, id, &Message::Pass(pass)));
         Ok(())
     }
 
-    pub(super) fn on_pass(&mut self, id: JournalId, link: LinkId, pass: Pass) -> Result<()> {
-        let channel = self.net.channel(id, link);
+    pub(super) fn on_pass(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+        link: LinkId,
+        pass: Pass,
+    ) -> Result<()> {
+        let channel = self.channel(id, link);
         let giver = channel.filter(|it| it.is_mailbox || it.reader.access == Access::Full);
         let giver = giver.map(|it| it.reader.peer);
-        if giver.is_none() || !self.wants_pass(id, link)? {
+        if giver.is_none() || !self.wants_pass(home, id, link)? {
             return Ok(());
         }
-        let mut held = self.passes(id)?;
+        let mut held = self.passes(home, id)?;
         if held.iter().all(|(_, known)| *known != pass) {
             self.try_passes_again(id);
         }
@@ -77,50 +92,57 @@ impl Node {
             held.iter().position(given).map(|oldest| held.remove(oldest));
         }
         // The peer would give it again, so it is worth no sync of its own.
-        let dirty = if self.rows.dirty == Dirty::Yes { Dirty::Yes } else { Dirty::Hearsay };
-        self.rows.put(&row(id), &held).map(|()| self.rows.dirty = dirty)
+        let dirty = if home.rows.dirty == Dirty::Yes { Dirty::Yes } else { Dirty::Hearsay };
+        home.rows.put(&row(id), &held).map(|()| home.rows.dirty = dirty)
     }
 
     /// The relay has no mailbox for the journal, and founds none unless it is shown a pass.
     pub(super) fn on_unadmitted(
         &mut self,
+        home: &mut Home,
         journal: &Journal,
         link: LinkId,
         is_banned: bool,
     ) -> Result<()> {
         let (id, can_found) = (journal.id, !is_banned && journal.root.chain > 0);
-        let held = if can_found { self.passes(id)? } else { Held::new() };
+        let held = if can_found { self.passes(home, id)? } else { Held::new() };
         let has_tried = self.has_given_commits(journal, link, 0);
         if has_tried && !is_banned {
-            self.note_genesis_refused(id, link)?;
+            self.note_genesis_refused(home, id, link)?;
         }
         let tries = !held.is_empty() && !has_tried;
         if tries {
             held.into_iter().for_each(|(_, pass)| self.send(link, id, &Message::Pass(pass)));
         }
-        self.on_denied(journal, link, if tries { 0 } else { u64::MAX })?;
+        self.on_denied(home, journal, link, if tries { 0 } else { u64::MAX })?;
         // A phone with no genesis to give is merely early.
-        if let Some(channel) = self.net.channel(id, link).filter(|_| is_banned || can_found) {
+        if let Some(channel) = self.channel(id, link).filter(|_| is_banned || can_found) {
             channel.trouble = Some(if is_banned { Cause::Banned } else { Cause::NoPass });
         }
         Ok(())
     }
 
     /// The relays that may have had the journal's mailboxes before passes, and so would sign one.
-    pub(super) fn pass_sources(&self, id: JournalId) -> Vec<Contact> {
-        let Config { relays, spare_relays, mailboxes: count, .. } = &self.config;
+    pub(super) fn pass_sources(&self, home: &Home, id: JournalId) -> Vec<Contact> {
+        let Config { relays, spare_relays, mailboxes: count, .. } = &home.config;
         let former = [mailboxes(&id.0, spare_relays, *count), mailboxes(&id.0, relays, 2 * count)];
         let all = former.into_iter().flatten().chain(self.former_relays(id));
-        all.filter(|_| self.may_predate_passes(id)).cloned().collect()
+        all.filter(|_| self.may_predate_passes(home, id)).cloned().collect()
     }
 
     /// A mailbox that refuses the journal names the relays that it has replaced. No operator has signed
     /// those, so only a relay of the phone's own list may, and only once while the phone is online.
-    pub(super) fn on_former(&mut self, id: JournalId, link: LinkId, mut relays: Vec<Contact>) {
-        let Some(peer) = self.net.links.get(&link).map(|it| it.session.peer) else { return };
-        if self.is_own_relay(peer)
-            && self.may_predate_passes(id)
-            && let Some(topic) = self.net.topics.get_mut(&id)
+    pub(super) fn on_former(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+        link: LinkId,
+        mut relays: Vec<Contact>,
+    ) {
+        let Some(peer) = self.links.get(&link).map(|it| it.session.peer) else { return };
+        if self.is_own_relay(home, peer)
+            && self.may_predate_passes(home, id)
+            && let Some(topic) = self.topics.get_mut(&id)
             && topic.mailboxes.contains(&peer)
         {
             relays.retain(Contact::is_dialable);
@@ -130,23 +152,23 @@ impl Node {
     }
 
     pub(super) fn former_relays(&self, id: JournalId) -> impl Iterator<Item = &Contact> {
-        self.net.topics.get(&id).into_iter().flat_map(|topic| topic.former.values().flatten())
+        self.topics.get(&id).into_iter().flat_map(|topic| topic.former.values().flatten())
     }
 
-    fn may_predate_passes(&self, id: JournalId) -> bool {
-        self.keeper.record(id).is_ok_and(|record| record.genesis.is_none())
+    fn may_predate_passes(&self, home: &Home, id: JournalId) -> bool {
+        home.keeper.record(id).is_ok_and(|record| record.genesis.is_none())
     }
 
     fn try_passes_again(&mut self, id: JournalId) {
-        let channels = self.net.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
+        let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
         for channel in channels.filter(|it| it.trouble == Some(Cause::NoPass)) {
             channel.effort.gave = None;
             channel.doubt();
         }
     }
 
-    fn passes(&mut self, id: JournalId) -> Result<Held> {
-        let found = self.rows.first_bytes(&row(id), &row(id).next())?;
+    fn passes(&mut self, home: &mut Home, id: JournalId) -> Result<Held> {
+        let found = home.rows.first_bytes(&row(id), &row(id).next())?;
         Ok(found.and_then(|(_, bytes)| decode(&bytes)).unwrap_or_default())
     }
 }

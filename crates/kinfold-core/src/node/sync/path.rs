@@ -4,8 +4,10 @@
 //! before any of them has carried one, and so does every later wake. So once in a wake, the first
 //! link that crawls gets the path to itself for a while, from those that have carried no frame yet.
 
+use super::Net;
 use super::link::Link;
 use crate::limits::FRAME_BYTES_FULL;
+use crate::node::Home;
 use crate::node::Node;
 use crate::sync::UNHURRIED_MS;
 use crate::{LinkId, Output, PeerKey};
@@ -36,44 +38,49 @@ impl Node {
         }
         // A phone may be giving chunks that were not asked for, and a relay never is.
         let may_carry = self.net.links.iter().filter(|(_, state)| {
-            metered && !(state.is_idle() && self.is_mailbox(state.session.peer))
+            metered && !(state.is_idle() && self.net.is_mailbox(&self.home, state.session.peer))
         });
         for link in Vec::from_iter(may_carry.map(|(link, _)| *link)) {
-            self.reconnect(link);
+            self.net.reconnect(&mut self.home, link);
         }
     }
 
     /// Says that a frame is still arriving on `link` after some seconds, and has `bytes` so far.
     pub fn note_arriving(&mut self, link: LinkId, bytes: usize) {
-        let now_ms = self.now.monotonic_ms;
+        let now_ms = self.home.now.monotonic_ms;
         let Some(state) = self.net.links.get_mut(&link) else { return };
         state.session.note_arriving(bytes, now_ms);
-        if bytes < CRAWL_BYTES && state.asked > 0 && self.note_crawl(link, bytes) {
-            self.reconnect(link);
+        if bytes < CRAWL_BYTES
+            && state.asked > 0
+            && self.net.note_crawl(&mut self.home, link, bytes)
+        {
+            self.net.reconnect(&mut self.home, link);
         }
     }
+}
 
+impl Net {
     /// The same for an upload, which crawls if a mailbox confirms only the start of a full frame.
-    pub(super) fn note_leaving(&mut self, link: LinkId) {
-        let Some(Link { session, .. }) = self.net.links.get(&link) else { return };
+    pub(super) fn note_leaving(&mut self, home: &mut Home, link: LinkId) {
+        let Some(Link { session, .. }) = self.links.get(&link) else { return };
         if let Some(bytes @ 1..FRAME_BYTES_FULL) = session.leaving_bytes()
-            && self.is_mailbox(session.peer)
-            && self.note_crawl(link, bytes)
+            && self.is_mailbox(home, session.peer)
+            && self.note_crawl(home, link, bytes)
         {
-            self.outputs.push(Output::Cut(link));
-            self.reconnect(link);
+            home.outputs.push(Output::Cut(link));
+            self.reconnect(home, link);
         }
     }
 
     /// Returns whether `link` must give way to one that crawled before it. `bytes` of its slow frame
     /// have crossed.
-    fn note_crawl(&mut self, link: LinkId, bytes: usize) -> bool {
-        let Some(Link { session, .. }) = self.net.links.get(&link) else { return false };
+    fn note_crawl(&mut self, home: &mut Home, link: LinkId, bytes: usize) -> bool {
+        let Some(Link { session, .. }) = self.links.get(&link) else { return false };
         // The wake has not been in vain, and this link may be the faster one.
         let has_carried = session.moved_bytes() >= (bytes + FRAME_BYTES_FULL) as u64;
         let peer = session.peer;
-        let (is_taken, until_ms) = (self.is_path_taken(), self.now.monotonic_ms + ALONE_MS);
-        let alone = self.net.alone.get_or_insert(Alone { link, until_ms, waiting: Vec::new() });
+        let (is_taken, until_ms) = (self.is_path_taken(home), home.now.monotonic_ms + ALONE_MS);
+        let alone = self.alone.get_or_insert(Alone { link, until_ms, waiting: Vec::new() });
         let gives_way =
             is_taken && !has_carried && alone.link != link && !alone.waiting.contains(&peer);
         alone.waiting.extend(gives_way.then_some(peer));
@@ -81,17 +88,17 @@ impl Node {
     }
 
     /// When to look again whether the peer on `link` may be asked, or 0 if it may be now.
-    pub(super) fn path_free_ms(&self, link: LinkId) -> u64 {
-        let both = self.net.alone.as_ref().zip(self.net.links.get(&link));
+    pub(super) fn path_free_ms(&self, home: &Home, link: LinkId) -> u64 {
+        let both = self.alone.as_ref().zip(self.links.get(&link));
         let waits = both.is_some_and(|(alone, state)| alone.waiting.contains(&state.session.peer));
-        if waits && self.is_path_taken() { self.now.monotonic_ms + UNHURRIED_MS } else { 0 }
+        if waits && self.is_path_taken(home) { home.now.monotonic_ms + UNHURRIED_MS } else { 0 }
     }
 
-    fn is_path_taken(&self) -> bool {
-        let alone = self.net.alone.as_ref().filter(|it| self.now.monotonic_ms < it.until_ms);
-        let state = alone.and_then(|it| self.net.links.get(&it.link));
+    fn is_path_taken(&self, home: &Home) -> bool {
+        let alone = self.alone.as_ref().filter(|it| home.now.monotonic_ms < it.until_ms);
+        let state = alone.and_then(|it| self.links.get(&it.link));
         state.is_some_and(|Link { session, asked, .. }| match session.leaving_bytes() {
-            Some(_) => self.now.monotonic_ms < session.heard_ms + STALLED_MS,
+            Some(_) => home.now.monotonic_ms < session.heard_ms + STALLED_MS,
             None => *asked > 0,
         })
     }

@@ -4,6 +4,8 @@
 //! the phone asks every relay, and each peer that it meets, which seats name that key. It disowns
 //! those that it cannot sign for. It stores nothing about them, because anyone can name its key.
 
+use super::Net;
+use crate::node::Home;
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::sync::{PAGE_JOURNALS, SEATINGS_MAX, disowning, seatings_of};
@@ -14,63 +16,76 @@ use crate::{JournalId, LinkId, Result};
 const SEARCH_AGAIN_MS: u64 = 1_000;
 const SEARCH_AGAIN_MS_MAX: u64 = 600_000;
 
-impl Node {
+impl Net {
     /// Asks every peer, and dials each relay that has no link. The first answer may come too early:
     /// a relay may have been wiped, or an owner may have yet to use an acceptance.
-    pub(in crate::node) fn search(&mut self) {
-        if !self.keeper.is_searching() || !self.net.online {
+    pub(in crate::node) fn search(&mut self, home: &mut Home) {
+        if !home.keeper.is_searching() || !self.online {
             return;
         }
-        for link in self.net.links.keys().copied().collect::<Vec<_>>() {
-            self.seek(link, JournalId::default());
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            self.seek(home, link, JournalId::default());
         }
-        self.config.relays.clone().into_iter().for_each(|relay| self.dial_once(relay));
-        let wait_ms = self.net.search_wait_ms.clamp(SEARCH_AGAIN_MS, SEARCH_AGAIN_MS_MAX);
-        self.net.search_wait_ms = wait_ms + wait_ms / 2;
-        self.arm(Timer::Search, wait_ms);
+        home.config.relays.clone().into_iter().for_each(|relay| self.dial_once(home, relay));
+        let wait_ms = self.search_wait_ms.clamp(SEARCH_AGAIN_MS, SEARCH_AGAIN_MS_MAX);
+        self.search_wait_ms = wait_ms + wait_ms / 2;
+        home.arm(Timer::Search, wait_ms);
     }
 
     /// Asks a peer for this phone's seats in the journals from `from` on.
-    pub(super) fn seek(&mut self, link: LinkId, from: JournalId) {
-        if self.keeper.is_searching() && self.has_room_on(link) {
-            self.send_confirmed(link, None, &Message::Seek(from));
+    pub(super) fn seek(&mut self, home: &mut Home, link: LinkId, from: JournalId) {
+        if home.keeper.is_searching() && self.has_room_on(link) {
+            self.send_confirmed(home, link, None, &Message::Seek(from));
         }
-    }
-
-    pub(super) fn on_seek(&mut self, link: LinkId, from: JournalId) -> Result<()> {
-        let phone = self.net.links.get(&link).map(|link| link.session.peer);
-        let Some(phone) = phone.filter(|_| self.has_room_on(link)) else { return Ok(()) };
-        // Only the journals that it would offer this peer anyway, since `next` gives one away.
-        let mut shared = self.wanting(phone).into_iter().filter(|id| *id >= from);
-        let mut seatings = Vec::new();
-        for id in shared.by_ref().take(PAGE_JOURNALS) {
-            let found =
-                self.with(id, |node, journal| seatings_of(journal, &mut node.rows, phone))?;
-            seatings.extend(found.into_iter().flatten());
-        }
-        self.send_confirmed(link, None, &Message::Found { seatings, next: shared.next() });
-        Ok(())
     }
 
     /// It is always true that a key outside the vault will never sign, so the peer needs no trust.
-    pub(super) fn on_found(&mut self, link: LinkId, seatings: &[Seating], next: Option<JournalId>) {
-        if !self.keeper.is_searching() || !self.has_room_on(link) {
+    pub(super) fn on_found(
+        &mut self,
+        home: &mut Home,
+        link: LinkId,
+        seatings: &[Seating],
+        next: Option<JournalId>,
+    ) {
+        if !home.keeper.is_searching() || !self.has_room_on(link) {
             return;
         }
         for seating in seatings.iter().take(PAGE_JOURNALS * SEATINGS_MAX) {
-            let record = self.keeper.records().get(&seating.journal);
+            let record = home.keeper.records().get(&seating.journal);
             if record.is_none_or(|record| !record.seats.contains(&seating.seat)) {
-                let statement = disowning(seating).sign(seating.journal, self.keeper.phone());
-                self.send_confirmed(link, Some(seating.journal), &Message::Disown(statement));
+                let statement = disowning(seating).sign(seating.journal, home.keeper.phone());
+                self.send_confirmed(home, link, Some(seating.journal), &Message::Disown(statement));
             }
         }
         match next {
-            Some(next) => self.seek(link, next),
-            None => self.keeper.count_search(self.steady_s()),
+            Some(next) => self.seek(home, link, next),
+            None => home.keeper.count_search(home.steady_s()),
         }
     }
 
     fn has_room_on(&self, link: LinkId) -> bool {
-        self.net.links.get(&link).is_some_and(|state| !state.session.is_crowded())
+        self.links.get(&link).is_some_and(|state| !state.session.is_crowded())
+    }
+}
+
+impl Node {
+    pub(super) fn on_seek(&mut self, link: LinkId, from: JournalId) -> Result<()> {
+        let phone = self.net.links.get(&link).map(|link| link.session.peer);
+        let Some(phone) = phone.filter(|_| self.net.has_room_on(link)) else { return Ok(()) };
+        // Only the journals that it would offer this peer anyway, since `next` gives one away.
+        let mut shared = self.net.wanting(phone).into_iter().filter(|id| *id >= from);
+        let mut seatings = Vec::new();
+        for id in shared.by_ref().take(PAGE_JOURNALS) {
+            let found =
+                self.with(id, |node, journal| seatings_of(journal, &mut node.home.rows, phone))?;
+            seatings.extend(found.into_iter().flatten());
+        }
+        self.net.send_confirmed(
+            &mut self.home,
+            link,
+            None,
+            &Message::Found { seatings, next: shared.next() },
+        );
+        Ok(())
     }
 }

@@ -1,7 +1,9 @@
 //! Answering other phones, and taking what any peer sends.
 
+use super::Net;
 use super::channel::Channel;
 use crate::journal::Journal;
+use crate::node::Home;
 use crate::node::Node;
 use crate::node::timers::Timer;
 use crate::rows::Dirty;
@@ -10,22 +12,28 @@ use crate::sync::{Access, BEAT_MS, Intake, PhoneTerms, Quota, Transfer, Turn, an
 use crate::wire::{Ask, Message};
 use crate::{LinkId, Result};
 
-impl Node {
+impl Net {
     /// A phone that is asked also learns from that whether it should ask in turn.
-    pub(super) fn on_ask(&mut self, journal: &Journal, link: LinkId, ask: &Ask) -> Result<()> {
+    pub(super) fn on_ask(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        ask: &Ask,
+    ) -> Result<()> {
         let (id, chunks, access_max) =
-            (journal.id, self.chunks_to_ask(journal)?, self.access_max(journal.id));
-        let takes_backlog = !self.net.gate.is_behind(self.now.monotonic_ms);
-        let Some((channel, state)) = self.net.ends(id, link) else { return Ok(()) };
-        channel.reader.claim(journal, &mut self.rows, ask.claim.as_ref())?;
+            (journal.id, self.chunks_to_ask(home, journal)?, self.access_max(home, journal.id));
+        let takes_backlog = !self.gate.is_behind(home.now.monotonic_ms);
+        let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
+        channel.reader.claim(journal, &mut home.rows, ask.claim.as_ref())?;
         let access = channel.reader.access.min(access_max);
         channel.owes_change = false;
         if !channel.is_asking() {
             state.session.parked.retain(|(of, _)| *of != id);
         }
-        let (session, counters) = (&mut state.session, &mut self.counters);
+        let (session, counters) = (&mut state.session, &mut home.counters);
         answer(
-            (journal, &mut self.rows),
+            (journal, &mut home.rows),
             (ask, access),
             (chunks, takes_backlog),
             session,
@@ -35,11 +43,11 @@ impl Node {
             channel.expect(0, false);
         }
         if access == Access::Full && ask.wants_pass {
-            self.give_pass(id, link)?;
+            self.give_pass(home, id, link)?;
         }
         if access == Access::Full && ask.holds == journal.digest() {
             self.note_lacking(id, link, Vec::new());
-            self.mark_fetched(id, link);
+            self.mark_fetched(home, id, link);
         }
         Ok(())
     }
@@ -47,7 +55,7 @@ impl Node {
     /// The peer has no room, so it gets no more.
     pub(super) fn on_full(&mut self, journal: &Journal, link: LinkId, is_final: bool) {
         let id = journal.id;
-        let Some((channel, state)) = self.net.ends(id, link) else { return };
+        let Some((channel, state)) = self.ends(id, link) else { return };
         // What it dropped may have been a push, which only a comparison shows.
         if !std::mem::replace(&mut channel.is_unfit, true) | std::mem::take(&mut channel.has_pushed)
         {
@@ -63,27 +71,28 @@ impl Node {
 
     pub(super) fn take_goods(
         &mut self,
+        home: &mut Home,
         journal: &mut Journal,
         link: LinkId,
         goods: impl Iterator<Item = Message>,
     ) -> Result<()> {
-        let (id, now_ms, dirty) = (journal.id, self.now.monotonic_ms, self.rows.dirty);
-        let Some(peer) = self.net.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
-        let (record, access_max) = (self.keeper.record(id)?, self.access_max(id));
+        let (id, now_ms, dirty) = (journal.id, home.now.monotonic_ms, home.rows.dirty);
+        let Some(peer) = self.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
+        let (record, access_max) = (home.keeper.record(id)?, self.access_max(home, id));
         // A thief can write an invitation to a holder, and name a relay of its own there.
-        let is_from_relay = self.is_own_relay(peer)
-            || (self.own_journal() == Some(id) && self.is_relay_of(id, peer));
-        let quota = Quota::of_phone(&self.config.limits, self.totals.bytes);
-        let access = self.net.channel(id, link).map_or(Access::None, |it| it.reader.access);
-        let Some(state) = self.net.links.get_mut(&link) else { return Ok(()) };
+        let is_from_relay = self.is_own_relay(home, peer)
+            || (home.own_journal() == Some(id) && self.is_relay_of(home, id, peer));
+        let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
+        let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
+        let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let intake = Intake {
             journal,
-            rows: &mut self.rows,
+            rows: &mut home.rows,
             quota,
             peer,
             access: access.min(access_max),
             parked: &mut state.session.parked,
-            allocate: &mut || self.totals.allocate(),
+            allocate: &mut || home.totals.allocate(),
             phone: Some(PhoneTerms {
                 identity: record.identity,
                 access_max,
@@ -94,19 +103,19 @@ impl Node {
         };
         let taken = intake.take(goods)?;
         let is_parked = state.session.parked.iter().any(|(of, _)| *of == id);
-        self.counters.refused += taken.refused;
+        home.counters.refused += taken.refused;
         if taken.has_stored {
             state.useful_ms = now_ms;
         }
         if taken.is_short_of_room {
-            self.counters.full_sent += 1;
+            home.counters.full_sent += 1;
             state.session.send(id, &Message::Full { is_final: taken.is_full });
-            self.net.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
+            self.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
         }
         if taken.is_deaf {
-            self.net.note_deaf(id);
+            self.note_deaf(id);
         }
-        if let Some(channel) = self.net.channel(id, link) {
+        if let Some(channel) = self.channel(id, link) {
             channel.is_unfit |= taken.is_forged;
             // A mailbox that is the first to bring facts should push them from now on.
             channel.is_live |= taken.has_stored_facts;
@@ -114,57 +123,36 @@ impl Node {
                 question.has_stored |= taken.has_stored;
                 question.has_missed |= taken.has_missed;
                 question.is_full |= taken.is_short_of_room;
-                self.net.fetched_ms =
-                    if taken.has_stored_facts { now_ms } else { self.net.fetched_ms };
+                self.fetched_ms = if taken.has_stored_facts { now_ms } else { self.fetched_ms };
             } else if (taken.has_missed || is_parked) && channel.reader.access == Access::Full {
                 channel.doubt();
             } else if taken.has_missed {
-                self.net
-                    .links
+                self.links
                     .get_mut(&link)
                     .into_iter()
                     .for_each(|it| it.session.send(id, &Message::Missed));
             }
         }
         if taken.proves_stale {
-            self.lose_seats(id)?;
+            home.lose_seats(id)?;
         }
         if taken.has_stored_facts {
-            self.drop_held_lacking(journal)?;
+            self.drop_held_lacking(home, journal)?;
         }
-        let is_answer = self.net.channel(id, link).is_some_and(|it| it.is_fetching());
-        self.delay_sync(journal, dirty, is_answer && taken.has_stored);
+        let is_answer = self.channel(id, link).is_some_and(|it| it.is_fetching());
+        self.delay_sync(home, journal, dirty, is_answer && taken.has_stored);
         Ok(())
     }
 
-    /// Writes pages of backlog for `link`, as far as its credit and the gate allow.
-    pub(super) fn send_backlog(&mut self, link: LinkId) -> Result<()> {
-        let now_ms = self.now.monotonic_ms;
-        while let Some(state) = self.net.links.get_mut(&link)
-            && let Some(turn) = state.session.next_turn(now_ms, &mut self.counters)
-        {
-            state.used_ms = now_ms;
-            match turn {
-                Turn::Page(id) => self.with(id, |node, journal| node.send_page(journal, link))?,
-                Turn::Refused => {}
-                Turn::Withheld(id, retry_ms) => self.with(id, |node, journal| {
-                    node.on_busy(journal, link, retry_ms);
-                    Ok(())
-                })?,
-            }
-        }
-        Ok(())
-    }
-
-    fn send_page(&mut self, journal: &Journal, link: LinkId) -> Result<()> {
+    fn send_page(&mut self, home: &mut Home, journal: &Journal, link: LinkId) -> Result<()> {
         let (id, now_ms, access_max) =
-            (journal.id, self.now.monotonic_ms, self.access_max(journal.id));
+            (journal.id, home.now.monotonic_ms, self.access_max(home, journal.id));
         let access = |channel: &mut Channel| channel.reader.access.min(access_max);
-        let access = self.net.channel(id, link).map_or(Access::None, access);
-        let Some(state) = self.net.links.get_mut(&link) else { return Ok(()) };
+        let access = self.channel(id, link).map_or(Access::None, access);
+        let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
             transfer.limit_to(access);
-            transfer.write_page(journal, &mut self.rows, out)
+            transfer.write_page(journal, &mut home.rows, out)
         };
         let ended = state.session.continue_transfer(now_ms, write)?;
         state.given_ms = now_ms;
@@ -177,12 +165,34 @@ impl Node {
     /// What peers send binds nobody until a receipt or a view names it, and that syncs it. So it
     /// waits. What was fetched waits only until the next beat, or wakes that end in a kill would all
     /// fetch the same.
-    fn delay_sync(&mut self, journal: &Journal, before: Dirty, was_fetched: bool) {
-        if before < Dirty::Yes && self.rows.dirty > before && !journal.root.halted {
-            self.rows.dirty = Dirty::Hearsay;
+    fn delay_sync(&mut self, home: &mut Home, journal: &Journal, before: Dirty, was_fetched: bool) {
+        if before < Dirty::Yes && home.rows.dirty > before && !journal.root.halted {
+            home.rows.dirty = Dirty::Hearsay;
         }
         if was_fetched {
-            self.timers.arm(Timer::Commit, on_beat(self.now.monotonic_ms + BEAT_MS));
+            home.timers.arm(Timer::Commit, on_beat(home.now.monotonic_ms + BEAT_MS));
         }
+    }
+}
+
+impl Node {
+    /// Writes pages of backlog for `link`, as far as its credit and the gate allow.
+    pub(super) fn send_backlog(&mut self, link: LinkId) -> Result<()> {
+        let now_ms = self.home.now.monotonic_ms;
+        while let Some(state) = self.net.links.get_mut(&link)
+            && let Some(turn) = state.session.next_turn(now_ms, &mut self.home.counters)
+        {
+            state.used_ms = now_ms;
+            match turn {
+                Turn::Page(id) => self
+                    .with(id, |node, journal| node.net.send_page(&mut node.home, journal, link))?,
+                Turn::Refused => {}
+                Turn::Withheld(id, retry_ms) => self.with(id, |node, journal| {
+                    node.net.on_busy(&mut node.home, journal, link, retry_ms);
+                    Ok(())
+                })?,
+            }
+        }
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use super::channel::{Channel, State};
 use super::{Net, Topic};
 use crate::Result;
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Home;
 use crate::node::timers::Timer;
 use crate::statement::Statement;
 use crate::sync::BEAT_MS;
@@ -121,55 +121,67 @@ impl Net {
     }
 }
 
-impl Node {
+impl Net {
     /// Lets no answer so far count, as in a new wake, and asks each peer again. A link can be dead
     /// for days before that shows, so only a new answer proves that this phone is in touch.
-    pub(in crate::node) fn hear_afresh(&mut self, id: JournalId) {
-        let since_s = Some(self.steady_s());
-        let Some(Topic { waits, channels, .. }) = self.net.topics.get_mut(&id) else { return };
+    pub(in crate::node) fn hear_afresh(&mut self, home: &mut Home, id: JournalId) {
+        let since_s = Some(home.steady_s());
+        let Some(Topic { waits, channels, .. }) = self.topics.get_mut(&id) else { return };
         *waits = Waits { since_s, lost_until_ms: waits.lost_until_ms, ..Waits::default() };
         channels.iter_mut().for_each(Channel::ask_afresh);
-        self.net.stirred.insert(id);
+        self.stirred.insert(id);
     }
 
     /// The same, if any answer that counts may be to a question from before the steady time `at_s`.
-    pub(in crate::node) fn hear_since(&mut self, id: JournalId, at_s: u64) {
-        let since_s = self.net.topics.get(&id).and_then(|topic| topic.waits.since_s);
+    pub(in crate::node) fn hear_since(&mut self, home: &mut Home, id: JournalId, at_s: u64) {
+        let since_s = self.topics.get(&id).and_then(|topic| topic.waits.since_s);
         if since_s.is_some_and(|since_s| since_s < at_s) {
-            self.hear_afresh(id);
+            self.hear_afresh(home, id);
         }
     }
 
     /// Whether it has fetched, and had room for the commits and statements that came. If it had none,
     /// it asks each peer again once it has.
-    pub(in crate::node) fn has_fetched_whole(&mut self, journal: &Journal) -> bool {
+    pub(in crate::node) fn has_fetched_whole(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> bool {
         let id = journal.id;
-        if !self.net.was_deaf(id) {
-            return self.net.has_fetched(id);
+        if !self.was_deaf(id) {
+            return self.has_fetched(id);
         }
-        if self.quota().has_room_for_commit(journal, &self.rows) {
-            self.hear_afresh(id);
+        if home.quota().has_room_for_commit(journal, &home.rows) {
+            self.hear_afresh(home, id);
         } else {
-            self.arm(Timer::Due(id), ROOM_EVERY_MS);
+            home.arm(Timer::Due(id), ROOM_EVERY_MS);
         }
         false
     }
 
     /// Whether a peer has answered that the owner's devices dial too: a shared mailbox, or a phone.
-    pub(in crate::node) fn has_heard_shared_peer(&mut self, id: JournalId) -> bool {
-        let Some(topic) = self.net.topics.get(&id) else { return false };
-        let shared = self.shared_mailboxes(id, topic).surely;
+    pub(in crate::node) fn has_heard_shared_peer(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+    ) -> bool {
+        let Some(topic) = self.topics.get(&id) else { return false };
+        let shared = self.shared_mailboxes(home, id, topic).surely;
         let has_heard = topic.waits.has_met_phone
             || topic.waits.answered.iter().any(|mailbox| shared.contains(mailbox));
-        self.net.topics.entry(id).or_default().waits.needs_all |= !has_heard;
+        self.topics.entry(id).or_default().waits.needs_all |= !has_heard;
         has_heard
     }
 
     /// Whether each mailbox has answered, or has said that it keeps no such journal. A spare stands
     /// in for none.
-    pub(in crate::node) fn has_heard_each_mailbox(&mut self, id: JournalId) -> bool {
-        let mailboxes = self.mailboxes_of(id);
-        let Some(Topic { waits, channels, .. }) = self.net.topics.get_mut(&id) else {
+    pub(in crate::node) fn has_heard_each_mailbox(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+    ) -> bool {
+        let mailboxes = self.mailboxes_of(home, id);
+        let Some(Topic { waits, channels, .. }) = self.topics.get_mut(&id) else {
             return false;
         };
         let refuses = |it: &Channel| match it.trouble.filter(|_| !it.is_outdated) {
@@ -188,82 +200,87 @@ impl Node {
     /// commit's own while the facts of that may still come.
     pub(in crate::node) fn closings_to_take_over(
         &mut self,
+        home: &mut Home,
         journal: &Journal,
         number: u64,
     ) -> Result<Option<Vec<Statement>>> {
-        let closings = journal.take_over(&mut self.rows, number)?;
+        let closings = journal.take_over(&mut home.rows, number)?;
         if closings.is_none()
             || number == 0
-            || journal.epoch_at(&mut self.rows, number)?.removal < number
+            || journal.epoch_at(&mut home.rows, number)?.removal < number
         {
             return Ok(closings);
         }
-        let lacking = journal.lacking_of_commit(&mut self.rows, number)?;
-        let (topic, is_drained) =
-            (self.net.topics.get(&journal.id), self.net.has_drained(journal.id));
+        let lacking = journal.lacking_of_commit(&mut home.rows, number)?;
+        let (topic, is_drained) = (self.topics.get(&journal.id), self.has_drained(journal.id));
         let may_come =
             topic.into_iter().flat_map(|it| &it.evidence.lacking).any(|(tip, _, cause)| {
                 (!is_drained || *cause == Cause::Metered)
                     && lacking.iter().any(|head| head.log == tip.log && head.seq <= tip.seq)
             });
-        let waits = may_come || (!lacking.is_empty() && self.awaits_mailbox(journal.id));
+        let waits = may_come || (!lacking.is_empty() && self.awaits_mailbox(home, journal.id));
         Ok(closings.filter(|_| !waits))
     }
 
     /// Whether a closing should wait a moment more, to cover the facts that are being fetched.
-    pub(in crate::node) fn awaits_fetch(&mut self, id: JournalId) -> bool {
-        let now_ms = self.now.monotonic_ms;
-        let Some(topic) = self.net.topics.get_mut(&id) else { return false };
+    pub(in crate::node) fn awaits_fetch(&mut self, home: &mut Home, id: JournalId) -> bool {
+        let now_ms = home.now.monotonic_ms;
+        let Some(topic) = self.topics.get_mut(&id) else { return false };
         let due_ms = topic.waits.closing_ms.take().unwrap_or(now_ms + CLOSING_PATIENCE_MS);
         let waits = now_ms < due_ms && topic.channels.iter().any(Channel::is_fetching);
         if waits {
             topic.waits.closing_ms = Some(due_ms);
-            self.timers.arm(Timer::Due(id), due_ms);
+            home.timers.arm(Timer::Due(id), due_ms);
         }
         waits
     }
 
     /// Whether a receipt should wait for more facts. Each one costs two syncs here, and a check by
     /// every replica. All journals wait for the same beat, so that they share those syncs.
-    pub(in crate::node) fn delays_receipt(&mut self, journal: &Journal, lane: Lane) -> bool {
-        let (expects, now_ms) = (self.net.expects(journal, lane), self.now.monotonic_ms);
-        let Some(topic) = self.net.topics.get_mut(&journal.id) else { return false };
+    pub(in crate::node) fn delays_receipt(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        lane: Lane,
+    ) -> bool {
+        let (expects, now_ms) = (self.expects(journal, lane), home.now.monotonic_ms);
+        let Some(topic) = self.topics.get_mut(&journal.id) else { return false };
         let due_ms = &mut topic.waits.receipt_ms[lane as usize];
         if due_ms.take_if(|due_ms| !expects || *due_ms <= now_ms).is_some() || !expects {
             return false;
         }
         let beat_ms = (now_ms + 1).next_multiple_of(RECEIPT_BEAT_MS);
-        self.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(beat_ms));
+        home.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(beat_ms));
         true
     }
 
     /// Whether a vote should wait for another mailbox, which may be the only one to hold a vote that
     /// this phone has forgotten (R15).
-    pub(in crate::node) fn awaits_mailbox(&mut self, id: JournalId) -> bool {
-        self.review_mailboxes(id);
-        let Some(Topic { waits, .. }) = self.net.topics.get_mut(&id) else { return false };
-        let vote_ms = waits.vote_ms(self.now.monotonic_ms);
+    pub(in crate::node) fn awaits_mailbox(&mut self, home: &mut Home, id: JournalId) -> bool {
+        self.review_mailboxes(home, id);
+        let Some(Topic { waits, .. }) = self.topics.get_mut(&id) else { return false };
+        let vote_ms = waits.vote_ms(home.now.monotonic_ms);
         waits.has_put_off_vote |= vote_ms.is_some();
-        vote_ms.inspect(|at_ms| self.timers.arm(Timer::Due(id), *at_ms)).is_some()
+        vote_ms.inspect(|at_ms| home.timers.arm(Timer::Due(id), *at_ms)).is_some()
             || !waits.has_fetched
     }
 
     /// Whether the slower peers have had their chance in this wake, and no vote waits for them.
-    pub(super) fn has_waited_for_all(&self, id: JournalId) -> bool {
-        let Some(Topic { waits, .. }) = self.net.topics.get(&id) else { return false };
-        let now_ms = self.now.monotonic_ms;
+    pub(super) fn has_waited_for_all(&self, home: &Home, id: JournalId) -> bool {
+        let Some(Topic { waits, .. }) = self.topics.get(&id) else { return false };
+        let now_ms = home.now.monotonic_ms;
         waits.has_fetched
-            && waits.fetched_ms.max(self.net.wake_began_ms.unwrap_or(0)) + LAG_MS <= now_ms
+            && waits.fetched_ms.max(self.wake_began_ms.unwrap_or(0)) + LAG_MS <= now_ms
             && !(waits.has_put_off_vote && waits.vote_ms(now_ms).is_some())
     }
 
     /// Notes when each mailbox has answered or failed. One with the digest of another has too.
-    fn review_mailboxes(&mut self, id: JournalId) {
-        let Some(topic) = self.net.topics.get_mut(&id) else { return };
+    fn review_mailboxes(&mut self, home: &mut Home, id: JournalId) {
+        let Some(topic) = self.topics.get_mut(&id) else { return };
         // One that was only asked for its digest is level once this phone has fetched the same elsewhere.
         for it in topic.channels.iter().filter(|it| it.is_mailbox && it.is_level()) {
             if topic.waits.note_answer(it.reader.peer) {
-                self.due.insert(id);
+                home.due.insert(id);
             }
         }
         let topic = &*topic;
@@ -277,58 +294,60 @@ impl Node {
         let has_heard = |mailbox: &PeerKey| {
             topic.waits.answered.contains(mailbox)
                 || topic.channels.iter().any(|it| it.reader.peer == *mailbox && is_heard(it))
-                || self.net.peers.get(mailbox).is_none_or(|peer| peer.evidence.failures > 0)
+                || self.peers.get(mailbox).is_none_or(|peer| peer.evidence.failures > 0)
         };
         if topic.waits.has_fetched
             && !topic.waits.has_heard_all
             && topic.mailboxes.iter().all(has_heard)
         {
-            self.net.topics.entry(id).or_default().waits.has_heard_all = true;
-            self.due.insert(id);
+            self.topics.entry(id).or_default().waits.has_heard_all = true;
+            home.due.insert(id);
         }
     }
 
-    pub(super) fn mark_fetched(&mut self, id: JournalId, link: LinkId) {
-        let (now_s, channel) = (self.steady_s(), self.net.channel(id, link));
+    pub(super) fn mark_fetched(&mut self, home: &mut Home, id: JournalId, link: LinkId) {
+        let (now_s, channel) = (home.steady_s(), self.channel(id, link));
         if channel.as_ref().is_some_and(|it| it.is_outdated) {
             return;
         }
         let serves = channel.as_ref().is_some_and(|it| it.gap != Some(Gap::Moved));
         let peer = channel.map(|it| (it.reader.peer, it.is_mailbox));
-        peer.filter(|_| serves).into_iter().for_each(|(relay, _)| self.note_serving(id, relay));
-        let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(id, peer));
+        peer.filter(|_| serves)
+            .into_iter()
+            .for_each(|(relay, _)| self.note_serving(home, id, relay));
+        let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(home, id, peer));
         let peer = peer.and_then(|(peer, is_mailbox)| is_mailbox.then_some(peer));
-        let Some(waits) = self.net.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
+        let Some(waits) = self.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
             return;
         };
         if is_phone && !std::mem::replace(&mut waits.has_met_phone, true) && waits.needs_all {
-            self.due.insert(id);
+            home.due.insert(id);
         }
         if peer.is_some_and(|peer| waits.note_answer(peer)) {
-            self.due.insert(id);
+            home.due.insert(id);
         }
         if !std::mem::replace(&mut waits.has_fetched, true) {
-            waits.fetched_ms = self.now.monotonic_ms;
-            self.due.insert(id);
+            waits.fetched_ms = home.now.monotonic_ms;
+            home.due.insert(id);
             waits.since_s.get_or_insert(now_s);
         }
-        self.review_mailboxes(id);
+        self.review_mailboxes(home, id);
     }
 
     /// Waits a while for what a peer that has gone was known to have, as a new wake would not.
-    pub(super) fn await_lost(&mut self, id: JournalId) {
-        let until_ms = self.now.monotonic_ms + LOST_MS;
-        self.net.topics.get_mut(&id).into_iter().for_each(|it| it.waits.lost_until_ms = until_ms);
+    pub(super) fn await_lost(&mut self, home: &mut Home, id: JournalId) {
+        let until_ms = home.now.monotonic_ms + LOST_MS;
+        self.topics.get_mut(&id).into_iter().for_each(|it| it.waits.lost_until_ms = until_ms);
     }
 
-    pub(super) fn review_drained(&mut self, id: JournalId) {
-        self.review_mailboxes(id);
-        let (now_ms, is_denied) = (self.now.monotonic_ms, self.net.is_denied(id));
-        let now_s = self.steady_s();
-        let Some(topic) = self.net.topics.get_mut(&id) else { return };
+    pub(super) fn review_drained(&mut self, home: &mut Home, id: JournalId) {
+        self.review_mailboxes(home, id);
+        let (now_ms, is_denied) = (home.now.monotonic_ms, self.is_denied(id));
+        let now_s = home.steady_s();
+        let Some(topic) = self.topics.get_mut(&id) else { return };
         topic.waits.since_s.get_or_insert(now_s);
         if !std::mem::replace(&mut topic.waits.was_denied, is_denied) && is_denied {
-            self.due.insert(id);
+            home.due.insert(id);
         }
         let mut causes = topic.evidence.lacking.iter().map(|(.., cause)| *cause);
         let is_lost = causes.clone().any(|cause| cause == Cause::Unreachable);
@@ -341,10 +360,10 @@ impl Node {
                 it.is_fetching() || (!topic.waits.has_drained && it.is_mailbox && may_bring(it))
             });
         if awaits_lost {
-            self.timers.arm(Timer::Ask(id), topic.waits.lost_until_ms);
+            home.timers.arm(Timer::Ask(id), topic.waits.lost_until_ms);
         }
         if has_drained && !topic.waits.has_drained {
-            self.due.insert(id);
+            home.due.insert(id);
         }
         topic.waits.has_drained = has_drained;
     }

@@ -2,6 +2,7 @@
 
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
+use crate::node::Home;
 use crate::node::health::proof_slot;
 use crate::node::record::{Moment, Setting};
 use crate::node::{DAY_S, Node};
@@ -12,7 +13,7 @@ use crate::{Result, SeatKey};
 /// A guardian that leaves challenges unanswered for longer than this counts as silent.
 const ANSWER_WITHIN_S: u64 = 7 * DAY_S;
 
-impl Node {
+impl Home {
     /// Notes the challenge that is about to be made, and starts the clock of each guardian that has
     /// met all earlier ones.
     pub(in crate::node) fn expect_answers(&mut self, journal: &Journal, now: Moment) -> Result<()> {
@@ -60,54 +61,6 @@ impl Node {
         Ok(last.is_some_and(|it| self.now.boot.continues(it.boot) && it.first_s <= at.steady_s))
     }
 
-    /// Counts no proof so far as fresh. The reports that void proofs are only in the data folder,
-    /// which can be put back.
-    pub(in crate::node) fn outdate_proofs(&mut self, journal: &Journal) -> Result<()> {
-        let device = &mut self.keeper.record_mut(journal.id)?.device;
-        if let Some(setting) = &mut device.setting {
-            setting.first_s = device.challenged.steady_s.saturating_add(1);
-        }
-        Ok(())
-    }
-
-    /// Whether a vault has said that `seat` is lost, and no other has lately shown that it is not.
-    /// A copy of a vault makes that report, and the original may go on.
-    pub(super) fn is_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        if !self.is_reported_lost(journal, seat)? {
-            return Ok(false);
-        }
-        let last = self.setting(journal)?;
-        let since_s = last.and_then(|last| time_of(&last.reported, seat));
-        let proved = self.proved(journal, seat)?.zip(since_s);
-        Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
-            || self.unreported_version(journal, seat)?.is_none()
-            || self.is_silent(journal, seat)?)
-    }
-
-    /// The version for a report that `seat` is lost, unless there is one since its last proof. A
-    /// report takes that proof's version, so a vault that is lost after a copy's report says so anew.
-    pub(in crate::node) fn unreported_version(
-        &mut self,
-        journal: &Journal,
-        seat: SeatKey,
-    ) -> Result<Option<u64>> {
-        let mut version = 0;
-        for device in &journal.epoch.devices {
-            let proof = journal.item(&mut self.rows, proof_slot(seat, device.seat.key))?;
-            version = version.max(proof.map_or(0, |proof| proof.version));
-        }
-        let report = journal.item(&mut self.rows, report_slot(seat))?;
-        Ok(report.is_none_or(|report| report.version < version).then_some(version))
-    }
-
-    /// Only a device challenges, so only a device can tell.
-    pub(super) fn is_silent(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        let is_old = |at: Moment| self.steady_s().saturating_sub(at.steady_s) > GRACE_S;
-        Ok(self.device(journal).is_some()
-            && (self.proved(journal, seat)?.is_some_and(is_old)
-                || self.unanswered_s(journal, seat)? > ANSWER_WITHIN_S))
-    }
-
     /// For how long a guardian has left challenges unanswered that it could have met.
     fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<u64> {
         let challenged = self.keeper.record(journal.id)?.device.challenged;
@@ -145,6 +98,56 @@ impl Node {
 
     fn is_reported_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
         Ok(journal.item(&mut self.rows, report_slot(seat))?.is_some())
+    }
+}
+
+impl Node {
+    /// Counts no proof so far as fresh. The reports that void proofs are only in the data folder,
+    /// which can be put back.
+    pub(in crate::node) fn outdate_proofs(&mut self, journal: &Journal) -> Result<()> {
+        let device = &mut self.home.keeper.record_mut(journal.id)?.device;
+        if let Some(setting) = &mut device.setting {
+            setting.first_s = device.challenged.steady_s.saturating_add(1);
+        }
+        Ok(())
+    }
+
+    /// Whether a vault has said that `seat` is lost, and no other has lately shown that it is not.
+    /// A copy of a vault makes that report, and the original may go on.
+    pub(super) fn is_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        if !self.home.is_reported_lost(journal, seat)? {
+            return Ok(false);
+        }
+        let last = self.home.setting(journal)?;
+        let since_s = last.and_then(|last| time_of(&last.reported, seat));
+        let proved = self.home.proved(journal, seat)?.zip(since_s);
+        Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
+            || self.unreported_version(journal, seat)?.is_none()
+            || self.is_silent(journal, seat)?)
+    }
+
+    /// The version for a report that `seat` is lost, unless there is one since its last proof. A
+    /// report takes that proof's version, so a vault that is lost after a copy's report says so anew.
+    pub(in crate::node) fn unreported_version(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<Option<u64>> {
+        let mut version = 0;
+        for device in &journal.epoch.devices {
+            let proof = journal.item(&mut self.home.rows, proof_slot(seat, device.seat.key))?;
+            version = version.max(proof.map_or(0, |proof| proof.version));
+        }
+        let report = journal.item(&mut self.home.rows, report_slot(seat))?;
+        Ok(report.is_none_or(|report| report.version < version).then_some(version))
+    }
+
+    /// Only a device challenges, so only a device can tell.
+    pub(super) fn is_silent(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        let is_old = |at: Moment| self.home.steady_s().saturating_sub(at.steady_s) > GRACE_S;
+        Ok(self.home.device(journal).is_some()
+            && (self.home.proved(journal, seat)?.is_some_and(is_old)
+                || self.home.unanswered_s(journal, seat)? > ANSWER_WITHIN_S))
     }
 }
 

@@ -29,7 +29,7 @@ impl Stage {
     fn write_bulk(&mut self, device: usize, chunk: bool, plain: &[u8]) -> Result<Head> {
         let id = self.story.journal;
         self.node(device).with(id, |node, journal| {
-            node.write_fact(journal, Lane::Bulk, chunk, plain, Vec::new(), 0)
+            node.owner().write_fact(journal, Lane::Bulk, chunk, plain, Vec::new(), 0)
         })
     }
 
@@ -41,10 +41,11 @@ impl Stage {
     fn propose_as_thief(&mut self, change: Change) -> Result<()> {
         let id = self.story.journal;
         self.node(TABLET).with(id, |node, journal| {
-            let proposer = node.device(journal).expect("it is a device").seat.key;
+            let proposer = node.home.device(journal).expect("it is a device").seat.key;
             let motion = Motion::Change { proposer, nonce: 0, change };
             let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
-            let said = node.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal));
+            let said =
+                node.home.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal));
             said.map(drop)
         })?;
         self.wake(&[TABLET, RELAY])?;
@@ -61,9 +62,9 @@ impl Stage {
     fn hand_compaction(&mut self, device: usize, verdict: Check) -> Result<()> {
         let id = self.story.journal;
         let commit =
-            self.node(GUARDIANS[0]).with(id, |node, it| it.beginning(&mut node.rows, 1))?;
+            self.node(GUARDIANS[0]).with(id, |node, it| it.beginning(&mut node.home.rows, 1))?;
         self.node(device).with(id, |node, journal| {
-            journal.offer_beginning(&mut node.rows, 1, &commit, || 0)?;
+            journal.offer_beginning(&mut node.home.rows, 1, &commit, || 0)?;
             journal.root.compactions.waiting[0].check = verdict;
             Ok(())
         })
@@ -119,7 +120,7 @@ fn chunks_whose_value_comes_long_after_their_devices_removal_are_still_there() -
     stage.finish_operations(OWNER)?;
     assert!(stage.node(OWNER).space()?.reclaimable_bytes < 100);
     stage.pass_weeks(22)?;
-    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.rows, &chunk))?);
+    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.home.rows, &chunk))?);
     Ok(())
 }
 
@@ -138,7 +139,9 @@ fn a_compaction_that_passed_the_check_of_an_earlier_version_is_checked_again() -
         assert_eq!(stage.waits()?, verdict == Check::Passed);
         stage.pass_weeks(15)?;
         assert!(!stage.waits()?);
-        assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.rows, &chunk))?);
+        assert!(
+            !stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.home.rows, &chunk))?
+        );
     }
     Ok(())
 }
@@ -148,9 +151,9 @@ fn a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back() -> R
     let (mut stage, photo) = Stage::with_photo()?;
     let id = stage.story.journal;
     let junk = stage.node(TABLET).with(id, |node, journal| {
-        let key = crate::crypto::DataKey::generate(&mut node.rng);
-        node.keep_data_key(journal, 1_000, &key)?;
-        node.write_fact(
+        let key = crate::crypto::DataKey::generate(&mut node.home.rng);
+        node.owner().keep_data_key(journal, 1_000, &key)?;
+        node.owner().write_fact(
             journal,
             Lane::Bulk,
             true,
@@ -170,7 +173,7 @@ fn a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back() -> R
     stage.sleep(14 * 24 * 3600);
     (0..4).try_for_each(|_| stage.wake(&honest))?;
     assert!(!stage.waits()?, "it cancels in the end");
-    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.rows, &photo))?);
+    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.home.rows, &photo))?);
     Ok(())
 }
 
@@ -180,8 +183,8 @@ fn a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving() -
     let id = stage.story.journal;
     stage.node(TABLET).put(&"note".into(), b"older")?;
     stage.node(TABLET).with(id, |node, journal| {
-        let key = crate::crypto::DataKey::generate(&mut node.rng);
-        node.keep_data_key(journal, 1_000, &key)
+        let key = crate::crypto::DataKey::generate(&mut node.home.rng);
+        node.owner().keep_data_key(journal, 1_000, &key)
     })?;
     let junk = stage.node(TABLET).put(&"note".into(), b"under no key")?;
     stage.rounds(3)?;
@@ -193,8 +196,8 @@ fn a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving() -
     assert_eq!(Vec::from_iter(latest.iter().map(|it| it.save)), [save]);
     // Should the key ever come, the save has replaced nothing that it could not show.
     owner.with(id, |node, journal| {
-        let below = journal.find_held(&mut node.rows, &[save])?.ancestors;
-        assert!(!below.has(journal.find(&mut node.rows, &junk)?.expect("it is held")));
+        let below = journal.find_held(&mut node.home.rows, &[save])?.ancestors;
+        assert!(!below.has(journal.find(&mut node.home.rows, &junk)?.expect("it is held")));
         Ok(())
     })
 }
@@ -210,7 +213,7 @@ fn a_survey_holds_bits_for_replaced_writes_however_they_are_scattered() -> Resul
     }
     stage.rounds(3)?;
     let id = stage.story.journal;
-    let finds = stage.node(OWNER).with(id, |node, journal| node.survey(journal))?.finds;
+    let finds = stage.node(OWNER).with(id, |node, journal| node.owner().survey(journal))?.finds;
     assert_eq!(finds.reclaimable_bytes, before + 999);
     assert!(encode(&finds).len() < 500, "it holds a piece for each replaced write");
     Ok(())

@@ -22,7 +22,7 @@ impl Stage {
         let id = self.story.journal;
         let (secret, number) = self.node(device).with(id, |node, journal| {
             let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
-            let (mut deal, secret) = node.deal(journal, &circle)?.expect("it has the keys");
+            let (mut deal, secret) = node.owner().deal(journal, &circle)?.expect("it has the keys");
             if strips {
                 let key = derive_key(&secret.sign(Label::Wrap(1).namespace(), &prior.0));
                 let plain = key.decrypt(&id.0, &deal.wrapped).expect("it made the wrap");
@@ -31,10 +31,10 @@ impl Stage {
                 deal.wrapped = key.encrypt(&id.0, &encode(&wrapped));
             }
             let change = Change::Deal { circle, deal, heads: Vec::new() };
-            let proposer = node.device(journal).expect("it is a device").seat.key;
+            let proposer = node.home.device(journal).expect("it is a device").seat.key;
             let motion = Motion::Change { proposer, nonce: 0, change };
             let body = Body::Proposal(Box::new(Proposal { prior, motion }));
-            node.say(journal, proposer, journal.epoch.number, body)?;
+            node.home.say(journal, proposer, journal.epoch.number, body)?;
             Ok((secret, journal.root.chain))
         })?;
         (0..4).try_for_each(|_| self.finish_operations(device))?;
@@ -61,7 +61,8 @@ impl Stage {
 
     fn newest_key(&mut self, device: usize) -> Result<DataKey> {
         let id = self.story.journal;
-        let key = self.node(device).with(id, |node, it| node.data_key(it, it.root.chain))?;
+        let key =
+            self.node(device).with(id, |node, it| node.owner().data_key(it, it.root.chain))?;
         Ok(key.expect("it has the key"))
     }
 
@@ -72,8 +73,8 @@ impl Stage {
         self.node(device).with(id, |node, journal| {
             let (number, state) = (journal.epoch.number, journal.epoch.state);
             let key = derive_key(&secret.sign(Label::Data(number).namespace(), &state.0));
-            let place = journal.find(&mut node.rows, &head)?.expect("it holds its save");
-            let body = journal.body(&mut node.rows, place)?;
+            let place = journal.find(&mut node.home.rows, &head)?.expect("it holds its save");
+            let body = journal.body(&mut node.home.rows, place)?;
             let (envelope, cipher) =
                 postcard::take_from_bytes::<(u64, bool)>(body.bytes()).unwrap();
             let aad = encode(&(id, head.log, head.seq, envelope));
@@ -120,9 +121,9 @@ fn known_issue_a_thief_who_has_dealt_and_has_one_guardians_vault_reads_nothing_a
         stage.recover_with(&GUARDIANS[..3])?;
         let id = stage.story.journal;
         let pepper = stage.node(GUARDIANS[0]).with(id, |node, journal| {
-            let record = node.keeper.record(id)?;
+            let record = node.home.keeper.record(id)?;
             let (index, seat) = record.guardian_in(&journal.epoch.circle).expect("it is one");
-            Ok(node.pepper(journal, &journal.epoch, seat)?.map(|pepper| (index, pepper)))
+            Ok(node.home.pepper(journal, &journal.epoch, seat)?.map(|pepper| (index, pepper)))
         })?;
         stage.opens(NEW_PHONE, &secret, Peppers::new(pepper))
     };
@@ -184,7 +185,7 @@ fn peppers_outlast_a_deal_in_its_wrap_or_else_in_the_handovers() -> Result<()> {
         let id = stage.story.journal;
         assert_eq!(stage.node(NEW_PHONE).status(id)?.unreadable_facts, 0);
         let used_handovers = stage.node(NEW_PHONE).with(id, |node, journal| {
-            Ok(node.rows.get::<(crate::Hash, bool)>(&journal.key(Table::Handovers))?.is_some())
+            Ok(node.home.rows.get::<(crate::Hash, bool)>(&journal.key(Table::Handovers))?.is_some())
         })?;
         assert_eq!(used_handovers, strips);
     }
@@ -198,9 +199,9 @@ fn a_key_that_an_earlier_release_made_without_peppers_gets_them_when_a_fact_need
     stage.operate_on(OWNER, Operation::ReplaceKey)?;
     let (id, key) = (stage.story.journal, stage.newest_key(TABLET)?);
     stage.node(TABLET).with(id, |node, journal| {
-        node.rows.delete(&journal.key(Table::DataKey).number(2))?;
-        node.reader = Default::default();
-        node.keep_data_key(journal, 2, &key.with(Peppers::default()))
+        node.home.rows.delete(&journal.key(Table::DataKey).number(2))?;
+        node.state.reader = Default::default();
+        node.owner().keep_data_key(journal, 2, &key.with(Peppers::default()))
     })?;
     stage.write(OWNER, "with")?;
     stage.write(TABLET, "without")?;
@@ -215,7 +216,7 @@ fn with_a_dead_share(awake: &[usize]) -> Result<Stage> {
     let (id, holders) = (stage.story.journal, stage.holders(GUARDIANS));
     stage.node(OWNER).propose(Operation::SetHolders(holders))?;
     stage.wake(&[OWNER, RELAY])?;
-    stage.node(GUARDIANS[0]).keeper.set_seal_keys(id, Vec::new());
+    stage.node(GUARDIANS[0]).home.keeper.set_seal_keys(id, Vec::new());
     for guardian in awake.repeat(4) {
         stage.wake(&[guardian, RELAY])?;
         for question in stage.node(guardian).questions()? {

@@ -41,19 +41,20 @@ impl Stage {
     fn add_orphan(&mut self, plain: &[u8]) -> Result<()> {
         let id = self.story.journal;
         let save = self.node(NEWCOMER).with(id, |node, journal| {
-            let parents = journal.heads(&mut node.rows, &journal.root.settled)?;
-            node.write_fact(journal, Lane::Main, false, plain, parents, 0)
+            let parents = journal.heads(&mut node.home.rows, &journal.root.settled)?;
+            node.owner().write_fact(journal, Lane::Main, false, plain, parents, 0)
         })?;
         let run = self.node(NEWCOMER).with(id, |node, journal| {
-            let place = journal.find(&mut node.rows, &save)?.expect("it was just saved");
-            Ok(journal.run_from(&mut node.rows, place)?.run)
+            let place = journal.find(&mut node.home.rows, &save)?.expect("it was just saved");
+            Ok(journal.run_from(&mut node.home.rows, place)?.run)
         })?;
         for device in [OWNER, TABLET] {
             self.node(device).with(id, |node, journal| {
                 let terms = Admission::UNLIMITED;
-                let verdict = journal.offer_run(&mut node.rows, run.clone(), run.ids(id), terms)?;
+                let verdict =
+                    journal.offer_run(&mut node.home.rows, run.clone(), run.ids(id), terms)?;
                 assert_eq!(verdict, Verdict::Stored);
-                node.due.insert(id);
+                node.home.due.insert(id);
                 Ok(())
             })?;
             self.wake(&[device])?;
@@ -67,13 +68,13 @@ impl Stage {
         let (id, owner) = (stage.story.journal, stage.node(OWNER));
         let replaced = vec![owner.get(&"note".into(), Scope::Settled)?[0].save];
         let plain = encode(&("", "note", 1u8, &b"mine"[..], 0u8));
-        owner.with(id, |node, it| node.write_fact(it, lane, false, &plain, replaced, 0))?;
+        owner.with(id, |node, it| node.owner().write_fact(it, lane, false, &plain, replaced, 0))?;
         Ok(stage)
     }
 
     fn upgrade_owner(&mut self) -> Result<()> {
         let id = self.story.journal;
-        self.node(OWNER).keeper.record_mut(id)?.device.has_old_discards = true;
+        self.node(OWNER).home.keeper.record_mut(id)?.device.has_old_discards = true;
         self.wake_all_but_the_tablet()
     }
 
@@ -107,9 +108,9 @@ fn an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes() -> R
         for key in KEYS {
             // A context, a name, a whole value and a clock, but no list.
             let plain = encode(&("", key, 1u8, &b"mine"[..], 0u8));
-            node.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
+            node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
         }
-        node.keeper.record_mut(id)?.device.has_old_discards = true;
+        node.home.keeper.record_mut(id)?.device.has_old_discards = true;
         Ok(())
     })?;
     stage.wake_all_but_the_tablet()?;
@@ -140,9 +141,9 @@ fn whatever_is_written_around_an_old_discard_only_the_orphan_goes() -> Result<()
                 true => encode(&("", name, 1u8, &b"old"[..], 0u8)),
                 false => encode(&("", name, 0u8, 0u8)),
             };
-            node.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
+            node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
         }
-        node.keeper.record_mut(id)?.device.has_old_discards = true;
+        node.home.keeper.record_mut(id)?.device.has_old_discards = true;
         Ok(())
     })?;
     stage.wake_all_but_the_tablet()?;
@@ -204,7 +205,9 @@ fn an_old_write_hides_no_orphan_of_this_release_and_no_list_keeps_that_from_bein
         let mut stage = Stage::with_orphans(&[])?;
         let (id, plain) = (stage.story.journal, encode(&("", "note", 1u8, &b"mine"[..], 0u8)));
         let owner = stage.node(OWNER);
-        owner.with(id, |node, it| node.write_fact(it, Lane::Main, false, &plain, Vec::new(), 0))?;
+        owner.with(id, |node, it| {
+            node.owner().write_fact(it, Lane::Main, false, &plain, Vec::new(), 0)
+        })?;
         let log = |seat| LogId { seat, stream: 0, lane: Lane::Main };
         let list = Vec::from_iter((100..100 + count).map(|seat| (log(seat), 1u64)));
         stage.add_orphan(&encode(&("", "note", 1u8, &b"later"[..], 0u8, list)))?;

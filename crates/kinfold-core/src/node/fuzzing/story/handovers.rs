@@ -12,11 +12,11 @@ impl Stage {
     fn forget_handovers(&mut self) -> Result<()> {
         let id = self.story.journal;
         for phone in 0..NEW_PHONE {
-            if self.node(phone).keeper.record(id).is_ok() {
+            if self.node(phone).home.keeper.record(id).is_ok() {
                 self.drop_handovers(phone)?;
                 self.node(phone).with(id, |node, journal| {
                     let table = journal.key(Table::Handovers);
-                    node.rows.delete_range(&table, &table.clone().end())
+                    node.home.rows.delete_range(&table, &table.clone().end())
                 })?;
                 assert_eq!(self.handovers(phone)?, 0);
             }
@@ -31,7 +31,7 @@ impl Stage {
         self.node(phone).with(id, |node, journal| {
             let recent = &mut journal.root.recent;
             for item in Vec::from_iter(recent.extract_if(.., |it| it.slot.kind == Kind::Handover)) {
-                node.rows.delete(&journal.slot_key(item.slot))?;
+                node.home.rows.delete(&journal.slot_key(item.slot))?;
             }
             journal.dirty = true;
             Ok(())
@@ -54,7 +54,11 @@ impl Stage {
     fn wake_until_handovers(&mut self) -> Result<()> {
         let id = self.story.journal;
         let said = self.node(GUARDIANS[0]).with(id, |node, journal| {
-            journal.statements(&mut node.rows, Section::of(journal.epoch.dealt - 1), Kind::Handover)
+            journal.statements(
+                &mut node.home.rows,
+                Section::of(journal.epoch.dealt - 1),
+                Kind::Handover,
+            )
         })?;
         let bodies = Vec::from_iter(said.iter().map(|it| encode(&it.body)));
         let has_one = |frame: &[u8]| {
@@ -75,7 +79,7 @@ impl Stage {
     fn handovers(&mut self, phone: usize) -> Result<usize> {
         let id = self.story.journal;
         self.node(phone).with(id, |node, journal| {
-            Ok(journal.statements(&mut node.rows, Section::of(0), Kind::Handover)?.len())
+            Ok(journal.statements(&mut node.home.rows, Section::of(0), Kind::Handover)?.len())
         })
     }
 }

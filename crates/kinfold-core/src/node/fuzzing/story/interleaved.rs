@@ -13,7 +13,7 @@ fn parked_values_whose_chunks_alternate_are_all_saved_again() -> Result<()> {
     let write = |stage: &mut Stage, chunk, plain: &[u8]| {
         let node = stage.node(OWNER);
         let head = node.with(id, |node, journal| {
-            node.write_fact(journal, Lane::Bulk, chunk, plain, Vec::new(), 0)
+            node.owner().write_fact(journal, Lane::Bulk, chunk, plain, Vec::new(), 0)
         })?;
         node.seal_own().map(|()| head.seq)
     };

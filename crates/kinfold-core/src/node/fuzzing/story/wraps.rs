@@ -24,10 +24,10 @@ impl Stage {
         stage.rounds(3)?;
         let id = stage.story.journal;
         stage.node(TABLET).with(id, |node, journal| {
-            node.rows.delete(&journal.key(Table::DataKey).number(1))?;
-            node.reader = Default::default();
-            let junk = DataKey::generate(&mut node.rng);
-            node.keep_data_key(journal, 1, &junk)
+            node.home.rows.delete(&journal.key(Table::DataKey).number(1))?;
+            node.state.reader = Default::default();
+            let junk = DataKey::generate(&mut node.home.rng);
+            node.owner().keep_data_key(journal, 1, &junk)
         })?;
         Ok(stage)
     }
@@ -72,15 +72,15 @@ fn guardians_stop_approving_by_themselves_while_the_keys_still_fit_a_deal() -> R
     let id = stage.story.journal;
     stage.node(OWNER).with(id, |node, journal| {
         let circle = journal.epoch.circle.clone();
-        let (deal, _) = node.deal(journal, &circle)?.expect("it has the keys");
-        let key_bytes = encode(&DataKey::generate(&mut node.rng)).len();
+        let (deal, _) = node.owner().deal(journal, &circle)?.expect("it has the keys");
+        let key_bytes = encode(&DataKey::generate(&mut node.home.rng)).len();
         let most_bytes = encode(&(circle, deal)).len() + WRAPPED_KEYS_MAX as usize * key_bytes;
         assert!(most_bytes < STATEMENT_BYTES_MAX / 2, "{most_bytes}");
 
         let epochs = [(7_999, 0), (8_000, 0), (8_001, 8_001), (9_000, 9_000), (0, 0)];
         let approved = epochs.map(|epoch| {
             (journal.epoch.number, journal.epoch.generation) = epoch;
-            node.quota().may_approve_unasked(journal, &node.rows)
+            node.home.quota().may_approve_unasked(journal, &node.home.rows)
         });
         assert_eq!(approved, [true, false, true, false, true]);
         Ok(())
@@ -103,17 +103,17 @@ fn deals_that_falsify_every_key_or_wrap_none_lose_nothing() -> Result<()> {
     for opens in [true, false] {
         stage.node(TABLET).with(id, |node, journal| {
             let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
-            let (mut deal, secret) = node.deal(journal, &circle)?.expect("it has the keys");
-            let mut junk = || DataKey::generate(&mut node.rng);
+            let (mut deal, secret) = node.owner().deal(journal, &circle)?.expect("it has the keys");
+            let mut junk = || DataKey::generate(&mut node.home.rng);
             let keys = Vec::from_iter((0..=journal.root.chain).map(|_| junk()));
             let wrapped = encode(&Wrapped { first_number: 0, keys, earlier: Some(junk()) });
             let key = derive_key(&secret.sign(Label::Wrap(1).namespace(), &prior.0));
             deal.wrapped = if opens { key.encrypt(&id.0, &wrapped) } else { Vec::new() };
             let change = Change::Deal { circle, deal, heads: Vec::new() };
-            let proposer = node.device(journal).expect("it is a device").seat.key;
+            let proposer = node.home.device(journal).expect("it is a device").seat.key;
             let motion = Motion::Change { proposer, nonce: 0, change };
             let body = Body::Proposal(Box::new(Proposal { prior, motion }));
-            node.say(journal, proposer, journal.epoch.number, body).map(drop)
+            node.home.say(journal, proposer, journal.epoch.number, body).map(drop)
         })?;
         (0..6).try_for_each(|_| stage.finish_operations(TABLET))?;
     }
@@ -144,19 +144,19 @@ fn every_quorum_of_handovers_gives_the_true_key_and_no_fewer_give_any() -> Resul
         let (disk, config) = (start.to_disk(), config(NEW_PHONE, Limits::phone()));
         let mut phone = Node::open_phone(disk.store(), disk.vault(), config, [9; 32], now, false)?;
         phone.with(id, |node, journal| {
-            let said = journal.statements(&mut node.rows, Section::of(0), Kind::Handover)?;
+            let said = journal.statements(&mut node.home.rows, Section::of(0), Kind::Handover)?;
             assert_eq!(said.len(), GUARDIANS.len());
             for (by, handover) in said.iter().enumerate().filter(|(by, _)| sound >> by & 1 == 0) {
                 // Another guardian's share must not count twice.
                 let body = said[(by + 1) % said.len()].body.clone();
                 let spoilt = Statement { body, ..handover.clone() };
-                node.rows.put(&journal.slot_key(handover.slot()), &spoilt)?;
+                node.home.rows.put(&journal.slot_key(handover.slot()), &spoilt)?;
             }
-            node.rows.delete(&journal.key(Table::DataKey).number(1))?;
-            node.reader = Default::default();
-            let junk = DataKey::generate(&mut node.rng);
-            node.keep_data_key(journal, 1, &junk)?;
-            node.make_again(journal)
+            node.home.rows.delete(&journal.key(Table::DataKey).number(1))?;
+            node.state.reader = Default::default();
+            let junk = DataKey::generate(&mut node.home.rng);
+            node.owner().keep_data_key(journal, 1, &junk)?;
+            node.home.make_again(journal)
         })?;
         phone.resume_repairs()?;
         (0..3).try_for_each(|_| phone.tend(id))?;

@@ -5,11 +5,11 @@
 
 use super::super::body::Envelope;
 use crate::journal::{Journal, Place};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::statement::{Kind, Section};
 use crate::{Hash, Result};
 
-impl Node {
+impl Owner<'_> {
     /// Adds the peppers of this epoch's key shares to a key, if a fact opens only with those.
     pub(super) fn mend_peppers(&mut self, journal: &mut Journal) -> Result<()> {
         if !journal.epoch.may_have_peppers() {
@@ -19,7 +19,7 @@ impl Node {
         if unreadable.is_empty() {
             return Ok(());
         }
-        let mut items = journal.items(&mut self.rows, Section::of(journal.epoch.number))?;
+        let mut items = journal.items(&mut self.home.rows, Section::of(journal.epoch.number))?;
         items.retain(|item| item.slot.kind == Kind::KeyShares);
         let tried = Some(Hash::of("kinfold 1 peppers tried", &(items, &unreadable)));
         if std::mem::replace(&mut self.reader(journal).peppers_tried, tried) == tried {
@@ -28,12 +28,15 @@ impl Node {
         let Some(device) = self.keyed_device(journal)? else { return Ok(()) };
         let (epoch, mut has_changed) = (journal.epoch.clone(), false);
         for (branch, (seq, _)) in unreadable {
-            let body = journal.body(&mut self.rows, Place { branch, seq })?;
+            let body = journal.body(&mut self.home.rows, Place { branch, seq })?;
             let Some((envelope, cipher)) = Envelope::split(body.bytes()) else { continue };
             let Some(number) = envelope.key_number.checked_sub(1) else { continue };
             let Some(mut key) = self.data_key(journal, envelope.key_number)? else { continue };
-            let statements =
-                journal.statements(&mut self.rows, Section::of(epoch.number), Kind::KeyShares)?;
+            let statements = journal.statements(
+                &mut self.home.rows,
+                Section::of(epoch.number),
+                Kind::KeyShares,
+            )?;
             let (_, mut latest) = self.open_shares(journal, &epoch, device.seat.key, &statements);
             let log = journal.root.branches[branch].tip.log;
             if key.peppers.add(&latest.step_back_to(number))

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crate::Result;
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Epoch;
@@ -21,7 +21,7 @@ impl OpenOperation {
     }
 }
 
-impl Node {
+impl Owner<'_> {
     /// The commit that `operation` would undo, if its caller could not have known of it.
     pub(super) fn overtaken_by(
         &mut self,
@@ -34,21 +34,23 @@ impl Node {
             Intent::Delete | Intent::Compact => {
                 let cancel = self.cancel_since(journal, operation.first_epoch())?;
                 let removal =
-                    journal.removal_of_objector(&mut self.rows, operation.first_epoch())?;
+                    journal.removal_of_objector(&mut self.home.rows, operation.first_epoch())?;
                 let cancel = cancel.or(removal.map(|began| began - 1));
-                return cancel.map(|number| journal.winner(&mut self.rows, number)).transpose();
+                return cancel
+                    .map(|number| journal.winner(&mut self.home.rows, number))
+                    .transpose();
             }
             _ => return Ok(None),
         };
         let mut number = last(&journal.epoch);
         while number >= operation.chain.max(1) {
-            let before = journal.epoch_at(&mut self.rows, number - 1)?;
-            let after = journal.epoch_at(&mut self.rows, number)?;
-            let winner = journal.winner(&mut self.rows, number - 1)?;
+            let before = journal.epoch_at(&mut self.home.rows, number - 1)?;
+            let after = journal.epoch_at(&mut self.home.rows, number)?;
+            let winner = journal.winner(&mut self.home.rows, number - 1)?;
             // Its caller queued that one too, and knew of it.
             let is_own = matches!(winner.motion, Motion::Change { proposer, .. } if before
                 .device(proposer)
-                .is_some_and(|device| device.seat.phone().0 == self.keeper.phone().public()));
+                .is_some_and(|device| device.seat.phone().0 == self.home.keeper.phone().public()));
             let has =
                 |epoch: &Epoch, phone| epoch.devices.iter().any(|it| it.seat.phone() == phone);
             if !is_own && added.is_none_or(|phone| has(&before, phone) && !has(&after, phone)) {
@@ -63,7 +65,7 @@ impl Node {
     fn cancel_since(&mut self, journal: &Journal, first: u64) -> Result<Option<u64>> {
         for number in first..journal.epoch.number {
             if let Motion::Change { nonce: 1.., change: Change::CancelCompactions, .. } =
-                journal.winner(&mut self.rows, number)?.motion
+                journal.winner(&mut self.home.rows, number)?.motion
             {
                 return Ok(Some(number));
             }
@@ -78,7 +80,7 @@ impl Node {
         epochs: Range<u64>,
     ) -> Result<Option<Proposal>> {
         for number in epochs {
-            let winner = journal.winner(&mut self.rows, number)?;
+            let winner = journal.winner(&mut self.home.rows, number)?;
             if winner.change().is_some_and(|change| !change.released().is_empty()) {
                 return Ok(Some(winner));
             }
@@ -89,11 +91,11 @@ impl Node {
     /// Notes that this phone's own cancel has ended `epoch`. What is queued behind it was asked for later,
     /// but stays overtaken by any other cancel that won first.
     pub(super) fn note_own_cancel(&mut self, journal: &Journal, epoch: u64) -> Result<()> {
-        for (index, open) in self.keeper.own().open.clone().iter().enumerate() {
+        for (index, open) in self.home.keeper.own().open.clone().iter().enumerate() {
             if matches!(open.intent, Intent::Delete | Intent::Compact)
                 && self.cancel_since(journal, open.first_epoch())? == Some(epoch)
             {
-                self.keeper.own_mut().open[index].chain = epoch + 2;
+                self.home.keeper.own_mut().open[index].chain = epoch + 2;
             }
         }
         Ok(())

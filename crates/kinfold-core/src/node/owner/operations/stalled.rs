@@ -4,7 +4,7 @@ use crate::journal::{Journal, Poll};
 use crate::limits::{
     CHALLENGE_EVERY_S, DEVICE_PROPOSALS_MAX, GRACE_S, NEWCOMER_AHEAD_S, SEAL_CHALLENGES_MAX,
 };
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Circle;
@@ -16,13 +16,14 @@ enum Awaited {
     Newcomers,
 }
 
-impl Node {
+impl Owner<'_> {
     /// Whether a device that was seated lately holds back its deal, because so few guardians have
     /// given it a seal key that old copies of the others' vaults would open a quorum of shares.
     pub(super) fn awaits_seal_keys(&mut self, journal: &Journal, nonce: u64) -> Result<bool> {
-        let (mut sealed, is_founder) = (0, self.device(journal).is_some_and(|it| it.joined == 0));
+        let (mut sealed, is_founder) =
+            (0, self.home.device(journal).is_some_and(|it| it.joined == 0));
         for seat in &journal.epoch.circle.guardians {
-            sealed += usize::from(self.newest_seal_key(journal, seat)?.is_some());
+            sealed += usize::from(self.home.newest_seal_key(journal, seat)?.is_some());
         }
         let waits = !is_founder && sealed < journal.epoch.quorum();
         let most_s = SEAL_CHALLENGES_MAX as u64 * CHALLENGE_EVERY_S;
@@ -46,7 +47,7 @@ impl Node {
         if let Some(key) = poll.left_without_share(id).next()
             && let Some((_, seat)) = journal.epoch.seat(key)
         {
-            let name = self.first_card(journal.id, seat).name;
+            let name = self.home.first_card(journal.id, seat).name;
             let why = format!(
                 "{name:?} could not open the new share: check the guardians' health, and then make \
                  the change again"
@@ -55,16 +56,16 @@ impl Node {
         }
         for seat in circle.guardians.iter().filter(|seat| journal.epoch.seat(seat.key).is_none()) {
             if !poll.ready.contains(&(id, seat.key)) {
-                names.push(format!("{:?}", self.first_card(journal.id, seat).name));
+                names.push(format!("{:?}", self.home.first_card(journal.id, seat).name));
             }
         }
         if names.is_empty() {
-            if self.keeper.own().stalled[Awaited::Newcomers as usize].is_some() {
-                self.keeper.own_mut().stalled[Awaited::Newcomers as usize] = None;
+            if self.home.keeper.own().stalled[Awaited::Newcomers as usize].is_some() {
+                self.home.keeper.own_mut().stalled[Awaited::Newcomers as usize] = None;
             }
             return Ok(false);
         }
-        let most_s = if self.keeper.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
+        let most_s = if self.home.keeper.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
         if !self.has_stalled(journal, Awaited::Newcomers, operation.nonce, most_s) {
             return Ok(false);
         }
@@ -73,18 +74,18 @@ impl Node {
     }
 
     fn withdraw(&mut self, journal: &Journal, circle: &Circle, why: String) -> Result<()> {
-        let why = self.forget_acceptances(journal, circle, why)?;
-        self.keeper.own_mut().open[0].intent = Intent::Withdraw(why);
+        let why = self.home.forget_acceptances(journal, circle, why)?;
+        self.home.keeper.own_mut().open[0].intent = Intent::Withdraw(why);
         Ok(())
     }
 
     /// Ends the epoch of a guardian change that was cancelled, since its newcomers may read the
     /// journal for as long as it is proposed.
     pub(super) fn end_cancelled_change(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(proposer) = self.device(journal).map(|device| device.seat.key) else {
+        let Some(proposer) = self.home.device(journal).map(|device| device.seat.key) else {
             return Ok(());
         };
-        let poll = journal.poll(&mut self.rows)?;
+        let poll = journal.poll(&mut self.home.rows)?;
         let made = || poll.made_by(proposer).filter_map(|(_, made)| made.change());
         let is_stranger = |phone| journal.epoch.seats().all(|(_, seat)| seat.phone() != phone);
         let has_stranger = |change: &Change| {
@@ -94,7 +95,7 @@ impl Node {
         if made().any(has_stranger)
             && made().count() < DEVICE_PROPOSALS_MAX
             && made().all(|change| *change != Change::Rotate)
-            && self.quota().beside(&poll).may_approve_unasked(journal, &self.rows)
+            && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows)
         {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
             self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
@@ -110,14 +111,14 @@ impl Node {
         nonce: u64,
         most_s: u64,
     ) -> bool {
-        let since_s = match self.keeper.own().stalled[awaited as usize] {
+        let since_s = match self.home.keeper.own().stalled[awaited as usize] {
             Some((timed, since_s)) if timed == nonce => since_s,
             _ => {
-                let since_s = self.end_of_wait(0);
-                self.keeper.own_mut().stalled[awaited as usize] = Some((nonce, since_s));
+                let since_s = self.home.end_of_wait(0);
+                self.home.keeper.own_mut().stalled[awaited as usize] = Some((nonce, since_s));
                 since_s
             }
         };
-        self.has_waited(journal.id, since_s.saturating_add(most_s))
+        self.net.has_waited(self.home, journal.id, since_s.saturating_add(most_s))
     }
 }

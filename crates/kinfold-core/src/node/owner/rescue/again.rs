@@ -13,6 +13,7 @@ use crate::fact::Run;
 use crate::journal::{Ancestry, Journal, Segment};
 use crate::limits::SEAT_BRANCHES_MAX;
 use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::body::{Mutation, lists};
 use crate::node::parked::STEP;
 use crate::roster::Device;
@@ -50,10 +51,13 @@ struct Plan {
 impl Node {
     /// Does all that is possible now, and commits after each megabyte.
     pub(in crate::node) fn rescue_saves(&mut self, id: JournalId) -> Result<()> {
-        if self.own_journal() != Some(id) {
+        if self.home.own_journal() != Some(id) {
             return Ok(());
         }
-        match self.try_rescue(id).and_then(|()| self.with(id, Self::save_astray)) {
+        match self
+            .try_rescue(id)
+            .and_then(|()| self.with(id, |node, journal| node.owner().save_astray(journal)))
+        {
             Err(error @ Error::Disk(_)) => Err(error),
             // It cannot save just now, so they stay parked.
             _ => self.seal_own(),
@@ -61,70 +65,82 @@ impl Node {
     }
 
     fn try_rescue(&mut self, id: JournalId) -> Result<()> {
-        if self.parked(id)?.is_empty() {
+        if self.home.parked(id)?.is_empty() {
             return Ok(());
         }
-        let Some(mut plan) = self.with(id, Self::plan_rescue)? else { return Ok(()) };
-        let below = (plan.seat, self.keeper.record(id)?.device.stream);
-        let mut committed_bytes = self.totals.bytes;
+        let Some(mut plan) = self.with(id, |node, journal| node.owner().plan_rescue(journal))?
+        else {
+            return Ok(());
+        };
+        let below = (plan.seat, self.home.keeper.record(id)?.device.stream);
+        let mut committed_bytes = self.home.totals.bytes;
         for (start, row, parents) in std::mem::take(&mut plan.runs) {
             self.with(id, |node, journal| {
-                let mut segment: Segment = node.rows.need(&row)?;
+                let mut segment: Segment = node.home.rows.need(&row)?;
                 segment.run.parents = parents;
                 let ancestry = plan.ancestries.entry(segment.run.log).or_default();
-                journal.trace(&mut node.rows, row.journal_number(), &segment, ancestry)?;
-                let (facts, run) = (node.rescue_run(journal, &segment, &mut plan)?, segment.run);
+                journal.trace(&mut node.home.rows, row.journal_number(), &segment, ancestry)?;
+                let (facts, run) =
+                    (node.owner().rescue_run(journal, &segment, &mut plan)?, segment.run);
                 if plan.interleaved.contains(&run.log) {
                     *plan.rescued.entry(run.log).or_default() += facts;
                     return Ok(());
                 }
                 let earlier = plan.rescued.insert(run.log, facts).unwrap_or(0);
-                node.count_as_rescued(journal, run.log, earlier)?;
+                node.owner().count_as_rescued(journal, run.log, earlier)?;
                 // This run's last chunks may be those of the next value.
-                node.rows.delete_range(&start, &row)
+                node.home.rows.delete_range(&start, &row)
             })?;
-            if self.totals.bytes >= committed_bytes + STEP.bytes {
+            if self.home.totals.bytes >= committed_bytes + STEP.bytes {
                 self.seal_own().and_then(|()| self.commit())?;
-                committed_bytes = self.totals.bytes;
+                committed_bytes = self.home.totals.bytes;
             }
         }
         for (log, facts) in plan.rescued {
-            self.with(id, |node, journal| node.count_as_rescued(journal, log, facts))?;
+            self.with(id, |node, journal| node.owner().count_as_rescued(journal, log, facts))?;
         }
         for (start, end) in plan.branches {
-            self.rows.delete_range(&start, &end)?;
+            self.home.rows.delete_range(&start, &end)?;
         }
-        self.parked(id)?.into_iter().try_for_each(|old| self.unpark_if_empty(id, old))?;
+        self.home.parked(id)?.into_iter().try_for_each(|old| self.home.unpark_if_empty(id, old))?;
         self.seal_own().and_then(|()| self.commit())?;
-        self.keeper.note_rescued(id, below, &plan.sound);
+        self.home.keeper.note_rescued(id, below, &plan.sound);
         Ok(())
     }
+}
 
+impl Owner<'_> {
     fn plan_rescue(&mut self, journal: &mut Journal) -> Result<Option<Plan>> {
         let device = self.writer(journal)?;
-        let (seat, is_draft) = (device.number, self.keeper.record(journal.id)?.founding.is_some());
+        let (seat, is_draft) =
+            (device.number, self.home.keeper.record(journal.id)?.founding.is_some());
         let mut plan = Plan { seat, own: [seat].into(), ..Plan::default() };
-        for head in &self.keeper.record(journal.id)?.device.written {
-            if is_own_seat(journal, &mut self.rows, &device, head.log.seat)? {
+        for head in &self.home.keeper.record(journal.id)?.device.written {
+            if is_own_seat(journal, &mut self.home.rows, &device, head.log.seat)? {
                 plan.own.insert(head.log.seat);
             }
         }
         let (mut lanes, mut has_earlier) = (&[Lane::Main][..], false);
         for (start, end) in self.parked_branches(journal)? {
             let (row, segment) =
-                self.rows.scan::<Segment>(&start, &end, 1)?.pop().ok_or_else(missing)?;
+                self.home.rows.scan::<Segment>(&start, &end, 1)?.pop().ok_or_else(missing)?;
             let run = &segment.run;
             if plan.own.contains(&run.log.seat) {
                 plan.branches.push((start, end));
                 has_earlier |= run.log.seat != seat;
                 // What follows a main fact that no quorum had cannot have been acknowledged either.
                 // Only so does a metered link, which carries no bulk marker, hold nothing up.
-                let lacking = journal.not_held(&mut self.rows, &run.parents)?;
+                let lacking = journal.not_held(&mut self.home.rows, &run.parents)?;
                 if run.log.lane == Lane::Bulk && lacking.iter().all(|it| it.log.lane == Lane::Bulk)
                 {
                     // A rescue that was killed may have deleted the chunk that named such a fact.
                     let mut ancestry = Ancestry::default();
-                    journal.trace(&mut self.rows, row.journal_number(), &segment, &mut ancestry)?;
+                    journal.trace(
+                        &mut self.home.rows,
+                        row.journal_number(),
+                        &segment,
+                        &mut ancestry,
+                    )?;
                     let is_own_main =
                         |log: &LogId| log.lane == Lane::Main && plan.own.contains(&log.seat);
                     if !ancestry.lacked.keys().any(is_own_main) {
@@ -139,7 +155,7 @@ impl Node {
             || journal.root.local.keys <= journal.root.chain
             || !(is_draft || self.has_all_acknowledged(journal, seat, lanes)?)
             // Only closings name what a quorum had of a seat that has left.
-            || (has_earlier && journal.take_over(&mut self.rows, device.joined)?.is_none())
+            || (has_earlier && journal.take_over(&mut self.home.rows, device.joined)?.is_none())
         {
             return Ok(None);
         }
@@ -153,7 +169,7 @@ impl Node {
             let (start, end, (row, segment)) = next.swap_remove(first);
             let (run, prefix) = (&segment.run, row.journal_number());
             let ancestry = ancestries.entry(run.log).or_default();
-            journal.trace(&mut self.rows, prefix, &segment, ancestry)?;
+            journal.trace(&mut self.home.rows, prefix, &segment, ancestry)?;
             if ancestry.lacked.keys().chain([&run.log]).any(|log| may_come(journal, seat, *log)) {
                 return Ok(None);
             }
@@ -190,7 +206,7 @@ impl Node {
         seat: u32,
         lanes: &[Lane],
     ) -> Result<bool> {
-        let (stream, mut has_all) = (self.keeper.record(journal.id)?.device.stream, true);
+        let (stream, mut has_all) = (self.home.keeper.record(journal.id)?.device.stream, true);
         for &lane in lanes {
             let log = LogId { seat, stream, lane };
             let tip = journal.branches().find(|(_, it)| it.tip.log == log).map(|(tip, _)| tip);
@@ -210,7 +226,7 @@ impl Node {
         end: &RowKey,
     ) -> Result<Option<(RowKey, Segment)>> {
         let (mut from, mut parents) = (from.clone(), Vec::new());
-        while let Some((row, mut segment)) = self.rows.scan::<Segment>(&from, end, 1)?.pop() {
+        while let Some((row, mut segment)) = self.home.rows.scan::<Segment>(&from, end, 1)?.pop() {
             let run = &segment.run;
             if run.is_well_formed() {
                 parents.extend_from_slice(&run.parents);
@@ -259,14 +275,14 @@ impl Node {
 
     /// They had their room when they were first saved.
     pub(super) fn slack_bytes(&self) -> u64 {
-        self.config.limits.journal_bytes_max
+        self.home.config.limits.journal_bytes_max
     }
 
     /// Lowers the tip that the vault remembers, so that only the facts that are gone count as lost.
     fn count_as_rescued(&mut self, journal: &Journal, log: LogId, facts: u64) -> Result<()> {
         let held = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log).max();
-        let below = self.keeper.landmarks(journal.id).map_or((0, 0), |it| it.rescued_below);
-        let written = &mut self.keeper.record_mut(journal.id)?.device.written;
+        let below = self.home.keeper.landmarks(journal.id).map_or((0, 0), |it| it.rescued_below);
+        let written = &mut self.home.keeper.record_mut(journal.id)?.device.written;
         // A log's last tip comes first, ahead of the one that was held when the rest went missing.
         if let Some(index) = written.iter().position(|head| head.log == log).filter(|_| facts > 0)
             && (order(log) >= below || written[index].fact != FactId::default())
@@ -277,7 +293,7 @@ impl Node {
             let tip = (seq > journal.highest(log)).then_some(lost).or(held);
             let tip = tip.filter(|tip| !written.contains(tip));
             written.splice(index..index, tip);
-            self.keeper.note_real_tip(journal.id, log, before);
+            self.home.keeper.note_real_tip(journal.id, log, before);
         }
         Ok(())
     }

@@ -6,13 +6,13 @@
 use super::well_formed;
 use crate::crypto::DataKey;
 use crate::journal::{Journal, Place};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::body::{Envelope, Value};
 use crate::node::owner::write::Lost;
 use crate::rows::{RowKey, Table};
 use crate::{Error, JournalId, Key, LogId, Result};
 
-impl Node {
+impl Owner<'_> {
     /// That key, if `log` may be under it. Only the founder can have had that genesis.
     pub(in crate::node::owner) fn key_of_other_genesis(
         &mut self,
@@ -27,7 +27,7 @@ impl Node {
         let Some(key) = self.stored_key(journal, &astray_key(journal.id))? else { return Ok(()) };
         // After a first try, this row has the length of the smallest value that is left, if any.
         let row = astray_key(journal.id).number(1);
-        match self.rows.get::<Option<u64>>(&row)? {
+        match self.home.rows.get::<Option<u64>>(&row)? {
             Some(None) => return Ok(()),
             Some(Some(bytes)) => self.check_value_fits(journal, bytes)?,
             None => {}
@@ -45,15 +45,15 @@ impl Node {
         }
         writes.sort_by_key(|((bytes, _), _)| *bytes);
         for ((bytes, name), place) in writes {
-            let ancestors = journal.closure(&mut self.rows, place)?.ancestors;
+            let ancestors = journal.closure(&mut self.home.rows, place)?.ancestors;
             if self.newest(journal, &name)?.iter().all(|other| ancestors.has(other.place)) {
                 match self.write_again(journal, &name, place, Lost::Dismiss) {
-                    Err(Error::Full { .. }) => return self.rows.put(&row, &Some(bytes)),
+                    Err(Error::Full { .. }) => return self.home.rows.put(&row, &Some(bytes)),
                     saved => saved.and_then(|_| self.seal(journal))?,
                 }
             }
         }
-        self.rows.put(&row, &None::<u64>)
+        self.home.rows.put(&row, &None::<u64>)
     }
 
     /// The length and the key of the write at `place`, if that is one and is under `key`.
@@ -63,8 +63,10 @@ impl Node {
         key: &DataKey,
         place: Place,
     ) -> Result<Option<(u64, Key)>> {
-        let (body, log) =
-            (journal.body(&mut self.rows, place)?, journal.root.branches[place.branch].tip.log);
+        let (body, log) = (
+            journal.body(&mut self.home.rows, place)?,
+            journal.root.branches[place.branch].tip.log,
+        );
         let parts = Envelope::split(body.bytes()).filter(|(envelope, _)| !envelope.chunk);
         let plain = parts.and_then(|(it, cipher)| it.open(key, journal.id, log, place.seq, cipher));
         Ok(plain.as_deref().and_then(well_formed).map(|write| {

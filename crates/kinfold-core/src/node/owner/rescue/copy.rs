@@ -14,14 +14,14 @@ use super::chunks_of;
 use crate::ids::encode_into;
 use crate::journal::{Ancestry, Cut, Journal, Place};
 use crate::limits::SEAT_BRANCHES_MAX;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::body::{DISMISSED_MAX, Dismissed, Mutation, Value, lists};
 use crate::node::owner::read::gone;
 use crate::node::owner::writes::Write;
 use crate::proposal::Span;
 use crate::{Error, Head, Key, Lane, LogId, Result};
 
-impl Node {
+impl Owner<'_> {
     /// Saves `write` again, which is `parked`, unless a write that has replaced it will stay. If it
     /// `is_overtaken`, a parked one has, whose copy comes later.
     pub(super) fn copy(
@@ -39,9 +39,9 @@ impl Node {
         let (mut listed, mut is_dismissed) = (Dismissed::new(), false);
         for other in &others {
             let log = other.head(journal).log;
-            let is_own = is_own_seat(journal, &mut self.rows, &device, log.seat)?;
+            let is_own = is_own_seat(journal, &mut self.home.rows, &device, log.seat)?;
             if is_own || journal.root.settled.has(other.place) {
-                is_dismissed |= other.dismisses_head(journal, &mut self.rows, parked)?;
+                is_dismissed |= other.dismisses_head(journal, &mut self.home.rows, parked)?;
                 listed.extend(other.dismissed.iter().flatten());
             }
             // It takes over all that the copy of a write which it dismissed has replaced.
@@ -54,7 +54,7 @@ impl Node {
             if is_dismissed_copy
                 || (ancestry.is_partial && is_own && order(log) <= order(parked.log))
             {
-                ancestry.held.join(&journal.closure(&mut self.rows, other.place)?.ancestors);
+                ancestry.held.join(&journal.closure(&mut self.home.rows, other.place)?.ancestors);
             }
         }
         // A copy must settle no orphan (R11).
@@ -69,7 +69,7 @@ impl Node {
                 let later = branch.tip.log;
                 if later.seat == log.seat && order(later) > order(*log) {
                     let first = Place { seq: branch.start + 1, ..tip };
-                    let below = journal.closure(&mut self.rows, first)?.ancestors;
+                    let below = journal.closure(&mut self.home.rows, first)?.ancestors;
                     if journal.root.local.indexed.covers(&below)
                         && !self.has_more_of(journal, &key, &below, &follows)?
                     {
@@ -86,7 +86,7 @@ impl Node {
             // The later write has dismissed this phone's own lost saves.
             let mut foreign = BTreeMap::new();
             for (&log, &seq) in &ancestry.lacked {
-                if !is_own_seat(journal, &mut self.rows, &device, log.seat)? {
+                if !is_own_seat(journal, &mut self.home.rows, &device, log.seat)? {
                     foreign.insert(log, seq);
                 }
             }
@@ -108,7 +108,7 @@ impl Node {
         let (slack_bytes, mut spans) = (self.slack_bytes(), Vec::new());
         let value = if is_dismissed { Value::Deleted } else { write.value };
         // Its first fact names the parents, as that of any large value does.
-        let mut parents = journal.heads(&mut self.rows, &follows)?;
+        let mut parents = journal.heads(&mut self.home.rows, &follows)?;
         for seq in chunks_of(&value) {
             let chunk = self.plain_at(journal, parked.log, seq)?.ok_or_else(gone)?;
             let parents = std::mem::take(&mut parents);
@@ -122,7 +122,7 @@ impl Node {
         };
         // If that is too many, it keeps the latest logs of the latest seats.
         let dismissed = Vec::from_iter(ancestry.lacked.into_iter().rev().take(DISMISSED_MAX));
-        let saved_s = write.saved_s.unwrap_or(self.now.wall_s);
+        let saved_s = write.saved_s.unwrap_or(self.home.now.wall_s);
         let mut plain = Mutation::encode(&key, value, saved_s, Some(&dismissed));
         // The later write would replace a delete that named the original, and a compaction drop it.
         if !is_dismissed {
@@ -147,7 +147,7 @@ impl Node {
     ) -> Result<()> {
         for write in newest {
             if let Some(write) = self.settled_write(journal, key, write)?
-                && write.dismisses_head(journal, &mut self.rows, parked)?
+                && write.dismisses_head(journal, &mut self.home.rows, parked)?
             {
                 return Ok(());
             }
@@ -165,16 +165,16 @@ impl Node {
         follows: &Cut,
     ) -> Result<()> {
         let (seat, stream) =
-            (self.writer(journal)?.number, self.keeper.record(journal.id)?.device.stream);
+            (self.writer(journal)?.number, self.home.keeper.record(journal.id)?.device.stream);
         let own = Vec::from_iter(journal.branches().filter(|(_, it)| it.tip.log.seat == seat));
         let log = LogId { seat, stream, lane };
         let Some((tip, _)) = own.iter().find(|(_, it)| it.tip.log == log) else { return Ok(()) };
-        let below = journal.closure(&mut self.rows, *tip)?.ancestors;
+        let below = journal.closure(&mut self.home.rows, *tip)?.ancestors;
         if self.has_more_of(journal, key, &below, follows)? {
             if own.len() + LOGS_NEEDED / 2 > SEAT_BRANCHES_MAX {
                 return Err(Error::Refused("the last logs are for the user's saves".into()));
             }
-            self.keeper.record_mut(journal.id)?.device.take_unused_stream();
+            self.home.keeper.record_mut(journal.id)?.device.take_unused_stream();
         }
         Ok(())
     }

@@ -6,13 +6,13 @@
 
 use super::again::has_later_stream;
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::{Error, Head, Lane, Result};
 
-impl Node {
+impl Owner<'_> {
     pub(in crate::node) fn mark_loss(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(device) = self.device(journal) else { return Ok(()) };
-        let record = &self.keeper.record(journal.id)?.device;
+        let Some(device) = self.home.device(journal) else { return Ok(()) };
+        let record = &self.home.keeper.record(journal.id)?.device;
         let is_unmarked = |head: &Head| {
             head.log.seat == device.number
                 && head.log.device_stream() < record.stream

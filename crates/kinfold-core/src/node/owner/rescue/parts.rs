@@ -6,21 +6,21 @@
 //! Any others may be a thief's, and stay orphans.
 
 use crate::journal::Journal;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::rows::{RowKey, Table};
 use crate::{Head, Result};
 
-impl Node {
+impl Owner<'_> {
     /// Notes among the parked rows that this phone still has its seat.
     pub(in crate::node) fn note_still_seated(&mut self, journal: &mut Journal) -> Result<()> {
         // With fewer commits than it has had, it cannot tell.
-        if let Some(device) = self.device(journal)
-            && journal.root.chain >= self.keeper.record(journal.id)?.chain
+        if let Some(device) = self.home.device(journal)
+            && journal.root.chain >= self.home.keeper.record(journal.id)?.chain
         {
-            for old in self.parked(journal.id)? {
+            for old in self.home.parked(journal.id)? {
                 let row = seated_key(old, device.number);
-                if self.rows.get::<()>(&row)?.is_none() {
-                    self.rows.put(&row, &())?;
+                if self.home.rows.get::<()>(&row)?.is_none() {
+                    self.home.rows.put(&row, &())?;
                 }
             }
         }
@@ -35,17 +35,17 @@ impl Node {
         taken: &[Head],
     ) -> Result<()> {
         for head in taken {
-            let Ok(record) = self.keeper.record(journal.id) else { break };
+            let Ok(record) = self.home.keeper.record(journal.id) else { break };
             let mut later = record.device.written.clone();
             later.retain(|it| it.log == head.log && it.seq >= head.seq);
             if later.is_empty() || later.iter().any(|it| it.seq <= journal.highest(head.log)) {
                 continue;
             }
-            if self.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()
-                || Journal::parked_tip(&mut self.rows, old, head.log)?
+            if self.home.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()
+                || Journal::parked_tip(&mut self.home.rows, old, head.log)?
                     .is_some_and(|tip| later.contains(&tip))
             {
-                let written = &mut self.keeper.record_mut(journal.id)?.device.written;
+                let written = &mut self.home.keeper.record_mut(journal.id)?.device.written;
                 written.retain(|it| it.log != head.log || it.seq > head.seq);
                 written.push(*head);
             }

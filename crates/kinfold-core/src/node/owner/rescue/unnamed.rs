@@ -4,11 +4,11 @@
 //! the hash of each key's last write in that branch, which finds the log once a peer has supplied it.
 
 use crate::journal::{Ancestry, Journal, Place};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::writes::parked_write;
 use crate::{Head, Key, Result};
 
-impl Node {
+impl Owner<'_> {
     /// Adds to `ancestry` what it has of the writes of `key` in such branches.
     pub(super) fn trace_unnamed(
         &mut self,
@@ -17,14 +17,16 @@ impl Node {
         ancestry: &mut Ancestry,
     ) -> Result<()> {
         for (&(old, branch), &last) in &ancestry.unnamed {
-            let Some(write) = parked_write(&mut self.rows, old, key, branch)? else { continue };
+            let Some(write) = parked_write(&mut self.home.rows, old, key, branch)? else {
+                continue;
+            };
             let (Place { seq, .. }, fact) = (write.place, write.fact);
             for (_, held) in journal.branches() {
                 let head = Head { log: held.tip.log, seq, fact };
-                if let Some(found) = journal.find(&mut self.rows, &head)?
+                if let Some(found) = journal.find(&mut self.home.rows, &head)?
                     && let Some(place) = journal.below(found, seq.min(last))
                 {
-                    ancestry.held.join(&journal.closure(&mut self.rows, place)?.ancestors);
+                    ancestry.held.join(&journal.closure(&mut self.home.rows, place)?.ancestors);
                 }
             }
         }

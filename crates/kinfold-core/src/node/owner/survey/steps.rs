@@ -10,7 +10,7 @@ use super::{ByLog, Finds, Named, Survey, has};
 use crate::ids::{decode, encode};
 use crate::journal::{Cut, Journal};
 use crate::limits::CHUNK_BYTES;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::writes::{AllWrites, Write};
 use crate::proposal::Span;
 use crate::rows::{Table, unreadable};
@@ -41,7 +41,7 @@ struct Step<'a> {
     finds: Finds,
 }
 
-impl Node {
+impl Owner<'_> {
     /// Reads the whole index at once.
     pub(in crate::node) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
         let mut step = self.begin_step(journal, Finds::default())?;
@@ -54,34 +54,36 @@ impl Node {
         &mut self,
         journal: &Journal,
     ) -> Result<Option<Survey>> {
-        if self.upkeep.unfinished.contains(&journal.id) {
+        if self.home.upkeep.unfinished.contains(&journal.id) {
             return Ok(None);
         }
         let table = journal.key(Table::Survey);
         let (first, end) = (table.clone().number(0), table.clone().end());
-        let mut progress = match self.rows.first_sealed(&first, &first.clone().next(), false)? {
-            Some((_, row)) => decode(&row).ok_or_else(unreadable)?,
-            None => Progress { covered: covered(journal), from: Vec::new(), rows: 0 },
-        };
+        let mut progress =
+            match self.home.rows.first_sealed(&first, &first.clone().next(), false)? {
+                Some((_, row)) => decode(&row).ok_or_else(unreadable)?,
+                None => Progress { covered: covered(journal), from: Vec::new(), rows: 0 },
+            };
         let mut finds = Finds::default();
         if progress.rows > 0 {
-            let rows = (1..=progress.rows).map(|row| self.rows.need(&table.clone().number(row)));
+            let rows =
+                (1..=progress.rows).map(|row| self.home.rows.need(&table.clone().number(row)));
             let bytes = rows.collect::<Result<Vec<Vec<u8>>>>()?.concat();
             let is_held = |it: &Finds| it.dead.keys().all(|it| *it < journal.root.branches.len());
             finds = decode(&bytes).filter(is_held).ok_or_else(unreadable)?;
-            self.rows.delete_range(&table, &end)?;
+            self.home.rows.delete_range(&table, &end)?;
         }
         let mut step = self.begin_step(journal, finds)?;
         let Some(from) = self.read_index(&mut step, &progress.from, STEP_WORK)? else {
             return Ok(Some(step.into_survey(progress.covered)));
         };
         for (row, bytes) in (1..).zip(encode(&step.finds).chunks(ROW_BYTES_MAX)) {
-            self.rows.put(&table.clone().number(row), &bytes)?;
+            self.home.rows.put(&table.clone().number(row), &bytes)?;
             progress.rows = row;
         }
         // It names a key.
-        self.rows.put_sealed(&first, &encode(&Progress { from, ..progress }))?;
-        self.upkeep.unfinished.insert(journal.id);
+        self.home.rows.put_sealed(&first, &encode(&Progress { from, ..progress }))?;
+        self.home.upkeep.unfinished.insert(journal.id);
         Ok(None)
     }
 
@@ -91,13 +93,13 @@ impl Node {
         logs().for_each(|log| *branches.entry(log).or_default() += 1);
         for &log in branches.keys() {
             let (positions, last) = (released.entry(log).or_default(), journal.highest(log));
-            journal.visit_released(&mut self.rows, log, 0, |span| {
+            journal.visit_released(&mut self.home.rows, log, 0, |span| {
                 positions.add(span, last);
                 span.end() <= last
             })?;
         }
         let is_forked = logs().map(|log| branches[&log] > 1).collect();
-        let named = self.named_by_waiting(journal, false)?;
+        let named = self.home.named_by_waiting(journal, false)?;
         Ok(Step { journal, released, named, is_forked, finds })
     }
 
@@ -109,11 +111,11 @@ impl Node {
         mut work: u64,
     ) -> Result<Option<Vec<u8>>> {
         let journal = step.journal;
-        let mut writes = AllWrites::at(journal, &mut self.rows, from)?;
+        let mut writes = AllWrites::at(journal, &mut self.home.rows, from)?;
         // One key's last settled write in each branch.
         let mut settled = Vec::<Write>::new();
         while work > 0
-            && writes.visit_key(&mut self.rows, |write| {
+            && writes.visit_key(&mut self.home.rows, |write| {
                 work = work.saturating_sub(1);
                 if !journal.root.settled.has(write.place) {
                     step.keep(write);

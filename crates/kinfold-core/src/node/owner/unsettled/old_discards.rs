@@ -6,29 +6,29 @@
 
 use crate::journal::{Cut, Journal, Place, Starter};
 use crate::limits::DELETE_BYTES_MAX;
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::body::{DISMISSED_MAX, Mutation, Value};
 use crate::node::owner::writes::Write;
 use crate::roster::Device;
 use crate::{Error, Key, Lane, LogId, Result, SaveState, Scope};
 
-impl Node {
+impl Owner<'_> {
     /// Does it once. An orphan that comes later is one that nobody can have discarded here.
     pub(in crate::node::owner) fn dismiss_old_discards(
         &mut self,
         journal: &mut Journal,
         device: &Device,
     ) -> Result<()> {
-        if !self.keeper.record(journal.id)?.device.has_old_discards
+        if !self.home.keeper.record(journal.id)?.device.has_old_discards
             || self.check_room(journal, DELETE_BYTES_MAX as u64, 0).is_err()
-            || !journal.has_room_for_branch(&mut self.rows, device.number, Starter::Here)?
+            || !journal.has_room_for_branch(&mut self.home.rows, device.number, Starter::Here)?
             || self.writer(journal).is_err()
             || !self.sees_newer_writes(journal)?
         {
             return Ok(());
         }
         match self.dismiss_hidden(journal) {
-            Ok(()) => self.keeper.record_mut(journal.id)?.device.has_old_discards = false,
+            Ok(()) => self.home.keeper.record_mut(journal.id)?.device.has_old_discards = false,
             Err(error @ Error::Disk(_)) => return Err(error),
             // A later wake does the rest.
             Err(_) => {}
@@ -48,11 +48,12 @@ impl Node {
                 }
                 if !std::mem::replace(&mut has_stream, true) {
                     self.seal(journal)?;
-                    self.keeper.record_mut(journal.id)?.device.take_unused_stream();
+                    self.home.keeper.record_mut(journal.id)?.device.take_unused_stream();
                 }
                 let logs = hidden.iter().map(|it| (it.head(journal).log, it.place.seq));
                 let logs = logs.take(DISMISSED_MAX).collect();
-                let plain = Mutation::encode(&key, Value::Deleted, self.now.wall_s, Some(&logs));
+                let plain =
+                    Mutation::encode(&key, Value::Deleted, self.home.now.wall_s, Some(&logs));
                 self.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
                 self.announce(journal, None)?;
             }
@@ -69,13 +70,13 @@ impl Node {
             let log = orphan.head(journal).log;
             let (mut is_hidden, mut is_open) = (false, true);
             for write in &current {
-                is_hidden |= write.hides(journal, &mut self.rows, &orphan, newest.len())?;
-                is_open &= !write.dismisses(journal, &mut self.rows, &orphan)?;
+                is_hidden |= write.hides(journal, &mut self.home.rows, &orphan, newest.len())?;
+                is_open &= !write.dismisses(journal, &mut self.home.rows, &orphan)?;
             }
             if is_hidden
                 && is_open
                 && self.state_at(journal, orphan.place)? == SaveState::Orphaned
-                && journal.removal_of(&mut self.rows, log.seat)?.is_some()
+                && journal.removal_of(&mut self.home.rows, log.seat)?.is_some()
                 && self.has_no_value_in(journal, key, &newest, log)?
             {
                 hidden.push(orphan);
@@ -101,7 +102,7 @@ impl Node {
             } else if its_log.lane == Lane::Main
                 && let Some(settled) = self.settled_write(journal, key, write)?
             {
-                replaced.join(&journal.closure(&mut self.rows, settled.place)?.ancestors);
+                replaced.join(&journal.closure(&mut self.home.rows, settled.place)?.ancestors);
             }
         }
         Ok(reached.iter().all(|write| replaced.has(write.place)))

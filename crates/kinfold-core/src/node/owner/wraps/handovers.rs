@@ -10,14 +10,14 @@ use super::super::body::Envelope;
 use super::super::keys::key_row;
 use crate::crypto::threshold::{GroupSignature, Share};
 use crate::journal::{Cut, Journal, Place};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::shares::{Label, Latest, decode_peppered, derive_key, handover_context};
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Table};
 use crate::statement::{Body, Kind, Section};
 use crate::{Hash, Result};
 
-impl Node {
+impl Owner<'_> {
     /// Mends the keys that the wraps gave, and ends the wait for handovers once no more are to come.
     ///
     /// A deal of 0.6.0 may never get a quorum of them, and a thief can write a fact that no key opens.
@@ -25,7 +25,7 @@ impl Node {
     pub(in crate::node::owner) fn mend_keys(&mut self, journal: &mut Journal) -> Result<()> {
         self.make_keys_again(journal)?;
         let mut awaits = self.awaits_handovers(journal, &journal.whole_cut())?;
-        if awaits && self.has_heard_old_epochs(journal.id) {
+        if awaits && self.net.has_heard_old_epochs(self.home, journal.id) {
             self.end_wait_for_handovers(journal)?;
             awaits = false;
         }
@@ -40,15 +40,15 @@ impl Node {
         cut: &Cut,
     ) -> Result<bool> {
         let dealt = journal.epoch.dealt;
-        if dealt == 0 || self.device(journal).is_none() {
+        if dealt == 0 || self.home.device(journal).is_none() {
             return Ok(false);
         }
         // A branch's first such fact has the oldest key.
         for (branch, (seq, _)) in self.unreadable(journal)? {
             let place = Place { branch, seq };
             if cut.has(place)
-                && self.rows.get(&waited_row(journal))? != Some(dealt)
-                && let body = journal.body(&mut self.rows, place)?
+                && self.home.rows.get(&waited_row(journal))? != Some(dealt)
+                && let body = journal.body(&mut self.home.rows, place)?
                 && Envelope::split(body.bytes()).is_some_and(|(it, _)| it.key_number <= dealt)
             {
                 return Ok(true);
@@ -59,17 +59,17 @@ impl Node {
 
     /// Makes the duties due if they were waiting for handovers, and no more are to come.
     pub(in crate::node) fn review_handovers(&mut self, journal: &Journal) {
-        if self.own_journal() == Some(journal.id)
+        if self.home.own_journal() == Some(journal.id)
             && self.reader(journal).awaits_handovers
-            && self.has_heard_old_epochs(journal.id)
+            && self.net.has_heard_old_epochs(self.home, journal.id)
         {
             self.reader(journal).awaits_handovers = false;
-            self.due.insert(journal.id);
+            self.home.due.insert(journal.id);
         }
     }
 
     fn end_wait_for_handovers(&mut self, journal: &Journal) -> Result<()> {
-        self.rows.put(&waited_row(journal), &journal.epoch.dealt)
+        self.home.rows.put(&waited_row(journal), &journal.epoch.dealt)
     }
 
     /// Puts the true keys in the place of those that the wraps gave, if a key is missing or a fact
@@ -84,13 +84,13 @@ impl Node {
             return Ok(());
         }
         let held = (self.handovers_held(journal)?, doubts_all);
-        if self.rows.get(&row)? == Some(held) {
+        if self.home.rows.get(&row)? == Some(held) {
             return Ok(());
         }
         let Some(mut signature) = self.wrap_signature(journal)? else { return Ok(()) };
         let mut has_changed = false;
         while let Some(closed) = dealt.checked_sub(1)
-            && let old = journal.epoch_at(&mut self.rows, closed)?
+            && let old = journal.epoch_at(&mut self.home.rows, closed)?
             && let (shares, mut latest) = self.handed_shares(journal, &old, &signature)?
             && let Some(earlier) = self.sign_as(journal, &old, &shares, Label::Wrap(old.dealt))?
         {
@@ -108,7 +108,7 @@ impl Node {
         if dealt < journal.epoch.dealt {
             has_changed |= self.take_wrapped(journal, dealt)?;
         }
-        self.rows.put(&row, &held)?;
+        self.home.rows.put(&row, &held)?;
         if doubts_all && dealt == 0 {
             self.end_wait_for_handovers(journal)?;
         }
@@ -119,9 +119,9 @@ impl Node {
     fn handovers_held(&mut self, journal: &Journal) -> Result<Hash> {
         let (mut dealt, mut items) = (journal.epoch.dealt, Vec::new());
         while let Some(closed) = dealt.checked_sub(1) {
-            let all = journal.items(&mut self.rows, Section::of(closed))?;
+            let all = journal.items(&mut self.home.rows, Section::of(closed))?;
             items.extend(all.into_iter().filter(|item| item.slot.kind == Kind::Handover));
-            dealt = journal.epoch_at(&mut self.rows, closed)?.dealt;
+            dealt = journal.epoch_at(&mut self.home.rows, closed)?.dealt;
         }
         Ok(Hash::of("kinfold 1 handovers", &(journal.epoch.dealt, items)))
     }
@@ -133,7 +133,8 @@ impl Node {
         old: &Epoch,
         signature: &GroupSignature,
     ) -> Result<(Vec<(usize, Share)>, Latest)> {
-        let said = journal.statements(&mut self.rows, Section::of(old.number), Kind::Handover)?;
+        let said =
+            journal.statements(&mut self.home.rows, Section::of(old.number), Kind::Handover)?;
         let mut latest = Latest::default();
         let shares = said.into_iter().filter_map(|said| {
             let Body::Handover(locked) = &said.body else { return None };
@@ -156,7 +157,7 @@ impl Node {
         shares: &[(usize, Share)],
         label: Label,
     ) -> Result<Option<GroupSignature>> {
-        let (namespace, message) = (label.namespace(), self.key_message(journal, label)?);
+        let (namespace, message) = (label.namespace(), self.home.key_message(journal, label)?);
         let parts = shares.iter().map(|(index, share)| (*index, share.sign(namespace, &message)));
         let parts = Vec::from_iter(parts);
         Ok(old.group.as_ref().and_then(|group| group.combine(namespace, &message, &parts)))
@@ -166,7 +167,7 @@ impl Node {
     /// deal's may be false too, so they replace no key that opens a fact.
     fn take_wrapped(&mut self, journal: &mut Journal, dealt: u64) -> Result<bool> {
         // The founder has the first key from no wrap, and checks it by itself.
-        if dealt == 0 && self.device(journal).is_none_or(|device| device.joined == 0) {
+        if dealt == 0 && self.home.device(journal).is_none_or(|device| device.joined == 0) {
             return Ok(false);
         }
         let differences = self.differences(journal, dealt)?;

@@ -6,11 +6,11 @@
 
 use super::weight_bytes;
 use crate::journal::{Cut, Journal, Place, Room, Starter};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::writes::Write;
 use crate::{Error, Head, Key, Lane, LogId, Result};
 
-impl Node {
+impl Owner<'_> {
     /// Saves the write `plain` of `key`, which would otherwise name `parents`.
     pub(super) fn write_beyond_quota(
         &mut self,
@@ -21,7 +21,7 @@ impl Node {
     ) -> Result<Head> {
         let device = self.writer(journal)?;
         let main = self.own_log(journal, &device, Lane::Main)?;
-        if self.unsigned.as_ref().is_none_or(|unsigned| unsigned.run.log != main.spare()) {
+        if self.state.unsigned.as_ref().is_none_or(|unsigned| unsigned.run.log != main.spare()) {
             self.seal(journal)?;
         }
         if self.may_write_in(journal, main.spare())? {
@@ -51,14 +51,18 @@ impl Node {
         journal: &Journal,
         parents: &[Head],
     ) -> Result<Option<LogId>> {
-        if journal.root.bytes < self.config.limits.journal_bytes_max / 2 || self.unsigned.is_some()
+        if journal.root.bytes < self.home.config.limits.journal_bytes_max / 2
+            || self.state.unsigned.is_some()
         {
             return Ok(None);
         }
         let device = self.writer(journal)?;
         let spare = self.own_log(journal, &device, Lane::Main)?.spare();
         for head in parents.iter().filter(|head| head.log != spare) {
-            if !journal.find(&mut self.rows, head)?.is_some_and(|it| journal.root.settled.has(it)) {
+            if !journal
+                .find(&mut self.home.rows, head)?
+                .is_some_and(|it| journal.root.settled.has(it))
+            {
                 return Ok(None);
             }
         }
@@ -67,8 +71,8 @@ impl Node {
 
     pub(super) fn spare_room(&self, journal: &Journal, weight_bytes: u64) -> Result<Room> {
         let (used_bytes, quota_bytes) =
-            (self.used_bytes(journal), self.config.limits.journal_bytes_max);
-        let room = self.quota().room_after_delete(journal, weight_bytes);
+            (self.used_bytes(journal), self.home.config.limits.journal_bytes_max);
+        let room = self.home.quota().room_after_delete(journal, weight_bytes);
         room.ok_or(Error::Full { used_bytes, quota_bytes })
     }
 
@@ -76,7 +80,7 @@ impl Node {
     pub(super) fn may_write_in(&mut self, journal: &Journal, spare: LogId) -> Result<bool> {
         let is_first = journal.branches().all(|(_, branch)| branch.tip.log.seat != spare.seat);
         Ok(journal.highest(spare) > 0
-            || (journal.has_room_for_branch(&mut self.rows, spare.seat, Starter::Here)?
+            || (journal.has_room_for_branch(&mut self.home.rows, spare.seat, Starter::Here)?
                 && (!is_first || self.adopted(journal)?.is_empty())))
     }
 
@@ -107,6 +111,6 @@ impl Node {
     ) -> Result<Head> {
         let Place { branch, seq } = write.place;
         let seq = if write.head(journal).log.lane == Lane::Main { cut.get(branch) } else { seq };
-        journal.head_at(&mut self.rows, Place { branch, seq })
+        journal.head_at(&mut self.home.rows, Place { branch, seq })
     }
 }

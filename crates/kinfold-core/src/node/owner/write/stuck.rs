@@ -6,7 +6,7 @@
 
 use super::weight_bytes;
 use crate::journal::{Cut, Journal, Place};
-use crate::node::Node;
+use crate::node::Owner;
 use crate::node::owner::body::{Mutation, Value};
 use crate::roster::Device;
 use crate::rows::missing;
@@ -15,14 +15,14 @@ use crate::{Error, Head, Key, Lane, LogId, Result, Scope};
 /// A delete is looked at again this often, since the value that it replaces may have settled.
 const LOOK_EVERY_S: u64 = 3600;
 
-impl Node {
+impl Owner<'_> {
     pub(in crate::node::owner) fn repeat_stuck_deletes(
         &mut self,
         journal: &mut Journal,
         device: &Device,
     ) -> Result<()> {
         let spare = self.own_log(journal, device, Lane::Main)?.spare();
-        if !self.quota().is_overfilled(journal)
+        if !self.home.quota().is_overfilled(journal)
             || self.writer(journal).is_err()
             || !self.may_write_in(journal, spare)?
             || !self.sees_newer_writes(journal)?
@@ -30,7 +30,7 @@ impl Node {
             return Ok(());
         }
         self.seal(journal)?;
-        let hour = self.steady_s() / LOOK_EVERY_S;
+        let hour = self.home.steady_s() / LOOK_EVERY_S;
         let looked = std::mem::replace(
             &mut self.reader(journal).deletes_looked_at,
             (hour, journal.whole_cut()),
@@ -54,7 +54,8 @@ impl Node {
     ) -> Result<()> {
         let tips = Vec::from_iter(journal.branches().map(|(tip, it)| (tip, it.tip, it.start)));
         let spare_tips = tips.iter().map(|(_, head, _)| *head).filter(|head| head.log == spare);
-        let mut below = journal.find_held(&mut self.rows, &Vec::from_iter(spare_tips))?.ancestors;
+        let mut below =
+            journal.find_held(&mut self.home.rows, &Vec::from_iter(spare_tips))?.ancestors;
         for (tip, Head { log, .. }, start) in tips {
             if log.seat != spare.seat || log.lane != Lane::Main || log.is_spare() {
                 continue;
@@ -82,13 +83,13 @@ impl Node {
             return Ok(());
         };
         let (key, mut seen) =
-            (Key::new(context, name), journal.closure(&mut self.rows, place)?.ancestors);
+            (Key::new(context, name), journal.closure(&mut self.home.rows, place)?.ancestors);
         let newest = self.newest(journal, &key)?;
         let (mut values, _) = self.current(journal, &key, newest.clone(), Scope::Settled)?;
         values.retain(|write| write.bytes.is_some() && seen.has(write.place));
         for write in &newest {
             if write.head(journal).log.is_spare() {
-                let replaced = journal.closure(&mut self.rows, write.place)?.ancestors;
+                let replaced = journal.closure(&mut self.home.rows, write.place)?.ancestors;
                 values.retain(|value| !replaced.has(value.place));
             }
             // It must not replace a write that the first delete never saw.
@@ -103,9 +104,10 @@ impl Node {
         seen.meet(&journal.root.settled);
         let parents = values.iter().map(|write| self.head_above(journal, write, &seen));
         let parents = parents.collect::<Result<Vec<_>>>()?;
-        below.join(&journal.find_all(&mut self.rows, &parents)?.ok_or_else(missing)?.ancestors);
+        below
+            .join(&journal.find_all(&mut self.home.rows, &parents)?.ok_or_else(missing)?.ancestors);
         let (saved_s, dismissed) =
-            (saved_s.unwrap_or(self.now.wall_s), dismissed.unwrap_or_default());
+            (saved_s.unwrap_or(self.home.now.wall_s), dismissed.unwrap_or_default());
         let plain = Mutation::encode(&key, Value::Deleted, saved_s, Some(&dismissed));
         let room = self.spare_room(journal, weight_bytes(journal, &plain))?;
         self.write_in(journal, spare, room, false, &plain, parents)?;
