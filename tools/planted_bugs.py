@@ -51,14 +51,14 @@ BUGS: dict[str, list[Edit]] = {
     # The vote goes with the data folder.
     "forgotten-vote": [
         Edit(
-            "node/open.rs",
+            "node/mending/open.rs",
             "record.behind = true;",
             "record.behind = true; record.guardian.vote = None;",
         )
     ],
     "skip-take-over": [
         Edit(
-            "node/holder/closing.rs",
+            "node/guardian/closing.rs",
             "self.net.closings_to_take_over(self.home, journal, epoch.number)? else",
             "self.net.closings_to_take_over(self.home, journal, epoch.number)?.or(Some(Vec::new())) else",
         )
@@ -103,22 +103,24 @@ BUGS: dict[str, list[Edit]] = {
     # R14: a guardian that lost its data folder signs before it has refetched what it vouched for.
     "sign-while-behind": [
         Edit(
-            "node/behind.rs",
+            "node/mending/behind.rs",
             "journal.find_all(&mut self.home.rows, &record.guardian.held)?.is_none()",
             "false",
         )
     ],
     # R13: a copy from between the store's sync and the vault's releases what the vault never held.
     "release-unremembered-words": [
-        Edit("node/open.rs", "self.unsay(journal, doubt)?;", "let _ = doubt;"),
-        Edit("node/open.rs", "record.skip_versions();", ""),
+        Edit("node/mending/open.rs", "self.unsay(journal, doubt)?;", "let _ = doubt;"),
+        Edit("node/mending/open.rs", "record.skip_versions();", ""),
     ],
     # R15: a phone that was put back does not look for the seats that it took after the copy.
-    "forget-later-seats": [Edit("node/binding.rs", "self.unbound.search.days_left > 0", "false")],
+    "forget-later-seats": [
+        Edit("node/home/binding.rs", "self.unbound.search.days_left > 0", "false")
+    ],
     # R15: a vault that was put back from a file copy keeps its seats.
     "trust-a-copied-vault": [
         Edit(
-            "node/binding.rs",
+            "node/home/binding.rs",
             "Copied(blob) => (Zeroizing::new(blob), true)",
             "Copied(blob) => (Zeroizing::new(blob), false)",
         )
@@ -128,7 +130,7 @@ BUGS: dict[str, list[Edit]] = {
     # A wake on a phone that is online already counts what its peers showed before it.
     "trust-an-earlier-wake": [
         Edit(
-            "node/sync/evidence.rs",
+            "node/wakes.rs",
             "pub fn begin_wake(&mut self) {",
             "pub fn begin_wake(&mut self) { if true { return; }",
         )
@@ -136,7 +138,7 @@ BUGS: dict[str, list[Edit]] = {
     # What a peer still owed is forgotten when its link is cut.
     "caught-up-after-a-cut": [
         Edit(
-            "node/sync/outcome.rs",
+            "node/net/outcome.rs",
             "for (peer, cause) in lacks {",
             "lacks.retain(|(peer, cause)| !is_level || *cause != Cause::Unreachable || peer.is_none());"
             "for (peer, cause) in lacks {",
@@ -144,7 +146,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     "caught-up-while-metered": [
         Edit(
-            "node/sync/outcome.rs",
+            "node/net/outcome.rs",
             "for (peer, cause) in lacks {",
             "for (peer, cause) in lacks.into_iter().filter(|it| it.1 != Cause::Metered) {",
         )
@@ -155,14 +157,18 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # `status` shows whatever epoch and roster the data folder has.
     "old-folder-shows-old-roster": [
-        Edit("node/behind.rs", "record.is_stale() || journal.root.chain < record.chain", "false")
+        Edit(
+            "node/mending/behind.rs",
+            "record.is_stale() || journal.root.chain < record.chain",
+            "false",
+        )
     ],
     "wait-ignores-orphans": [Edit("node/status.rs", "orphaned_saves,", "orphaned_saves: 0,")],
     "recoverable-for-ever": [Edit("node/health.rs", "age <= PROOF_AGE_S_MAX", "age < u64::MAX")],
     # Steady time follows the wall clock when that is set forward.
     "waits-by-the-wall-clock": [
         Edit(
-            "node/clock.rs",
+            "clock.rs",
             "now.boot.up_ms - self.boot.up_ms",
             "(now.boot.up_ms - self.boot.up_ms).max(now.wall_s.saturating_sub(self.wall_s + 1) * 1000)",
         )
@@ -170,7 +176,7 @@ BUGS: dict[str, list[Edit]] = {
     # R10: a guardian that gives notice leaves at once.
     "leave-without-notice": [
         Edit(
-            "node/holder/leave.rs",
+            "node/guardian/leave.rs",
             "resigned_until_s = Some(self.home.end_of_wait(GRACE_S));",
             "resigned_until_s = Some(self.home.end_of_wait(1));",
         )
@@ -190,7 +196,7 @@ BUGS: dict[str, list[Edit]] = {
     # R19: the old phone keeps its keys and its seats.
     "both-phones-sign": [
         Edit(
-            "node/binding/moving.rs",
+            "node/home/binding/moving.rs",
             "self.blank(Moving::Left { to, key, vault }, rng)",
             "self.unbound.moving = Moving::Left { to, key, vault }; self.is_spent = true; "
             "self.store_vault()",
@@ -199,40 +205,50 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R19: a copy of the new phone takes the same parcel again, seats and all.
     "parcel-taken-twice": [
-        Edit("node/binding/moving.rs", "is_copy: asking.is_copy", "is_copy: false")
+        Edit("node/home/binding/moving.rs", "is_copy: asking.is_copy", "is_copy: false")
     ],
     # R16: an idle link keeps its place at a full relay for good.
     "never-give-way": [Edit("relay/inbox.rs", "it + SPARE_AFTER_MS <= now_ms", "false")],
     "orphan-comes-back": [
         Edit(
-            "node/owner/index.rs", "if is_dismissed { &mut replaced }", "if false { &mut replaced }"
+            "node/owner/values/index.rs",
+            "if is_dismissed { &mut replaced }",
+            "if false { &mut replaced }",
         )
     ],
-    "discard-drops-a-value": [Edit("node/owner/unsettled.rs", "[only] =>", "[only, ..] =>")],
+    "discard-drops-a-value": [Edit("node/orphans.rs", "[only] =>", "[only, ..] =>")],
     "repair-drops-the-rest": [
-        Edit("node/parked.rs", "for table in SOURCES.map(", "for table in [Table::Spent].map(")
+        Edit(
+            "node/mending/parked.rs",
+            "for table in SOURCES.map(",
+            "for table in [Table::Spent].map(",
+        )
     ],
     "full-journal-refuses-deletes": [
         Edit(
-            "node/owner/write.rs", "let must_fit = matches!(", "let must_fit = false && matches!("
+            "node/owner/values/write.rs",
+            "let must_fit = matches!(",
+            "let must_fit = false && matches!(",
         ),
-        Edit("node/owner/write.rs", "if is_delete && let", "if false && is_delete && let"),
+        Edit("node/owner/values/write.rs", "if is_delete && let", "if false && is_delete && let"),
     ],
     "metered-device-never-checks": [
-        Edit("node/owner/compact.rs", "&& unchecked.any(|it|", "&& unchecked.any(|it| false &&")
+        Edit(
+            "node/owner/space/compact.rs", "&& unchecked.any(|it|", "&& unchecked.any(|it| false &&"
+        )
     ],
     # Either of the two rules is enough to keep the identity.
     "objection-ends-with-its-question": [
         Edit("journal/compaction/opposition.rs", "if !waiting.unasked {", "if false {"),
         Edit(
-            "node/owner/objections.rs",
+            "node/owner/operations/objections.rs",
             "if proposal.destroys() &&",
             "if false && proposal.destroys() &&",
         ),
     ],
     "declined-recovery-traps-phone": [
         Edit(
-            "node/seats/mod.rs",
+            "node/seats.rs",
             "Phase::Active => Err(",
             "Phase::Active | Phase::Recovering => Err(",
         )

@@ -9,6 +9,7 @@ pub mod agreement;
 mod api;
 mod cards;
 mod chain;
+mod clock;
 pub mod cluster;
 pub mod crypto;
 mod disk;

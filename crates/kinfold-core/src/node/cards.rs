@@ -2,12 +2,11 @@
 
 use zeroize::Zeroizing;
 
-use super::Node;
+use super::{Home, Node};
 use crate::cards::{CardKey, Restated, SeatCard};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::NAME_BYTES_MAX;
-use crate::node::Home;
 use crate::roster::Seat;
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{Card, Contact, Hash, JournalId, Result, Role, SeatKey, same_name};

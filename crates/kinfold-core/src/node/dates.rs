@@ -4,10 +4,9 @@
 //! but would tell the owner that there is more time than there is. So guardians say their dates, and a
 //! phone shows the earlier of theirs and its own. No wait rests on them.
 
-use super::{DAY_S, Node};
+use super::{DAY_S, Home, Node};
 use crate::journal::{Journal, Waiting};
 use crate::limits::COMPACTIONS_MAX;
-use crate::node::Home;
 use crate::statement::{Body, Kind, Section, Slot, Statement};
 use crate::{Result, SeatKey};
 

@@ -3,10 +3,9 @@
 //! A phone that was away still has the data, and refills any relay that has forgotten the journal.
 //! So those who know of the end go on telling the mailboxes of it, now and then and for good.
 
-use super::record::Record;
-use super::{DAY_S, Node};
+use super::home::record::Record;
+use super::{DAY_S, Home, Node};
 use crate::journal::Journal;
-use crate::node::Home;
 use crate::{Error, Event, JournalId, Result};
 
 /// A phone tells the mailboxes in each wake of one week, and then rests until a month has passed.

@@ -1,13 +1,14 @@
 //! Everything that a phone does for one journal without being asked, and how it signs.
 
-use super::Node;
-use super::record::{Recall, Record};
-use super::timers::Timer;
+use super::home::record::{Recall, Record};
+use super::home::timers::Timer;
+use super::owner::values::wards::{CONTEXT, Note};
+use super::questions::UNTIMED;
+use super::{Home, Node};
 use crate::journal::Journal;
-use crate::node::Home;
 use crate::rows::Dirty;
 use crate::statement::{Body, Statement};
-use crate::{Event, JournalId, Result, Role, SeatKey};
+use crate::{Error, Event, Invitation, JournalId, Result, Role, Scope, SeatKey};
 
 impl Node {
     /// Does every step that what the phone holds allows.
@@ -166,6 +167,78 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Gives out again what it has signed, and goes back to its duties as soon as it holds all that
+    /// it has vouched for. Only its view waits for more.
+    pub(super) fn guard_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.home.keeper.record(journal.id)?;
+        if record.retired || record.role == crate::Role::Device {
+            return Ok(());
+        }
+        self.guardian().restore_vote(journal)?;
+        journal.try_commit(&mut self.home.rows)?;
+        self.catch_up(journal)?;
+        if self.home.keeper.record(journal.id)?.behind
+            && self.net.has_fetched(journal.id)
+            && !journal.root.halted
+            && self.guardian().holds_all_vouched(journal)?
+        {
+            self.guardian().guard(journal)?;
+            self.guardian().keep_grounds(journal)?;
+            self.catch_up(journal)?;
+        }
+        self.net.fetch_vouched(&mut self.home, journal)
+    }
+
+    /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it is
+    /// replaced, or for 30 days from the wake that passes this on. Once replaced, it keeps them
+    /// until the new guardians have taken over. A phone that is only a friend promises nothing, so
+    /// it leaves at once and tells nobody.
+    pub fn resign(&mut self, journal: JournalId) -> Result<()> {
+        let record = self.home.keeper.record(journal)?;
+        if record.role == Role::Device {
+            let why = "a device cannot resign; another device can remove it";
+            return Err(Error::Refused(why.into()));
+        }
+        if record.retired {
+            return self.home.keeper.record_mut(journal).map(Record::retire);
+        }
+        self.home.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(UNTIMED);
+        self.guardian().speak_up(journal)?;
+        self.home.due.insert(journal);
+        Ok(())
+    }
+
+    /// The journal of the identity of which this phone is, or is becoming, a device.
+    pub fn own_journal(&self) -> Option<JournalId> {
+        self.home.own_journal()
+    }
+
+    /// The journals that one of this person's devices held and this phone does not. Accept each
+    /// invitation again, and hand the acceptance to its owner, who seats this phone.
+    pub fn wards(&mut self) -> Result<Vec<Invitation>> {
+        self.reading(|node, journal| {
+            let mut wards = Vec::new();
+            for entry in
+                node.owner().entries(journal, CONTEXT, "", None, usize::MAX, Scope::Latest)?
+            {
+                // Another of this person's devices still has the seat that it noted.
+                let mut devices = journal.epoch.devices.iter();
+                if devices.any(|device| entry.key.name.ends_with(&device.seat.phone().to_string()))
+                {
+                    continue;
+                }
+                let note = Note::read(&node.owner().value(journal, &entry.versions[0])?);
+                let known = |id| {
+                    node.home.keeper.record(id).is_ok()
+                        || wards.iter().any(|w: &Invitation| w.journal == id)
+                };
+                let invitation = note.map(|note| note.invitation).filter(|it| !known(it.journal));
+                wards.extend(invitation);
+            }
+            Ok(wards)
+        })
     }
 }
 

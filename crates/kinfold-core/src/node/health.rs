@@ -1,12 +1,11 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
-use super::Node;
-use super::record::{DeviceRecord, Moment};
-use super::timers::Timer;
+use super::home::record::{DeviceRecord, Moment};
+use super::home::timers::Timer;
+use super::{Home, Node};
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
-use crate::node::Home;
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey, Trouble};
 

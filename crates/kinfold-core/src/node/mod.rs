@@ -1,53 +1,53 @@
 //! A phone: its journals, its vault and its links, driven by calls and frames.
 
-mod behind;
-mod binding;
 mod cards;
-pub(crate) mod clock;
+mod challenges;
 mod dates;
 mod deletion;
+mod dialling;
 mod duties;
+mod founding;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
+mod guardian;
 mod health;
-mod holder;
+mod home;
+mod invitations;
 #[cfg(feature = "liar")]
 pub mod liar;
+mod links;
+mod mending;
 mod migrate;
-mod moving;
-mod open;
+mod net;
+mod operations;
+mod orphans;
 mod owner;
-mod parked;
 mod questions;
-mod record;
-mod repair;
+mod reads;
+mod recovery;
 mod revocations;
-mod seal_keys;
+mod saves;
 mod seats;
-mod shares;
 mod situation;
 mod status;
-mod sync;
-mod timers;
 mod trouble;
-mod unsaid;
+mod upgrade;
 mod upkeep;
+mod wakes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
-use self::binding::Keeper;
-pub use self::moving::Taken;
+use self::guardian::Guardian;
+use self::home::timers::Timer;
+use self::home::{Home, Totals};
+pub use self::mending::moving::Taken;
+use self::net::Net;
 pub use self::owner::Upload;
+use self::owner::{Owner, OwnerState};
 pub use self::situation::Situation;
-use self::timers::{Timer, Timers};
-use crate::crypto::Rng;
 use crate::journal::Journal;
-use crate::node::sync::Net;
-use crate::rows::{Dirty, RowKey, Rows, Table};
-use crate::sync::Quota;
-use crate::{Config, Counters, Error, Event, JournalId, LinkId, Output, Result, Time};
+use crate::rows::{Dirty, RowKey, Table};
+use crate::{Counters, Error, JournalId, Output, Result, Time};
 
 /// A phone syncs other phones' facts and statements with its next real change, when it shows them,
 /// at the end of its wake, or after this long.
@@ -72,51 +72,8 @@ pub struct Node {
     cache_places: usize,
     /// Cached journals whose summary is not yet in the store.
     unsaved: BTreeSet<JournalId>,
-    net: sync::Net,
-    parcel: moving::Parcel,
-}
-
-struct Home {
-    config: Config,
-    now: Time,
-    rng: Rng,
-    rows: Rows,
-    totals: Totals,
-    keeper: Keeper,
-    timers: Timers,
-    upkeep: upkeep::Upkeep,
-    /// Journals in which this phone may have something to do.
-    due: BTreeSet<JournalId>,
-    /// Whether the index has facts of other devices that wait for a commit.
-    index_unsynced: bool,
-    /// Whether this device's objections stand against a compaction or a deletion.
-    is_objecting: bool,
-    events: Vec<Event>,
-    /// Each [`Event::Held`] that waits for a commit.
-    held: Vec<Event>,
-    outputs: Vec<Output>,
-    counters: Counters,
-}
-
-struct OwnerState {
-    /// This device's facts since the last signature.
-    unsigned: Option<owner::Unsigned>,
-    /// Whether stored facts may be missing from the index for no reason but batching.
-    index_waits: bool,
-    indexing: Option<owner::Indexing>,
-    spools: owner::Spools,
-    reader: owner::Reader,
-}
-
-struct Guardian<'a> {
-    home: &'a mut Home,
-    net: &'a mut sync::Net,
-}
-
-struct Owner<'a> {
-    home: &'a mut Home,
-    net: &'a mut sync::Net,
-    state: &'a mut OwnerState,
+    net: Net,
+    parcel: mending::moving::Parcel,
 }
 
 impl Node {
@@ -127,18 +84,6 @@ impl Node {
     fn owner(&mut self) -> Owner<'_> {
         Owner { home: &mut self.home, net: &mut self.net, state: &mut self.state }
     }
-}
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Totals {
-    /// The last prefix given to a journal.
-    numbers: u64,
-    bytes: u64,
-    scrubbed_s: u64,
-    scrub_from: Vec<u8>,
-    /// The store's files may still have bytes of facts that are gone.
-    is_untidy: bool,
-    repairs: Vec<repair::Repair>,
 }
 
 impl Node {
@@ -296,35 +241,5 @@ impl Node {
             Timer::Ask(id) => drop(self.net.stirred.insert(id)),
         }
         Ok(())
-    }
-}
-
-impl Home {
-    fn quota(&self) -> Quota<'_> {
-        Quota::of_phone(&self.config.limits, self.totals.bytes)
-    }
-
-    fn arm(&mut self, timer: Timer, after_ms: u64) {
-        self.timers.arm(timer, self.now.monotonic_ms.saturating_add(after_ms));
-    }
-
-    fn emit(&mut self, event: Event) {
-        if self.events.last() != Some(&event) {
-            self.events.push(event);
-        }
-    }
-}
-
-impl Net {
-    fn close_link(&mut self, home: &mut Home, link: LinkId) {
-        self.link_down(home, link);
-        home.outputs.push(Output::Close(link));
-    }
-}
-
-impl Totals {
-    fn allocate(&mut self) -> u64 {
-        self.numbers += 1;
-        self.numbers
     }
 }

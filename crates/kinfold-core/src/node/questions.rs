@@ -2,10 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Node;
+use super::{Home, Node};
 use crate::journal::Journal;
 use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
-use crate::node::Home;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Seat};
 use crate::{

@@ -6,13 +6,11 @@
 mod rationed;
 
 pub(super) use self::rationed::Rationed;
-use super::record::Revoking;
-use super::timers::Timer;
-use super::{DAY_S, Node};
+use super::home::record::Revoking;
+use super::home::timers::Timer;
+use super::{DAY_S, Home, Node, Owner};
 use crate::journal::Journal;
 use crate::limits::{REVOKING_DAYS, WARD_NOTES_MAX};
-use crate::node::Home;
-use crate::node::Owner;
 use crate::proposal::Change;
 use crate::statement::{Body, Kind, Section, Statement};
 use crate::{JournalId, Result, Role};

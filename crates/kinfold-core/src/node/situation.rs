@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use super::binding::Moving;
+use super::home::binding::Moving;
 use crate::rows::{RowKey, Table};
 use crate::{Error, IdentityId, JournalId, Result};
 
@@ -73,7 +73,7 @@ impl Node {
             return Ok(None);
         }
         // A phone keeps the keys of an identity that it has abandoned. Earlier releases have no such row.
-        let own = self.home.rows.get::<Option<JournalId>>(&super::binding::own_key())?;
+        let own = self.home.rows.get::<Option<JournalId>>(&super::home::binding::own_key())?;
         for id in self.keyless_journals()? {
             if own.is_some_and(|own| own != Some(id)) {
                 continue;

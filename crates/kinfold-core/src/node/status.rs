@@ -1,11 +1,10 @@
 //! What a phone reports about its journals.
 
-use super::Node;
-use super::record::{Intent, Recall};
+use super::home::record::{Intent, Recall};
+use super::net::Net;
+use super::{Home, Node};
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
-use crate::node::Home;
-use crate::node::sync::Net;
 use crate::proposal::Motion;
 use crate::rows::{Dirty, missing};
 use crate::statement::{Kind, Section, Statement};

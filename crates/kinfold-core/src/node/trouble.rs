@@ -1,7 +1,5 @@
 //! Why an owner should not count on a seat: what its phone reports, and what it leaves unanswered.
 
-mod challenges;
-
 use super::Node;
 use crate::journal::Journal;
 use crate::statement::{Body, Kind, Slot, Stance};

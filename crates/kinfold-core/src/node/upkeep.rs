@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use super::repair::STEP_WORK;
-use super::timers::Timer;
-use super::{DAY_S, HEARSAY_COMMIT_MS, Node};
+use super::home::timers::Timer;
+use super::mending::repair::STEP_WORK;
+use super::net::Net;
+use super::{DAY_S, HEARSAY_COMMIT_MS, Home, Node};
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::sync::Net;
 use crate::{FactId, JournalId, Result};
 
 /// A phone reads all of its store in this long. That leaves days to spare, of the 30 that it promises.

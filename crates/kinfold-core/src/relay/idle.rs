@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::node::clock::Clock;
+use crate::clock::Clock;
 use crate::rows::{RowKey, Rows, Table};
 use crate::{Result, Time};
 

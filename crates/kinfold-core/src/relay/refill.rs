@@ -2,7 +2,7 @@
 //!
 //! A relay notices by itself that it has been down, paused or off the list, or that its folder is a copy. Of any
 //! other gap it hears from the first phone that knows better. That phone may be out of date too, so the mailbox
-//! tells all who ask. `node/sync/refill.rs` has the rule for whose word closes a gap.
+//! tells all who ask. `node/net/refill.rs` has the rule for whose word closes a gap.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::absence::{Listing, Placing};
 use super::{Mailboxes, Stint};
+use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
-use crate::node::clock::Clock;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{Gap, Witness};
 use crate::{Head, JournalId, PeerKey, Result, Time};

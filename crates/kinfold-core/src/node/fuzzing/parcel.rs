@@ -11,8 +11,8 @@ use super::targets::{FRAME_END, allow_refusal, for_each_scene, pick_scene, resta
 use crate::crypto::{DataKey, Rng};
 use crate::ids::encode;
 use crate::memory::MemoryDisk;
-use crate::node::binding::moving::seal_vault;
-use crate::node::moving::Place;
+use crate::node::home::binding::moving::seal_vault;
+use crate::node::mending::moving::Place;
 use crate::{MoveRequest, Node, Result, Situation, Taken, VaultContents};
 
 const PAGES: u8 = 0;

@@ -10,7 +10,7 @@ use crate::chain::Beginning;
 use crate::crypto::{DataKey, Rng, Sealed};
 use crate::ids::decode;
 use crate::journal::Journal;
-use crate::node::shares::{key_shares_context, share_context};
+use crate::node::home::shares::{key_shares_context, share_context};
 use crate::proposal::{Change, Motion};
 use crate::roster::Deal;
 use crate::rows::Table;

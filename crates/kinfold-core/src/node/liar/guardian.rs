@@ -11,7 +11,8 @@ use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::{APPROVALS_MAX, HEADS_MAX, REQUESTS_MAX};
 use crate::node::Node;
-use crate::node::shares::Label;
+use crate::node::home::shares;
+use crate::node::home::shares::Label;
 use crate::proposal::ProposalId;
 use crate::rows::Rows;
 use crate::statement::{Body, Closing, Stance, Statement};
@@ -161,7 +162,7 @@ impl Guardian {
         let epoch = &journal.epoch;
         let label = Label::Data(epoch.number);
         let plain = encode(&[(label, self.share.sign(label.namespace(), b"wrong"))][..]);
-        let context = crate::node::shares::key_shares_context(journal.id, pen.seat, epoch.number);
+        let context = shares::key_shares_context(journal.id, pen.seat, epoch.number);
         let sealed = epoch.devices.iter().filter_map(|device| {
             Some((device.seat.key, device.seat.seal.seal(&mut pen.rng, &context, &plain)?))
         });

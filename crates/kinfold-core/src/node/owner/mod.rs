@@ -1,49 +1,38 @@
 //! What a phone does as a device of its own identity.
 
-mod body;
-mod compact;
-mod conditional;
-mod history;
-mod index;
-mod indexing;
 mod keys;
-mod objections;
-mod operations;
-mod orphans;
-mod read;
-mod reader;
-mod removal;
-mod rescue;
-mod stale;
-mod stray_keys;
-mod stuck_base;
-mod survey;
-mod unreadable;
-mod unsettled;
-mod upload;
-mod wards;
-mod wraps;
-mod write;
-mod writes;
+pub(super) mod operations;
+pub(super) mod space;
+pub(super) mod values;
 
-pub(super) use self::indexing::Indexing;
-pub(super) use self::reader::Reader;
-pub(super) use self::rescue::{astray_key, is_drafted};
-pub(super) use self::upload::Spools;
-pub use self::upload::Upload;
-pub(super) use self::write::Unsigned;
-use super::Node;
+pub(super) use self::values::indexing::Indexing;
+pub(super) use self::values::reader::Reader;
+pub(super) use self::values::rescue::{astray_key, is_drafted};
+pub(super) use self::values::upload::Spools;
+pub use self::values::upload::Upload;
+pub(super) use self::values::write::Unsigned;
+use super::Home;
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::Owner;
+use crate::node::net::Net;
 use crate::roster::Device;
 use crate::{Error, JournalId, Result};
 
-impl Node {
-    /// The journal of the identity of which this phone is, or is becoming, a device.
-    pub fn own_journal(&self) -> Option<JournalId> {
-        self.home.own_journal()
-    }
+/// A phone as a device, for the length of one call.
+pub(super) struct Owner<'a> {
+    pub home: &'a mut Home,
+    pub net: &'a mut Net,
+    pub state: &'a mut OwnerState,
+}
+
+/// What a device keeps in memory between calls.
+pub(super) struct OwnerState {
+    /// This device's facts since the last signature.
+    pub unsigned: Option<Unsigned>,
+    /// Whether stored facts may be missing from the index for no reason but batching.
+    pub index_waits: bool,
+    pub indexing: Option<Indexing>,
+    pub spools: Spools,
+    pub reader: Reader,
 }
 
 impl Home {

@@ -4,7 +4,7 @@ use super::*;
 use crate::crypto::threshold::GroupSecret;
 use crate::crypto::{DataKey, Peppers};
 use crate::ids::encode;
-use crate::node::shares::{Label, Wrapped, derive_key};
+use crate::node::home::shares::{Label, Wrapped, derive_key};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Table;
 use crate::statement::Body;

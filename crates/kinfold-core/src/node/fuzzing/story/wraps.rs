@@ -4,7 +4,7 @@ use super::*;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
-use crate::node::shares::{Label, Wrapped, derive_key, first_wrapped};
+use crate::node::home::shares::{Label, Wrapped, derive_key, first_wrapped};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Table;
 use crate::statement::{Body, Kind, Section, Statement};

@@ -3,9 +3,9 @@
 //! The first quorum's are enough, unless one of those is false, or was given by an earlier release
 //! without its pepper and has since been given again with it.
 
-use super::super::body::Envelope;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
+use crate::node::owner::values::body::Envelope;
 use crate::statement::{Kind, Section};
 use crate::{Hash, Result};
 

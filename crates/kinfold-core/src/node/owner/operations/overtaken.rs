@@ -10,7 +10,7 @@ use std::ops::Range;
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::node::record::{Intent, OpenOperation};
+use crate::node::home::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Epoch;
 

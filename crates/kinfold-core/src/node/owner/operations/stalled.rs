@@ -5,7 +5,7 @@ use crate::limits::{
     CHALLENGE_EVERY_S, DEVICE_PROPOSALS_MAX, GRACE_S, NEWCOMER_AHEAD_S, SEAL_CHALLENGES_MAX,
 };
 use crate::node::Owner;
-use crate::node::record::{Intent, OpenOperation};
+use crate::node::home::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Circle;
 use crate::{Result, SeatKey};

@@ -1,0 +1,159 @@
+//! What a device notes about its challenges, to tell what the answers and the silences mean.
+
+use super::health::proof_slot;
+use super::home::record::{Moment, Setting};
+use super::{DAY_S, Home, Node};
+use crate::journal::Journal;
+use crate::limits::GRACE_S;
+use crate::rows::{RowKey, Table};
+use crate::statement::{Kind, Slot};
+use crate::{Result, SeatKey};
+
+/// A guardian that leaves challenges unanswered for longer than this counts as silent.
+const ANSWER_WITHIN_S: u64 = 7 * DAY_S;
+
+impl Home {
+    /// Notes the challenge that is about to be made, and starts the clock of each guardian that has
+    /// met all earlier ones.
+    pub(in crate::node) fn expect_answers(&mut self, journal: &Journal, now: Moment) -> Result<()> {
+        let last = self.setting(journal)?;
+        let (mut unanswered, mut reported) = (Vec::new(), Vec::new());
+        for seat in journal.epoch.circle.guardians.iter().map(|seat| seat.key) {
+            let unanswered_s = self.unanswered_s(journal, seat)?;
+            unanswered.push((seat, now.steady_s.saturating_sub(unanswered_s)));
+            if self.is_reported_lost(journal, seat)? {
+                let since_s = last.as_ref().and_then(|last| time_of(&last.reported, seat));
+                reported.push((seat, since_s.unwrap_or(now.steady_s)));
+            }
+        }
+        let last = last.filter(|last| self.now.boot.continues(last.boot));
+        let first_s = last.map_or(now.steady_s, |last| last.first_s);
+        let setting = Setting {
+            dealt: journal.epoch.dealt,
+            boot: self.now.boot,
+            first_s,
+            reported,
+            unanswered,
+        };
+        self.keeper.record_mut(journal.id)?.device.setting = Some(setting);
+        Ok(())
+    }
+
+    /// Forgets the challenges that this phone made before it was last removed.
+    pub(in crate::node) fn expect_no_answers(&mut self, journal: &Journal) -> Result<()> {
+        if let Some(setting) = &mut self.keeper.record_mut(journal.id)?.device.setting {
+            setting.unanswered.clear();
+        }
+        Ok(())
+    }
+
+    /// Whether answers to the last challenge can no longer show that a recovery would work.
+    pub(in crate::node) fn needs_challenge(&mut self, journal: &Journal) -> Result<bool> {
+        let challenged = self.keeper.record(journal.id)?.device.challenged;
+        Ok(self.is_void(journal)? || !self.knows_age_of(journal, challenged)?)
+    }
+
+    /// Whether the challenge made `at` is from this run of the machine. No clock can be trusted to
+    /// say for how long the machine was off.
+    pub(in crate::node) fn knows_age_of(&self, journal: &Journal, at: Moment) -> Result<bool> {
+        let last = self.setting(journal)?;
+        Ok(last.is_some_and(|it| self.now.boot.continues(it.boot) && it.first_s <= at.steady_s))
+    }
+
+    /// For how long a guardian has left challenges unanswered that it could have met.
+    fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<u64> {
+        let challenged = self.keeper.record(journal.id)?.device.challenged;
+        let unanswered = match self.setting(journal)? {
+            Some(last) => last.unanswered,
+            None => self.unanswered_before_upgrade(journal)?,
+        };
+        let has_met = self.proved(journal, seat)? == Some(challenged);
+        let Some(since_s) = time_of(&unanswered, seat).filter(|_| !has_met) else { return Ok(0) };
+        let until_s = if self.is_void(journal)? { challenged.steady_s } else { self.steady_s() };
+        Ok(until_s.saturating_sub(since_s))
+    }
+
+    /// What 0.6.0 kept in a row. Answers to a challenge of 0.5.0 cannot be checked, so the row counts only
+    /// if some guardian has met the last one.
+    fn unanswered_before_upgrade(&mut self, journal: &Journal) -> Result<Vec<(SeatKey, u64)>> {
+        let device = &self.keeper.record(journal.id)?.device;
+        let counts = device.proved.iter().any(|(_, at)| *at == device.challenged);
+        let row = self.rows.get(&RowKey::new(0, Table::Unanswered))?;
+        Ok(row.filter(|_| counts).unwrap_or_default())
+    }
+
+    /// Whether the last challenge was made from another seat, or for the shares of another deal.
+    fn is_void(&mut self, journal: &Journal) -> Result<bool> {
+        let Some(device) = self.device(journal) else { return Ok(true) };
+        let slot = Slot::new(0, Kind::Challenge, device.seat.key, 0);
+        let last = self.setting(journal)?;
+        Ok(journal.item(&mut self.rows, slot)?.is_none()
+            || last.is_some_and(|last| last.dealt != journal.epoch.dealt))
+    }
+
+    fn setting(&self, journal: &Journal) -> Result<Option<Setting>> {
+        Ok(self.keeper.record(journal.id)?.device.setting.clone())
+    }
+
+    fn is_reported_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        Ok(journal.item(&mut self.rows, report_slot(seat))?.is_some())
+    }
+}
+
+impl Node {
+    /// Counts no proof so far as fresh. The reports that void proofs are only in the data folder,
+    /// which can be put back.
+    pub(in crate::node) fn outdate_proofs(&mut self, journal: &Journal) -> Result<()> {
+        let device = &mut self.home.keeper.record_mut(journal.id)?.device;
+        if let Some(setting) = &mut device.setting {
+            setting.first_s = device.challenged.steady_s.saturating_add(1);
+        }
+        Ok(())
+    }
+
+    /// Whether a vault has said that `seat` is lost, and no other has lately shown that it is not.
+    /// A copy of a vault makes that report, and the original may go on.
+    pub(super) fn is_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        if !self.home.is_reported_lost(journal, seat)? {
+            return Ok(false);
+        }
+        let last = self.home.setting(journal)?;
+        let since_s = last.and_then(|last| time_of(&last.reported, seat));
+        let proved = self.home.proved(journal, seat)?.zip(since_s);
+        Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
+            || self.unreported_version(journal, seat)?.is_none()
+            || self.is_silent(journal, seat)?)
+    }
+
+    /// The version for a report that `seat` is lost, unless there is one since its last proof. A
+    /// report takes that proof's version, so a vault that is lost after a copy's report says so anew.
+    pub(in crate::node) fn unreported_version(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<Option<u64>> {
+        let mut version = 0;
+        for device in &journal.epoch.devices {
+            let proof = journal.item(&mut self.home.rows, proof_slot(seat, device.seat.key))?;
+            version = version.max(proof.map_or(0, |proof| proof.version));
+        }
+        let report = journal.item(&mut self.home.rows, report_slot(seat))?;
+        Ok(report.is_none_or(|report| report.version < version).then_some(version))
+    }
+
+    /// Only a device challenges, so only a device can tell.
+    pub(super) fn is_silent(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        let is_old = |at: Moment| self.home.steady_s().saturating_sub(at.steady_s) > GRACE_S;
+        Ok(self.home.device(journal).is_some()
+            && (self.home.proved(journal, seat)?.is_some_and(is_old)
+                || self.home.unanswered_s(journal, seat)? > ANSWER_WITHIN_S))
+    }
+}
+
+fn report_slot(seat: SeatKey) -> Slot {
+    Slot::new(0, Kind::SeatLost, seat, 0)
+}
+
+fn time_of(times: &[(SeatKey, u64)], seat: SeatKey) -> Option<u64> {
+    times.iter().find(|(of, _)| *of == seat).map(|(_, time_s)| *time_s)
+}

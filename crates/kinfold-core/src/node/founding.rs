@@ -1,0 +1,111 @@
+//! Making an identity: the draft, then the genesis.
+
+use zeroize::Zeroizing;
+
+use super::Node;
+use super::home::record::Record;
+use super::home::shares::{Label, derive_key};
+use crate::cards::CardKey;
+use crate::chain::Beginning;
+use crate::crypto::{DataKey, Signature};
+use crate::journal::{Journal, Verdict};
+use crate::roster::Genesis;
+use crate::statement::{Kind, Section};
+use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, Role, SeatKey};
+
+impl Node {
+    /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
+    pub fn create_identity(&mut self) -> Result<JournalId> {
+        self.home.check_not_moving()?;
+        self.check_not_restored()?;
+        self.check_free(None)?;
+        let founding = self.home.keeper.new_secret(&mut self.home.rng);
+        let id = JournalId::of(founding);
+        let mut record = Record::new(Role::Device);
+        (record.founding, record.device.ready) = (Some(founding), true);
+        record.owner.clone_from(&self.home.config.name);
+        record.card_key = Some(CardKey::of(&self.first_data_key(founding)?));
+        self.add_record(id, record)?;
+        self.new_seat(id)?;
+        self.become_own(id)?;
+        self.with(id, Self::redraft)?;
+        Ok(id)
+    }
+
+    /// Signs the genesis and deals the threshold key. `devices` are the owner's other devices.
+    pub fn found(&mut self, devices: &[PeerKey], holders: &Holders) -> Result<IdentityId> {
+        self.with(self.home.own()?, |node, journal| {
+            let record = node.home.keeper.record(journal.id)?;
+            let (Some(founding_key), Some(device)) = (record.founding, node.home.device(journal))
+            else {
+                return Err(Error::Refused(
+                    "this identity is already founded, or this phone is not its founder".into(),
+                ));
+            };
+            let mut seats = vec![node.seat(journal.id, device.seat.key)?];
+            for phone in devices {
+                seats.push(node.acceptance(journal, *phone, Role::Device)?.seat);
+            }
+            let circle = node.circle(journal, holders)?;
+            circle.check(seats.iter()).map_err(Error::Invalid)?;
+            let (deal, secret) =
+                node.owner().deal(journal, &circle)?.ok_or(Error::Busy(Busy::Keys))?;
+            let mut genesis =
+                Genesis { founding_key, devices: seats, circle, deal, signature: Signature::NONE };
+            let identity = genesis.identity();
+            genesis.signature = node.home.keeper.secret(founding_key)?.sign(&Hash(identity.0));
+            let beginning = Beginning::Genesis(genesis);
+            if journal.offer_beginning(&mut node.home.rows, 0, &beginning, || 0)? != Verdict::Stored
+            {
+                return Err(Error::Invalid("the genesis does not check".into()));
+            }
+            for label in [Label::Wrap(0), Label::Data(0)] {
+                let key = derive_key(
+                    &secret.sign(label.namespace(), &node.home.key_message(journal, label)?),
+                );
+                node.owner().keep_key(journal, label, &key)?;
+            }
+            let record = node.home.keeper.record_mut(journal.id)?;
+            (record.founding, record.device.wants_challenge) = (None, true);
+            (record.identity, record.genesis) = (Some(identity), Some(Box::new(beginning)));
+            node.net.note_founded(&mut node.home, journal.id)?;
+            Ok(identity)
+        })
+    }
+
+    /// Gives a draft its rows and its first key, when it is new or its data folder was lost. Also
+    /// puts back a genesis that no other phone may have yet.
+    pub(in crate::node) fn redraft(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.home.keeper.record(journal.id)?;
+        if let Some(genesis) = record.genesis.as_ref().filter(|_| journal.root.chain == 0) {
+            journal
+                .offer_beginning(&mut self.home.rows, 0, genesis, || self.home.totals.allocate())?;
+        }
+        let founders = record.seats.first().copied().zip(record.founding);
+        if let Some((founder, founding)) = founders.filter(|_| journal.root.number == 0) {
+            let founder = self.seat(journal.id, founder)?;
+            journal.draft(&mut self.home.rows, self.home.totals.allocate(), &founder)?;
+            let key = self.first_data_key(founding)?;
+            self.owner().keep_data_key(journal, 0, &key)?;
+        }
+        Ok(())
+    }
+
+    /// Lets the vault forget the genesis once a quorum of guardians has answered it.
+    pub(in crate::node) fn forget_spread_genesis(&mut self, journal: &Journal) -> Result<()> {
+        if self.home.keeper.record(journal.id).is_ok_and(|record| record.genesis.is_some()) {
+            let items = journal.items(&mut self.home.rows, Section::of(0))?;
+            let shares = items.iter().filter(|item| item.slot.kind == Kind::KeyShares).count();
+            if journal.root.chain > 1 || shares >= journal.epoch.quorum().max(1) {
+                self.home.keeper.record_mut(journal.id)?.genesis = None;
+            }
+        }
+        Ok(())
+    }
+
+    /// It comes from the founding key, so the card key in a draft's invitations outlasts its folder.
+    fn first_data_key(&self, founding: SeatKey) -> Result<DataKey> {
+        let seed = Zeroizing::new(self.home.keeper.secret(founding)?.to_bytes());
+        Ok(DataKey::derive("kinfold 1 first data key", &*seed))
+    }
+}

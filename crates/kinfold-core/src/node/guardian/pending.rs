@@ -1,0 +1,81 @@
+//! How a guardian that waits for an unmetered link to get its copy back learns that a save needs it.
+//!
+//! Nearly every wake sees a pending save, which the other guardians acknowledge when they next wake.
+//! One that is still pending a day later lacks a quorum without this guardian.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::journal::Journal;
+use crate::limits::HEADS_MAX;
+use crate::node::{Guardian, Home};
+use crate::rows::{RowKey, Table};
+use crate::{LogId, Result};
+
+const PATIENCE_S: u64 = 24 * 3600;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Pending {
+    /// For each log, the first position that was last said to be pending, and when that has lasted.
+    logs: BTreeMap<LogId, (u64, u64)>,
+    is_overdue: bool,
+}
+
+impl Guardian<'_> {
+    /// Notes that a peer has just called the saves from these `positions` on pending.
+    pub(in crate::node) fn note_pending(
+        &mut self,
+        journal: &Journal,
+        positions: &[(LogId, u64)],
+    ) -> Result<()> {
+        let record = self.home.keeper.record(journal.id)?;
+        if positions.is_empty()
+            || !record.behind
+            || record.guardian_in(&journal.epoch.circle).is_none()
+        {
+            return Ok(());
+        }
+        let row = row(journal);
+        let mut pending = self.home.rows.get::<Pending>(&row)?.unwrap_or_default();
+        let before = (pending.logs.clone(), pending.is_overdue);
+        pending.logs.retain(|log, _| journal.epoch.has_device(log.seat));
+        for &(log, seq) in positions {
+            match pending.logs.get(&log) {
+                // A mailbox that has missed some receipts says a lower position.
+                Some(&(known, _)) if known > seq => {}
+                Some(&(known, due_s)) if known == seq => {
+                    pending.is_overdue |= self.net.has_waited(self.home, journal.id, due_s);
+                }
+                None if pending.logs.len() >= HEADS_MAX => {}
+                _ => _ = pending.logs.insert(log, (seq, self.home.end_of_wait(PATIENCE_S))),
+            }
+        }
+        if (&pending.logs, pending.is_overdue) != (&before.0, before.1) {
+            self.home.keeper.keep_clock();
+            self.home.due.insert(journal.id);
+            self.home.rows.put(&row, &pending)?;
+        }
+        Ok(())
+    }
+
+    /// Call it when the phone has caught up.
+    pub(in crate::node) fn forget_pending(&mut self, journal: &Journal) -> Result<()> {
+        let row = row(journal);
+        if self.home.rows.get::<Pending>(&row)?.is_some() {
+            self.home.rows.delete(&row)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Home {
+    pub(super) fn has_overdue_save(&mut self, journal: &Journal) -> Result<bool> {
+        Ok(self.rows.get::<Pending>(&row(journal))?.is_some_and(|it| it.is_overdue))
+    }
+}
+
+fn row(journal: &Journal) -> RowKey {
+    journal.key(Table::Yeses).bytes(b"pending")
+}

@@ -1,0 +1,167 @@
+//! What a guardian says across epochs: its answers to requests, its take-over and its share.
+
+use crate::journal::Journal;
+use crate::limits::MAILBOX_PATIENCE_S;
+use crate::node::Guardian;
+use crate::node::questions::UNTIMED;
+use crate::proposal::Motion;
+use crate::statement::{Body, Stance};
+use crate::{Answer, Hash, JournalId, Request, Result};
+
+impl Guardian<'_> {
+    /// Publishes this guardian's stance if it has changed.
+    pub(super) fn publish_stance(&mut self, journal: &mut Journal) -> Result<()> {
+        let (id, dealt, generation) = (journal.id, journal.epoch.dealt, journal.epoch.generation);
+        let Some(me) = self.home.keeper.record(id)?.guardian_in(&journal.epoch.circle) else {
+            return Ok(());
+        };
+        self.age_requests(journal)?;
+        if journal.root.local.checked.is_none_or(|(checked, _)| checked != dealt) {
+            let deal = self.home.deal_at(journal, dealt)?;
+            let good = self
+                .home
+                .open_share(id, &deal, me)
+                .is_some_and(|share| deal.group.check_share(me.0, &share));
+            journal.root.local.checked = Some((dealt, good));
+            journal.dirty = true;
+        }
+        if self.home.keeper.record(id)?.guardian.taken_over < dealt
+            && !self.home.lacks_handovers(journal)?
+        {
+            self.take_over_deal(journal)?;
+        }
+
+        let resigned_until_s = self.notice_to_publish(journal, me.1)?;
+        let guardian = &self.home.keeper.record(id)?.guardian;
+        let current =
+            guardian.requests.iter().filter(|(request, _)| request.generation <= generation);
+        let said = |answer: &Answer| match answer {
+            Answer::Approved => Some(true),
+            Answer::Declined => Some(false),
+            Answer::Open | Answer::Waiting(_) => None,
+        };
+        let stance = Stance {
+            taken_over: guardian.taken_over,
+            requests: current.map(|(request, answer)| (request.clone(), said(answer))).collect(),
+            bad_share: journal.root.local.checked == Some((dealt, false)),
+            resigned_until_s,
+        };
+        if guardian.stance.is_some() || stance != Stance::default() {
+            let hash = Some(Hash::of("kinfold 1 stance", &(me.1, &stance)));
+            if hash != guardian.stance {
+                let is_open = stance.requests.iter().any(|(_, said)| said.is_none());
+                self.home.say(journal, me.1, 0, Body::Stance(stance))?;
+                self.home.keeper.record_mut(id)?.guardian.stance = hash;
+                if is_open && journal.epoch.circle.wait_s > 0 {
+                    self.speak_up(id)?;
+                }
+            }
+        }
+        self.time_yeses(journal)
+    }
+
+    /// Notes news for the owner, for which neither an earlier answer nor earlier patience counts.
+    pub(in crate::node) fn speak_up(&mut self, id: JournalId) -> Result<()> {
+        if self.home.keeper.record(id)?.guardian.unheard_until_s.is_some() {
+            let until_s = self.home.end_of_wait(MAILBOX_PATIENCE_S);
+            self.home.keeper.record_mut(id)?.guardian.unheard_until_s = Some(until_s);
+        }
+        self.net.hear_afresh(self.home, id);
+        Ok(())
+    }
+
+    /// Whether a peer has answered through which this guardian's news reaches the owner. A spare or a
+    /// relay of its own app will do only after some patience, so that lost mailboxes stop nothing.
+    pub(super) fn is_heard(&mut self, id: JournalId) -> Result<bool> {
+        if !self.net.has_fetched(id) {
+            return Ok(false);
+        }
+        let before = self.home.keeper.record(id)?.guardian.unheard_until_s;
+        let until_s = before.unwrap_or(self.home.end_of_wait(MAILBOX_PATIENCE_S));
+        let unheard = (!self.net.has_heard_shared_peer(self.home, id)).then_some(until_s);
+        if unheard != before {
+            self.home.keeper.record_mut(id)?.guardian.unheard_until_s = unheard;
+        }
+        Ok(unheard.is_none()
+            || (self.net.has_waited(self.home, id, until_s) && self.net.has_fetched(id)))
+    }
+
+    /// Starts the wait of each yes, once it is heard after the stance that names its request.
+    fn time_yeses(&mut self, journal: &Journal) -> Result<()> {
+        let is_untimed = |(request, answer): &(Request, Answer)| {
+            *answer == Answer::Waiting(UNTIMED) && request.generation <= journal.epoch.generation
+        };
+        if (journal.epoch.circle.wait_s > 0 && self.is_heard(journal.id)?)
+            && self.home.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed)
+        {
+            let timed = self.home.timed_yes(journal);
+            let requests = self.home.keeper.record_mut(journal.id)?.guardian.requests.iter_mut();
+            requests.filter(|asked| is_untimed(asked)).for_each(|(_, answer)| *answer = timed);
+            self.home.due.insert(journal.id);
+        }
+        Ok(())
+    }
+
+    /// Takes over from the last guardian change's leavers, if it holds all that it needs to.
+    fn take_over_deal(&mut self, journal: &Journal) -> Result<()> {
+        let Some(closings) =
+            self.net.closings_to_take_over(self.home, journal, journal.epoch.number)?
+        else {
+            let is_awaited =
+                journal.taken_over_count(&mut self.home.rows)? < journal.epoch.quorum();
+            return if is_awaited { self.net.fetch_closed(self.home, journal) } else { Ok(()) };
+        };
+        // The leavers drop their copies on the strength of this, so it binds like a receipt. It
+        // may still owe a closing, for which its earlier receipts go on binding.
+        let guardian = &self.home.keeper.record(journal.id)?.guardian;
+        let owed = guardian.next_closing.min(journal.epoch.number);
+        let owed = journal.epoch_at(&mut self.home.rows, owed)?;
+        if let Some(held) =
+            journal.heads_to_close(&mut self.home.rows, &owed, &closings, &guardian.held)?
+        {
+            let guardian = &mut self.home.keeper.record_mut(journal.id)?.guardian;
+            (guardian.taken_over, guardian.held) = (journal.epoch.dealt, held);
+        }
+        Ok(())
+    }
+
+    /// Forgets the requests of past generations, and releases each yes whose wait is over.
+    ///
+    /// It keeps its yes to the recovery that began this generation. Its stance may reach a replica
+    /// that never gets that commit, and whose guardians must then agree on it again (R12).
+    fn age_requests(&mut self, journal: &Journal) -> Result<()> {
+        let (generation, mut won) = (journal.epoch.generation, None);
+        let latest_s = self.home.end_of_wait(journal.epoch.circle.wait_s);
+        let mut requests = self.home.keeper.record(journal.id)?.guardian.requests.clone();
+        if requests.iter().any(|(request, _)| request.generation < generation)
+            && generation != journal.epoch.dealt
+            && let Motion::Recover(request) =
+                journal.winner(&mut self.home.rows, generation - 1)?.motion
+        {
+            won = Some((request, Answer::Approved));
+        }
+        requests.retain(|asked| asked.0.generation >= generation || Some(asked) == won.as_ref());
+        for (request, answer) in &mut requests {
+            match *answer {
+                // Nobody can see it yet, and the roster that sets its wait has yet to come.
+                Answer::Waiting(_) | Answer::Approved if request.generation > generation => {
+                    *answer = Answer::Waiting(UNTIMED);
+                }
+                Answer::Waiting(UNTIMED) if journal.epoch.circle.wait_s == 0 => {
+                    *answer = Answer::Approved;
+                }
+                Answer::Waiting(UNTIMED) => {}
+                Answer::Waiting(until_s) if self.net.has_waited(self.home, journal.id, until_s) => {
+                    *answer = Answer::Approved;
+                }
+                // 0.5.0 may have timed it by a wall clock that was far ahead.
+                Answer::Waiting(until_s) => *answer = Answer::Waiting(until_s.min(latest_s)),
+                _ => {}
+            }
+        }
+        if requests != self.home.keeper.record(journal.id)?.guardian.requests {
+            self.home.keeper.record_mut(journal.id)?.guardian.requests = requests;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,213 @@
+//! Counting the waits of compactions and deletions (R17, R18).
+//!
+//! Each phone counts by its own steady time. Guardians also say how much they have left, and nobody
+//! waits longer than a quorum of them says. So a new guardian, or one that has lost its data
+//! folder, does not start again, and devices know when to propose the release.
+
+use crate::journal::{Journal, Poll, Waiting};
+use crate::limits::{COMPACTIONS_MAX, GRACE_S, MAILBOX_PATIENCE_S};
+use crate::node::net::Net;
+use crate::node::{Guardian, Home};
+use crate::proposal::{Change, Proposal};
+use crate::rows::Table;
+use crate::statement::{Body, Kind, Section, Slot};
+use crate::{Answer, Hash, Result, SeatKey};
+
+/// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
+const STALE_S: u64 = 3600;
+
+impl Net {
+    /// Starts the waits that are new, and shortens each to what a quorum has left.
+    pub(in crate::node) fn time_compactions(
+        &mut self,
+        home: &mut Home,
+        journal: &mut Journal,
+    ) -> Result<()> {
+        let (phone, compactions) =
+            (Hash(home.keeper.phone().public()).short(), &mut journal.root.compactions);
+        if compactions.timed_by.replace(phone).is_some_and(|other| other != phone) {
+            compactions.plan = Default::default();
+            for waiting in &mut compactions.waiting {
+                *waiting = Waiting {
+                    since: waiting.since,
+                    deletes: waiting.deletes,
+                    ..Waiting::new(waiting.epoch, waiting.unasked)
+                };
+            }
+            journal.dirty = true;
+        }
+        let items = journal.root.recent.iter().filter(|item| item.slot.kind == Kind::Waits);
+        let heard = items.fold(0u64, |sum, item| sum.wrapping_add(item.id));
+        let is_news = journal.root.compactions.waiting.iter().any(|waiting| waiting.heard != heard);
+        let said =
+            is_news.then(|| journal.statements(&mut home.rows, Section::STANDING, Kind::Waits));
+        let (said, quorum) = (said.transpose()?, journal.epoch.quorum());
+        for waiting in &mut journal.root.compactions.waiting {
+            journal.dirty |= waiting.owed_s > 0 || is_news;
+            waiting.start(home.end_of_wait(0));
+            if let Some(said) = &said {
+                waiting.hear(said.iter().map(|said| &said.body), quorum, home.end_of_wait(0));
+                waiting.heard = heard;
+            }
+            self.has_waited(home, journal.id, waiting.until_s);
+        }
+        Ok(())
+    }
+}
+
+impl Guardian<'_> {
+    /// Says what this guardian has left to wait: when a wait ends or grows, and for newcomers.
+    pub(super) fn publish_waits(&mut self, journal: &mut Journal) -> Result<()> {
+        self.net.time_compactions(self.home, journal)?;
+        // It starts to count as soon as a yes is final.
+        self.awaits_recovery(journal)?;
+        let me = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
+        let (now_s, epoch, dealt) =
+            (self.home.steady_s(), journal.epoch.number, journal.epoch.dealt);
+        let is_news = |waiting: &Waiting| {
+            let (said_in, was_over) = waiting.said.unwrap_or((waiting.epoch, false));
+            said_in < waiting.since.max(dealt) || was_over != (waiting.left_s(now_s) == 0)
+        };
+        let Some((_, seat)) = me else { return Ok(()) };
+        self.home.publish_dates(journal, seat)?;
+        if !journal.root.compactions.waiting.iter().any(is_news)
+            && !self.must_hand_on(journal, seat)?
+        {
+            return Ok(());
+        }
+        let mut left_s = Vec::new();
+        for waiting in &mut journal.root.compactions.waiting {
+            waiting.said = Some((epoch, waiting.left_s(now_s) == 0));
+            left_s.push((waiting.epoch, waiting.left_s(now_s)));
+        }
+        left_s.truncate(COMPACTIONS_MAX);
+        self.home.say(journal, seat, 0, Body::Waits { epoch, left_s })?;
+        Ok(())
+    }
+
+    /// Whether a guardian change is proposed, and what this guardian last said is out of date. It may
+    /// have no seat to speak from afterwards.
+    fn must_hand_on(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        let waiting = &journal.root.compactions.waiting;
+        let is_deal = |it: &Proposal| matches!(it.change(), Some(Change::Deal { .. }));
+        if waiting.is_empty() || !journal.poll(&mut self.home.rows)?.proposals.values().any(is_deal)
+        {
+            return Ok(false);
+        }
+        let said = journal.statement(&mut self.home.rows, Slot::new(0, Kind::Waits, seat, 0))?;
+        let Some(Body::Waits { left_s: said, .. }) = said.map(|it| it.body) else {
+            return Ok(true);
+        };
+        Ok(waiting.iter().take(COMPACTIONS_MAX).any(|it| {
+            let most_s = it.left_s(self.home.steady_s()) + STALE_S;
+            !said.iter().any(|(epoch, left_s)| *epoch == it.epoch && *left_s < most_s)
+        }))
+    }
+
+    /// Whether this guardian holds back its approval of `change` for the sake of R17 or R18.
+    pub(super) fn holds_back(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        change: &Change,
+    ) -> Result<bool> {
+        if let Change::Compact(compaction) = change {
+            // Devices can check it only once they have its heads.
+            return Ok(compaction.is_unasked()
+                && !journal.has_settled_heads_of(&mut self.home.rows, compaction)?);
+        }
+        let waiting = &journal.root.compactions.waiting;
+        let ends = |it: &&Waiting| {
+            change.released().contains(&it.epoch) || (it.deletes && *change == Change::End)
+        };
+        let mut ended = waiting.iter().filter(ends).peekable();
+        if ended.peek().is_none() {
+            return Ok(false);
+        }
+        if ended.clone().any(|it| it.left_s(self.home.steady_s()) > 0) {
+            return Ok(true);
+        }
+        let over_s = ended.clone().map(|it| it.until_s);
+        let (first_s, last_s) = (over_s.clone().min().unwrap_or(0), over_s.max().unwrap_or(0));
+        if self.awaits_unheard_mailbox(journal, first_s, last_s)?
+            || self.net.has_former_mailbox(self.home, journal)?
+        {
+            return Ok(true);
+        }
+        // An objection stands across epochs, so a thief cannot outrun it by rotating.
+        let opposition = journal.opposition(&mut self.home.rows)?;
+        // Nor must a removal come too late, or a recovery that it has said yes to.
+        let cancels =
+            |change: &Change| matches!(change, Change::CancelCompactions | Change::RemoveDevice(_));
+        Ok(ended.any(|it| opposition.holds_back(it))
+            || poll.proposals.values().filter_map(Proposal::change).any(cancels)
+            || self.awaits_recovery(journal)?
+            // Any of those waits may have ended just now.
+            || !self.net.has_fetched_whole(self.home, journal))
+    }
+
+    /// Whether the waits that were over from `first_s` to `last_s` go on, because a cancel may lie in just
+    /// the mailbox that has not answered. Its days begin only when it is first missed, however late this phone wakes.
+    fn awaits_unheard_mailbox(
+        &mut self,
+        journal: &Journal,
+        first_s: u64,
+        last_s: u64,
+    ) -> Result<bool> {
+        let (row, phone) = (journal.key(Table::Missed), Hash(self.home.keeper.phone().public()));
+        let missed = self.home.rows.get::<(Hash, u64)>(&row)?;
+        if self.net.has_heard_each_mailbox(self.home, journal.id) {
+            return missed.map_or(Ok(()), |_| self.home.rows.delete(&row)).map(|()| false);
+        }
+        let now_s = self.home.steady_s();
+        let missed_s = match missed {
+            // Steady time is one phone's own.
+            Some((by, at_s)) if by == phone && (first_s..=now_s).contains(&at_s) => at_s,
+            // It may be this phone that is out of reach.
+            _ if !self.net.has_fetched(journal.id) => return Ok(true),
+            _ => self.home.rows.put(&row, &(phone, now_s)).map(|()| now_s)?,
+        };
+        Ok(!self.net.has_waited(
+            self.home,
+            journal.id,
+            last_s.max(missed_s + 1) + MAILBOX_PATIENCE_S,
+        ))
+    }
+
+    /// Whether a yes of this guardian's to a recovery is held back, or became final in the last 30
+    /// days. One that is older may be to a request that was given up, and cannot be withdrawn.
+    fn awaits_recovery(&mut self, journal: &Journal) -> Result<bool> {
+        let requests = self.home.keeper.record(journal.id)?.guardian.requests.iter();
+        let open = requests.filter(|(request, _)| request.generation >= journal.epoch.generation);
+        if open.clone().any(|(_, answer)| matches!(answer, Answer::Waiting(_))) {
+            return Ok(true);
+        }
+        let yeses = open.filter(|(_, answer)| *answer == Answer::Approved);
+        let yeses = Vec::from_iter(yeses.map(|(request, _)| request.id()));
+        if yeses.is_empty() {
+            return Ok(false);
+        }
+        // Steady time is one phone's own. If the row is lost, the 30 days begin again.
+        let yeses = Hash::of("kinfold 1 yeses", &(self.home.keeper.phone().public(), yeses));
+        let row = journal.key(Table::Yeses);
+        let until_s = match self.home.rows.get::<(Hash, u64)>(&row)? {
+            Some((timed, until_s)) if timed == yeses => until_s,
+            _ => {
+                let until_s = self.home.end_of_wait(GRACE_S);
+                self.home.rows.put(&row, &(yeses, until_s))?;
+                until_s
+            }
+        };
+        Ok(!self.net.has_waited(self.home, journal.id, until_s))
+    }
+}
+
+impl Home {
+    /// Whether the chain has room for `change`, which needs no yes. Whatever ends a wait always fits,
+    /// since each wait took room or yeses to begin.
+    pub(in crate::node) fn has_room_for(&self, journal: &Journal, change: &Change) -> bool {
+        let ends = matches!(change, Change::End | Change::CancelCompactions);
+        (ends && !journal.root.compactions.waiting.is_empty())
+            || self.quota().may_approve_unasked(journal, &self.rows)
+    }
+}

@@ -1,0 +1,585 @@
+//! Keeping the vault and the store in step: data first, then the vault, then the network (R13).
+//!
+//! Each change to the vault goes into the store's own commit first, under a stamp that names the
+//! vault's stamp before it. So a node that opens can tell a crash between the two writes, which it
+//! completes, from an old data folder or an old vault.
+
+mod eras;
+mod landmarks;
+pub(in crate::node) mod moving;
+
+use std::collections::BTreeMap;
+
+use postcard::take_from_bytes;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use zeroize::{Zeroize, Zeroizing};
+
+use self::eras::Reached;
+pub(in crate::node) use self::landmarks::Landmarks;
+pub(in crate::node) use self::moving::{Asking, Moving, Opened};
+use super::record::{Grounds, Own, Record};
+use super::seal_keys::Given;
+use crate::clock::Clock;
+use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
+use crate::ids::{decode, encode, encode_into};
+use crate::node::DAY_S;
+use crate::node::upgrade::{contents_2, contents_3};
+use crate::rows::{Dirty, RowKey, Rows, Table};
+use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Time, Vault, VaultContents};
+
+/// The version of the vault's contents.
+const VAULT_VERSION: u32 = 4;
+/// On how many days a phone with a stale vault asks for the seats that it has forgotten.
+const SEARCH_DAYS: u8 = 30;
+/// Earlier releases did not note what a change signed. It is taken to be this many statements.
+const OLD_CHANGE_STATEMENTS: u64 = 8;
+
+/// The vault in memory.
+pub(in crate::node) struct Keeper {
+    vault: Box<dyn Vault>,
+    unbound: Unbound,
+    bound: Bound,
+    /// `bound` as the vault holds it.
+    stored: Vec<u8>,
+    /// Each record that has not changed since it was last encoded, with its id. Most writes change one.
+    encoded: BTreeMap<JournalId, Vec<u8>>,
+    /// The records that wait for a commit, each with its version before the change.
+    changed: BTreeMap<JournalId, u64>,
+    /// The stamp that the vault had when it was read.
+    stamp_loaded: Stamp,
+    /// What the store and this opening have seen of other eras. Each change hands it on.
+    reached: Reached,
+    own_changed: bool,
+    /// The phone's own journal as of the last commit.
+    own_named: Option<JournalId>,
+    /// The next change names the own journal, even if there is none.
+    must_name_own: bool,
+    /// The store's copy of the last change is still that of an earlier release.
+    has_old_binding: bool,
+    /// The store had no copy of its last change when it was opened.
+    had_no_binding: bool,
+    unbound_changed: bool,
+    /// The clock as the vault holds it, and whether it waits for the vault's next write.
+    clock_stored: Clock,
+    clock_changed: bool,
+    is_spent: bool,
+}
+
+/// What is left of a search. It counts days with an answer, so no sleep or wrong clock ends it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(in crate::node) struct Search {
+    pub days_left: u8,
+    pub answered_day: u64,
+}
+
+/// How the store and the vault stand to each other.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::node) enum Standing {
+    InStep,
+    StoreBehind,
+    VaultStale,
+    /// An earlier release went further with this vault or a copy of it, but with its seats lost.
+    /// It counted a copy's changes on from the original's, so that alone proves nothing.
+    StoreWithoutSeats,
+}
+
+/// What a store's last change signed in one journal: the seats, and their last version before it.
+/// If the store is behind, nothing shows whether that change ever reached the vault.
+pub(in crate::node) type Doubt = (Vec<SeatKey>, u64);
+type Doubts = BTreeMap<JournalId, Doubt>;
+
+/// What the store has no copy of: the secrets, and what is true of the phone whatever its store.
+#[derive(Serialize, Deserialize)]
+pub(in crate::node) struct Unbound {
+    pub phone: SigningSecret,
+    /// Encrypts the data keys in the store, which may be backed up.
+    pub local: DataKey,
+    pub seats: BTreeMap<SeatKey, SigningSecret>,
+    /// The seal keys that it has given as a guardian, oldest first.
+    pub seal_keys: BTreeMap<JournalId, Vec<Given>>,
+    pub repair: OldRepair,
+    pub search: Search,
+    /// `None` until it is first set.
+    pub clock: Option<Clock>,
+    pub moving: Moving,
+    /// The move requests that it has given up. A parcel may have been sealed to any of them.
+    pub withdrawn: Vec<Asking>,
+    pub landmarks: BTreeMap<JournalId, Landmarks>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::node) struct Bound {
+    pub stamp: Stamp,
+    pub records: BTreeMap<JournalId, Record>,
+    pub own: Own,
+    /// Left out of a [`Binding`], since they can be large and the store has them anyway.
+    pub grounds: BTreeMap<JournalId, Grounds>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct Stamp {
+    count: u64,
+    nonce: u64,
+}
+
+/// The records that one change replaced, and all of [`Own`].
+#[derive(Deserialize)]
+pub(in crate::node) struct Parts {
+    records: Vec<(JournalId, Record)>,
+    own: Own,
+    /// For each of those records, its version before the change.
+    versions: Vec<u64>,
+    reached: Reached,
+}
+
+/// One change to [`Bound`], as the store has it.
+pub(in crate::node) struct Binding {
+    pub before: Stamp,
+    pub after: Stamp,
+    /// `None` if another vault wrote them.
+    pub parts: Option<Parts>,
+}
+
+/// How far 0.5.0 came with its last repair. It cut out damaged rows before it noted which were gone.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) enum OldRepair {
+    Never,
+    Begun,
+    Ended,
+}
+
+impl Parts {
+    pub(in crate::node) fn of_earlier_release(
+        records: Vec<(JournalId, impl Into<Record>)>,
+        own: impl Into<Own>,
+    ) -> Self {
+        let records: Vec<(_, Record)> =
+            records.into_iter().map(|(id, record)| (id, record.into())).collect();
+        // A closing before the last one is of an epoch that has a commit, which must not be lost.
+        let before = |it: &Record| {
+            let closed = it.guardian.closing.as_ref().map_or(0, |closing| closing.version);
+            it.version.saturating_sub(OLD_CHANGE_STATEMENTS).max(closed.saturating_sub(1))
+        };
+        let versions = records.iter().map(|(_, record)| before(record));
+        Self { versions: versions.collect(), records, own: own.into(), reached: Reached::default() }
+    }
+}
+
+impl Unbound {
+    fn new(rng: &mut Rng) -> Self {
+        Self::of(SigningSecret::generate(rng), DataKey::generate(rng))
+    }
+
+    pub(in crate::node) fn of(phone: SigningSecret, local: DataKey) -> Self {
+        Self {
+            phone,
+            local,
+            seats: BTreeMap::new(),
+            seal_keys: BTreeMap::new(),
+            repair: OldRepair::Never,
+            search: Search::default(),
+            clock: None,
+            moving: Moving::No,
+            withdrawn: Vec::new(),
+            landmarks: BTreeMap::new(),
+        }
+    }
+}
+
+impl Keeper {
+    fn new(vault: Box<dyn Vault>, rng: &mut Rng) -> Self {
+        Self::with(vault, Unbound::new(rng), Bound::default(), encode(&Bound::default()))
+    }
+
+    /// Reads the vault, and says whether it is a copy. An empty one makes a new phone.
+    pub fn load(mut vault: Box<dyn Vault>, rng: &mut Rng) -> Result<(Self, bool)> {
+        let (mut blob, copied) = match vault.load()? {
+            VaultContents::Current(blob) => (Zeroizing::new(blob), false),
+            VaultContents::Copied(blob) => (Zeroizing::new(blob), true),
+            VaultContents::Empty => return Ok((Self::new(vault, rng), true)),
+        };
+        let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
+        let (version, rest) = take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
+        let mut keeper = match version {
+            1..VAULT_VERSION => {
+                let (unbound, bound) = read_contents(version, rest).ok_or_else(unreadable)?;
+                let stored = encode(&bound);
+                Self::with(vault, unbound, bound, stored)
+            }
+            0 => return Err(Error::Invalid("the vault is sealed: open it with its key".into())),
+            VAULT_VERSION => {
+                let (unbound, rest) = take_from_bytes(rest).map_err(|_| unreadable())?;
+                let (bound, start) =
+                    (decode(rest).ok_or_else(unreadable)?, blob.len() - rest.len());
+                // What is left of the blob is `bound` as it is stored, which spares a second copy.
+                blob[..start].zeroize();
+                blob.drain(..start);
+                Self::with(vault, unbound, bound, std::mem::take(&mut *blob))
+            }
+            _ => {
+                let why = format!("vault format {version} needs a newer Kinfold");
+                return Err(Error::Invalid(why));
+            }
+        };
+        if version < VAULT_VERSION {
+            keeper.note_closings();
+        }
+        let copied = keeper.unbound.moving.take_is_copy() || copied;
+        if copied {
+            keeper.begin_search();
+        }
+        Ok((keeper, copied))
+    }
+
+    /// Compares the store with the vault, and completes a change that a crash cut in two.
+    pub fn compare(&mut self, rows: &mut Rows) -> Result<(Standing, Doubts)> {
+        // Another vault's store says nothing about this vault, however many changes it has seen.
+        let Some(Binding { before, after, parts: Some(parts) }) = self.read_binding(rows)? else {
+            self.had_no_binding = true;
+            return Ok((Standing::StoreBehind, Doubts::new()));
+        };
+        let Parts { records, own, versions, reached } = parts;
+        self.reached.add(reached);
+        self.reached.note(after.count);
+        if before == self.bound.stamp && before.count > 0 {
+            self.bound.records.extend(records);
+            self.encoded.clear();
+            self.own_named = own.journal;
+            (self.bound.own, self.bound.stamp) = (own, after);
+            // The commit that a killed process left in the page cache may not be on disk yet.
+            rows.put(&RowKey::new(0, Table::Version), &crate::rows::STORE_VERSION)?;
+            rows.commit()?;
+            return self.store_bound().map(|()| (Standing::InStep, Doubts::new()));
+        }
+        let is_held = |id, seat| self.record(id).is_ok_and(|it| it.seats.contains(seat));
+        let has_no_seats = self.has_old_binding
+            && records.iter().all(|(_, it)| it.seats.is_empty())
+            && records.iter().any(|(id, it)| it.lost.iter().any(|seat| is_held(*id, seat)));
+        let doubts = records.into_iter().zip(versions).map(|((id, it), was)| (id, (it.seats, was)));
+        Ok(match after == self.bound.stamp {
+            true => (Standing::InStep, Doubts::new()),
+            false if self.reached.is_past(self.bound.stamp.count) => match has_no_seats {
+                true => (Standing::StoreWithoutSeats, Doubts::new()),
+                false => (Standing::VaultStale, Doubts::new()),
+            },
+            false if after == self.stamp_loaded => (Standing::StoreBehind, Doubts::new()),
+            false => (Standing::StoreBehind, doubts.collect()),
+        })
+    }
+
+    /// The store's copy of the last change. Its parts hold names and card keys, so they are
+    /// encrypted, and only the vault that wrote them can read them.
+    fn read_binding(&mut self, rows: &mut Rows) -> Result<Option<Binding>> {
+        for version in [VAULT_VERSION, 3] {
+            let row = rows.get::<(Stamp, Stamp, ByteBuf)>(&binding_key(version))?;
+            if let Some((before, after, cipher)) = row {
+                self.has_old_binding = version != VAULT_VERSION;
+                let plain = self.local_key().decrypt(&encode(&after), &cipher).map(Erased);
+                let parts = plain.and_then(|plain| match version {
+                    VAULT_VERSION => decode(&plain.0),
+                    _ => contents_3::read_parts(&plain.0),
+                });
+                return Ok(Some(Binding { before, after, parts }));
+            }
+        }
+        let old = rows.get::<contents_2::Binding>(&binding_key_2())?;
+        self.has_old_binding = old.is_some();
+        Ok(old.map(Binding::from))
+    }
+
+    /// Syncs the store and then the vault, each only if it changed.
+    pub fn commit(
+        &mut self,
+        rows: &mut Rows,
+        rng: &mut Rng,
+        counters: &mut Counters,
+    ) -> Result<()> {
+        // A secret is never in the store, so it must be in the vault before the store names it.
+        if std::mem::take(&mut self.unbound_changed) {
+            counters.vault_writes += 1;
+            self.store_vault()?;
+        }
+        let binds = std::mem::take(&mut self.own_changed) || !self.changed.is_empty();
+        let binds = binds && !self.moving().is_frozen();
+        if binds {
+            let before = self.bound.stamp;
+            self.bound.stamp = Stamp { count: before.count.saturating_add(1), nonce: rng.u64() };
+            let changed = std::mem::take(&mut self.changed).into_iter();
+            let (records, versions): (Vec<_>, Vec<_>) = changed
+                .filter_map(|(id, version)| Some(((id, self.bound.records.get(&id)?), version)))
+                .unzip();
+            self.reached.forget(before.count);
+            let parts = Erased(encode(&(records, &self.bound.own, versions, &self.reached)));
+            let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
+            if std::mem::take(&mut self.has_old_binding) {
+                unbind(rows)?;
+                // An earlier release named no journal.
+                self.own_named = None;
+            }
+            // A new vault leaves the row of a restored store as it is.
+            if std::mem::take(&mut self.must_name_own) || self.own_named != self.bound.own.journal {
+                self.own_named = self.bound.own.journal;
+                rows.put(&own_key(), &self.own_named)?;
+            }
+            let row = (before, self.bound.stamp, ByteBuf::from(cipher));
+            rows.put(&binding_key(VAULT_VERSION), &row)?;
+        }
+        if rows.dirty > Dirty::No {
+            counters.store_commits += 1;
+            rows.commit()?;
+        }
+        if binds {
+            counters.vault_writes += 1;
+            self.store_bound()?;
+        } else if self.clock_changed {
+            counters.vault_writes += 1;
+            self.store_vault()?;
+        }
+        Ok(())
+    }
+
+    /// Stores a stale vault's records under a stamp that no store has, so that none is trusted to
+    /// match. It begins an era, so that neither it nor its original takes the other's changes for its own.
+    pub fn store_now(&mut self, rng: &mut Rng) -> Result<()> {
+        self.reached.note(self.bound.stamp.count);
+        let nonce = rng.u64();
+        self.bound.stamp = Stamp { count: eras::first_count(nonce), nonce };
+        self.store_bound()
+    }
+
+    /// Whether the vault waits for a commit.
+    pub fn is_changed(&self) -> bool {
+        self.unbound_changed || self.clock_changed || self.own_changed || !self.changed.is_empty()
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.unbound.clock.unwrap_or_default()
+    }
+
+    /// Moves the clock on. The first reading of a boot is stored before anything that rests on it,
+    /// because a second try might count the reboot for more.
+    pub fn set_time(&mut self, now: Time) {
+        let clock = self.unbound.clock;
+        self.unbound_changed |= clock.is_none_or(|it| !it.is_same_boot(now.boot));
+        self.unbound.clock = Some(clock.map_or(Clock::start(now), |clock| clock.at(now)));
+    }
+
+    /// Has the clock stored, if a reboot would lose much of a wait that is running.
+    pub fn keep_clock(&mut self) {
+        self.clock_changed |= self.clock().is_well_past(self.clock_stored);
+    }
+
+    /// Whether the store's last change is an earlier release's, which may not show whose it is.
+    pub fn has_old_binding(&self) -> bool {
+        self.has_old_binding
+    }
+
+    /// Whether the store could not say what its last change signed, as after damage to that row.
+    pub fn had_no_binding(&self) -> bool {
+        self.had_no_binding
+    }
+
+    pub fn old_repair(&self) -> OldRepair {
+        self.unbound.repair
+    }
+
+    /// Whether this vault was lately found stale, so that seats may exist which it does not name.
+    pub fn is_searching(&self) -> bool {
+        self.unbound.search.days_left > 0
+    }
+
+    /// Whether it was ever found stale, so that it may have forgotten whole journals.
+    pub fn was_stale(&self) -> bool {
+        self.is_searching() || self.unbound.search.answered_day > 0
+    }
+
+    pub fn begin_search(&mut self) {
+        self.note_requests_copied();
+        self.unbound.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
+        self.unbound_changed = true;
+    }
+
+    /// Notes that a peer has answered in full.
+    pub fn count_search(&mut self, steady_s: u64) {
+        let Search { days_left, answered_day } = self.unbound.search;
+        if answered_day != steady_s / DAY_S {
+            self.unbound.search =
+                Search { days_left: days_left.saturating_sub(1), answered_day: steady_s / DAY_S };
+            self.unbound_changed = true;
+        }
+    }
+
+    pub fn phone(&self) -> &SigningSecret {
+        &self.unbound.phone
+    }
+
+    pub fn local_key(&self) -> &DataKey {
+        &self.unbound.local
+    }
+
+    /// The key of a seat. Only those in a record's `seats` may sign.
+    pub fn secret(&self, seat: SeatKey) -> Result<&SigningSecret> {
+        let secret = self.unbound.seats.get(&seat);
+        secret.ok_or_else(|| Error::Refused("this phone no longer has that seat".into()))
+    }
+
+    /// Makes a key. It is erased once no record names it.
+    pub fn new_secret(&mut self, rng: &mut Rng) -> SeatKey {
+        let secret = SigningSecret::generate(rng);
+        let key = SeatKey(secret.public());
+        self.unbound.seats.insert(key, secret);
+        self.unbound_changed = true;
+        key
+    }
+
+    pub fn seal_keys(&self, id: JournalId) -> &[Given] {
+        self.unbound.seal_keys.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn set_seal_keys(&mut self, id: JournalId, keys: Vec<Given>) {
+        self.unbound.seal_keys.insert(id, keys);
+        self.unbound_changed = true;
+    }
+
+    pub fn records(&self) -> &BTreeMap<JournalId, Record> {
+        &self.bound.records
+    }
+
+    pub fn record(&self, id: JournalId) -> Result<&Record> {
+        self.bound.records.get(&id).ok_or_else(|| unknown(id))
+    }
+
+    pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
+        let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
+        self.changed.entry(id).or_insert(record.version);
+        self.encoded.remove(&id);
+        Ok(record)
+    }
+
+    pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
+        let record = self.bound.records.entry(id).or_insert(new);
+        self.changed.entry(id).or_insert(record.version);
+        self.encoded.remove(&id);
+        record
+    }
+
+    pub fn grounds(&self, id: JournalId) -> Option<&Grounds> {
+        self.bound.grounds.get(&id)
+    }
+
+    pub fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
+        let version = self.bound.records.get(&id).map_or(0, |record| record.version);
+        self.changed.entry(id).or_insert(version);
+        self.bound.grounds.remove(&id);
+        self.bound.grounds.extend(grounds.map(|grounds| (id, grounds)));
+    }
+
+    pub fn own(&self) -> &Own {
+        &self.bound.own
+    }
+
+    /// Has the next commit bind a store that is not in step, and name the phone's own journal in it.
+    pub fn bind_afresh(&mut self) {
+        (self.own_changed, self.own_named) = (true, None);
+    }
+
+    /// Has the next change name the phone's own journal, or say that it has none.
+    pub fn name_own(&mut self) {
+        self.must_name_own = true;
+    }
+
+    pub fn own_mut(&mut self) -> &mut Own {
+        self.own_changed = true;
+        &mut self.bound.own
+    }
+
+    fn with(vault: Box<dyn Vault>, unbound: Unbound, bound: Bound, stored: Vec<u8>) -> Self {
+        Self {
+            clock_stored: unbound.clock.unwrap_or_default(),
+            own_named: bound.own.journal,
+            must_name_own: false,
+            stamp_loaded: bound.stamp,
+            reached: Reached::default(),
+            vault,
+            unbound,
+            bound,
+            stored,
+            encoded: BTreeMap::new(),
+            changed: BTreeMap::new(),
+            own_changed: false,
+            has_old_binding: false,
+            had_no_binding: false,
+            unbound_changed: false,
+            clock_changed: false,
+            is_spent: false,
+        }
+    }
+
+    fn store_bound(&mut self) -> Result<()> {
+        self.note_closings();
+        let Bound { stamp, records, own, grounds } = &mut self.bound;
+        grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
+        self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
+        let mut named: Vec<_> = records.values().flat_map(Record::keys).collect();
+        named.sort_unstable();
+        self.unbound.seats.retain(|key, _| named.binary_search(&key).is_ok());
+        self.stored.clear();
+        encode_into(&mut self.stored, &(stamp, records.len()));
+        for entry @ (id, _) in records.iter() {
+            self.stored
+                .extend_from_slice(self.encoded.entry(*id).or_insert_with(|| encode(&entry)));
+        }
+        encode_into(&mut self.stored, &(own, grounds));
+        debug_assert!(self.stored == encode(&self.bound));
+        self.store_vault()
+    }
+
+    fn store_vault(&mut self) -> Result<()> {
+        (self.clock_stored, self.clock_changed) = (self.clock(), false);
+        let blob = self.blob(&(VAULT_VERSION, &self.unbound));
+        Ok(self.vault.store(&blob.0)?)
+    }
+
+    /// `start`, and then the bound part as it was last stored.
+    fn blob(&self, start: &impl Serialize) -> Erased {
+        // A vector that grew would leave copies of the secrets behind.
+        let start_bytes = postcard::experimental::serialized_size(start).unwrap_or(0);
+        let mut blob = Erased(Vec::with_capacity(start_bytes + self.stored.len()));
+        encode_into(&mut blob.0, start);
+        blob.0.extend_from_slice(&self.stored);
+        blob
+    }
+}
+
+/// The row that names the journal of the phone's own identity, for a restore without the vault.
+pub(in crate::node) fn own_key() -> RowKey {
+    RowKey::new(0, Table::Totals).next()
+}
+
+/// Makes the store count as behind any vault.
+fn unbind(rows: &mut Rows) -> Result<()> {
+    rows.delete_range(&binding_key_2(), &binding_key_2().end())
+}
+
+/// Reads what follows the version, in a vault of this release or an earlier one.
+fn read_contents(version: u32, bytes: &[u8]) -> Option<(Unbound, Bound)> {
+    match version {
+        1 | 2 => contents_2::read(version, bytes),
+        3 => contents_3::read(bytes),
+        _ => decode(bytes),
+    }
+}
+
+fn binding_key(version: u32) -> RowKey {
+    binding_key_2().bytes(&[version as u8])
+}
+
+/// Where 0.5.0 put its last change. It counts until this release has made one.
+fn binding_key_2() -> RowKey {
+    RowKey::new(0, Table::Binding)
+}
+
+fn unknown(id: JournalId) -> Error {
+    Error::NotFound(format!("this phone does not hold journal {id:.16}"))
+}

@@ -1,0 +1,125 @@
+//! The keys that a guardian's share of a deal is sealed to.
+//!
+//! A seat's own key never changes, so an old copy of the vault could open all that is sealed to it.
+//! A guardian therefore makes a new seal key for each challenge that it answers, and the device
+//! seals its next deal to that. A copy from before the answer lacks it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::{SealKey, SigningSecret};
+use crate::journal::Journal;
+use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
+use crate::node::Home;
+use crate::roster::{Deal, Seat};
+use crate::statement::{Body, Slot};
+use crate::{Hash, JournalId, Result};
+
+/// The secret of a seal key that a guardian has given to a device.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::node) struct Given {
+    pub secret: SigningSecret,
+    /// The device's number, and the start of the nonce of its challenge.
+    device: u32,
+    challenge: u32,
+    /// The last epoch with a proposal that was sealed to it.
+    proposed: Option<u64>,
+}
+
+impl Home {
+    /// The key that this guardian gives in answer to a device's challenge.
+    pub(in crate::node) fn give_seal_key(
+        &mut self,
+        journal: &Journal,
+        device: u32,
+        nonce: Hash,
+    ) -> Result<SealKey> {
+        let (mut all, challenge) = (self.keeper.seal_keys(journal.id).to_vec(), short(nonce));
+        if let Some(given) = all.iter().find(|it| (it.device, it.challenge) == (device, challenge))
+        {
+            return Ok(given.secret.seal_key());
+        }
+        let secret = SigningSecret::generate(&mut self.rng);
+        let key = secret.seal_key();
+        all.push(Given { secret, device, challenge, proposed: None });
+
+        let (deals, mut kept) = (self.deals_in_use(journal)?, Vec::new());
+        for (index, given) in all.iter().enumerate() {
+            let later = all[index..].iter().filter(|later| later.device == given.device).count();
+            if (journal.epoch.has_device(given.device) && later <= SEAL_KEYS_MAX)
+                || given.proposed >= Some(journal.epoch.number)
+                || deals.iter().any(|(deal, index)| given.opens(journal.id, deal, *index))
+            {
+                kept.push(given.clone());
+            }
+        }
+        self.keeper.set_seal_keys(journal.id, kept);
+        Ok(key)
+    }
+
+    /// Keeps the key of an open proposal's share until its epoch ends, even if the proposal is lost here.
+    pub(in crate::node) fn keep_seal_key(&mut self, journal: &Journal, deal: &Deal, index: usize) {
+        let (mut all, epoch) = (self.keeper.seal_keys(journal.id).to_vec(), journal.epoch.number);
+        if let Some(given) = all.iter_mut().find(|given| given.opens(journal.id, deal, index))
+            && given.proposed < Some(epoch)
+        {
+            given.proposed = Some(epoch);
+            self.keeper.set_seal_keys(journal.id, all);
+        }
+    }
+
+    /// Notes a challenge that this device has made, whose answers will bring seal keys.
+    pub(in crate::node) fn expect_seal_keys(
+        &mut self,
+        journal: &Journal,
+        nonce: Hash,
+    ) -> Result<()> {
+        let challenges = &mut self.keeper.record_mut(journal.id)?.device.challenges;
+        challenges.truncate(SEAL_CHALLENGES_MAX - 1);
+        challenges.insert(0, short(nonce));
+        Ok(())
+    }
+
+    /// The key with which `guardian` answered one of this device's last challenges, if it has.
+    /// It may have dropped any other: only a device knows which of its challenges are the last.
+    pub(in crate::node) fn newest_seal_key(
+        &mut self,
+        journal: &Journal,
+        guardian: &Seat,
+    ) -> Result<Option<SealKey>> {
+        let Some(device) = self.device(journal) else { return Ok(None) };
+        let slot = Slot::of_proof(guardian.key, device.seat.key);
+        let proof = journal.statement(&mut self.rows, slot)?.map(|proof| proof.body);
+        let Some(Body::Proof { nonce, seal, .. }) = proof else { return Ok(None) };
+        let challenges = &self.keeper.record(journal.id)?.device.challenges;
+        Ok(challenges.contains(&short(nonce)).then_some(seal))
+    }
+
+    /// Each deal from that of the first closing or handover that this guardian may owe, with its index
+    /// in each.
+    fn deals_in_use(&mut self, journal: &Journal) -> Result<Vec<(Deal, usize)>> {
+        let mut owed = self.keeper.record(journal.id)?.guardian.next_closing;
+        if self.lacks_handovers(journal)? {
+            owed = owed.min(journal.epoch.dealt - 1);
+        }
+        let (mut epoch, mut deals) = (journal.epoch.clone(), Vec::new());
+        loop {
+            if let Some((index, _)) = self.keeper.record(journal.id)?.guardian_in(&epoch.circle) {
+                deals.push((self.deal_at(journal, epoch.dealt)?, index));
+            }
+            if epoch.dealt <= owed {
+                return Ok(deals);
+            }
+            epoch = journal.epoch_at(&mut self.rows, epoch.dealt - 1)?;
+        }
+    }
+}
+
+impl Given {
+    fn opens(&self, journal: JournalId, deal: &Deal, index: usize) -> bool {
+        super::shares::open_with(&self.secret, journal, deal, index).is_some()
+    }
+}
+
+fn short(nonce: Hash) -> u32 {
+    nonce.short() as u32
+}

@@ -1,0 +1,265 @@
+//! Inviting phones, accepting, and turning acceptances into a roster.
+
+use super::{Home, Node};
+use crate::journal::Journal;
+use crate::limits::HOLDERS_MAX;
+use crate::proposal::{Change, Motion};
+use crate::roster::{Circle, Seat};
+use crate::rows::{RowKey, Table};
+use crate::token::Accepted;
+use crate::{Acceptance, Busy, Error, Holders, Invitation, PeerKey, Result, Role};
+
+/// The most acceptances that wait for a seat on one device.
+const ADMITTED_MAX: usize = 8 * HOLDERS_MAX;
+
+impl Node {
+    /// An invitation to a seat in this phone's identity. Several people may use the same one.
+    pub fn invite(&mut self, role: Role) -> Result<Invitation> {
+        let id = self.home.own()?;
+        self.with(id, |node, journal| node.keep_cards(journal, false))?;
+        if role == Role::Device && !self.home.keeper.record(id)?.device.has_invited_device {
+            self.home.keeper.record_mut(id)?.device.has_invited_device = true;
+        }
+        let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
+        invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
+        invitation.mailboxes = self.net.mailboxes_to_name(&self.home, id);
+        let own = self.home.card()?.contact;
+        if own.address.is_some() && !invitation.contacts.contains(&own) {
+            invitation.contacts.push(own);
+        }
+        Ok(invitation)
+    }
+
+    /// Agrees to hold a journal. The owner must be handed the acceptance.
+    pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
+        let Invitation { journal: id, role, .. } = *invitation;
+        if self.home.requested_seat(id).is_some() {
+            return Err(Error::Refused("this phone has asked to recover that identity: cancel that operation before it takes another seat".into()));
+        }
+        Self::check_mailboxes(&invitation.mailboxes)?;
+        self.expect_seat(
+            id,
+            role,
+            &invitation.owner,
+            invitation.identity,
+            &invitation.contacts,
+            &invitation.card_key,
+        )?;
+        self.net.learn_mailboxes(&mut self.home, id, &invitation.mailboxes)?;
+        // Accepting twice gives one seat. After a commit, that seat may have come and gone.
+        let (record, invited) = (self.home.keeper.record(id)?, Some((role, invitation.chain)));
+        let own = self
+            .home
+            .own_journal()
+            .filter(|own| *own != id)
+            .map(|own| self.home.keeper.record(own));
+        let own = own.transpose()?;
+        let is_revoked = own.is_some_and(|own| own.retired);
+        let is_device = own.is_some_and(|own| own.device.ready && own.founding.is_none());
+        // A phone that has abandoned the identity since no longer has that seat's key.
+        let unseated = record.unseated.filter(|key| record.seats.contains(key));
+        let unseated = unseated.filter(|_| record.invited == invited && !is_revoked);
+        let seat = match unseated {
+            Some(key) => self.seat(id, key)?,
+            None => self.new_seat(id)?,
+        };
+        self.await_seat(id, role, seat.key)?;
+        let record = self.home.keeper.record_mut(id)?;
+        record.invited = invited;
+        if role != Role::Device && is_device && !is_revoked {
+            // Its note waits for a fetch. If that brings its removal, it must revoke the seat itself.
+            record.noted.get_or_insert(0);
+        }
+        let consent = self.consent(id, &seat)?;
+        let accepted = Accepted::new(id, role, seat, consent, self.home.keeper.phone());
+        Ok(Acceptance { accepted, name: self.home.config.name.clone() })
+    }
+
+    /// Keeps an acceptance until a genesis or an operation seats its phone.
+    pub fn admit(&mut self, acceptance: &Acceptance) -> Result<()> {
+        let Acceptance { accepted, name } = acceptance;
+        if accepted.journal != self.home.own()? {
+            return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
+        }
+        // A device that 0.5.0 seated has no key to the cards before this.
+        self.with(accepted.journal, |node, journal| node.keep_cards(journal, false))?;
+        if !accepted.is_genuine()
+            || *name != self.home.first_card(accepted.journal, &accepted.seat).name
+        {
+            return Err(Error::Invalid("this acceptance has a bad signature".into()));
+        }
+        // Whoever accepts can write any role, and a genesis seats each in the one that they wrote.
+        let record = self.home.keeper.record(accepted.journal)?;
+        if accepted.role == Role::Device
+            && record.founding.is_some()
+            && !record.device.has_invited_device
+        {
+            return Err(Error::Refused(
+                "this acceptance is to be a device, which can read everything, and this phone has \
+                 invited none"
+                    .into(),
+            ));
+        }
+        if self.admitted()?.len() >= ADMITTED_MAX {
+            return Err(Error::Refused(format!(
+                "{ADMITTED_MAX} acceptances already wait for a seat"
+            )));
+        }
+        self.with(accepted.journal, |node, journal| {
+            if journal.root.number == 0 {
+                return Err(Error::Busy(Busy::CatchingUp));
+            }
+            node.home.rows.put(&admitted_key(journal, acceptance.phone()), accepted)
+        })
+    }
+
+    /// The acceptances that wait for a seat.
+    pub fn admitted(&mut self) -> Result<Vec<Acceptance>> {
+        self.with(self.home.own()?, |node, journal| {
+            let (table, mut waiting) = (journal.key(Table::Admitted), Vec::new());
+            for (row, accepted) in
+                node.home.rows.scan::<Accepted>(&table, &table.clone().end(), ADMITTED_MAX)?
+            {
+                if journal.was_seated(&mut node.home.rows, accepted.seat.key)? {
+                    node.home.rows.delete(&row)?;
+                } else {
+                    waiting.push(Acceptance {
+                        name: node.home.first_card(journal.id, &accepted.seat).name,
+                        accepted,
+                    });
+                }
+            }
+            Ok(waiting)
+        })
+    }
+
+    /// The current holders of this phone's identity.
+    pub fn holders(&mut self) -> Result<Holders> {
+        self.with(self.home.own()?, |node, journal| {
+            node.check_roster(journal)?;
+            let Circle { guardians, friends, threshold, wait_s } = &journal.epoch.circle;
+            if journal.root.chain == 0 {
+                let phase = node.net.phase(&node.home, journal)?;
+                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+            }
+            let phones = |seats: &[Seat]| seats.iter().map(Seat::phone).collect();
+            Ok(Holders {
+                guardians: phones(guardians),
+                friends: phones(friends),
+                threshold: *threshold,
+                wait_s: *wait_s,
+            })
+        })
+    }
+
+    pub(in crate::node) fn circle(
+        &mut self,
+        journal: &Journal,
+        holders: &Holders,
+    ) -> Result<Circle> {
+        let mut seats = |phones: &[PeerKey], role| -> Result<Vec<Seat>> {
+            phones.iter().map(|phone| self.seat_for(journal, *phone, role)).collect()
+        };
+        let (guardians, friends) =
+            (seats(&holders.guardians, Role::Guardian)?, seats(&holders.friends, Role::Friend)?);
+        Ok(Circle { guardians, friends, threshold: holders.threshold, wait_s: holders.wait_s })
+    }
+
+    /// The acceptance of `phone` for `role` whose seat is still unused.
+    pub(in crate::node) fn acceptance(
+        &mut self,
+        journal: &Journal,
+        phone: PeerKey,
+        role: Role,
+    ) -> Result<Accepted> {
+        match self.home.rows.get::<Accepted>(&admitted_key(journal, phone))? {
+            Some(found)
+                if found.role == role
+                    && !journal.was_seated(&mut self.home.rows, found.seat.key)? =>
+            {
+                Ok(found)
+            }
+            _ => {
+                let role = format!("{role:?}").to_lowercase();
+                Err(Error::NotFound(format!(
+                    "phone {phone:.16} has not accepted an invitation to be a {role}"
+                )))
+            }
+        }
+    }
+
+    /// The seat that `phone` has newly accepted for `role`, or else its present one.
+    fn seat_for(&mut self, journal: &Journal, phone: PeerKey, role: Role) -> Result<Seat> {
+        let present =
+            journal.epoch.seats().find(|(held, seat)| (*held, seat.phone()) == (role, phone));
+        match (self.acceptance(journal, phone, role), present) {
+            (Err(Error::NotFound(_)), Some((_, seat))) => Ok(seat.clone()),
+            (acceptance, _) => Ok(acceptance?.seat),
+        }
+    }
+}
+
+impl Home {
+    /// Forgets the acceptances with which present holders would have got the seats of `circle`.
+    /// One that accepted and never came would otherwise hold up the next change too. Returns `why`
+    /// the change ended, with a word on them.
+    pub(in crate::node) fn forget_acceptances(
+        &mut self,
+        journal: &Journal,
+        circle: &Circle,
+        mut why: String,
+    ) -> Result<String> {
+        for seat in circle.seats() {
+            let mut present = journal.epoch.circle.seats();
+            if present.any(|it| it.phone() == seat.phone() && it.key != seat.key) {
+                self.forget_acceptance(journal, seat)?;
+                why += &format!(
+                    "; {:?} gets a new seat only if admitted again",
+                    self.first_card(journal.id, seat).name
+                );
+            }
+        }
+        Ok(why)
+    }
+
+    /// Forgets the acceptances of the phones that another device's change seated in epoch `number`.
+    /// The next change from here would otherwise give them new seats unasked, and wait for them.
+    pub(in crate::node) fn forget_overtaken(
+        &mut self,
+        journal: &Journal,
+        number: u64,
+    ) -> Result<()> {
+        if let Motion::Change { proposer, change: Change::Deal { circle, .. }, .. } =
+            journal.winner(&mut self.rows, number - 1)?.motion
+            && !self.keeper.record(journal.id)?.seats.contains(&proposer)
+        {
+            let before = journal.epoch_at(&mut self.rows, number - 1)?;
+            for seat in circle.seats().filter(|seat| before.seat(seat.key).is_none()) {
+                self.rows.delete(&admitted_key(journal, seat.phone()))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(in crate::node) fn forget_admitted(&mut self, journal: &Journal) -> Result<()> {
+        let table = journal.key(Table::Admitted);
+        self.rows.delete_range(&table, &table.clone().end())
+    }
+
+    /// Forgets the acceptance of `seat`, but not a later one by the same phone.
+    pub(in crate::node) fn forget_acceptance(
+        &mut self,
+        journal: &Journal,
+        seat: &Seat,
+    ) -> Result<()> {
+        let row = admitted_key(journal, seat.phone());
+        if self.rows.get::<Accepted>(&row)?.is_some_and(|admitted| admitted.seat == *seat) {
+            self.rows.delete(&row)?;
+        }
+        Ok(())
+    }
+}
+
+fn admitted_key(journal: &Journal, phone: PeerKey) -> RowKey {
+    journal.key(Table::Admitted).bytes(&phone.0)
+}

@@ -1,0 +1,123 @@
+//! Whether the data folder holds all that the vault remembers of a journal (R14).
+
+use crate::journal::Journal;
+use crate::node::{Home, Node};
+use crate::rows::Dirty;
+use crate::{Event, Head, Lane, Result, Role};
+
+impl Node {
+    /// Ends "catching up" once the store holds all that the vault remembers (R14).
+    pub(in crate::node) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
+        let was_behind = self.home.keeper.record(journal.id)?.behind;
+        let has_caught_up = was_behind && self.holds_all_remembered(journal)?;
+        if self.home.own_journal() == Some(journal.id) {
+            // Its operations, its keys and its saves all rest on the commits that it holds.
+            self.bind_roster(journal)?;
+            self.review_missing(journal, was_behind)?;
+            if has_caught_up {
+                self.owner().doubt_index(journal)?;
+                journal.recount_room(&mut self.home.rows, &self.home.config.limits)?;
+            }
+        }
+        if !has_caught_up {
+            return Ok(());
+        }
+        self.home.keeper.record_mut(journal.id)?.behind = false;
+        self.guardian().forget_pending(journal)?;
+        self.guardian().restore_vote(journal)?;
+        self.home.emit(Event::Settled(journal.id));
+        if self.home.own_journal() == Some(journal.id) {
+            // Reads were refused until now, also of keys that no fact has changed.
+            self.home.emit(Event::Changed(None));
+        }
+        journal.try_commit(&mut self.home.rows)
+    }
+
+    /// Whether its epoch is surely no older than one that it has shown. If so, the vault remembers it.
+    pub(in crate::node) fn bind_roster(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.home.keeper.record(journal.id)?;
+        if record.is_stale() || journal.root.chain < record.chain {
+            return Ok(false);
+        }
+        if journal.root.chain > record.chain {
+            self.home.keeper.record_mut(journal.id)?.chain = journal.root.chain;
+        }
+        Ok(true)
+    }
+
+    fn holds_all_remembered(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.home.keeper.record(journal.id)?;
+        let keyless = record.device.ready
+            && journal.root.local.newest_key.is_none()
+            && self.home.device(journal).is_some();
+        // What it showed may have come back without bodies, ahead of what replaced it. A guardian
+        // shows no values, so that does not hold it up.
+        let shows_values = record.role == Role::Device;
+        if journal.root.chain < record.chain
+            || keyless
+            || (shows_values && !journal.has_settled_releases(&mut self.home.rows)?)
+        {
+            return Ok(false);
+        }
+        let shown = journal.find_all(&mut self.home.rows, &record.shown)?;
+        if !shown.is_some_and(|shown| journal.root.settled.covers(&shown.ancestors))
+            || journal.find_all(&mut self.home.rows, &record.guardian.held)?.is_none()
+        {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Keeps a device unsure while it lacks saves of its own that a peer may have. A draft has no
+    /// peers.
+    fn review_missing(&mut self, journal: &Journal, was_behind: bool) -> Result<()> {
+        let record = self.home.keeper.record(journal.id)?;
+        if !was_behind && !record.device.unsure {
+            return Ok(());
+        }
+        let (device, is_draft) = (record.device.clone(), record.founding.is_some());
+        let is_asked = self.net.has_drained(journal.id);
+        if !was_behind && !is_asked && device.awaits_large {
+            return Ok(());
+        }
+        let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
+        let saves = Vec::from_iter(device.saves().copied());
+        let mut missing = journal.not_held(&mut self.home.rows, &saves)?;
+        missing
+            .retain(|it| !is_asked || waits(it) || self.net.was_cut_off_from(journal.id, it.log));
+        let unsure = !is_draft && !missing.is_empty();
+        // Its next saves dismiss those, so they need not hold up a small one.
+        let awaits_large = unsure
+            && is_asked
+            && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head))
+            && self.home.parked(journal.id)?.is_empty();
+        if (unsure, awaits_large) != (device.unsure, device.awaits_large) {
+            let device = &mut self.home.keeper.record_mut(journal.id)?.device;
+            let was_refusing = device.unsure && !device.awaits_large;
+            (device.unsure, device.awaits_large) = (unsure, awaits_large);
+            self.home.emit(Event::Settled(journal.id));
+            if was_refusing {
+                self.home.emit(Event::Changed(None));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Home {
+    /// Makes the vault remember the view that is about to be shown.
+    pub(in crate::node) fn bind_view(&mut self, journal: &Journal) -> Result<()> {
+        if self.index_unsynced {
+            self.rows.dirty = Dirty::Yes;
+        }
+        let record = self.keeper.record(journal.id)?;
+        // A device looks up its own saves by their logs, until it has shown all of a log.
+        let own = |log| record.device.written.iter().any(|head| head.log == log);
+        let shown = journal.heads_keeping(&mut self.rows, &journal.root.settled, own)?;
+        if (&record.shown, record.chain) != (&shown, journal.root.chain) {
+            let record = self.keeper.record_mut(journal.id)?;
+            (record.shown, record.chain) = (shown, journal.root.chain);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,238 @@
+//! Opening a node on whatever its disk holds: current, old, empty or damaged (R14, R15).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::crypto::Rng;
+use crate::journal::Journal;
+use crate::node::home::binding::{Doubt, Keeper, OldRepair, Standing};
+use crate::node::home::timers::Timers;
+use crate::node::{Node, Totals, net};
+use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
+use crate::statement::{Kind, Statement};
+use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
+
+impl Node {
+    /// Opens a phone, offline. An empty vault makes a new one. `seed` is fresh entropy.
+    pub fn open_phone(
+        store: Box<dyn Store>,
+        vault: Box<dyn Vault>,
+        config: Config,
+        seed: [u8; 32],
+        now: Time,
+        repair: bool,
+    ) -> Result<Self> {
+        let mut rng = Rng::new(seed);
+        let (keeper, copied) = Keeper::load(vault, &mut rng)?;
+        let mut node = Self::new(store, keeper, config, rng, now);
+        node.home.card()?.check().map_err(Error::Invalid)?;
+        if copied {
+            // First, so that no later write can make a copied vault look current.
+            node.lose_all_seats()?;
+            node.home.keeper.store_now(&mut node.home.rng)?;
+        }
+        if node.home.keeper.moving().is_frozen() {
+            return node.open_frozen(repair).map(|()| node);
+        }
+        let is_migrated = node.open_store(repair)?;
+        let (mut standing, doubts) = node.home.keeper.compare(&mut node.home.rows)?;
+        if standing == Standing::VaultStale && is_migrated && node.is_another_phones_store()? {
+            standing = Standing::StoreBehind;
+        }
+        if standing == Standing::StoreWithoutSeats && node.shows_seats_lost()? {
+            standing = Standing::VaultStale;
+        }
+        if is_migrated
+            && standing != Standing::InStep
+            && node.home.keeper.old_repair() == OldRepair::Ended
+        {
+            // A copy from the middle of 0.5.0's repair lacks rows, and nothing in it says so.
+            node.begin_repairs(None)?;
+        }
+        if standing == Standing::VaultStale {
+            node.home.keeper.begin_search();
+            node.lose_all_seats()?;
+            node.home.keeper.store_now(&mut node.home.rng)?;
+        }
+        for id in node.home.journals() {
+            let mut is_doubtful = standing != Standing::InStep;
+            if node.home.keeper.has_old_binding() {
+                // 0.6.0 looked at an old folder only once it had repaired it, and kept any genesis.
+                is_doubtful |=
+                    node.home.is_repairing(id) || node.with(id, Self::has_other_genesis)?;
+                if !node.home.is_repairing(id) {
+                    node.with(id, Self::mend_if_cut_short)?;
+                }
+            }
+            if is_doubtful {
+                node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
+            }
+        }
+        if repair || standing != Standing::InStep || !node.home.totals.repairs.is_empty() {
+            node.home.keeper.bind_afresh();
+            node.resume_repairs()?;
+            node.commit()?;
+        } else if node.home.keeper.has_old_binding() && node.keyless_journals()?.is_empty() {
+            // A journal that the vault lacks may be the identity of a restored phone.
+            node.home.keeper.name_own();
+        }
+        // Before its user saves anything, if a kill has interrupted that.
+        if let Some(own) = node.home.own_journal().filter(|own| !node.home.is_repairing(*own)) {
+            node.mend(own)?;
+        }
+        node.settle_in()?;
+        // The index of 0.5.0 showed the names of keys, so its bytes do not wait for a wake.
+        while is_migrated && node.home.totals.is_untidy {
+            node.tidy()?;
+        }
+        Ok(node)
+    }
+
+    fn new(store: Box<dyn Store>, mut keeper: Keeper, config: Config, rng: Rng, now: Time) -> Self {
+        keeper.set_time(now);
+        Self {
+            home: crate::node::Home {
+                config,
+                now,
+                rng,
+                rows: Rows::new(store).sealing(keeper.local_key().clone()),
+                totals: Totals::default(),
+                keeper,
+                timers: Timers::default(),
+                upkeep: Default::default(),
+                due: BTreeSet::new(),
+                index_unsynced: false,
+                is_objecting: false,
+                events: Vec::new(),
+                held: Vec::new(),
+                outputs: Vec::new(),
+                counters: Counters::default(),
+            },
+            state: crate::node::OwnerState {
+                unsigned: None,
+                index_waits: true,
+                indexing: None,
+                spools: Default::default(),
+                reader: Default::default(),
+            },
+            totals_stored: Totals::default(),
+            cache: BTreeMap::new(),
+            cache_order: BTreeMap::new(),
+            cache_places: 0,
+            unsaved: BTreeSet::new(),
+            net: net::Net::default(),
+            parcel: Default::default(),
+        }
+    }
+
+    /// Says whether the store was 0.5.0's.
+    pub(in crate::node) fn open_store(&mut self, repair: bool) -> Result<bool> {
+        let lost = if repair { self.home.rows.salvage()? } else { Some(Vec::new()) };
+        let repair = repair || self.is_incomplete()?;
+        let lost = if repair { self.with_lost_in_move(lost)? } else { None };
+        let key = RowKey::new(0, Table::Version);
+        let version = self.home.rows.get::<u32>(&key)?;
+        match version {
+            Some(STORE_VERSION) => {}
+            None | Some(2) => self.home.rows.put(&key, &STORE_VERSION)?,
+            Some(1) => {
+                let advice = "the store is from Kinfold 0.1.0: open it once with 0.5.0";
+                return Err(Error::Invalid(advice.into()));
+            }
+            Some(other) => {
+                return Err(Error::Invalid(format!("store format {other} needs a newer Kinfold")));
+            }
+        }
+        self.home.totals = Totals { scrubbed_s: self.home.now.wall_s, ..Totals::default() };
+        let is_old = version == Some(2);
+        if repair || (is_old && self.home.keeper.old_repair() == OldRepair::Begun) {
+            // Today's code cannot read 0.5.0's summaries.
+            self.begin_repairs(lost.as_deref().filter(|_| !is_old))?;
+        } else if is_old {
+            self.migrate_from_2()?;
+        } else if let Some(totals) = self.home.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
+            (self.home.totals, self.totals_stored) = (totals.clone(), totals);
+            self.park_old_repairs()?;
+        }
+        Ok(is_old)
+    }
+
+    fn lose_all_seats(&mut self) -> Result<()> {
+        let ids: Vec<JournalId> = self.home.journals();
+        ids.into_iter().try_for_each(|id| self.home.lose_seats(id))
+    }
+
+    /// Whether a store that 0.5.0 wrote has no roster with this phone. Only later releases
+    /// encrypt their last change, which shows whose it is.
+    fn is_another_phones_store(&mut self) -> Result<bool> {
+        let mut is_foreign = self.home.totals.repairs.is_empty();
+        let phone = self.home.keeper.phone().public();
+        self.for_each_root(|node, _, id| {
+            let epoch = Journal::load(&mut node.home.rows, id)?.epoch;
+            is_foreign &= epoch.seats().all(|(_, seat)| seat.phone().0 != phone);
+            Ok(())
+        })?;
+        Ok(is_foreign)
+    }
+
+    /// Whether the store has a statement that this vault has forgotten, or a report that one of its
+    /// seats is lost.
+    fn shows_seats_lost(&mut self) -> Result<bool> {
+        for id in self.home.journals() {
+            for number in self.with(id, |node, journal| node.prefixes(journal))? {
+                let (record, table) =
+                    (self.home.keeper.record(id)?, RowKey::new(number, Table::Statement));
+                let mut from = table.clone();
+                while let Some((key, it)) =
+                    self.home.rows.scan::<Statement>(&from, &table.clone().end(), 1)?.pop()
+                {
+                    let is_report = it.slot().kind == Kind::SeatLost;
+                    if record.forgot(&it) || (is_report && record.seats.contains(&it.author)) {
+                        return Ok(true);
+                    }
+                    from = key.next();
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_other_genesis(&mut self, journal: &mut Journal) -> Result<bool> {
+        let known = self.home.keeper.record(journal.id)?.identity;
+        Ok(journal.root.chain > 0 && known.is_some_and(|known| known != journal.epoch.identity))
+    }
+
+    /// Rids a data folder that is not the vault's latest of all that may no longer hold.
+    fn distrust(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
+        let is_draft = self.home.keeper.record(journal.id)?.founding.is_some();
+        for number in self.prefixes(journal)? {
+            // A later acceptance or request may have replaced the first. The others may be from a
+            // seat that has since been removed.
+            for table in [Table::Awaited].into_iter().chain((!is_draft).then_some(Table::Admitted))
+            {
+                let table = RowKey::new(number, table);
+                self.home.rows.delete_range(&table, &table.clone().end())?;
+            }
+        }
+        self.unsay(journal, doubt)?;
+        self.shed_foreign_keys(journal)?;
+        if self.home.is_repairing(journal.id) { Ok(()) } else { self.fall_behind(journal) }
+    }
+
+    /// The data folder may hold less than the vault remembers of this journal.
+    pub(in crate::node) fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
+        if self.home.own_journal() == Some(journal.id) {
+            self.owner().renew_notes()?;
+        }
+        let record = self.home.keeper.record_mut(journal.id)?;
+        record.behind = true;
+        record.skip_versions();
+        record.guardian.stance = record.guardian.stance.map(|_| crate::Hash::default());
+        let device = &mut record.device;
+        // Even if nothing seems to be missing: a lost folder may hold facts that the vault never knew.
+        device.stream = device.stream.wrapping_add(1);
+        self.outdate_proofs(journal)?;
+        self.redraft(journal)?;
+        self.owner().remember_held_part(journal)?;
+        self.catch_up(journal)
+    }
+}

@@ -1,0 +1,226 @@
+//! The rows that a repair could not place yet (R14).
+//!
+//! A fact needs its ancestors and a commit the one before it, so one lost row strands many sound
+//! ones. They may be the last copy. So they stay under their old prefix, *parked*, and are offered
+//! again whenever the journal has grown. A row goes only once the journal holds what it says.
+
+use crate::journal::{Journal, Work};
+use crate::node::home::record::Record;
+use crate::node::{Home, Node, owner};
+use crate::rows::{Dirty, RowKey, Table};
+use crate::{JournalId, Result, Role};
+
+/// One step, after which a phone commits. A repair needs little more free room than its bytes.
+pub(in crate::node) const STEP: Work = Work { units: 2_000, bytes: 1 << 20 };
+
+/// The tables whose rows cannot be made again from others.
+const SOURCES: [Table; 5] =
+    [Table::Beginning, Table::Statement, Table::Segment, Table::DataKey, Table::WrapKey];
+
+/// A journal's commits and facts when it was last offered a prefix, and whether it was behind.
+type Offered = Option<(u64, u64, bool)>;
+
+impl Node {
+    /// Does a journal's duties, and looks after its parked rows.
+    pub(in crate::node) fn tend(&mut self, id: JournalId) -> Result<()> {
+        // A phone that was restored without its vault may just have asked for a seat.
+        if self.home.own_journal() == Some(id) && !self.home.keeper.record(id)?.device.ready {
+            self.with(id, Self::shed_foreign_keys)?;
+        }
+        if !self.home.is_repairing(id) {
+            self.offer_all_parked(id)?;
+        }
+        self.with(id, |node, journal| {
+            node.do_duties(journal)?;
+            node.owner().mark_loss(journal)?;
+            node.forget_spread_genesis(journal)?;
+            node.erase_parked(journal)
+        })?;
+        self.rescue_saves(id)
+    }
+
+    /// Takes in what has become placeable, and saves again what never will be.
+    pub(in crate::node) fn mend(&mut self, id: JournalId) -> Result<()> {
+        self.with(id, |node, journal| node.owner().note_still_seated(journal))?;
+        self.offer_all_parked(id)?;
+        self.rescue_saves(id)
+    }
+
+    fn offer_all_parked(&mut self, id: JournalId) -> Result<()> {
+        while !self.home.parked(id)?.is_empty()
+            && !self.with(id, |node, journal| node.offer_parked(journal, &mut { STEP }))?
+        {
+            self.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Those, and the prefix of the rows that it holds.
+    pub(in crate::node) fn prefixes(&mut self, journal: &Journal) -> Result<Vec<u64>> {
+        let mut prefixes = self.home.parked(journal.id)?;
+        prefixes.extend(Some(journal.root.number).filter(|number| *number != 0));
+        Ok(prefixes)
+    }
+
+    /// Has a journal made again if its keys and its index are another vault's.
+    pub(in crate::node) fn shed_foreign_keys(&mut self, journal: &mut Journal) -> Result<()> {
+        let keys = journal.key(Table::DataKey);
+        match self.home.rows.first_bytes(&keys, &keys.clone().end())? {
+            Some((_, key)) if !self.home.opens_key(journal.id, &key) => {
+                self.home.keeper.record_mut(journal.id)?.behind = true;
+                self.home.make_again(journal)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Each parked prefix, with its journal.
+    pub(in crate::node) fn all_parked(&mut self) -> Result<Vec<(u64, JournalId)>> {
+        let table = RowKey::new(0, Table::Parked);
+        let rows = self.home.rows.scan::<()>(&table, &table.clone().end(), usize::MAX)?;
+        let entry = |key: &RowKey| {
+            let (id, number) = key.after(&table).split_first_chunk()?;
+            Some((u64::from_be_bytes(number.try_into().ok()?), JournalId(*id)))
+        };
+        Ok(rows.iter().filter_map(|(key, ())| entry(key)).collect())
+    }
+
+    /// Takes in parked rows until `work` runs out, and says whether all that are left must wait.
+    pub(in crate::node) fn offer_parked(
+        &mut self,
+        journal: &mut Journal,
+        work: &mut Work,
+    ) -> Result<bool> {
+        self.erase_parked(journal)?;
+        let is_behind = self.home.keeper.record(journal.id).map_or(true, |record| record.behind);
+        let state = |it: &Journal| Some((it.root.chain, it.fact_count(), is_behind));
+        loop {
+            let before = state(journal);
+            for old in self.home.parked(journal.id)? {
+                let row = list_key(journal.id).number(old);
+                if self.home.rows.need::<Offered>(&row)? == state(journal) {
+                    continue;
+                }
+                let dirty = self.home.rows.dirty;
+                journal.take_commits(
+                    &mut self.home.rows,
+                    old,
+                    || self.home.totals.allocate(),
+                    work,
+                )?;
+                self.take_keys(journal, old)?;
+                let taken = journal.take_runs(&mut self.home.rows, old, work)?;
+                self.owner().remember_unparked(journal, old, &taken)?;
+                journal.take_statements(&mut self.home.rows, old, !is_behind, work)?;
+                if !work.is_left() {
+                    return Ok(false);
+                }
+                self.home.rows.put(&row, &state(journal))?;
+                self.home.unpark_if_empty(journal.id, old)?;
+                // A crash costs only doing this again, so it forces no sync amid a long fetch.
+                self.home.rows.dirty = if dirty == Dirty::Yes { dirty } else { Dirty::Hearsay };
+            }
+            if state(journal) == before {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// A phone that keeps only a journal's commits keeps no other parked row of it.
+    fn erase_parked(&mut self, journal: &Journal) -> Result<()> {
+        let record = self.home.keeper.record(journal.id);
+        let has_let_go = |it: &Record| it.is_deleted() || (it.retired && it.role != Role::Device);
+        if !journal.epoch.has_ended() && !record.is_ok_and(has_let_go) {
+            return Ok(());
+        }
+        let astray = owner::astray_key(journal.id);
+        if self.home.rows.first_bytes(&astray, &astray.clone().next())?.is_some() {
+            self.home.rows.delete(&astray)?;
+        }
+        for old in self.home.parked(journal.id)? {
+            let commits = RowKey::new(old, Table::Beginning);
+            let (before, after) = (RowKey::journal(old), RowKey::journal(old + 1));
+            for (from, to) in [(before, commits.clone()), (commits.end(), after)] {
+                if self.home.rows.first_bytes(&from, &to)?.is_some() {
+                    self.home.rows.delete_range(&from, &to)?;
+                    self.home.rows.has_dropped = true;
+                }
+            }
+            self.home.unpark_if_empty(journal.id, old)?;
+        }
+        Ok(())
+    }
+
+    /// Moves a device's keys, which it may have no way to get again. Those of another vault stay
+    /// parked, in case that comes back, unless the whole journal is that vault's.
+    fn take_keys(&mut self, journal: &mut Journal, old: u64) -> Result<()> {
+        if journal.root.number == 0 {
+            return Ok(());
+        }
+        let is_foreign = self.home.keeper.record(journal.id).is_err();
+        for table in
+            [Table::DataKey, Table::WrapKey, Table::Admitted, Table::Awaited, Table::Stripped]
+        {
+            let (start, is_key) =
+                (RowKey::new(old, table), matches!(table, Table::DataKey | Table::WrapKey));
+            let mut from = start.clone();
+            // Its notes are overtaken by whatever it does after the repair.
+            while (is_key || self.home.is_repairing(journal.id))
+                && let Some((key, value)) =
+                    self.home.rows.first_bytes(&from, &start.clone().end())?
+            {
+                from = key.clone().next();
+                if is_key && !is_foreign && !self.home.opens_key(journal.id, &value) {
+                    continue;
+                }
+                let (rest, local) = (key.after(&start), &mut journal.root.local);
+                if let (Table::DataKey, Ok(number)) = (table, rest.try_into()) {
+                    local.newest_key = local.newest_key.max(Some(u64::from_be_bytes(number)));
+                    journal.dirty = true;
+                }
+                self.home.rows.put_bytes(&journal.key(table).bytes(rest), &value)?;
+                self.home.rows.delete(&key)?;
+                // A draft of 0.5.0 has another first key than the one that it was just given.
+                self.state.reader = Default::default();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Home {
+    pub(in crate::node) fn park(&mut self, id: JournalId, number: u64) -> Result<()> {
+        Journal::infer_legend(&mut self.rows, number)?;
+        self.rows.put(&list_key(id).number(number), &Offered::None)
+    }
+
+    /// The prefixes under which journal `id` has parked rows.
+    pub(in crate::node) fn parked(&mut self, id: JournalId) -> Result<Vec<u64>> {
+        let list = list_key(id);
+        let rows = self.rows.scan::<()>(&list, &list.clone().end(), usize::MAX)?;
+        let numbers = rows.iter().filter_map(|(key, ())| key.after(&list).try_into().ok());
+        Ok(numbers.map(u64::from_be_bytes).collect())
+    }
+
+    /// Drops a prefix in which only rows are left that the journal has made anew.
+    pub(in crate::node) fn unpark_if_empty(&mut self, id: JournalId, old: u64) -> Result<()> {
+        for table in SOURCES.map(|table| RowKey::new(old, table)) {
+            if self.rows.first_bytes(&table, &table.clone().end())?.is_some() {
+                return Ok(());
+            }
+        }
+        self.rows.drop_journal(old)?;
+        self.rows.delete(&list_key(id).number(old))
+    }
+
+    /// Whether `row` holds a key of journal `id` that this vault has encrypted.
+    pub(in crate::node) fn opens_key(&self, id: JournalId, row: &[u8]) -> bool {
+        let cipher = crate::ids::decode::<Vec<u8>>(row);
+        let plain = cipher.and_then(|cipher| self.keeper.local_key().decrypt(&id.0, &cipher));
+        plain.map(zeroize::Zeroizing::new).is_some()
+    }
+}
+
+fn list_key(id: JournalId) -> RowKey {
+    RowKey::new(0, Table::Parked).bytes(&id.0)
+}

@@ -1,0 +1,247 @@
+//! Mending a damaged store (R14).
+//!
+//! The store cuts out what it cannot read. Each journal that lost a row is then made again from the
+//! rows that it has left, in short steps, and takes part in no sync meanwhile. Peers supply the rest,
+//! and [what cannot be placed](super::parked) until then is kept.
+//! The list of those journals is committed with the cut, so a kill costs one step.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::parked::STEP;
+use crate::ids::decode;
+use crate::journal::{Journal, Segment, Work};
+use crate::node::{Home, Node, Totals};
+use crate::rows::{RowKey, Table};
+use crate::statement::Statement;
+use crate::{DiskError, Error, JournalId, KeyRange, Result};
+
+/// The time of one step, between which a phone answers calls and frames.
+pub(in crate::node) const STEP_WORK: u64 = STEP.units;
+/// A phone does this much as it opens, which mends most journals before anyone asks for them.
+const OPENING_UNITS: u64 = 5 * STEP_WORK;
+
+/// A journal that is being made again.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct Repair {
+    journal: JournalId,
+    /// The prefix of the rows that it had, if 0.6.0 began the repair. They are parked first.
+    old: Option<u64>,
+}
+
+impl Home {
+    /// Whether the journal is still being made again from its own rows.
+    pub(in crate::node) fn is_repairing(&self, id: JournalId) -> bool {
+        self.totals.repairs.iter().any(|repair| repair.journal == id)
+    }
+
+    /// Has a journal made again though none of its rows was damaged.
+    pub(in crate::node) fn make_again(&mut self, journal: &mut Journal) -> Result<()> {
+        if journal.root.number != 0 {
+            journal.note_legend(&mut self.rows)?;
+            self.park(journal.id, journal.root.number)?;
+            journal.set_aside(&mut self.rows)?;
+        }
+        for number in self.parked(journal.id)? {
+            self.park(journal.id, number)?;
+        }
+        self.list_repair(journal.id);
+        Ok(())
+    }
+
+    fn list_repair(&mut self, journal: JournalId) {
+        if !self.is_repairing(journal) {
+            self.totals.repairs.push(Repair { journal, old: None });
+        }
+    }
+}
+
+impl Node {
+    /// Lists the journals that have no summary or had rows in `lost`. With `None`, any row may be
+    /// missing or wrong.
+    pub(in crate::node) fn begin_repairs(&mut self, lost: Option<&[KeyRange]>) -> Result<()> {
+        let key = RowKey::new(0, Table::Totals);
+        let totals =
+            lost.map(|_| unless_damaged(self.home.rows.get::<Totals>(&key))).transpose()?;
+        let (totals, parked) =
+            (totals.flatten().flatten(), BTreeMap::from_iter(self.all_parked()?));
+        // A journal that was being mended has a sound summary, and its vault may not know yet.
+        let unfinished: Vec<_> = match &totals {
+            Some(totals) => totals.repairs.iter().map(|repair| repair.journal).collect(),
+            None => parked.values().copied().collect(),
+        };
+        self.home.totals = totals.unwrap_or(self.home.totals.clone());
+        let named = self.named_prefixes()?;
+        let sound = self.keep_sound_summaries(lost)?;
+        let (mut hit, mut unnamed) = (BTreeSet::from_iter(unfinished), Vec::new());
+        while let from = RowKey::journal(self.home.totals.numbers + 1)
+            && let Some((key, ())) =
+                self.home.rows.scan(&from, &RowKey::journal(u64::MAX), 1)?.pop()
+        {
+            let number = key.journal_number();
+            self.home.totals.numbers = number;
+            if !sound.contains_key(&number) && !parked.contains_key(&number) {
+                match self.owner_of(number)?.or(named.get(&number).copied()) {
+                    Some(id) => self.home.park(id, number).map(|()| _ = hit.insert(id))?,
+                    None => unnamed.push(number),
+                }
+            }
+        }
+        let numbers = sound.keys().chain(parked.keys());
+        self.home.totals.numbers = numbers.copied().fold(self.home.totals.numbers, u64::max);
+        let mut known: BTreeSet<_> = sound.into_values().collect();
+        // One that was being mended has a sound summary, and may have no other rows left.
+        known.retain(|id| !self.home.keeper.record(*id).is_ok_and(|record| record.behind));
+        let emptied = self.home.journals().into_iter().filter(|id| !known.contains(id));
+        let emptied = Vec::from_iter(emptied.filter(|id| !hit.contains(id)));
+        for number in unnamed {
+            match emptied[..] {
+                [only] => self.home.park(only, number)?,
+                _ => self.home.rows.drop_journal(number)?,
+            }
+        }
+        for (number, id) in parked {
+            // What it was offered to may be gone.
+            self.home.park(id, number)?;
+            hit.extend((!known.contains(&id)).then_some(id));
+        }
+        self.home.totals.repairs.clear();
+        hit.into_iter().chain(emptied).for_each(|id| self.home.list_repair(id));
+        self.home.rows.put(&key, &self.home.totals)
+    }
+
+    /// Keeps a phone from acting on the journals that are being mended, and mends what it quickly can.
+    pub(in crate::node) fn resume_repairs(&mut self) -> Result<()> {
+        for Repair { journal, .. } in self.home.totals.repairs.clone() {
+            if self.home.keeper.record(journal).is_ok_and(|record| !record.behind) {
+                self.home.keeper.record_mut(journal)?.behind = true;
+            }
+        }
+        let mut units = OPENING_UNITS;
+        while units > 0 && !self.home.totals.repairs.is_empty() {
+            units = self.repair_step(units)?;
+            self.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Parks the rows that a repair of 0.6.0 had yet to take in.
+    pub(in crate::node) fn park_old_repairs(&mut self) -> Result<()> {
+        for Repair { journal, old } in std::mem::take(&mut self.home.totals.repairs) {
+            old.map(|old| self.home.park(journal, old)).transpose()?;
+            self.home.list_repair(journal);
+        }
+        Ok(())
+    }
+
+    /// Mends journals for one step, of at most `units` of [work](Work).
+    pub(in crate::node) fn repair(&mut self, units: u64) -> Result<()> {
+        self.repair_step(units).map(drop)
+    }
+
+    /// Returns the units that are left.
+    fn repair_step(&mut self, units: u64) -> Result<u64> {
+        let work = &mut Work { units, ..STEP };
+        while let Some(&Repair { journal: id, .. }) =
+            self.home.totals.repairs.last().filter(|_| work.is_left())
+        {
+            self.with(id, |node, journal| {
+                let is_held = node.home.keeper.record(id).is_ok();
+                if is_held {
+                    node.redraft(journal)?;
+                }
+                let is_done = node.offer_parked(journal, work)?;
+                // What it held before is no news to anyone.
+                journal.news.clear();
+                if is_done {
+                    node.home.totals.repairs.pop();
+                }
+                if is_done && is_held {
+                    node.fall_behind(journal)?;
+                    node.home.due.insert(id);
+                }
+                Ok(())
+            })?;
+            if !self.home.is_repairing(id) && self.home.keeper.record(id).is_ok() {
+                self.mend(id)?;
+            }
+        }
+        Ok(work.units)
+    }
+
+    /// The journals that summaries name, by their prefixes.
+    fn named_prefixes(&mut self) -> Result<BTreeMap<u64, JournalId>> {
+        let (mut named, roots) = (BTreeMap::new(), RowKey::new(0, Table::Root));
+        let mut from = roots.clone();
+        while let Some((key, value)) = self.home.rows.first_bytes(&from, &roots.clone().end())? {
+            // The prefix is a summary's first field, in every layout.
+            let number = postcard::take_from_bytes::<u64>(&value).ok().map(|(it, _)| it);
+            named.extend(number.zip(key.after(&roots).try_into().map(JournalId).ok()));
+            from = key.end();
+        }
+        Ok(named)
+    }
+
+    /// The journal that the rows under a prefix show themselves to be of: by its genesis, or else
+    /// by a key, a statement or a log's first fact, each of which fits only one.
+    fn owner_of(&mut self, number: u64) -> Result<Option<JournalId>> {
+        if let Some(id) = unless_damaged(Journal::id_under(&mut self.home.rows, number))?.flatten()
+        {
+            return Ok(Some(id));
+        }
+        let mut first = |table| {
+            let table = RowKey::new(number, table);
+            let row = self.home.rows.first_bytes(&table, &table.clone().end());
+            row.map(|row| row.map(|(_, value)| value).unwrap_or_default())
+        };
+        let (key, statement, segment) =
+            (first(Table::DataKey)?, first(Table::Statement)?, first(Table::Segment)?);
+        let statement = decode::<Statement>(&statement);
+        let segment = decode::<Segment>(&segment).filter(|it| it.run.first == 1);
+        Ok(self.home.journals().into_iter().find(|id| {
+            let is_signed = |it: &Statement| it.signature.verify(&it.author.0, &it.digest(*id));
+            self.home.opens_key(*id, &key)
+                || statement.as_ref().is_some_and(is_signed)
+                || segment.as_ref().is_some_and(|it| it.run.ids(*id) == it.index.ids)
+        }))
+    }
+
+    /// Deletes the summaries of the journals that were hit. Counts the others' bytes, and returns
+    /// them by their prefixes.
+    fn keep_sound_summaries(
+        &mut self,
+        lost: Option<&[KeyRange]>,
+    ) -> Result<BTreeMap<u64, JournalId>> {
+        let (mut sound, roots) = (BTreeMap::new(), RowKey::new(0, Table::Root));
+        (self.home.totals.numbers, self.home.totals.bytes) = (0, 0);
+        let Some(lost) = lost else {
+            return self.home.rows.delete_range(&roots, &roots.clone().end()).map(|()| sound);
+        };
+        let mut from = roots.clone();
+        while let Some((key, ())) = self.home.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
+            from = key.clone().end();
+            let id = key.after(&roots).try_into().map(JournalId).ok();
+            let journal = id.map(|id| unless_damaged(Journal::load(&mut self.home.rows, id)));
+            if let Some(journal) = journal.transpose()?.flatten() {
+                let prefix = RowKey::journal(journal.root.number);
+                if !lost.iter().any(|range| prefix.starts_any_of(range)) {
+                    self.home.totals.bytes += journal.total_bytes();
+                    sound.insert(journal.root.number, journal.id);
+                    continue;
+                }
+                journal.note_legend(&mut self.home.rows)?;
+            }
+            self.home.rows.delete_range(&key, &from)?;
+        }
+        Ok(sound)
+    }
+}
+
+/// `None` for a row that is missing or cannot be decoded.
+pub(in crate::node) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Disk(DiskError::Damaged(_))) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,314 @@
+//! Asking peers about a journal, and acting on their answers.
+
+use super::Net;
+use super::channel::{Channel, Question, State};
+use crate::journal::{Holding, Journal};
+use crate::limits::RUN_BYTES_FULL;
+use crate::node::Home;
+use crate::node::home::timers::Timer;
+use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
+use crate::wire::{Ask, Awaits, Chunks, Detail, Digest, Done, Message};
+use crate::{Cause, Hash, LinkId, Result};
+
+/// A journal's turn passes on once the peer that has it has done nothing useful for this long.
+const TURN_STALL_MS: u64 = 3_000;
+/// The same while another link is bringing facts, since all links share one path.
+const TURN_QUEUED_MS: u64 = 30_000;
+/// How long a phone lets another's news come from its source before it asks, and how soon it tries
+/// a crowded link again.
+const SOON_MS: u64 = 100;
+/// The wait after `busy` doubles this many times.
+const BUSY_DOUBLINGS_MAX: u32 = 4;
+/// The longest wait that a peer can ask for.
+const BUSY_MS_MAX: u64 = 30_000;
+
+impl Net {
+    /// Asks each peer whose comparison is due, and notes when the next one is.
+    pub(in crate::node) fn ask_due(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        let (id, now_ms, hurry) = (journal.id, home.now.monotonic_ms, self.hurry);
+        let (digest, follows) = (journal.digest(), self.follows(home, id));
+        home.timers.cancel(Timer::Ask(id));
+        for link in self.links_of(id) {
+            let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(home, link));
+            let Some((channel, state)) = self.ends(id, link) else { continue };
+            if std::mem::take(&mut channel.owes_change) {
+                state.session.send(id, &Message::Changed(digest));
+            }
+            // The peer that has the turn has stalled, and may be the one that this phone listens to.
+            if (1..=now_ms).contains(&turn_ms) && !std::mem::replace(&mut channel.is_live, true) {
+                channel.doubt();
+            }
+            channel.note_own(digest);
+            channel.due.take_if(|_| !follows);
+            let Some(due) = channel.due.filter(|_| !channel.is_at_work()) else { continue };
+            let is_new = matches!(channel.state, State::New);
+            let at_ms = [
+                if due.is_lazy && hurry { 0 } else { due.at_ms },
+                channel.rests_until_ms,
+                path_ms,
+                if state.session.is_crowded() { now_ms + SOON_MS } else { 0 },
+                if is_new { 0 } else { turn_ms },
+            ];
+            match at_ms.into_iter().max().filter(|at_ms| *at_ms > now_ms) {
+                Some(at_ms) => home.timers.arm(Timer::Ask(id), at_ms),
+                None => self.ask(home, journal, link, is_new && turn_ms > now_ms)?,
+            }
+        }
+        if let turn_ms = self.turn_free_ms(id)
+            && turn_ms > now_ms
+        {
+            home.timers.arm(Timer::Ask(id), turn_ms);
+        }
+        Ok(())
+    }
+
+    /// The peer holds `digest`, and has sent nothing else.
+    pub(in crate::node) fn on_holds(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        digest: Digest,
+    ) {
+        let Some(asked) = self.end_question(home, journal.id, link) else { return };
+        let held_then = matches!(asked, State::Fetching(question) if question.holds == digest);
+        let Some(channel) = self.channel(journal.id, link) else { return };
+        let is_level = held_then || digest == journal.digest();
+        (channel.theirs, channel.trouble) = (Some(digest), None);
+        if is_level {
+            channel.effort = Default::default();
+            self.note_lacking(journal.id, link, Vec::new());
+            self.mark_fetched(home, journal.id, link);
+        } else {
+            channel.expect(0, false);
+        }
+    }
+
+    /// The peer has news that it did not push.
+    pub(in crate::node) fn on_changed(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        digest: Digest,
+    ) {
+        let now_ms = home.now.monotonic_ms;
+        let Some(channel) = self.channel(journal.id, link) else { return };
+        channel.theirs = Some(digest);
+        if !channel.is_mailbox {
+            channel.expect(now_ms + SOON_MS, true);
+        } else if channel.is_live || channel.trouble.is_some() {
+            channel.expect(now_ms, false);
+        } else {
+            // The live mailbox may be holding the same news back, for up to this long.
+            channel.expect(now_ms + UNHURRIED_MS + BEAT_MS, true);
+        }
+    }
+
+    /// The peer has sent its statements, and names its facts.
+    pub(in crate::node) fn on_has(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        has: Holding,
+    ) -> Result<()> {
+        if self.channel(journal.id, link).and_then(Channel::question).is_none() {
+            return Ok(());
+        }
+        let lacking = journal.not_held(&mut home.rows, &has.heads)?;
+        self.note_lacking(journal.id, link, lacking);
+        self.mark_fetched(home, journal.id, link);
+        if let Some(question) = self.channel(journal.id, link).and_then(Channel::question) {
+            question.has = Some(has);
+        }
+        Ok(())
+    }
+
+    pub(in crate::node) fn on_denied(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        chain: u64,
+    ) -> Result<()> {
+        self.end_question(home, journal.id, link);
+        self.note_lacking(journal.id, link, Vec::new());
+        let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
+        (channel.theirs, channel.trouble) = (None, Some(Cause::Denied));
+        // A phone that does not hold the journal says the highest number.
+        channel.denied_chain = if chain == u64::MAX { 0 } else { chain };
+        self.time_empty_mailboxes(home, journal.id, link)?;
+        self.give_commits(home, journal, link, chain)
+    }
+
+    /// The peer is busy, or this phone's own gate is shut.
+    pub(in crate::node) fn on_busy(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        retry_ms: u32,
+    ) {
+        let (id, now_ms) = (journal.id, home.now.monotonic_ms);
+        let asked = self.end_question(home, id, link);
+        self.stop_giving(id, link);
+        self.blame_lacking(id, link, |_| Cause::Busy);
+        let Some((channel, state)) = self.ends(id, link) else { return };
+        // A turn that has ended is no refusal, and a longer wait that a peer names is not doubled.
+        if matches!(asked, Some(State::Fetching(question)) if question.has_stored) {
+            channel.effort.refusals = 0;
+        }
+        let doubled_ms = retry_ms.min(BUSY_MS) << channel.effort.refusals.min(BUSY_DOUBLINGS_MAX);
+        let wait_ms = u64::from(retry_ms.max(doubled_ms)).clamp(SOON_MS, BUSY_MS_MAX);
+        // All journals of a link return together, in one frame.
+        if state.retry_ms < now_ms + wait_ms / 2 {
+            state.retry_ms = now_ms + wait_ms + home.rng.below(wait_ms);
+        }
+        (channel.rests_until_ms, channel.trouble) = (state.retry_ms, Some(Cause::Busy));
+        (channel.effort.refusals, channel.effort.gave) = (channel.effort.refusals + 1, None);
+        channel.doubt();
+    }
+
+    /// When the journal's turn is free, or may be taken from a peer that has stalled or is slow.
+    fn turn_free_ms(&self, id: crate::JournalId) -> u64 {
+        let free_ms = |channel: &Channel| {
+            let link = self.links.get(&channel.link).filter(|_| channel.has_turn())?;
+            let useful_ms = if channel.is_fetching() { link.useful_ms } else { link.given_ms };
+            let flows_ms = self.fetched_ms.min(useful_ms + TURN_QUEUED_MS - TURN_STALL_MS);
+            Some(channel.turn_ends_ms().min(useful_ms.max(flows_ms) + TURN_STALL_MS))
+        };
+        self.channels_of(id).filter_map(free_ms).max().unwrap_or(0)
+    }
+
+    fn ask(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        is_check: bool,
+    ) -> Result<()> {
+        let (id, now_ms, chunks) =
+            (journal.id, home.now.monotonic_ms, self.chunks_to_ask(home, journal)?);
+        let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
+        let mut sources = channels.filter(|it| it.link != link && it.is_mailbox && it.is_live);
+        let has_source = sources.any(|source| source.trouble.is_none());
+        let claim = home.keeper.own().request_for(id).cloned();
+        let (wants_pass, turns) = (self.wants_pass(home, id, link)?, self.turns_of(home, link));
+        let has_no_room = self.has_no_room(home, journal);
+        let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
+        let is_new = matches!(channel.state, State::New);
+        channel.is_live |= !has_source;
+        channel.contest = None;
+        (channel.due, channel.state, channel.is_outdated) = (None, State::Checking, false);
+        let mut detail = None;
+        if !(is_check || (is_new && !channel.is_live)) {
+            let (is_exact, shelves) = (channel.effort.is_exact, channel.effort.shelves.take());
+            let chunks = match std::mem::take(&mut channel.effort.wants_closed) {
+                // Whatever else it sent would be refused, and fetched again at each comparison.
+                _ if channel.reader.access == Access::Commits => Chunks::OnlyCommits,
+                true => Chunks::Closed,
+                false => chunks,
+            };
+            let (salt, rows) = (home.rng.bytes(), &mut home.rows);
+            let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
+            (detail, channel.effort.is_exact) = (Some(Detail { has_no_room, ..described }), false);
+            channel.state = State::Fetching(Box::new(Question {
+                salt,
+                holds: journal.digest(),
+                facts: journal.whole_cut(),
+                items,
+                shelves,
+                is_exact,
+                chunks,
+                has_no_room,
+                has: None,
+                has_stored: false,
+                has_missed: false,
+                is_full: false,
+            }));
+        }
+        if state.asked == 0 {
+            state.useful_ms = now_ms;
+        }
+        state.asked += 1;
+        let ask = Ask {
+            holds: journal.digest(),
+            is_live: channel.is_live,
+            wants_pass,
+            turns,
+            claim,
+            detail,
+        };
+        state.session.send(id, &Message::Ask(Box::new(ask)));
+        state.session.await_confirmation(Awaits::Now, now_ms);
+        Ok(())
+    }
+
+    /// Whether this phone's disk may have no room for the next run. While it lacks what it has vouched
+    /// for, what closings name or a base, that includes the reserve (R16).
+    fn has_no_room(&self, home: &Home, journal: &Journal) -> bool {
+        let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
+        let may_use_reserve = journal.root.waiting > 0
+            || journal.based() < journal.epoch.removal
+            || home.keeper.record(journal.id).is_ok_and(|record| record.behind);
+        let room_bytes = match may_use_reserve {
+            true => quota.fact_terms(journal, &home.rows).disk_bytes,
+            false => quota.total_room_bytes(&home.rows),
+        };
+        room_bytes < 2 * RUN_BYTES_FULL as u64
+    }
+
+    /// Ends the question that `link` was asked, if any, and returns it. A peer whose answers go on
+    /// bringing nothing gains no time by them, and goes behind the others that wait for the turn.
+    pub(in crate::node) fn end_question(
+        &mut self,
+        home: &mut Home,
+        id: crate::JournalId,
+        link: LinkId,
+    ) -> Option<State> {
+        let (channel, state) = self.ends(id, link).filter(|(it, _)| it.is_asking())?;
+        let is_vain = channel.question().is_some_and(|question| !question.has_stored);
+        let gives_way = std::mem::replace(&mut channel.was_vain, is_vain) && is_vain;
+        state.asked -= 1;
+        state.session.parked.retain(|(of, _)| *of != id);
+        if channel.has_turn() {
+            home.due.insert(id);
+        }
+        let asked = std::mem::replace(&mut channel.state, State::Idle);
+        if gives_way {
+            self.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);
+        } else {
+            state.useful_ms = home.now.monotonic_ms;
+        }
+        Some(asked)
+    }
+
+    /// Goes through the older epochs' statements, newest first, until the sums agree.
+    pub(in crate::node) fn turn_to_shelves(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        asked: &Question,
+        done: &Done,
+    ) -> Result<()> {
+        let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
+        let (ours, effort) = (journal.root.shelved.to_le_bytes(), &mut channel.effort);
+        let both = Hash::of("kinfold 1 shelves", &(ours, done.shelved, journal.tips()));
+        if done.shelved.is_none_or(|theirs| theirs == ours)
+            || done.chain != journal.root.chain
+            || channel.reader.access < Access::Full
+            || effort.shelved == Some(both)
+        {
+            return Ok(());
+        }
+        effort.shelves = next_page(journal, &mut home.rows, asked.shelves, &done.pages)?;
+        if effort.shelves.is_some() {
+            channel.expect(0, false);
+        } else {
+            effort.shelved = Some(both);
+        }
+        Ok(())
+    }
+}

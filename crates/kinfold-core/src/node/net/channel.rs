@@ -1,0 +1,220 @@
+//! Where one journal stands with one peer.
+
+use super::pace::Contest;
+use crate::journal::{Cut, Holding};
+use crate::statement::{Item, Section};
+use crate::sync::Reader;
+use crate::wire::{Chunks, Digest, Gap, Witness};
+use crate::{Cause, Hash, Head, Lane, LinkId};
+
+/// One journal on one link.
+pub(in crate::node) struct Channel {
+    pub link: LinkId,
+    /// What the peer may read here.
+    pub reader: Reader,
+    pub is_mailbox: bool,
+    /// Whether this phone has asked the peer to push its news.
+    pub is_live: bool,
+    pub state: State,
+    /// When to compare again, if there is cause to.
+    pub due: Option<Due>,
+    /// Until when the peer is left alone, whatever is due.
+    pub rests_until_ms: u64,
+    /// What the peer last said that it holds.
+    pub theirs: Option<Digest>,
+    /// Why the last comparison ended short of level.
+    pub trouble: Option<Cause>,
+    /// Set while the peer is a mailbox that has yet to catch up itself.
+    pub gap: Option<Gap>,
+    /// What this phone has answered to that.
+    pub witnessed: Option<Witness>,
+    /// How many commits the peer held when it last denied this phone, the genesis included.
+    pub denied_chain: u64,
+    /// This phone is invited, and has found all mailboxes empty for so long that it gives up on them.
+    pub has_long_been_empty: bool,
+    /// The peer has shown that it may hold more than this phone, and has yet to say what.
+    pub may_have_more: bool,
+    /// The peer cannot serve as a mailbox: it has no room, or forged a run.
+    pub is_unfit: bool,
+    /// It has said in this wake that what it lacks is room on its disk, and not under a limit.
+    pub is_disk_full: bool,
+    /// Set once another mailbox waits for its turn.
+    pub contest: Option<Contest>,
+    /// The peer is a phone that has yet to be told of news from elsewhere.
+    pub owes_change: bool,
+    /// This phone has pushed something since the peer last said that it was full.
+    pub has_pushed: bool,
+    /// Its last question was asked before this wake began.
+    pub is_outdated: bool,
+    /// Its last answer brought nothing.
+    pub was_vain: bool,
+    pub effort: Effort,
+}
+
+pub(in crate::node) enum State {
+    /// The peer has not been asked in this wake.
+    New,
+    /// It has been asked for its digest.
+    Checking,
+    /// It has been asked for what this phone lacks.
+    Fetching(Box<Question>),
+    /// It is being sent a backlog.
+    Giving,
+    /// Nothing is under way. With nothing due and no trouble, the two are level.
+    Idle,
+}
+
+#[derive(Clone, Copy)]
+pub(in crate::node) struct Due {
+    pub at_ms: u64,
+    /// It waits only in the hope that the peer hears the news from elsewhere, so a hurry ends it.
+    pub is_lazy: bool,
+}
+
+/// What this phone held when it asked, and what has come of that so far.
+pub(in crate::node) struct Question {
+    /// The end of its answer repeats this.
+    pub salt: [u8; 4],
+    pub holds: Digest,
+    pub facts: Cut,
+    pub items: Vec<Item>,
+    pub shelves: Option<Section>,
+    pub is_exact: bool,
+    pub chunks: Chunks,
+    /// It said that it has no room, so a mailbox may have let go of what it lacks.
+    pub has_no_room: bool,
+    /// The peer's facts, if it has named them.
+    pub has: Option<Holding>,
+    pub has_stored: bool,
+    pub has_missed: bool,
+    pub is_full: bool,
+}
+
+/// What has been tried since the two last held the same, so that nothing is tried for ever.
+#[derive(Default)]
+pub(in crate::node) struct Effort {
+    /// The next question names whole heads, since logs may have forked.
+    pub is_exact: bool,
+    /// The next question is for the chunks that closings name. The last one was, in this epoch and
+    /// while the peer held this.
+    pub wants_closed: bool,
+    pub closed: Option<(u64, Option<Digest>)>,
+    /// The next question is about the page of shelves before this section.
+    pub shelves: Option<Section>,
+    /// What both held when the shelves were last gone through to the end.
+    pub shelved: Option<Hash>,
+    /// What both held when this phone last gave.
+    pub gave: Option<(Digest, Digest)>,
+    /// The peer has not taken receipts that it was given. So a head of its that this phone could
+    /// not fetch may be a fork, and is no longer taken to be ahead.
+    pub suspects_fork: bool,
+    /// The facts that both held when this phone began to wait for another to give.
+    pub waited: Option<Hash>,
+    /// How often in a row the peer has been busy.
+    pub refusals: u32,
+    /// The peer is a mailbox that lacked settled facts when it last named its own.
+    pub lacks_settled: bool,
+}
+
+impl Question {
+    /// Whether `head` is of a lane that this phone did not ask for in full.
+    pub fn leaves_out(&self, head: &Head) -> bool {
+        self.chunks != Chunks::All && head.log.lane == Lane::Bulk
+    }
+}
+
+impl Channel {
+    pub fn new(link: LinkId, reader: Reader, is_mailbox: bool) -> Self {
+        Self {
+            link,
+            reader,
+            is_mailbox,
+            is_live: !is_mailbox,
+            state: State::New,
+            due: None,
+            rests_until_ms: 0,
+            theirs: None,
+            trouble: None,
+            gap: None,
+            witnessed: None,
+            denied_chain: 0,
+            has_long_been_empty: false,
+            may_have_more: false,
+            is_unfit: false,
+            is_disk_full: false,
+            contest: None,
+            owes_change: false,
+            has_pushed: false,
+            is_outdated: false,
+            was_vain: false,
+            effort: Effort::default(),
+        }
+    }
+
+    /// Compares again at `at_ms` or sooner, unless the two turn out to hold the same by then.
+    pub fn expect(&mut self, at_ms: u64, is_lazy: bool) {
+        let due = self.due.get_or_insert(Due { at_ms, is_lazy });
+        *due = Due { at_ms: due.at_ms.min(at_ms), is_lazy: due.is_lazy && is_lazy };
+    }
+
+    /// Compares again as soon as it can, whatever the peer has said so far.
+    pub fn doubt(&mut self) {
+        self.theirs = None;
+        self.expect(0, false);
+    }
+
+    /// The same, and only the answer to a new question makes the peer level.
+    pub fn ask_again(&mut self) {
+        self.is_outdated = true;
+        self.doubt();
+    }
+
+    /// The same for a new wake, in which no answer to an earlier question counts.
+    pub fn ask_afresh(&mut self) {
+        (self.gap, self.is_disk_full, self.effort) = (None, false, Effort::default());
+        self.ask_again();
+    }
+
+    /// Notes that this phone holds `digest`. If the peer does too, nothing is left to do.
+    pub fn note_own(&mut self, digest: Digest) {
+        if self.theirs == Some(digest) && matches!(self.state, State::Idle) && !self.is_outdated {
+            (self.due, self.trouble, self.rests_until_ms) = (None, None, 0);
+            (self.effort, self.may_have_more) = (Effort::default(), false);
+        }
+    }
+
+    /// Whether it has answered in this wake, and since then each side has sent what the other lacked.
+    pub fn is_level(&self) -> bool {
+        matches!(self.state, State::Idle) && self.due.is_none() && self.trouble.is_none()
+    }
+
+    /// Whether it has the journal's turn. A journal moves to or from one peer at a time, so that
+    /// nothing is fetched twice and one mailbox has a large save in half the time.
+    pub fn has_turn(&self) -> bool {
+        matches!(self.state, State::Fetching(_) | State::Giving)
+    }
+
+    /// Whether the peer has not been asked in this wake, and nothing says that it will be.
+    pub fn is_unasked(&self) -> bool {
+        matches!(self.state, State::New) && self.due.is_none()
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        matches!(self.state, State::Fetching(_))
+    }
+
+    pub fn is_asking(&self) -> bool {
+        matches!(self.state, State::Checking | State::Fetching(_))
+    }
+
+    pub fn is_at_work(&self) -> bool {
+        self.is_asking() || self.has_turn()
+    }
+
+    pub fn question(&mut self) -> Option<&mut Question> {
+        match &mut self.state {
+            State::Fetching(question) => Some(question),
+            _ => None,
+        }
+    }
+}

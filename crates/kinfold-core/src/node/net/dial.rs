@@ -1,0 +1,332 @@
+//! Whom a phone dials: each journal's mailboxes, and its phones when those cannot be reached.
+
+mod former;
+
+use super::Net;
+use super::addresses::{Round, Tries};
+use super::channel::Channel;
+use super::evidence::PeerEvidence;
+use crate::journal::Journal;
+use crate::node::Home;
+use crate::node::home::timers::Timer;
+use crate::proposal::{Change, Motion};
+use crate::sync::BUSY_MS;
+use crate::wire::Awaits;
+use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result};
+
+/// The first wait after a failed dial. It doubles with each failure, and half of it is random.
+const REDIAL_MS: u64 = 200;
+const REDIAL_RELAY_MS_MAX: u64 = 6_400;
+/// A phone that wakes dials its own peers, so dialling it again matters only after a partition.
+const REDIAL_PHONE_MS_MAX: u64 = 60_000;
+
+#[derive(Default)]
+pub(in crate::node) struct Peer {
+    /// Where the journal or errand that wants it expects it.
+    pub address: Option<String>,
+    pub round: Round,
+    pub tries: Tries,
+    links: Vec<LinkId>,
+    dialling: bool,
+    /// Dials that failed since a link last worked.
+    failures: u32,
+    pub evidence: PeerEvidence,
+}
+
+impl Peer {
+    pub fn is_idle(&self) -> bool {
+        !self.tries.owes_errand() && (!self.dialling || self.failures > 0 || !self.links.is_empty())
+    }
+}
+
+impl Net {
+    pub(in crate::node) fn dial_next(&mut self, home: &mut Home, peer: PeerKey, has_hung_up: bool) {
+        if !self.next_address(home, peer, has_hung_up) {
+            return self.count_failure(home, peer);
+        }
+        let state = self.peers.entry(peer).or_default();
+        (state.dialling, state.evidence.fault) = (false, None);
+        self.dial(home, peer);
+    }
+
+    pub(in crate::node) fn count_failure(&mut self, home: &mut Home, peer: PeerKey) {
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        state.dialling = false;
+        state.failures += 1;
+        state.evidence.failures += 1;
+        let failures = state.failures;
+        let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(home.now.monotonic_ms));
+        let is_former = |id: &JournalId| self.former_relays(*id).any(|it| it.key == peer);
+        let relay = self.is_mailbox(home, peer) || self.topics.keys().any(is_former);
+        let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
+        let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
+        if relay && failures == 1 {
+            self.stirred.extend(self.topics.keys());
+        }
+        let wait_ms = wait_ms / 2 + home.rng.below(wait_ms / 2);
+        home.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
+        self.reroute_errands(home, peer);
+    }
+
+    /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
+    pub(in crate::node) fn plan(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        let id = journal.id;
+        if !self.online || !self.follows(home, id) {
+            self.topics.get_mut(&id).into_iter().for_each(|topic| topic.wanted.clear());
+            return Ok(());
+        }
+        if home.own_journal() == Some(id) {
+            self.has_pending =
+                journal.live_branches().any(|(tip, _)| !journal.root.settled.has(tip));
+        }
+        let topic = self.topics.entry(id).or_default();
+        // A relay is forgotten when its link ends while no journal wants it.
+        if topic.mailboxes.is_empty()
+            || topic.mailboxes.iter().any(|key| !self.peers.contains_key(key))
+        {
+            topic.mailboxes.clear();
+            self.mailboxes_of(home, id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
+        }
+        while let tried = &self.topics[&id].mailboxes
+            && tried.iter().all(|mailbox| self.has_failed(*mailbox))
+            && let Some(spare) = self.next_spare(home, id, tried)
+        {
+            self.add_mailbox(id, spare);
+        }
+        let former = self.review_former_mailboxes(home, journal)?;
+        let topic = &self.topics[&id];
+        let mut wanted = topic.mailboxes.clone();
+        // A phone that its mailbox goes on denying can learn its fate only from the others.
+        let is_denied = |it: &Channel| {
+            let is_final = match it.trouble {
+                Some(Cause::Denied) => !self.is_only_invited(home, id),
+                trouble => matches!(trouble, Some(Cause::NoPass | Cause::Banned)),
+            };
+            is_final && !it.is_at_work() && it.due.is_none()
+        };
+        let is_unfit = |link| {
+            topic.channels.iter().any(|it| it.link == link && (it.is_unfit || is_denied(it)))
+        };
+        let failed = |key| {
+            self.peers.get(key).is_none_or(|peer| match peer.links.last() {
+                Some(link) => is_unfit(*link),
+                None => peer.failures > 0,
+            })
+        };
+        let is_stranded = wanted.iter().all(failed);
+        let lacks_pass = topic.channels.iter().any(|it| it.trouble == Some(Cause::NoPass));
+        let sources =
+            if is_stranded && lacks_pass { self.pass_sources(home, id) } else { Vec::new() };
+        for Contact { key, address } in sources.into_iter().chain(former) {
+            if !wanted.contains(&key) {
+                self.peers.entry(key).or_default().address = address;
+                wanted.push(key);
+            }
+        }
+        let direct = match home.config.direct {
+            Direct::Fallback => is_stranded,
+            Direct::Always => true,
+            Direct::Never => false,
+        };
+        // Any relay can hand over a newer list, in which the journal has other mailboxes.
+        if is_stranded
+            && !home.config.spare_relays.is_empty()
+            && let Some(relay) = self.next_listed(home, id, &wanted)
+        {
+            self.dial_once(home, relay);
+        }
+        if direct {
+            for Contact { key, address } in self.phones(home, journal)? {
+                if !wanted.contains(&key)
+                    && address.is_some()
+                    && key.0 != home.keeper.phone().public()
+                {
+                    self.peers.entry(key).or_default().address = address;
+                    wanted.push(key);
+                }
+            }
+        }
+        for key in &wanted {
+            match self.peers.get(key).and_then(|peer| peer.links.last().copied()) {
+                Some(link) => {
+                    self.note_reached(home, id, *key)?;
+                    self.open_channel(home, journal, link)?
+                }
+                None if home.timers.is_armed(Timer::Dial(*key)) => {}
+                None => self.dial(home, *key),
+            }
+        }
+        self.topics.entry(id).or_default().wanted = wanted;
+        Ok(())
+    }
+
+    /// Compares the journal again with every peer, because this phone's own part in it changed.
+    pub(in crate::node) fn reopen_all(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        self.review_access(home, journal)?;
+        self.doubt_all(journal.id);
+        home.due.insert(journal.id);
+        Ok(())
+    }
+
+    pub(in crate::node) fn redial(&mut self, home: &mut Home, peer: PeerKey) {
+        let owes_errand = self.peers.get(&peer).is_some_and(|it| it.tries.owes_errand());
+        if owes_errand || !self.wanting(peer).is_empty() {
+            self.dial(home, peer);
+        }
+        self.run_errands(home);
+    }
+
+    pub(in crate::node) fn connected(&mut self, home: &mut Home, link: LinkId, peer: PeerKey) {
+        let wanting = self.wanting(peer);
+        let state = self.peers.entry(peer).or_default();
+        state.links.push(link);
+        state.round.note_link();
+        state.tries.is_found = true;
+        // Whatever a relay has for a phone that only called, such as a list, comes before its answer.
+        if std::mem::take(&mut state.dialling)
+            && wanting.is_empty()
+            && let Some(state) = self.links.get_mut(&link)
+        {
+            state.session.await_confirmation(Awaits::Now, home.now.monotonic_ms);
+        }
+        self.seek(home, link, JournalId::default());
+        self.run_errands(home);
+        self.stirred.extend(wanting);
+    }
+
+    /// Makes sure that the peer on `link` is asked about the journal in this wake.
+    fn open_channel(&mut self, home: &mut Home, journal: &Journal, link: LinkId) -> Result<()> {
+        if !self.join(home, journal, link)? {
+            home.arm(Timer::Due(journal.id), BUSY_MS.into());
+        } else if let Some(channel) = self.channel(journal.id, link).filter(|it| it.is_unasked()) {
+            channel.expect(0, false);
+            if channel.is_mailbox && home.own_journal() == Some(journal.id) {
+                self.give_pending(home, journal, link)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `worked` says whether the peer sent anything on the link.
+    pub(super) fn disconnected(
+        &mut self,
+        home: &mut Home,
+        link: LinkId,
+        peer: PeerKey,
+        worked: bool,
+    ) {
+        let wanting = self.wanting(peer);
+        let Some(state) = self.peers.get_mut(&peer) else { return };
+        state.links.retain(|other| *other != link);
+        state.failures = if worked { 0 } else { state.failures };
+        if state.links.is_empty() && wanting.is_empty() {
+            self.peers.remove(&peer);
+        } else if state.links.is_empty() {
+            state.round = Round::default();
+            self.count_failure(home, peer);
+        }
+        self.stirred.extend(wanting);
+    }
+
+    /// Ends a link, which alone stops what its peer has queued, and dials again at once. The peer
+    /// has not failed.
+    pub(in crate::node) fn reconnect(&mut self, home: &mut Home, link: LinkId) {
+        let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
+        let round = self.peers.get(&peer).map(|state| state.round).unwrap_or_default();
+        self.close_link(home, link);
+        if let Some(state) = self.peers.get_mut(&peer) {
+            (state.failures, state.evidence.failures, state.round) = (0, 0, round);
+            home.arm(Timer::Dial(peer), 0);
+        }
+    }
+
+    /// Ends a link whose peer said `busy`, and dials again no sooner than it asked.
+    pub(in crate::node) fn back_off(&mut self, home: &mut Home, link: LinkId, retry_ms: u64) {
+        let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
+        self.close_link(home, link);
+        self.leave_alone(home, peer, retry_ms);
+    }
+
+    pub(in crate::node) fn leave_alone(&mut self, home: &mut Home, peer: PeerKey, retry_ms: u64) {
+        if let Some(state) = self.peers.get_mut(&peer) {
+            (state.evidence.fault, state.tries.is_found) = (Some(Cause::Busy), true);
+            home.timers.cancel(Timer::Dial(peer));
+            let wait_ms = retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX);
+            let wait_ms = wait_ms + home.rng.below(2 * wait_ms);
+            home.arm(Timer::Dial(peer), wait_ms);
+        }
+    }
+
+    /// Gives each peer without a link a new chance at once, unless it asked to be left alone.
+    pub(in crate::node) fn dial_afresh(&mut self, home: &mut Home) {
+        let mut unlinked = Vec::new();
+        for (key, peer) in &mut self.peers {
+            if peer.links.is_empty() && peer.evidence.fault == Some(Cause::Busy) {
+                peer.evidence.has_answered = true;
+            } else {
+                peer.tries.begin_wake(!peer.links.is_empty());
+                peer.evidence = PeerEvidence::default();
+                unlinked.extend(peer.links.is_empty().then_some(*key));
+            }
+        }
+        unlinked.into_iter().for_each(|peer| home.arm(Timer::Dial(peer), 0));
+    }
+
+    /// Dials a relay that no journal may want, unless it must be left alone for now. The wake goes
+    /// on until the relay is found or has failed at `address`.
+    pub(super) fn dial_once(&mut self, home: &mut Home, Contact { key, address }: Contact) {
+        let state = self.peers.entry(key).or_default();
+        state.tries.asked.extend(address.clone());
+        state.address = address;
+        if !home.timers.is_armed(Timer::Dial(key)) {
+            self.dial(home, key);
+        }
+    }
+
+    /// Whether `peer` has no link, and its last dial failed.
+    pub(super) fn has_failed(&self, peer: PeerKey) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.links.is_empty() && it.failures > 0)
+    }
+
+    fn add_mailbox(&mut self, id: JournalId, Contact { key, address }: Contact) {
+        self.topics.entry(id).or_default().mailboxes.push(key);
+        self.peers.entry(key).or_default().address = address;
+    }
+
+    fn dial(&mut self, home: &mut Home, key: PeerKey) {
+        if let Some(peer) = self.peers.get_mut(&key)
+            && peer.links.is_empty()
+            && !std::mem::replace(&mut peer.dialling, true)
+        {
+            let address = self.address_of(home, key);
+            self.peers.entry(key).or_default().tries.dialled = address.clone();
+            home.outputs.push(Output::Dial(Contact { key, address }));
+        }
+    }
+
+    pub(in crate::node) fn wanting(&self, peer: PeerKey) -> Vec<JournalId> {
+        let topics = self.topics.iter().filter(|(_, topic)| topic.wanted.contains(&peer));
+        topics.map(|(id, _)| *id).collect()
+    }
+
+    /// Every phone that holds the journal, or is about to.
+    fn phones(&mut self, home: &mut Home, journal: &Journal) -> Result<Vec<Contact>> {
+        let poll = journal.poll(&mut home.rows)?;
+        let record = home.keeper.record(journal.id)?;
+        let mut seats: Vec<_> =
+            record.guardian.requests.iter().map(|(request, _)| &request.seat).collect();
+        seats.extend(journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free));
+        for proposal in poll.proposals.values() {
+            match &proposal.motion {
+                Motion::Recover(request) => seats.push(&request.seat),
+                Motion::Change { change: Change::Deal { circle, .. }, .. } => {
+                    seats.extend(&circle.guardians)
+                }
+                Motion::Change { .. } => {}
+            }
+        }
+        let known = seats.into_iter().map(|seat| home.first_card(journal.id, seat).contact);
+        let known: Vec<_> = known.chain(record.contacts.iter().cloned()).collect();
+        Ok([home.contacts(journal)?, known].concat())
+    }
+}

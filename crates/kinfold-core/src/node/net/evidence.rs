@@ -1,0 +1,336 @@
+//! What peers have shown since a wake began, and how that becomes [`Findings`].
+
+use std::collections::BTreeMap;
+
+use super::channel::{Channel, State};
+use super::outcome::{Findings, Standing, judge};
+use super::{Net, Topic};
+use crate::journal::Journal;
+use crate::limits::HEADS_MAX;
+use crate::node::Home;
+use crate::sync::Access;
+use crate::wire::Message;
+use crate::{
+    Cause, Contact, Head, JournalId, Lane, LinkId, LogId, Outcome, PeerKey, Result, Shortfall,
+};
+
+/// What a wake has seen of one journal.
+#[derive(Default)]
+pub(in crate::node) struct TopicEvidence {
+    /// Heads that this phone is known to lack, with who holds each and why it waits. None may be
+    /// left out. A peer names at most [`HEADS_MAX`].
+    pub lacking: Vec<(Head, PeerKey, Cause)>,
+    /// Heads that it lacks too, and that each mailbox has let go. Only members can bring them.
+    forgotten: BTreeMap<PeerKey, Vec<Head>>,
+    /// Heads that it lacks too, and that each peer has named and then left out, as after damage to
+    /// its disk. They exist all the same. The last of each log is enough.
+    withdrawn: BTreeMap<(PeerKey, LogId), Head>,
+    /// This phone has turned something away for want of room.
+    pub is_full: bool,
+    /// It is behind, but had only an unused acceptance when a peer last spoke.
+    awaits_seat: bool,
+    /// A peer that was level when its link ended. It counts until the journal changes.
+    pub parted: Option<PeerKey>,
+}
+
+impl TopicEvidence {
+    /// Each head that this phone is known to lack, with who named it and why it waits.
+    pub fn lacks(&self, is_metered: bool) -> impl Iterator<Item = (Head, PeerKey, Cause)> {
+        let forgotten = self.forgotten.iter().flat_map(move |(mailbox, heads)| {
+            heads.iter().map(move |head| {
+                let waits = is_metered && head.log.lane == Lane::Bulk;
+                (*head, *mailbox, if waits { Cause::Metered } else { Cause::Missing })
+            })
+        });
+        let withdrawn =
+            self.withdrawn.iter().map(|((peer, _), head)| (*head, *peer, Cause::Missing));
+        self.lacking.iter().copied().chain(forgotten).chain(withdrawn)
+    }
+}
+
+/// What a wake has seen of one peer.
+#[derive(Default)]
+pub(in crate::node) struct PeerEvidence {
+    /// Dials and links that have failed since it last answered.
+    pub failures: u32,
+    /// It has answered on a link that then ended.
+    pub has_answered: bool,
+    /// That link ended with work left.
+    pub was_cut: bool,
+    /// Why the last dial failed, if more is known than that it did.
+    pub fault: Option<Cause>,
+}
+
+impl Net {
+    pub(in crate::node) fn judge_wake(&self, home: &Home) -> (Outcome, Vec<Shortfall>) {
+        let followed = home.keeper.records().keys().filter(|id| self.has_part(home, **id));
+        let contact = |key| Contact { key, address: self.address_of(home, key) };
+        judge(followed.map(|id| (*id, self.findings(home, *id))), self.is_idle(home), contact)
+    }
+
+    /// Notes that of the heads that the peer on `link` holds, this phone lacks these.
+    pub(in crate::node) fn note_lacking(&mut self, id: JournalId, link: LinkId, heads: Vec<Head>) {
+        if let Some((state, topic)) = self.links.get(&link).zip(self.topics.get_mut(&id)) {
+            let TopicEvidence { lacking, withdrawn, is_full, .. } = &mut topic.evidence;
+            let peer = state.session.peer;
+            for (head, ..) in lacking.extract_if(.., |(_, holder, _)| *holder == peer) {
+                // A phone with no room has stopped counting what it lacks, and says that instead.
+                if !*is_full && withdrawn.len() < HEADS_MAX {
+                    let last = withdrawn.entry((peer, head.log)).or_insert(head);
+                    *last = if head.seq > last.seq { head } else { *last };
+                }
+            }
+            for head in &heads {
+                if withdrawn.get(&(peer, head.log)).is_some_and(|it| it.seq <= head.seq) {
+                    withdrawn.remove(&(peer, head.log));
+                }
+            }
+            lacking.splice(..0, heads.into_iter().map(|head| (head, peer, Cause::OutOfTime)));
+        }
+    }
+
+    /// Keeps the withdrawn heads that still matter. Nobody need name a log that a base has retired.
+    pub(in crate::node) fn review_withdrawn(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> Result<()> {
+        if let Some(topic) = self.topics.get_mut(&journal.id) {
+            let withdrawn = &mut topic.evidence.withdrawn;
+            let heads = Vec::from_iter(withdrawn.values().copied());
+            let heads = journal.not_held(&mut home.rows, &heads)?;
+            withdrawn
+                .retain(|_, head| heads.contains(head) && !journal.has_base_for(head.log.seat));
+        }
+        Ok(())
+    }
+
+    /// Notes whether `message` shows that its sender may hold more than this phone, or says what.
+    pub(in crate::node) fn note_word(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        message: &Message,
+    ) {
+        let is_behind = home.keeper.record(journal.id).is_ok_and(|record| record.behind);
+        let awaits_seat = is_behind && self.only_awaits_seat(home, journal) == Ok(true);
+        if let Some(topic) = self.topics.get_mut(&journal.id) {
+            topic.evidence.awaits_seat = awaits_seat;
+        }
+        let Some(channel) = self.channel(journal.id, link) else { return };
+        let has_named = channel.question().is_some_and(|question| question.has.is_some());
+        channel.may_have_more = match message {
+            Message::Ask(ask) => ask.holds != journal.digest(),
+            Message::Holds(digest) | Message::Changed(digest) => *digest != journal.digest(),
+            // An answer's commits and statements come before its heads, which count as lacking.
+            Message::Has(_) => false,
+            Message::Done(done) => {
+                done.chain > journal.root.chain
+                    || done.shelved.is_some_and(|it| it != journal.root.shelved.to_le_bytes())
+            }
+            goods => channel.may_have_more || (goods.is_goods() && !has_named),
+        };
+    }
+
+    /// Notes why those heads are not coming for now. Returns whether there are any.
+    pub(in crate::node) fn blame_lacking(
+        &mut self,
+        id: JournalId,
+        link: LinkId,
+        why: impl Fn(&Head) -> Cause,
+    ) -> bool {
+        let peer = self.links.get(&link).map(|state| state.session.peer);
+        let lacking = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.evidence.lacking);
+        let blamed = lacking.filter(|(_, holder, _)| Some(*holder) == peer);
+        blamed.map(|(head, _, cause)| *cause = why(head)).count() > 0
+    }
+
+    pub(in crate::node) fn on_forgotten(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        heads: &[Head],
+    ) -> Result<()> {
+        let heads = journal.not_held(&mut home.rows, heads)?;
+        let mailbox = self.channel(journal.id, link).filter(|it| it.is_mailbox);
+        if let Some(peer) = mailbox.map(|it| it.reader.peer).filter(|_| !heads.is_empty()) {
+            self.topics.entry(journal.id).or_default().evidence.forgotten.insert(peer, heads);
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_held_lacking(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        if let Some(topic) = self.topics.get_mut(&journal.id) {
+            let heads = Vec::from_iter(topic.evidence.lacking.iter().map(|(head, ..)| *head));
+            let heads = journal.not_held(&mut home.rows, &heads)?;
+            topic.evidence.lacking.retain(|(head, ..)| heads.contains(head));
+            for heads in topic.evidence.forgotten.values_mut() {
+                *heads = journal.not_held(&mut home.rows, heads)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps what a link that is about to be forgotten has shown.
+    pub(super) fn note_parting(&mut self, home: &mut Home, link: LinkId) {
+        let Some(state) = self.links.get(&link) else { return };
+        let (peer, journals) = (state.session.peer, state.journals.clone());
+        let has_answered = state.frame_ms.is_some() && state.frame_ms >= self.wake_began_ms;
+        let mut was_cut = false;
+        for id in journals {
+            let Some(topic) = self.topics.get(&id) else { continue };
+            let Some(channel) = topic.channels.iter().find(|c| c.link == link) else { continue };
+            let standing = self.standing(home, id, topic, channel);
+            let was_coming = channel.is_fetching() || channel.trouble == Some(Cause::Busy);
+            if was_coming && self.blame_lacking(id, link, |_| Cause::Unreachable) {
+                self.await_lost(home, id);
+            }
+            was_cut |= standing == Some(Standing::Working);
+            if standing == Some(Standing::Level) {
+                self.topics.entry(id).or_default().evidence.parted = Some(peer);
+            }
+        }
+        if let Some(state) = self.peers.get_mut(&peer).filter(|_| has_answered) {
+            state.evidence = PeerEvidence { failures: 0, has_answered, was_cut, fault: None };
+        }
+    }
+
+    fn findings(&self, home: &Home, id: JournalId) -> Findings {
+        if home.is_repairing(id) {
+            return Findings { lacks: vec![(None, Cause::OutOfTime)], ..Findings::default() };
+        }
+        let Some(topic) = self.topics.get(&id) else { return Findings::default() };
+        let TopicEvidence { is_full, parted, .. } = &topic.evidence;
+        let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));
+        let lacks = topic.evidence.lacks(self.metered);
+        let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
+        let has_waited = self.has_waited_for_all(home, id);
+        let lag = |standing, may_have_more: bool| match standing {
+            Standing::Working if has_waited && !may_have_more => Standing::Lagging,
+            standing => standing,
+        };
+        for channel in &topic.channels {
+            let standing = self.standing(home, id, topic, channel);
+            peers.extend(standing.map(|it| (channel.reader.peer, lag(it, channel.may_have_more))));
+        }
+        for peer in &topic.wanted {
+            // One that may read only the commits has no standing, and is not waited for either.
+            let mut readers = topic.channels.iter().map(|channel| &channel.reader);
+            let has_no_say = readers.any(|it| it.peer == *peer && it.access == Access::Commits);
+            if !has_no_say && peers.iter().all(|(met, _)| met != peer) {
+                peers.push((*peer, lag(self.standing_unmet(home, *peer), false)));
+            }
+        }
+        peers.retain(|(peer, standing)| match standing {
+            _ if topic.mailboxes.is_empty() || topic.mailboxes.contains(peer) => true,
+            Standing::Working | Standing::Lagging => true,
+            // Other members do not look for the journal on any other relay.
+            _ if self.is_relay_of(home, id, *peer) => false,
+            // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
+            standing => *standing != Standing::Failed(Cause::Unreachable),
+        });
+        lacks.extend(self.still_sought(home, id, &peers));
+        if home.own_journal() == Some(id) {
+            // Guardians look for a cancel or an objection only in the mailboxes that they share, and
+            // one that follows another list may share just one.
+            if home.is_objecting || home.open_cancel().is_some() {
+                let shared = self.shared_mailboxes(home, id, topic).surely;
+                if !shared.iter().all(|mailbox| peers.contains(&(*mailbox, Standing::Level))) {
+                    peers.retain(|(_, standing)| *standing != Standing::Level);
+                }
+            }
+            // A revocation waits to try the address in its note.
+            let owed = self.peers.iter();
+            let owed =
+                owed.filter(|(_, it)| it.round.put_off_ms.is_some() && it.tries.owes_errand());
+            lacks.extend(owed.map(|(peer, _)| (Some(*peer), Cause::Unreachable)));
+        }
+        lacks.extend(is_full.then_some((None, Cause::Full)));
+        let has_work = home.due.contains(&id) || self.stirred.contains(&id);
+        lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
+        let is_behind = home.keeper.record(id).is_ok_and(|record| record.behind)
+            && !topic.evidence.awaits_seat
+            && !self.is_turned_away(home, id);
+        if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| *it == Standing::Level) {
+            lacks.push((None, Cause::Missing));
+        }
+        Findings { peers, lacks, mailboxes: topic.mailboxes.clone() }
+    }
+
+    /// `None` for a peer that may not write the journal, and so says nothing about it.
+    fn standing(
+        &self,
+        home: &Home,
+        id: JournalId,
+        topic: &Topic,
+        channel: &Channel,
+    ) -> Option<Standing> {
+        let (link, peer) = (self.links.get(&channel.link)?, channel.reader.peer);
+        let access = channel.reader.access;
+        if access == Access::Commits || (access == Access::None && !topic.wanted.contains(&peer)) {
+            return None;
+        }
+        if link.frame_ms.is_none() {
+            return Some(self.standing_unmet(home, peer));
+        }
+        let level = match self.is_current(home, id, topic, channel) {
+            true => Standing::Level,
+            false => Standing::Failed(Cause::Refilling),
+        };
+        Some(match channel.trouble {
+            _ if channel.is_at_work() => Standing::Working,
+            Some(Cause::Busy) => Standing::Failed(Cause::Busy),
+            _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
+            _ if matches!(channel.state, State::New) => return None,
+            Some(Cause::Denied)
+                if self.is_only_invited(home, id)
+                    && (self.denies_with_reason(home, id, channel)
+                        || self.is_invited_to_nothing(home, id, topic)) =>
+            {
+                level
+            }
+            Some(Cause::Full) if channel.is_disk_full => Standing::Failed(Cause::DiskFull),
+            Some(cause) => Standing::Failed(cause),
+            None => level,
+        })
+    }
+
+    /// The standing of a peer that has said nothing on any link that is up.
+    fn standing_unmet(&self, home: &Home, key: PeerKey) -> Standing {
+        let Some(peer) = self.peers.get(&key) else {
+            return Standing::Failed(Cause::Unreachable);
+        };
+        let PeerEvidence { failures, has_answered, was_cut, fault } = peer.evidence;
+        match fault.unwrap_or(Cause::Unreachable) {
+            Cause::Unreachable if failures <= u32::from(was_cut) => Standing::Working,
+            cause if peer.round.put_off_ms.is_some() => Standing::Redialling(cause),
+            // A relay is always up, so one that has answered will be back. Any gets a second dial.
+            cause @ (Cause::Unreachable | Cause::Busy)
+                if self.is_mailbox(home, key) && (has_answered || failures < 2) =>
+            {
+                Standing::Redialling(cause)
+            }
+            cause => Standing::Failed(cause),
+        }
+    }
+
+    /// Whether this phone is only invited, and no peer has answered but to say that it has no seat.
+    pub(in crate::node) fn is_turned_away(&self, home: &Home, id: JournalId) -> bool {
+        let has_other_seat = home.keeper.record(id).is_ok_and(|record| record.seats.len() > 1);
+        let denies = |it: &Channel| match has_other_seat {
+            true => self.denies_with_reason(home, id, it),
+            false => it.trouble == Some(Cause::Denied),
+        };
+        self.is_only_invited(home, id)
+            && self.channels_of(id).any(denies)
+            && self.channels_of(id).all(|it| it.trouble.is_some())
+    }
+
+    /// Until the owner uses its acceptance, there is nothing for an invited phone to fetch.
+    pub(super) fn is_only_invited(&self, home: &Home, id: JournalId) -> bool {
+        home.keeper.own().request_for(id).is_none()
+            && home.keeper.record(id).is_ok_and(|record| record.unseated.is_some())
+    }
+}

@@ -1,0 +1,102 @@
+//! A phone's links: frames in, frames out, and noticing a peer that has stopped.
+
+use super::Net;
+use crate::node::Home;
+use crate::node::home::timers::Timer;
+use crate::sync::{BUSY_MS, SPARE_AFTER_MS, Session};
+use crate::wire::Message;
+use crate::{JournalId, LinkId, Output};
+
+pub(in crate::node) struct Link {
+    pub session: Session,
+    /// The journals that have a channel on it.
+    pub journals: Vec<JournalId>,
+    /// How many of them wait for an answer.
+    pub asked: usize,
+    /// When a frame last arrived.
+    pub frame_ms: Option<u64>,
+    /// When a channel of it last took a message or sent facts. Asking in vain for another is no use.
+    pub used_ms: u64,
+    /// When it last brought something new, ended an answer, or began to owe one.
+    pub useful_ms: u64,
+    /// When it last took a page.
+    pub given_ms: u64,
+    /// When to return after the peer's last `busy`.
+    pub retry_ms: u64,
+    /// Its pace when it last had a turn for which another waited.
+    pub bytes_per_s: Option<u64>,
+}
+
+impl Link {
+    pub fn is_idle(&self) -> bool {
+        self.asked == 0 && self.session.is_idle()
+    }
+}
+
+impl Net {
+    pub fn link_down(&mut self, home: &mut Home, link: LinkId) {
+        self.note_parting(home, link);
+        let Some(state) = self.links.remove(&link) else { return };
+        self.channels -= state.journals.len();
+        home.timers.cancel(Timer::Link(link));
+        for id in state.journals {
+            let Some(topic) = self.topics.get_mut(&id) else { continue };
+            let gone = topic.channels.extract_if(.., |channel| channel.link == link).next();
+            if gone.is_some_and(|gone| gone.is_mailbox && gone.is_live) {
+                topic.channels.iter_mut().filter(|it| !it.is_live).for_each(|it| it.doubt());
+            }
+            home.due.insert(id);
+        }
+        self.disconnected(home, link, state.session.peer, state.frame_ms.is_some());
+    }
+
+    /// Hands every link's frames to the runtime.
+    pub(in crate::node) fn write_frames(&mut self, home: &mut Home) {
+        let now_ms = home.now.monotonic_ms;
+        for (link, Link { session, asked, .. }) in &mut self.links {
+            if self.hurry {
+                session.urge(now_ms);
+            }
+            let frames = session.take_frames(now_ms, &mut home.counters);
+            home.outputs.extend(frames.into_iter().map(|frame| Output::Send(*link, frame)));
+            home.timers.set(
+                Timer::Link(*link),
+                session.stall_ms(*asked > 0).into_iter().chain(session.confirm_ms()).min(),
+            );
+        }
+    }
+
+    pub(in crate::node) fn check_link(&mut self, home: &mut Home, link: LinkId) {
+        let stall_ms = self.links.get(&link).and_then(|it| it.session.stall_ms(it.asked > 0));
+        if stall_ms.is_some_and(|at_ms| at_ms <= home.now.monotonic_ms) {
+            self.close_link(home, link);
+        }
+    }
+
+    /// Ends one link that has long had nothing to do, if there is one. Otherwise the peers that came
+    /// first, and those that vanished, would keep the rest out for good.
+    pub(in crate::node) fn make_room(&mut self, home: &mut Home) -> bool {
+        let idle = self.links.iter().filter(|(_, state)| state.is_idle());
+        let oldest = idle.map(|(link, state)| (state.used_ms, *link)).min();
+        let spare = oldest.filter(|(used_ms, _)| used_ms + SPARE_AFTER_MS <= home.now.monotonic_ms);
+        spare.inspect(|(_, link)| self.turn_away(home, *link)).is_some()
+    }
+
+    /// Says `busy` and ends the link.
+    pub(in crate::node) fn turn_away(&mut self, home: &mut Home, link: LinkId) {
+        if let Some(Link { session, .. }) = self.links.get_mut(&link) {
+            home.counters.busy_sent += 1;
+            session.send_general(&Message::Busy { retry_ms: BUSY_MS });
+            let frames = session.take_frames(home.now.monotonic_ms, &mut home.counters);
+            home.outputs.extend(frames.into_iter().map(|frame| Output::Send(link, frame)));
+        }
+        self.close_link(home, link);
+    }
+}
+
+impl Net {
+    pub(in crate::node) fn close_link(&mut self, home: &mut Home, link: LinkId) {
+        self.link_down(home, link);
+        home.outputs.push(Output::Close(link));
+    }
+}

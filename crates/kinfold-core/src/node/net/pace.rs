@@ -1,0 +1,100 @@
+//! Taking a journal's turn from a mailbox whose link is slow, while another waits for it.
+//!
+//! Letting both run would fetch everything twice if it is the phone's own path that is slow. So the
+//! slow one is stopped, and the other shows its pace. The turn then stays unless the first is twice
+//! as fast. A pace counts only while no other link has a turn, since all share the phone's path.
+//! What the slow one has queued cannot be called back, so its link ends once none of that is needed.
+
+use super::channel::{Channel, State};
+use super::{Net, Topic};
+use crate::node::Home;
+use crate::node::home::timers::Timer;
+use crate::wire::Message;
+use crate::{JournalId, LinkId};
+
+/// How long a link's pace is measured.
+const MEASURE_MS: u64 = 2_000;
+/// A link that is faster keeps every turn.
+const SLOW_BYTES_PER_S: u64 = 1 << 20;
+/// How long an answer that has been stopped may take to end.
+const STOPPING_MS: u64 = 10_000;
+
+/// A turn for which another mailbox waits.
+#[derive(Clone, Copy)]
+pub(in crate::node) enum Contest {
+    /// Since when it is measured, and what its link had moved by then.
+    Measured { since_ms: u64, moved_bytes: u64 },
+    /// It passes on by this time, whatever the mailbox goes on sending.
+    Lost { at_ms: u64 },
+}
+
+impl Channel {
+    /// When its turn ends at the latest.
+    pub fn turn_ends_ms(&self) -> u64 {
+        if let Some(Contest::Lost { at_ms }) = self.contest { at_ms } else { u64::MAX }
+    }
+}
+
+impl Net {
+    pub(in crate::node) fn review_pace(&mut self, home: &mut Home, id: JournalId) {
+        if let Some(link) = self.outrun_link(id) {
+            return self.reconnect(home, link);
+        }
+        let now_ms = home.now.monotonic_ms;
+        let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox);
+        let holder = mailboxes().find(|it| it.has_turn() && it.turn_ends_ms() == u64::MAX);
+        let waiting = mailboxes().filter(|it| {
+            let is_due = it.due.is_some_and(|due| due.is_lazy || due.at_ms <= now_ms);
+            is_due && !it.is_at_work() && it.trouble.is_none() && it.rests_until_ms <= now_ms
+        });
+        let paces = waiting.filter_map(|it| self.links.get(&it.link));
+        let best = paces.map(|state| state.bytes_per_s.unwrap_or(u64::MAX)).max();
+        let Some((link, best)) = holder.map(|it| it.link).zip(best) else { return };
+        let mut channels = self.topics.values().flat_map(|topic| &topic.channels);
+        let is_shared = channels.any(|it| it.link != link && it.has_turn());
+        let Some((channel, state)) = self.ends(id, link) else { return };
+        let moved_bytes = state.session.moved_bytes();
+        if let Some(Contest::Measured { since_ms, moved_bytes: before }) = channel.contest
+            && !is_shared
+        {
+            if now_ms < since_ms + MEASURE_MS {
+                return home.timers.arm(Timer::Ask(id), since_ms + MEASURE_MS);
+            }
+            let pace = (moved_bytes - before) * 1_000 / (now_ms - since_ms);
+            state.bytes_per_s = Some(pace);
+            if pace < SLOW_BYTES_PER_S && 2 * pace < best {
+                return self.give_way(home, id, link);
+            }
+        }
+        channel.contest = Some(Contest::Measured { since_ms: now_ms, moved_bytes });
+        home.timers.arm(Timer::Ask(id), now_ms + MEASURE_MS);
+    }
+
+    /// A link that has lost its turn and still answers, though another mailbox has brought all the
+    /// facts that it named. The wake would wait for the end of that answer.
+    fn outrun_link(&self, id: JournalId) -> Option<LinkId> {
+        let Topic { channels, evidence, .. } = self.topics.get(&id)?;
+        channels.iter().find(|it| it.is_mailbox && it.is_level())?;
+        let is_outrun = |it: &&Channel| {
+            matches!(it.contest, Some(Contest::Lost { .. }))
+                && matches!(&it.state, State::Fetching(question) if question.has.is_some())
+                && evidence.lacking.iter().all(|(_, holder, _)| *holder != it.reader.peer)
+        };
+        channels.iter().find(is_outrun).map(|it| it.link)
+    }
+
+    fn give_way(&mut self, home: &mut Home, id: JournalId, link: LinkId) {
+        let at_ms = home.now.monotonic_ms + STOPPING_MS;
+        let Some((channel, state)) = self.ends(id, link) else { return };
+        (channel.contest, channel.effort.gave) = (Some(Contest::Lost { at_ms }), None);
+        // An answer that ends before it has named its heads would look complete.
+        if channel.question().is_some_and(|question| question.has.is_some()) {
+            state.session.send(id, &Message::Full { is_final: true });
+            channel.doubt();
+        }
+        self.stop_giving(id, link);
+        let topic = self.topics.entry(id).or_default();
+        topic.channels.sort_by_key(|channel| channel.link == link);
+        self.stirred.insert(id);
+    }
+}

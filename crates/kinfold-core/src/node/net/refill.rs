@@ -1,0 +1,278 @@
+//! When a mailbox is current, so that being level with it counts as caught up. `relay/refill.rs` keeps
+//! each mailbox's gaps.
+//!
+//! A mailbox is *current* while it has no [`Gap`]. A gap is closed only by those who between them must
+//! have held all that was acknowledged or committed before it ended:
+//!
+//! - A quorum of the guardians of the mailbox's last epoch. Each has taken their deal over, holds all
+//!   that it has vouched for, and has not closed that epoch. One of them is then in each quorum that
+//!   has acknowledged a fact since the deal, and no quorum can have ended the epoch.
+//! - A current mailbox that the other members use too.
+//! - For downtime, all the mailboxes that they may use, if none has lost anything. What went through
+//!   any of them is still on its disk.
+//!
+//! Devices close no gap, since a recovery replaces them all without their knowing.
+
+use std::collections::BTreeMap;
+
+use super::channel::{Channel, State};
+use super::{Net, Topic};
+use crate::journal::{Cut, Journal};
+use crate::limits::{GRACE_S, HEADS_MAX};
+use crate::node::Home;
+use crate::rows::{RowKey, Table};
+use crate::sync::Access;
+use crate::wire::{Gap, Message, Witness};
+use crate::{Cause, JournalId, LinkId, PeerKey, Result, SeatKey};
+
+impl Net {
+    /// Whether the mailbox on `link` has lost the journal, or lacks settled facts as do all others in
+    /// reach. No author is then in the middle of an upload, so a holder need not wait for one.
+    pub(in crate::node) fn awaits_any_holder(&self, id: JournalId, link: LinkId) -> bool {
+        let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox);
+        mailboxes().any(|it| it.link == link && it.gap == Some(Gap::Lost))
+            || mailboxes().all(|it| it.effort.lacks_settled)
+    }
+}
+
+impl Channel {
+    /// Whether it holds the journal, and has sent or named in this wake all that this phone may read.
+    fn has_shown_all(&self) -> bool {
+        matches!(self.state, State::Idle)
+            && self.due.is_none()
+            && match self.trouble {
+                None | Some(Cause::Full | Cause::Metered) => true,
+                Some(Cause::Denied) => self.theirs.is_some() || self.denied_chain > 0,
+                Some(_) => false,
+            }
+    }
+}
+
+impl Net {
+    /// Whether the peer on `channel` has no gap, or what the others have shown closes it.
+    pub(super) fn is_current(
+        &self,
+        home: &Home,
+        id: JournalId,
+        topic: &Topic,
+        channel: &Channel,
+    ) -> bool {
+        if !channel.is_mailbox || topic.channels.iter().all(|it| it.gap.is_none()) {
+            return true;
+        }
+        let shared = self.shared_mailboxes(home, id, topic).possibly;
+        let is_shared = |it: &Channel| shared.contains(&it.reader.peer);
+        let has_shown_all = |mailbox: &PeerKey| {
+            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
+            channels.any(|it| it.has_shown_all() && it.gap < Some(Gap::Lost))
+        };
+        match channel.gap {
+            // A spare, or a relay of this phone alone, does not make up for a gap in the shared ones.
+            None => {
+                is_shared(channel)
+                    || !topic.channels.iter().any(|it| is_shared(it) && it.gap.is_some())
+            }
+            Some(Gap::Downtime) => shared.iter().all(has_shown_all),
+            Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
+        }
+    }
+
+    /// Whether a peer that has no gap has sent all of its statements, which ends with those of old
+    /// epochs, and no other is still sending.
+    pub(in crate::node) fn has_heard_old_epochs(&self, home: &Home, id: JournalId) -> bool {
+        let Some(topic) = self.topics.get(&id) else { return false };
+        let is_heard = |it: &Channel| {
+            (it.reader.access == Access::Full && it.trouble != Some(Cause::Denied))
+                && it.has_shown_all()
+                && self.is_current(home, id, topic, it)
+        };
+        self.has_drained(id) && topic.channels.iter().any(is_heard)
+    }
+
+    pub(in crate::node) fn on_refilling(
+        &mut self,
+        journal: &Journal,
+        link: LinkId,
+        gap: Option<Gap>,
+    ) {
+        let id = journal.id;
+        let Some(channel) = self.channel(id, link).filter(|it| it.is_mailbox) else { return };
+        let is_news = channel.gap.is_none() && gap.is_some();
+        (channel.gap, channel.witnessed) = (gap, None);
+        if is_news {
+            // Their last answers may be from before the gap, on links that have died since.
+            let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
+            channels.filter(|it| it.is_mailbox && it.link != link).for_each(Channel::ask_again);
+            self.stirred.insert(id);
+        }
+    }
+
+    /// Whether the peer on `channel` has denied this phone, and holds each commit that this phone has
+    /// held or was invited after. An empty mailbox denies everyone.
+    pub(super) fn denies_with_reason(&self, home: &Home, id: JournalId, channel: &Channel) -> bool {
+        channel.trouble == Some(Cause::Denied)
+            && home.keeper.record(id).is_ok_and(|record| {
+                channel.denied_chain >= record.invited.map_or(0, |it| it.1).max(record.chain)
+            })
+    }
+
+    /// Whether this phone has never been let into the journal, and has resigned or has found all its
+    /// mailboxes empty for 30 days. Its circle is then gone, and nobody may ever fill them. Until then they
+    /// may have been wiped after a commit that seats it.
+    pub(super) fn is_invited_to_nothing(&self, home: &Home, id: JournalId, topic: &Topic) -> bool {
+        let Ok(record) = home.keeper.record(id) else { return false };
+        let is_gone = self.are_all_empty(home, id, topic)
+            && topic.channels.iter().any(|it| it.has_long_been_empty);
+        (record.seats.len() == 1 && record.chain == 0)
+            && (record.guardian.resigned_until_s.is_some() || is_gone)
+    }
+
+    /// Call it after each denial. It times for how long an invited phone has found all mailboxes empty.
+    pub(super) fn time_empty_mailboxes(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+        link: LinkId,
+    ) -> Result<()> {
+        let record = home.keeper.record(id)?;
+        let is_invited = record.invited.is_some_and(|(_, chain)| chain > 0);
+        let Some(seat) = record.unseated.filter(|_| is_invited) else { return Ok(()) };
+        let before = home.rows.get::<BTreeMap<SeatKey, u64>>(&empty_until())?.unwrap_or_default();
+        let mut ends = before.clone();
+        ends.retain(|key, _| home.keeper.records().values().any(|it| it.unseated == Some(*key)));
+        let mut is_over = false;
+        if self.topics.get(&id).is_some_and(|topic| self.are_all_empty(home, id, topic)) {
+            is_over = *ends.entry(seat).or_insert(home.end_of_wait(GRACE_S)) <= home.steady_s();
+            if !is_over {
+                home.keeper.keep_clock();
+            }
+        } else if self.channel(id, link).is_some_and(|it| it.denied_chain > 0) {
+            ends.remove(&seat);
+        }
+        let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
+        channels.for_each(|channel| channel.has_long_been_empty = is_over);
+        if ends == before { Ok(()) } else { home.rows.put(&empty_until(), &ends) }
+    }
+
+    fn are_all_empty(&self, home: &Home, id: JournalId, topic: &Topic) -> bool {
+        let is_empty = |mailbox: &PeerKey| {
+            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
+            channels.any(|it| it.trouble == Some(Cause::Denied) && it.denied_chain == 0)
+        };
+        let shared = self.shared_mailboxes(home, id, topic).possibly;
+        !shared.is_empty() && shared.iter().all(is_empty)
+    }
+
+    /// Notes that no peer has journal `id` yet.
+    pub(in crate::node) fn note_founded(&mut self, home: &mut Home, id: JournalId) -> Result<()> {
+        home.rows.put(&ungiven(), &id)
+    }
+
+    /// Call it before giving the genesis. Only a founder that gives it for the first time knows that a
+    /// mailbox without one has missed nothing.
+    pub(super) fn warn_unfounded(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+        link: LinkId,
+    ) -> Result<()> {
+        let Some(channel) = self.channel(id, link) else { return Ok(()) };
+        let (peer, is_mailbox) = (channel.reader.peer, channel.is_mailbox);
+        let is_first = home.rows.get(&ungiven())? == Some(id);
+        if is_first {
+            home.rows.delete(&ungiven())?;
+        }
+        // A data folder that was put back may have brought that row back.
+        let may_be_new =
+            home.keeper.record(id).is_ok_and(|it| it.genesis.is_some() && it.skips.is_empty());
+        let founded = &mut self.topics.entry(id).or_default().founded;
+        if may_be_new && (is_first || !founded.is_empty()) && !founded.contains(&peer) {
+            founded.push(peer);
+        } else if is_mailbox {
+            self.send(link, id, &Message::Outdated(Vec::new()));
+        }
+        Ok(())
+    }
+
+    /// A journal that the only peer to be given it has turned away is still new.
+    pub(super) fn note_genesis_refused(
+        &mut self,
+        home: &mut Home,
+        id: JournalId,
+        link: LinkId,
+    ) -> Result<()> {
+        let peer = self.channel(id, link).map(|it| it.reader.peer);
+        let founded = &mut self.topics.entry(id).or_default().founded;
+        let was_given = founded.extract_if(.., |it| Some(*it) == peer).count() > 0;
+        if was_given && founded.is_empty() { self.note_founded(home, id) } else { Ok(()) }
+    }
+
+    /// Call it before giving facts to a peer that holds `theirs`.
+    pub(in crate::node) fn warn_if_outdated(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        theirs: &Cut,
+    ) -> Result<()> {
+        let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
+        let is_outdated = channel.is_mailbox && !theirs.covers(&journal.root.settled);
+        if !std::mem::replace(&mut channel.effort.lacks_settled, is_outdated) && is_outdated {
+            let mut heads = journal.heads(&mut home.rows, &journal.root.settled)?;
+            heads.truncate(HEADS_MAX);
+            self.send_confirmed(home, link, Some(journal.id), &Message::Outdated(heads));
+        }
+        Ok(())
+    }
+
+    /// Tells each mailbox that is refilling when this phone has nothing more to give it, if that
+    /// proves anything.
+    pub(in crate::node) fn witness_refills(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> Result<()> {
+        let id = journal.id;
+        let Some(topic) = self.topics.get(&id) else { return Ok(()) };
+        if topic.channels.iter().all(|it| it.gap.is_none()) {
+            return Ok(());
+        }
+        let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
+        let shared = self.shared_mailboxes(home, id, topic).surely;
+        let mut sources = topic.channels.iter().filter(|it| shared.contains(&it.reader.peer));
+        let has_source = sources.any(|it| has_all(it) && self.is_current(home, id, topic, it));
+        let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
+            Witness::Mailbox
+        } else if self.speaks_for_guardians(home, journal) {
+            Witness::Guardian { dealt: journal.epoch.dealt }
+        } else {
+            return Ok(());
+        };
+        for link in self.links_of(id) {
+            if let Some(channel) = self.channel(id, link)
+                && (has_all(channel) && channel.gap.is_some() && channel.witnessed < Some(witness))
+            {
+                channel.witnessed = Some(witness);
+                self.send_confirmed(home, link, Some(id), &Message::Filled(witness));
+            }
+        }
+        Ok(())
+    }
+
+    fn speaks_for_guardians(&self, home: &Home, Journal { id, epoch, .. }: &Journal) -> bool {
+        home.keeper.record(*id).is_ok_and(|record| {
+            record.guardian_in(&epoch.circle).is_some()
+                && !record.behind
+                && record.guardian.taken_over >= epoch.dealt
+                && record.guardian.next_closing <= epoch.number
+        })
+    }
+}
+
+fn ungiven() -> RowKey {
+    RowKey::new(0, Table::Ungiven)
+}
+
+fn empty_until() -> RowKey {
+    ungiven().bytes(b"empty")
+}

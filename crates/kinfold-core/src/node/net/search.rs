@@ -1,0 +1,68 @@
+//! Finding the seats that a stale vault has forgotten, and telling their owners (R15).
+//!
+//! A copy of a vault keeps the phone's key, but names no journal that the phone joined later. So
+//! the phone asks every relay, and each peer that it meets, which seats name that key. It disowns
+//! those that it cannot sign for. It stores nothing about them, because anyone can name its key.
+
+use super::Net;
+use crate::node::Home;
+use crate::node::home::timers::Timer;
+use crate::sync::{PAGE_JOURNALS, SEATINGS_MAX, disowning};
+use crate::wire::{Message, Seating};
+use crate::{JournalId, LinkId};
+
+/// The wait before a phone asks again in one wake. It grows by half each time.
+const SEARCH_AGAIN_MS: u64 = 1_000;
+const SEARCH_AGAIN_MS_MAX: u64 = 600_000;
+
+impl Net {
+    /// Asks every peer, and dials each relay that has no link. The first answer may come too early:
+    /// a relay may have been wiped, or an owner may have yet to use an acceptance.
+    pub(in crate::node) fn search(&mut self, home: &mut Home) {
+        if !home.keeper.is_searching() || !self.online {
+            return;
+        }
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            self.seek(home, link, JournalId::default());
+        }
+        home.config.relays.clone().into_iter().for_each(|relay| self.dial_once(home, relay));
+        let wait_ms = self.search_wait_ms.clamp(SEARCH_AGAIN_MS, SEARCH_AGAIN_MS_MAX);
+        self.search_wait_ms = wait_ms + wait_ms / 2;
+        home.arm(Timer::Search, wait_ms);
+    }
+
+    /// Asks a peer for this phone's seats in the journals from `from` on.
+    pub(super) fn seek(&mut self, home: &mut Home, link: LinkId, from: JournalId) {
+        if home.keeper.is_searching() && self.has_room_on(link) {
+            self.send_confirmed(home, link, None, &Message::Seek(from));
+        }
+    }
+
+    /// It is always true that a key outside the vault will never sign, so the peer needs no trust.
+    pub(in crate::node) fn on_found(
+        &mut self,
+        home: &mut Home,
+        link: LinkId,
+        seatings: &[Seating],
+        next: Option<JournalId>,
+    ) {
+        if !home.keeper.is_searching() || !self.has_room_on(link) {
+            return;
+        }
+        for seating in seatings.iter().take(PAGE_JOURNALS * SEATINGS_MAX) {
+            let record = home.keeper.records().get(&seating.journal);
+            if record.is_none_or(|record| !record.seats.contains(&seating.seat)) {
+                let statement = disowning(seating).sign(seating.journal, home.keeper.phone());
+                self.send_confirmed(home, link, Some(seating.journal), &Message::Disown(statement));
+            }
+        }
+        match next {
+            Some(next) => self.seek(home, link, next),
+            None => home.keeper.count_search(home.steady_s()),
+        }
+    }
+
+    pub(in crate::node) fn has_room_on(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|state| !state.session.is_crowded())
+    }
+}

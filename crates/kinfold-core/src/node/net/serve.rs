@@ -1,0 +1,180 @@
+//! Answering other phones, and taking what any peer sends.
+
+use super::Net;
+use super::channel::Channel;
+use crate::journal::Journal;
+use crate::node::Home;
+use crate::node::home::timers::Timer;
+use crate::rows::Dirty;
+use crate::statement::Statement;
+use crate::sync::{Access, BEAT_MS, Intake, PhoneTerms, Quota, Transfer, answer, on_beat};
+use crate::wire::{Ask, Message};
+use crate::{LinkId, Result};
+
+impl Net {
+    /// A phone that is asked also learns from that whether it should ask in turn.
+    pub(in crate::node) fn on_ask(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        ask: &Ask,
+    ) -> Result<()> {
+        let (id, chunks, access_max) =
+            (journal.id, self.chunks_to_ask(home, journal)?, self.access_max(home, journal.id));
+        let takes_backlog = !self.gate.is_behind(home.now.monotonic_ms);
+        let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
+        channel.reader.claim(journal, &mut home.rows, ask.claim.as_ref())?;
+        let access = channel.reader.access.min(access_max);
+        channel.owes_change = false;
+        if !channel.is_asking() {
+            state.session.parked.retain(|(of, _)| *of != id);
+        }
+        let (session, counters) = (&mut state.session, &mut home.counters);
+        answer(
+            (journal, &mut home.rows),
+            (ask, access),
+            (chunks, takes_backlog),
+            session,
+            counters,
+        )?;
+        if access == Access::Full && channel.theirs.replace(ask.holds) != Some(ask.holds) {
+            channel.expect(0, false);
+        }
+        if access == Access::Full && ask.wants_pass {
+            self.give_pass(home, id, link)?;
+        }
+        if access == Access::Full && ask.holds == journal.digest() {
+            self.note_lacking(id, link, Vec::new());
+            self.mark_fetched(home, id, link);
+        }
+        Ok(())
+    }
+
+    /// The peer has no room, so it gets no more.
+    pub(in crate::node) fn on_full(&mut self, journal: &Journal, link: LinkId, is_final: bool) {
+        let id = journal.id;
+        let Some((channel, state)) = self.ends(id, link) else { return };
+        // What it dropped may have been a push, which only a comparison shows.
+        if !std::mem::replace(&mut channel.is_unfit, true) | std::mem::take(&mut channel.has_pushed)
+        {
+            channel.doubt();
+        }
+        if is_final {
+            for mut transfer in state.session.stop_transfers(id) {
+                transfer.write_end(journal, state.session.writer(id));
+            }
+            self.stop_giving(id, link);
+        }
+    }
+
+    pub(in crate::node) fn take_goods(
+        &mut self,
+        home: &mut Home,
+        journal: &mut Journal,
+        link: LinkId,
+        goods: impl Iterator<Item = Message>,
+    ) -> Result<()> {
+        let (id, now_ms, dirty) = (journal.id, home.now.monotonic_ms, home.rows.dirty);
+        let Some(peer) = self.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
+        let (record, access_max) = (home.keeper.record(id)?, self.access_max(home, id));
+        // A thief can write an invitation to a holder, and name a relay of its own there.
+        let is_from_relay = self.is_own_relay(home, peer)
+            || (home.own_journal() == Some(id) && self.is_relay_of(home, id, peer));
+        let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
+        let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
+        let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
+        let intake = Intake {
+            journal,
+            rows: &mut home.rows,
+            quota,
+            peer,
+            access: access.min(access_max),
+            parked: &mut state.session.parked,
+            allocate: &mut || home.totals.allocate(),
+            phone: Some(PhoneTerms {
+                identity: record.identity,
+                access_max,
+                is_from_relay,
+                is_behind: record.behind,
+                forgot: &|statement: &Statement| record.forgot(statement),
+            }),
+        };
+        let taken = intake.take(goods)?;
+        let is_parked = state.session.parked.iter().any(|(of, _)| *of == id);
+        home.counters.refused += taken.refused;
+        if taken.has_stored {
+            state.useful_ms = now_ms;
+        }
+        if taken.is_short_of_room {
+            home.counters.full_sent += 1;
+            state.session.send(id, &Message::Full { is_final: taken.is_full });
+            self.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
+        }
+        if taken.is_deaf {
+            self.note_deaf(id);
+        }
+        if let Some(channel) = self.channel(id, link) {
+            channel.is_unfit |= taken.is_forged;
+            // A mailbox that is the first to bring facts should push them from now on.
+            channel.is_live |= taken.has_stored_facts;
+            if let Some(question) = channel.question() {
+                question.has_stored |= taken.has_stored;
+                question.has_missed |= taken.has_missed;
+                question.is_full |= taken.is_short_of_room;
+                self.fetched_ms = if taken.has_stored_facts { now_ms } else { self.fetched_ms };
+            } else if (taken.has_missed || is_parked) && channel.reader.access == Access::Full {
+                channel.doubt();
+            } else if taken.has_missed {
+                self.links
+                    .get_mut(&link)
+                    .into_iter()
+                    .for_each(|it| it.session.send(id, &Message::Missed));
+            }
+        }
+        if taken.proves_stale {
+            home.lose_seats(id)?;
+        }
+        if taken.has_stored_facts {
+            self.drop_held_lacking(home, journal)?;
+        }
+        let is_answer = self.channel(id, link).is_some_and(|it| it.is_fetching());
+        self.delay_sync(home, journal, dirty, is_answer && taken.has_stored);
+        Ok(())
+    }
+
+    pub(in crate::node) fn send_page(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+    ) -> Result<()> {
+        let (id, now_ms, access_max) =
+            (journal.id, home.now.monotonic_ms, self.access_max(home, journal.id));
+        let access = |channel: &mut Channel| channel.reader.access.min(access_max);
+        let access = self.channel(id, link).map_or(Access::None, access);
+        let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
+        let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
+            transfer.limit_to(access);
+            transfer.write_page(journal, &mut home.rows, out)
+        };
+        let ended = state.session.continue_transfer(now_ms, write)?;
+        state.given_ms = now_ms;
+        if ended.is_some_and(|transfer| !transfer.is_answer()) {
+            self.stop_giving(id, link);
+        }
+        Ok(())
+    }
+
+    /// What peers send binds nobody until a receipt or a view names it, and that syncs it. So it
+    /// waits. What was fetched waits only until the next beat, or wakes that end in a kill would all
+    /// fetch the same.
+    fn delay_sync(&mut self, home: &mut Home, journal: &Journal, before: Dirty, was_fetched: bool) {
+        if before < Dirty::Yes && home.rows.dirty > before && !journal.root.halted {
+            home.rows.dirty = Dirty::Hearsay;
+        }
+        if was_fetched {
+            home.timers.arm(Timer::Commit, on_beat(home.now.monotonic_ms + BEAT_MS));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The calls that begin and follow operations (R9, R12, R17, R18).
+
+use super::Node;
+use super::home::record::Intent;
+use super::owner::operations::{NO_ROOM, check};
+use super::owner::space::survey::Finds;
+use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
+use crate::{Busy, Error, Operation, OperationId, OperationState, Phase, Result, Role, Space};
+
+impl Node {
+    /// How much of its quota the journal uses, and how much of that can come back. It reads the
+    /// whole index.
+    pub fn space(&mut self) -> Result<Space> {
+        self.reading(|node, journal| {
+            let Finds { reclaimable_bytes, unnamed_bytes, .. } =
+                node.owner().survey(journal)?.finds;
+            let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
+            Ok(Space {
+                used_bytes: journal.root.bytes,
+                quota_bytes: node.home.config.limits.journal_bytes_max,
+                reclaimable_bytes,
+                waiting_bytes: reclaimable_bytes - unnamed_bytes.unwrap_or(0),
+                release_s: node.first_date(journal, waiting)?,
+            })
+        })
+    }
+
+    /// Queues an operation behind this device's earlier ones, but the removal of another device
+    /// before them. It outlives a crash.
+    pub fn propose(&mut self, operation: Operation) -> Result<OperationId> {
+        self.with(self.home.own()?, |node, journal| {
+            let cancels =
+                matches!(operation, Operation::CancelCompactions | Operation::CancelDeletion);
+            match node.net.phase(&node.home, journal)? {
+                Phase::Active => node.check_roster(journal)?,
+                // Whatever needs no roster can wait in the queue.
+                Phase::CatchingUp
+                    if cancels || matches!(operation, Operation::Rotate | Operation::Compact) => {}
+                Phase::SeatLost => return Err(Error::Refused(Busy::SeatLost.to_string())),
+                phase => return Err(node.net.inactive(&mut node.home, journal, phase)?),
+            }
+            node.owner().end_removed_seats(journal)?;
+            let removes = matches!(operation, Operation::RemoveDevice(_));
+            let queued = node.home.keeper.own().open.len();
+            if !cancels && queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
+                return Err(Error::Busy(Busy::Overloaded));
+            }
+            if !matches!(
+                operation,
+                Operation::Compact | Operation::SetHolders(_) | Operation::Delete
+            ) && !cancels
+                && !node.owner().may_propose_unasked(journal)?
+            {
+                return Err(Error::Refused(NO_ROOM.into()));
+            }
+            let intent = match operation {
+                Operation::Rotate => Intent::Rotate,
+                Operation::Compact => Intent::Compact,
+                Operation::Delete => Intent::Delete,
+                Operation::CancelCompactions | Operation::CancelDeletion => {
+                    return node.owner().queue_cancel(journal);
+                }
+                Operation::RemoveDevice(phone) => Intent::RemoveDevice(phone),
+                Operation::ReplaceKey => {
+                    let seat = node.new_seat(journal.id)?;
+                    Intent::SeatDevice(seat.clone(), node.consent(journal.id, &seat)?)
+                }
+                Operation::AddDevice(phone) => {
+                    let acceptance = node.acceptance(journal, phone, Role::Device)?;
+                    Intent::SeatDevice(acceptance.seat, acceptance.consent)
+                }
+                Operation::SetHolders(holders) => Intent::Deal(node.circle(journal, &holders)?),
+            };
+            // A device that it has yet to hear of may be the very one that was stolen.
+            let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
+                if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));
+            if queued == 0 && (node.net.has_fetched(journal.id) || !may_be_new) {
+                check(journal, &intent).map_err(Error::Invalid)?;
+            }
+            node.home.due.insert(journal.id);
+            Ok(node.owner().queue(intent))
+        })
+    }
+
+    /// Stops waiting for an operation that has not won. Guardians who hold it may still commit it.
+    pub fn cancel(&mut self, id: OperationId) -> Result<()> {
+        let operation = self.home.keeper.own().open.iter().find(|operation| operation.id == id);
+        let operation =
+            operation.ok_or_else(|| Error::NotFound(format!("operation {} is not open", id.0)))?;
+        let why = match (&operation.state, &operation.intent) {
+            (OperationState::Committed(_), _) => {
+                return Err(Error::Refused("it has already won".into()));
+            }
+            (OperationState::Queued, intent) if !matches!(intent, Intent::Recover { .. }) => {
+                "it was cancelled"
+            }
+            _ => "it was cancelled, though guardians who already hold it may still commit it",
+        };
+        let operation = operation.clone();
+        let why = match operation.intent.clone() {
+            Intent::Delete | Intent::Compact => {
+                self.with(self.home.own()?, |node, journal| {
+                    node.owner().object_to_own(journal, &operation)
+                })?;
+                "it was cancelled".into()
+            }
+            Intent::Deal(circle) => self.with(self.home.own()?, |node, journal| {
+                node.home.forget_acceptances(journal, &circle, why.into())
+            })?,
+            Intent::Recover { request, .. } => {
+                // Guardians may still approve it, and `recover` could no longer move the note.
+                self.with(request.journal(), |node, journal| node.owner().forget_awaited(journal))?;
+                why.into()
+            }
+            _ => why.into(),
+        };
+        self.home.set_state(id, OperationState::Refused(why));
+        self.home.due.extend(self.home.own_journal());
+        Ok(())
+    }
+
+    /// The last finished operations, then the open ones.
+    pub fn operations(&self) -> Vec<(OperationId, OperationState)> {
+        let own = self.home.keeper.own();
+        own.finished
+            .iter()
+            .cloned()
+            .chain(own.open.iter().map(|open| (open.id, open.state.clone())))
+            .collect()
+    }
+}

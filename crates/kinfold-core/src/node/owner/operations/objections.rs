@@ -1,0 +1,189 @@
+//! How a device says no: its objections, its doubts and the owner's cancel (R12, R17, R18).
+//!
+//! A proposal dies with its epoch, and a device may sleep before it can make another. So whatever
+//! must stop a release or the end is also said in the device's standing objections.
+
+use crate::journal::{Check, Journal, Opposition, Waiting};
+use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
+use crate::node::home::record::{Intent, OpenOperation};
+use crate::node::{Home, Owner};
+use crate::proposal::Proposal;
+use crate::statement::{Body, Kind, Section, Slot};
+use crate::{Hash, OperationId, OperationState, Result};
+
+/// A device's statement also has a doubt and a cancel.
+const OBJECTIONS_MAX: usize = REQUESTS_MAX - 2;
+
+impl Owner<'_> {
+    /// Queues the owner's cancel. The phone may not have heard yet of what waits, so it is never
+    /// refused here, and ends only with a commit.
+    pub(in crate::node) fn queue_cancel(&mut self, journal: &Journal) -> Result<OperationId> {
+        let is_crowded = self.home.keeper.own().open.len() >= OPERATIONS_MAX;
+        for open in self.home.keeper.own().open.clone() {
+            let why = match open.intent {
+                Intent::Delete | Intent::Compact if !has_won(&open) => "it was cancelled",
+                Intent::CancelCompactions if is_crowded => "a later cancel took its place",
+                _ => continue,
+            };
+            self.home.set_state(open.id, OperationState::Refused(why.into()));
+        }
+        self.object_to_destruction(journal)?;
+        self.home.due.insert(journal.id);
+        Ok(self.queue(Intent::CancelCompactions))
+    }
+
+    /// The owner objects to `proposal`. Any commit lets its proposer ask again under a new code, so
+    /// only a cancel is sure to stop a deletion or a compaction.
+    pub(in crate::node) fn cancel_if_destructive(
+        &mut self,
+        journal: &Journal,
+        proposal: &Proposal,
+    ) -> Result<()> {
+        if proposal.destroys() && self.home.device(journal).is_some() {
+            self.queue_cancel(journal)?;
+        }
+        Ok(())
+    }
+
+    /// Objects to each deletion and compaction that guardians are being asked about.
+    pub(in crate::node::owner) fn object_to_destruction(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<()> {
+        let poll = journal.poll(&mut self.home.rows)?;
+        let destroying = poll.proposals.values().filter(|it| it.destroys());
+        for question in destroying.filter_map(Proposal::question) {
+            self.add_objection(journal, question)?;
+        }
+        Ok(())
+    }
+
+    /// Objects to the proposal of a deletion or compaction that this device no longer wants.
+    pub(in crate::node) fn object_to_own(
+        &mut self,
+        journal: &Journal,
+        open: &OpenOperation,
+    ) -> Result<()> {
+        let Some((epoch, seat)) = open.proposed else { return Ok(()) };
+        let poll = journal.poll(&mut self.home.rows)?;
+        let made = poll.made_by(seat).find(|(nonce, _)| *nonce == open.nonce);
+        let question = made.and_then(|(_, proposal)| proposal.question());
+        self.add_objection(journal, question.unwrap_or(Waiting::id_in(epoch + 1)))
+    }
+
+    /// Objects to a question, or to a compaction or deletion that waits.
+    pub(in crate::node) fn add_objection(&mut self, journal: &Journal, id: Hash) -> Result<()> {
+        let (asked, waits) =
+            (self.home.asked(journal)?, journal.names_of_waits(&mut self.home.rows)?);
+        let record = self.home.keeper.record_mut(journal.id)?;
+        // A store that is behind does not show all that is open.
+        let is_open = |old: &Hash| {
+            record.behind
+                || waits.contains(old)
+                || *old == Waiting::id_in(journal.epoch.number + 1)
+                || asked.iter().any(|(it, _)| it.question() == Some(*old))
+        };
+        let others =
+            record.device.objections.iter().copied().filter(|old| *old != id && is_open(old));
+        let mut objections = Vec::from_iter(others);
+        objections.sort_by_key(|old| !waits.contains(old));
+        objections.truncate(OBJECTIONS_MAX - 1);
+        objections.insert(0, id);
+        record.device.objections = objections;
+        self.home.due.insert(journal.id);
+        self.home.emit(crate::Event::Asked(journal.id));
+        Ok(())
+    }
+
+    /// The name of each device that has objections, with those. One that has been removed is marked,
+    /// since guardians cannot tell whether a thief had it or removed it.
+    pub(in crate::node) fn objectors(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Vec<(String, Vec<Hash>)>> {
+        let mut objectors = Vec::new();
+        for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Objections)? {
+            let Body::Objections(to) = said.body else { continue };
+            if let Some(device) = journal.epoch.device(said.author) {
+                objectors.push((self.home.card_of(journal, &device.seat)?.name, to));
+            } else if let Some(former) = journal.former_device(&mut self.home.rows, said.author)? {
+                let mut phones = journal.epoch.devices.iter().map(|device| device.seat.phone());
+                let is_seated = phones.any(|phone| phone == former.seat.phone());
+                let name = self.home.first_card(journal.id, &former.seat).name;
+                // A phone that was removed and added again is back in its owner's hands.
+                match (is_seated, journal.removal_of(&mut self.home.rows, former.number)?) {
+                    (true, Some(_)) => {}
+                    (true, None) => objectors.push((name, to)),
+                    (false, _) => objectors.push((format!("{name} (removed since)"), to)),
+                }
+            }
+        }
+        Ok(objectors)
+    }
+
+    /// Whether this device objects to anything that waits.
+    pub(in crate::node::owner) fn objects_to_waits(&mut self, journal: &Journal) -> Result<bool> {
+        let objections = &self.home.keeper.record(journal.id)?.device.objections;
+        Ok(!objections.is_empty()
+            && journal
+                .names_of_waits(&mut self.home.rows)?
+                .iter()
+                .any(|name| objections.contains(name)))
+    }
+
+    /// The same, or to a compaction or deletion that is proposed, or whether one has failed its check.
+    fn opposes_destruction(&mut self, journal: &Journal) -> Result<bool> {
+        let has_failed =
+            journal.root.compactions.waiting.iter().any(|it| it.check == Check::Failed);
+        let objections = self.home.keeper.record(journal.id)?.device.objections.clone();
+        if has_failed || objections.is_empty() {
+            return Ok(has_failed);
+        }
+        let poll = journal.poll(&mut self.home.rows)?;
+        let asked =
+            poll.proposals.values().filter(|it| it.destroys()).filter_map(Proposal::question);
+        let mut open = asked.chain([Waiting::id_in(journal.epoch.number + 1)]);
+        Ok(open.any(|name| objections.contains(&name)) || self.objects_to_waits(journal)?)
+    }
+
+    /// Says what this device objects to and doubts, if that has changed. It vouches for no fact, so
+    /// a device that is catching up does it too.
+    pub(in crate::node) fn publish_objections(&mut self, journal: &mut Journal) -> Result<()> {
+        self.home.is_objecting =
+            self.home.device(journal).is_some() && self.opposes_destruction(journal)?;
+        let Some(device) = self.home.device(journal) else { return Ok(()) };
+        let (record, waiting) =
+            (self.home.keeper.record(journal.id)?, &journal.root.compactions.waiting);
+        let name = |it: &OpenOperation| Opposition::name_of_cancel(it.first_epoch(), it.nonce);
+        let mut named = Vec::from_iter(self.home.open_cancel().map(name));
+        if record.device.ready {
+            named.extend(waiting.iter().find(|it| self.doubts(journal, it)).map(Waiting::doubt));
+        }
+        named.extend(&record.device.objections);
+        named.truncate(REQUESTS_MAX);
+        // Until a new key has spoken, guardians go by what the old one said, or may have said.
+        let any_said = journal.root.recent.iter().any(|item| item.slot.kind == Kind::Objections);
+        let is_due = !named.is_empty()
+            || waiting.iter().any(|it| it.epoch < device.joined)
+            || (device.joined > 0 && (any_said || journal.heard_since(&mut self.home.rows)? > 0));
+        let (body, seat) = (Body::Objections(named), device.seat.key);
+        let said =
+            journal.statement(&mut self.home.rows, Slot::new(0, Kind::Objections, seat, 0))?;
+        if said.map_or(is_due, |said| said.body != body) {
+            self.home.say(journal, seat, 0, body)?;
+        }
+        Ok(())
+    }
+}
+
+impl Home {
+    /// The owner's last cancel, unless that has won.
+    pub(in crate::node) fn open_cancel(&self) -> Option<&OpenOperation> {
+        let mut open = self.keeper.own().open.iter();
+        open.rfind(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
+    }
+}
+
+fn has_won(operation: &OpenOperation) -> bool {
+    matches!(operation.state, OperationState::Committed(_))
+}

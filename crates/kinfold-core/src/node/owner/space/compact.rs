@@ -1,0 +1,317 @@
+//! How a device makes space come back: it proposes compactions, checks those of other devices,
+//! and asks for their release (R17).
+
+use super::survey::Survey;
+use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
+use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
+use crate::node::home::record::Intent;
+use crate::node::{DAY_S, Home, Owner};
+use crate::proposal::{Change, Compaction, Motion, Proposal};
+use crate::roster::Device;
+use crate::{Event, Result};
+
+/// A device looks for replaced bodies this often.
+const LOOK_EVERY_S: u64 = 7 * DAY_S;
+/// It proposes a compaction at once if they take this part of the quota,
+const QUOTA_PARTS: u64 = 64;
+/// and otherwise once it has known of them for this long.
+const GATHER_S: u64 = 21 * DAY_S;
+/// A commit voids the yeses to an open change, so compactions and releases wait this long for one.
+const GIVE_WAY_S: u64 = 14 * DAY_S;
+/// A doubt that outlasts a wait by this much is of a device that sleeps or cannot check.
+const DOUBT_S: u64 = 14 * DAY_S;
+
+impl Owner<'_> {
+    /// A compaction for which the guardians' people will be asked.
+    pub(in crate::node::owner) fn asked_compaction(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Compaction> {
+        let (survey, named) = (self.survey(journal)?, self.home.named_by_waiting(journal, true)?);
+        self.plan_compaction(journal, &survey, &named, Compaction::ASKED)
+    }
+
+    pub(in crate::node) fn is_space_low(&self, journal: &Journal) -> bool {
+        journal.root.bytes >= self.home.config.limits.journal_bytes_max / 5 * 4
+    }
+
+    /// Warns once a day while the journal is four fifths full.
+    pub(in crate::node::owner) fn warn_of_space(&mut self, journal: &mut Journal) {
+        let (used_bytes, quota_bytes) =
+            (journal.root.bytes, self.home.config.limits.journal_bytes_max);
+        let is_low = self.is_space_low(journal);
+        let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.home.steady_s());
+        if is_low && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S) {
+            (*warned_s, journal.dirty) = (Some(now_s), true);
+            self.home.emit(Event::SpaceLow { used_bytes, quota_bytes });
+        }
+    }
+
+    /// Proposes whichever is due first: a cancellation, a release or a compaction.
+    pub(in crate::node::owner) fn reclaim_space(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+    ) -> Result<()> {
+        self.net.time_compactions(self.home, journal)?;
+        let survey = &mut None;
+        self.check_compactions(journal, survey)?;
+        let is_indexed = journal.root.local.indexed.covers(&journal.root.settled);
+        if is_indexed {
+            self.look_for_space(journal, survey)?;
+        }
+        let opposition = journal.opposition(&mut self.home.rows)?;
+        let cancels = self.must_cancel(journal, &opposition)?
+            && self.home.has_room_for(journal, &Change::CancelCompactions);
+        let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
+        let due = compactions.waiting.iter().filter(|it| {
+            it.is_agreed && !it.deletes && !self.doubts(journal, it) && !opposition.holds_back(it)
+        });
+        let (due_s, due) =
+            (due.clone().map(|it| it.until_s).min(), Vec::from_iter(due.map(|it| it.epoch)));
+        let wanted_s =
+            compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
+        if self.home.open_cancel().is_some()
+            || !(cancels || (is_indexed && due_s.or(wanted_s).is_some()))
+        {
+            return Ok(());
+        }
+
+        let poll = journal.poll(&mut self.home.rows)?;
+        let is_open =
+            |is: fn(&Change) -> bool| poll.proposals.values().filter_map(Proposal::change).any(is);
+        let left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
+        let change = if is_open(|change| matches!(change, Change::CancelCompactions)) || left == 0 {
+            None
+        } else if cancels {
+            Some(Change::CancelCompactions)
+        } else if due_s.is_some_and(|due_s| !self.gives_way(&poll, device, due_s))
+            && !is_open(|change| !change.released().is_empty())
+        {
+            self.release(journal, survey, due)?
+        } else if wanted_s.is_some_and(|wanted_s| !self.gives_way(&poll, device, wanted_s))
+            && !is_compacting(&poll)
+        {
+            self.unasked_compaction(journal, survey)?.map(Change::Compact)
+        } else {
+            None
+        };
+        let Some(mut change) = change else { return Ok(()) };
+        if left == 1 && !cancels {
+            // Guardians may hold it back, and the epoch's last proposal must not wait.
+            change = Change::Rotate;
+        }
+        let motion = Motion::Change { proposer, nonce: opposition.cancel.unwrap_or(0), change };
+        self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })
+    }
+
+    /// Whether this device holds the release of `waiting` back. After a theft, the owner gets the whole
+    /// wait again to undo what the thief wrote, unless the journal would run out of room meanwhile.
+    pub(in crate::node::owner) fn doubts(&self, journal: &Journal, waiting: &Waiting) -> bool {
+        let has_room = journal.root.bytes < self.home.config.limits.journal_bytes_max / 3;
+        !waiting.deletes
+            && (waiting.check != Check::Passed || (waiting.since > waiting.epoch && has_room))
+    }
+
+    /// What a device does about the waits while it is catching up.
+    pub(in crate::node) fn doubt_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
+        self.net.time_compactions(self.home, journal)?;
+        if self.home.is_late_to_check(journal) {
+            self.net.fetch_closed(self.home, journal)?;
+        }
+        self.publish_objections(journal)
+    }
+
+    fn must_cancel(&mut self, journal: &Journal, opposition: &Opposition) -> Result<bool> {
+        if opposition.objects || self.objects_to_waits(journal)? {
+            return Ok(true);
+        }
+        let now_s = self.home.steady_s();
+        let is_stuck = |it: &Waiting| {
+            opposition.has_unseated(it)
+                || (opposition.holds_back(it) && now_s >= it.until_s.saturating_add(DOUBT_S))
+        };
+        // A cancellation would end the deletion too, and a doubt is enough to stop a release.
+        if let Some(deletion) = journal.deletion() {
+            return Ok(is_stuck(deletion));
+        }
+        let is_unwanted = |it: &Waiting| it.check != Check::Pending && self.doubts(journal, it);
+        Ok(journal.root.compactions.waiting.iter().any(|it| is_unwanted(it) || is_stuck(it)))
+    }
+
+    /// Guardians cannot see what a compaction names, so each device looks, and tells its app.
+    fn check_compactions(
+        &mut self,
+        journal: &mut Journal,
+        survey: &mut Option<Survey>,
+    ) -> Result<()> {
+        let (mut is_blind, mut is_surveying) = (false, false);
+        for index in 0..journal.root.compactions.waiting.len() {
+            let waiting = journal.root.compactions.waiting[index];
+            if waiting.check == Check::Unseen {
+                self.home.emit(if waiting.deletes {
+                    Event::DeletionWaits
+                } else {
+                    Event::CompactionWaits
+                });
+            }
+            let check = match waiting.check {
+                Check::Passed => Some(Check::Passed),
+                Check::Failed | Check::Old(false) => Some(Check::Failed),
+                // A later one has more heads, so it would be read in vain.
+                _ if waiting.deletes || is_blind || is_surveying => None,
+                _ => {
+                    let check = self.check(journal, survey, waiting.epoch)?;
+                    (is_blind, is_surveying) = (check == Some(Check::Pending), check.is_none());
+                    if check == Some(Check::Passed)
+                        && journal.compaction(&mut self.home.rows, waiting.epoch)?.is_crowded()
+                    {
+                        // What it had no room for follows at once.
+                        journal.root.compactions.plan.wanted_s.get_or_insert(self.home.steady_s());
+                    }
+                    check
+                }
+            };
+            let check = check.unwrap_or(Check::Pending);
+            journal.dirty |= check != waiting.check;
+            journal.root.compactions.waiting[index].check = check;
+        }
+        if is_blind && self.home.is_late_to_check(journal) {
+            self.net.fetch_closed(self.home, journal)?;
+        }
+        Ok(())
+    }
+
+    /// Checks the compaction that began `epoch`, or returns `None` while the survey is under way.
+    fn check(
+        &mut self,
+        journal: &Journal,
+        made: &mut Option<Survey>,
+        epoch: u64,
+    ) -> Result<Option<Check>> {
+        let compaction = journal.compaction(&mut self.home.rows, epoch)?;
+        let below = journal.settled_below(&mut self.home.rows, &compaction)?;
+        let Some(below) = below.filter(|below| journal.root.local.indexed.covers(below)) else {
+            return Ok(Some(Check::Pending));
+        };
+        let Some(survey) = self.survey_once(journal, made)? else { return Ok(None) };
+        if !survey.covered.covers(&below) {
+            // It began too early, so it takes another.
+            self.home.upkeep.unfinished.insert(journal.id);
+            return Ok(None);
+        }
+        let is_sound = survey.allows(journal, &mut self.home.rows, &compaction)?;
+        Ok(Some(if is_sound { Check::Passed } else { Check::Failed }))
+    }
+
+    /// The release of the compactions that began `epochs`, if each passes its check once more.
+    fn release(
+        &mut self,
+        journal: &mut Journal,
+        survey: &mut Option<Survey>,
+        epochs: Vec<u64>,
+    ) -> Result<Option<Change>> {
+        for index in 0..journal.root.compactions.waiting.len() {
+            let epoch = journal.root.compactions.waiting[index].epoch;
+            if !epochs.contains(&epoch) {
+                continue;
+            }
+            let Some(check) = self.check(journal, survey, epoch)? else { return Ok(None) };
+            if check != Check::Passed {
+                (journal.root.compactions.waiting[index].check, journal.dirty) = (check, true);
+                self.home.due.insert(journal.id);
+                return Ok(None);
+            }
+        }
+        Ok(Some(Change::ReleaseAll(epochs)))
+    }
+
+    fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {
+        let (mut plan, now_s) = (journal.root.compactions.plan, self.home.steady_s());
+        if let Some(look_s) = plan.look_s {
+            // Checking a compaction takes a survey too. So a look uses one that is at hand, and
+            // waits for one that is coming.
+            if plan.wanted_s.is_some()
+                || (survey.is_none()
+                    && (now_s < look_s || is_compacting(&journal.poll(&mut self.home.rows)?)))
+            {
+                return Ok(());
+            }
+            let Some(survey) = self.survey_once(journal, survey)? else { return Ok(()) };
+            let found = survey.finds.unnamed_bytes;
+            plan.found_s = found.and(plan.found_s);
+            if let Some(bytes) = found
+                && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
+                    || bytes >= self.home.config.limits.journal_bytes_max / QUOTA_PARTS)
+            {
+                plan.wanted_s = Some(now_s);
+            }
+        }
+        plan.look_s = Some(now_s + LOOK_EVERY_S);
+        (journal.root.compactions.plan, journal.dirty) = (plan, true);
+        Ok(())
+    }
+
+    fn unasked_compaction(
+        &mut self,
+        journal: &mut Journal,
+        survey: &mut Option<Survey>,
+    ) -> Result<Option<Compaction>> {
+        let Some(survey) = self.survey_once(journal, survey)? else { return Ok(None) };
+        let named = self.home.named_by_waiting(journal, false)?;
+        let compaction = self.plan_compaction(journal, survey, &named, Compaction::UNASKED)?;
+        if compaction.logs.iter().all(|(_, spans)| spans.is_empty()) {
+            let plan = &mut journal.root.compactions.plan;
+            (plan.found_s, plan.wanted_s, journal.dirty) = (None, None, true);
+            return Ok(None);
+        }
+        Ok(Some(compaction))
+    }
+
+    /// A survey reads the whole index, so the steps of one duty share it.
+    fn survey_once<'a>(
+        &mut self,
+        journal: &Journal,
+        made: &'a mut Option<Survey>,
+    ) -> Result<Option<&'a Survey>> {
+        if made.is_none() {
+            *made = self.step_survey(journal)?;
+        }
+        Ok(made.as_ref())
+    }
+
+    /// Whether a proposal that has been due since `due_s` should wait: for a removal, and for a
+    /// while for a change that needs yeses. Another device's may have been cancelled.
+    fn gives_way(&self, poll: &Poll, device: &Device, due_s: u64) -> bool {
+        let is_overdue = self.home.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
+        let mut own = self.home.keeper.own().open.iter();
+        let asks = own
+            .any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete));
+        (asks && !is_overdue)
+            || poll.proposals.values().any(|proposal| match proposal.motion {
+                Motion::Change { change: Change::RemoveDevice(_), .. } => true,
+                Motion::Change { proposer, .. } => {
+                    proposer != device.seat.key && proposal.question().is_some() && !is_overdue
+                }
+                Motion::Recover(_) => false,
+            })
+    }
+}
+
+impl Home {
+    /// Whether this phone is a device whose doubt will soon be all that holds a release back. It then
+    /// fetches large values even on a metered link, or no space would ever come back.
+    pub(in crate::node) fn is_late_to_check(&self, journal: &Journal) -> bool {
+        let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
+        let mut unchecked = waiting.skip_while(|it| it.check == Check::Passed);
+        self.device(journal).is_some()
+            && self.keeper.record(journal.id).is_ok_and(|record| record.device.ready)
+            && unchecked.any(|it| it.left_s(self.steady_s()) <= GRACE_S)
+    }
+}
+
+/// Whether a compaction that needs no yeses is proposed.
+fn is_compacting(poll: &Poll) -> bool {
+    let mut changes = poll.proposals.values().filter_map(Proposal::change);
+    changes.any(|change| matches!(change, Change::Compact(it) if it.is_unasked()))
+}

@@ -1,0 +1,4 @@
+//! How a device gets space back (R17).
+
+mod compact;
+pub(in crate::node) mod survey;

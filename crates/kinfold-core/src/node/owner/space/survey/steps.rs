@@ -1,0 +1,199 @@
+//! Reading the index for a survey, in steps that are saved, so that short wakes get through it.
+//!
+//! What was replaced stays replaced, so the finds of an earlier step hold however old they are.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ByLog, Finds, Named, Survey, has};
+use crate::ids::{decode, encode};
+use crate::journal::{Cut, Journal};
+use crate::limits::CHUNK_BYTES;
+use crate::node::Owner;
+use crate::node::owner::values::writes::{AllWrites, Write};
+use crate::proposal::Span;
+use crate::rows::{Table, unreadable};
+use crate::{Lane, Result};
+
+/// A step ends with the key at which it has done this much: some tens of milliseconds.
+const STEP_WORK: u64 = 1 << 16;
+/// A write costs 1, and this if it must be ranked against those of other branches.
+const RANK_WORK: u64 = 16;
+const ROW_BYTES_MAX: usize = 32 << 10;
+
+/// The first row of a survey that is under way.
+#[derive(Serialize, Deserialize)]
+struct Progress {
+    covered: Cut,
+    /// Where the rest of the index begins.
+    from: Vec<u8>,
+    /// How many rows follow, which together hold the finds so far.
+    rows: u64,
+}
+
+/// The finds, and what a step needs to know of each branch.
+struct Step<'a> {
+    journal: &'a Journal,
+    released: ByLog,
+    named: Named,
+    is_forked: Vec<bool>,
+    finds: Finds,
+}
+
+impl Owner<'_> {
+    /// Reads the whole index at once.
+    pub(in crate::node) fn survey(&mut self, journal: &Journal) -> Result<Survey> {
+        let mut step = self.begin_step(journal, Finds::default())?;
+        while self.read_index(&mut step, &[], u64::MAX)?.is_some() {}
+        Ok(step.into_survey(covered(journal)))
+    }
+
+    /// Takes the survey a step further, unless this flush has had its step. Returns it once it is whole.
+    pub(in crate::node::owner) fn step_survey(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Option<Survey>> {
+        if self.home.upkeep.unfinished.contains(&journal.id) {
+            return Ok(None);
+        }
+        let table = journal.key(Table::Survey);
+        let (first, end) = (table.clone().number(0), table.clone().end());
+        let mut progress =
+            match self.home.rows.first_sealed(&first, &first.clone().next(), false)? {
+                Some((_, row)) => decode(&row).ok_or_else(unreadable)?,
+                None => Progress { covered: covered(journal), from: Vec::new(), rows: 0 },
+            };
+        let mut finds = Finds::default();
+        if progress.rows > 0 {
+            let rows =
+                (1..=progress.rows).map(|row| self.home.rows.need(&table.clone().number(row)));
+            let bytes = rows.collect::<Result<Vec<Vec<u8>>>>()?.concat();
+            let is_held = |it: &Finds| it.dead.keys().all(|it| *it < journal.root.branches.len());
+            finds = decode(&bytes).filter(is_held).ok_or_else(unreadable)?;
+            self.home.rows.delete_range(&table, &end)?;
+        }
+        let mut step = self.begin_step(journal, finds)?;
+        let Some(from) = self.read_index(&mut step, &progress.from, STEP_WORK)? else {
+            return Ok(Some(step.into_survey(progress.covered)));
+        };
+        for (row, bytes) in (1..).zip(encode(&step.finds).chunks(ROW_BYTES_MAX)) {
+            self.home.rows.put(&table.clone().number(row), &bytes)?;
+            progress.rows = row;
+        }
+        // It names a key.
+        self.home.rows.put_sealed(&first, &encode(&Progress { from, ..progress }))?;
+        self.home.upkeep.unfinished.insert(journal.id);
+        Ok(None)
+    }
+
+    fn begin_step<'a>(&mut self, journal: &'a Journal, finds: Finds) -> Result<Step<'a>> {
+        let (mut released, mut branches) = (ByLog::new(), BTreeMap::<_, usize>::new());
+        let logs = || journal.root.branches.iter().map(|branch| branch.tip.log);
+        logs().for_each(|log| *branches.entry(log).or_default() += 1);
+        for &log in branches.keys() {
+            let (positions, last) = (released.entry(log).or_default(), journal.highest(log));
+            journal.visit_released(&mut self.home.rows, log, 0, |span| {
+                positions.add(span, last);
+                span.end() <= last
+            })?;
+        }
+        let is_forked = logs().map(|log| branches[&log] > 1).collect();
+        let named = self.home.named_by_waiting(journal, false)?;
+        Ok(Step { journal, released, named, is_forked, finds })
+    }
+
+    /// Sorts the writes of the keys `from` there on. Returns where to go on, unless that was all.
+    fn read_index(
+        &mut self,
+        step: &mut Step,
+        from: &[u8],
+        mut work: u64,
+    ) -> Result<Option<Vec<u8>>> {
+        let journal = step.journal;
+        let mut writes = AllWrites::at(journal, &mut self.home.rows, from)?;
+        // One key's last settled write in each branch.
+        let mut settled = Vec::<Write>::new();
+        while work > 0
+            && writes.visit_key(&mut self.home.rows, |write| {
+                work = work.saturating_sub(1);
+                if !journal.root.settled.has(write.place) {
+                    step.keep(write);
+                } else if settled.last().is_some_and(|it| it.place.branch == write.place.branch) {
+                    step.bury(write);
+                } else {
+                    settled.push(write);
+                }
+            })?
+        {
+            if settled.len() > 1 {
+                work = work.saturating_sub(RANK_WORK * settled.len() as u64);
+                let (current, replaced) = self.rank(journal, std::mem::take(&mut settled))?;
+                replaced.into_iter().for_each(|write| step.bury(write));
+                settled = current;
+            }
+            settled.drain(..).for_each(|write| step.keep(write));
+        }
+        Ok(writes.rest().or_else(|| step.begins_recount().then(Vec::new)))
+    }
+}
+
+impl Step<'_> {
+    fn bury(&mut self, Write { place, chunks, bytes, .. }: Write) {
+        let (branch, finds) = (&self.journal.root.branches[place.branch], &mut self.finds);
+        let log = branch.tip.log;
+        let mut add = |span: Span, bytes| {
+            finds.dead.entry(place.branch).or_default().add(span, place.seq);
+            if !has(&self.released, log, span.first) && !has(&finds.needed, log, span.first) {
+                finds.reclaimable_bytes = finds.reclaimable_bytes.saturating_add(bytes);
+                if self.named.get(&log).is_none_or(|named| !named.has(span.first)) {
+                    finds.unnamed_bytes =
+                        Some(finds.unnamed_bytes.unwrap_or(0).saturating_add(bytes));
+                }
+            }
+        };
+        let mut left_bytes = bytes.unwrap_or(0);
+        for span in chunks {
+            let bytes = left_bytes.min(span.count.saturating_mul(CHUNK_BYTES as u64));
+            left_bytes -= bytes;
+            if log.lane == Lane::Bulk && span.first > branch.start && span.end() <= place.seq {
+                add(span, bytes);
+            }
+        }
+        add(Span { first: place.seq, count: 1 }, left_bytes);
+    }
+
+    fn keep(&mut self, Write { place, chunks, .. }: Write) {
+        let log = self.journal.root.branches[place.branch].tip.log;
+        if log.lane == Lane::Bulk || self.is_forked[place.branch] {
+            let (needed, last) =
+                (self.finds.needed.entry(log).or_default(), self.journal.highest(log));
+            let own = Span { first: place.seq, count: 1 };
+            chunks.into_iter().chain([own]).for_each(|span| needed.add(span, last));
+        }
+    }
+
+    /// Starts the sums again if they may count a position that a later key turned out to need.
+    fn begins_recount(&mut self) -> bool {
+        let finds = &mut self.finds;
+        let begins = !finds.is_recount
+            && finds.dead.iter().any(|(branch, dead)| {
+                let log = self.journal.root.branches[*branch].tip.log;
+                finds.needed.get(&log).is_some_and(|needed| dead.meets(needed))
+            });
+        if begins {
+            (finds.reclaimable_bytes, finds.unnamed_bytes, finds.is_recount) = (0, None, true);
+        }
+        begins
+    }
+
+    fn into_survey(self, covered: Cut) -> Survey {
+        Survey { finds: self.finds, released: self.released, covered }
+    }
+}
+
+fn covered(journal: &Journal) -> Cut {
+    let mut covered = journal.root.settled.clone();
+    covered.meet(&journal.root.local.indexed);
+    covered
+}

@@ -1,0 +1,209 @@
+//! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
+//!
+//! A write replaces exactly the writes of its key that are its ancestors, or that it dismisses, and
+//! a repair's copies of those. The index does not change when facts settle: a read picks, in each
+//! branch, the last write that its scope includes.
+
+use super::writes::{Keys, Write};
+use crate::journal::{Cut, Journal, Place};
+use crate::limits::{KEY_BYTES_MAX, NAME_BYTES_MAX};
+use crate::node::Owner;
+use crate::{Error, Key, Result, SaveState, Scope, Version};
+
+impl Owner<'_> {
+    /// The last write of `key` in each branch.
+    pub(in crate::node) fn newest(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
+        Keys::at(journal, &key.context, &key.name).newest(&mut self.home.rows)
+    }
+
+    /// The last settled write of `key` in the branch of `newest`.
+    pub(in crate::node::owner) fn settled_write(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: &Write,
+    ) -> Result<Option<Write>> {
+        self.write_within(journal, key, newest, &journal.root.settled)
+    }
+
+    /// The last write of `key` that `cut` has in the branch of `newest`.
+    pub(in crate::node::owner) fn write_within(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: &Write,
+        cut: &Cut,
+    ) -> Result<Option<Write>> {
+        if cut.has(newest.place) {
+            return Ok(Some(newest.clone()));
+        }
+        let branch = newest.place.branch;
+        self.older(journal, key, Place { branch, seq: cut.get(branch) })
+    }
+
+    /// The values of `key` in `scope`, given its [`newest`](Self::newest) writes. Of its history,
+    /// the latest `history_max`.
+    pub(in crate::node) fn reduce(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        scope: Scope,
+        history_max: usize,
+    ) -> Result<Vec<Version>> {
+        let shown = match scope {
+            Scope::History => self.earlier_puts(journal, key, newest, None, history_max)?,
+            Scope::Latest | Scope::Settled => {
+                let (current, orphans) = self.current(journal, key, newest, scope)?;
+                let mut current = distinct_puts(journal, &current);
+                current.extend(orphans);
+                current
+            }
+        };
+        self.versions(journal, shown)
+    }
+
+    /// The puts among `writes`, as an app sees them.
+    pub(in crate::node) fn versions(
+        &mut self,
+        journal: &Journal,
+        writes: Vec<Write>,
+    ) -> Result<Vec<Version>> {
+        let mut versions = Vec::with_capacity(writes.len());
+        for write in writes {
+            let Some(bytes) = write.bytes else { continue };
+            let (save, state) = (write.head(journal), self.state_at(journal, write.place)?);
+            let (device, device_name) = self.author(journal, save.log.seat)?;
+            versions.push(Version {
+                may_be_outdated: !journal.root.local.waiting.is_empty()
+                    || !journal.root.local.indexed.covers(&journal.root.settled),
+                save,
+                bytes,
+                state,
+                device,
+                device_name,
+                saved_s: write.saved_s,
+            });
+        }
+        Ok(versions)
+    }
+
+    /// The writes of `key` in `scope` that no other replaces, in order, and then its orphans.
+    pub(in crate::node::owner) fn current(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        scope: Scope,
+    ) -> Result<(Vec<Write>, Vec<Write>)> {
+        let (mut writes, mut orphans, branches) = (Vec::new(), Vec::new(), newest.len());
+        for write in newest {
+            if scope != Scope::Latest {
+                writes.extend(self.settled_write(journal, key, &write)?);
+            } else if self.state_at(journal, write.place)? == SaveState::Orphaned {
+                let live = self.live(journal)?;
+                writes.extend(self.write_within(journal, key, &write, &live)?);
+                orphans.push(write);
+            } else {
+                writes.push(write);
+            }
+        }
+        let (current, _) = self.rank(journal, writes)?;
+        let mut shown = Vec::new();
+        for orphan in self.rank(journal, orphans)?.0 {
+            let mut is_dismissed = false;
+            for write in &current {
+                is_dismissed |= write.dismisses(journal, &mut self.home.rows, &orphan)?
+                    || write.hides(journal, &mut self.home.rows, &orphan, branches)?;
+            }
+            shown.extend((!is_dismissed).then_some(orphan));
+        }
+        Ok((current, shown))
+    }
+
+    /// The facts that are settled, or that settle once the current devices' saves are acknowledged.
+    /// Those of a seat that has left are live only if a current device has built on them.
+    pub(in crate::node::owner) fn live(&mut self, journal: &Journal) -> Result<Cut> {
+        let mut live = self.followed(journal)?;
+        for (tip, _) in journal.live_branches() {
+            live.join(&journal.closure(&mut self.home.rows, tip)?.ancestors);
+        }
+        Ok(live)
+    }
+
+    /// How safe the fact at `place` is.
+    pub(in crate::node) fn state_at(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<SaveState> {
+        let seat = journal.root.branches[place.branch].tip.log.seat;
+        Ok(if journal.root.settled.has(place) {
+            SaveState::Acknowledged
+        } else if journal.epoch.has_device(seat) || self.live(journal)?.has(place) {
+            SaveState::Pending
+        } else {
+            SaveState::Orphaned
+        })
+    }
+
+    /// Splits writes of one key into the current and the replaced. The current are ordered by how
+    /// many ancestors they have and then by hash, most first.
+    pub(in crate::node::owner) fn rank(
+        &mut self,
+        journal: &Journal,
+        writes: Vec<Write>,
+    ) -> Result<(Vec<Write>, Vec<Write>)> {
+        if writes.len() < 2 {
+            return Ok((writes, Vec::new()));
+        }
+        let (mut current, mut replaced) = (Vec::<(Cut, Write)>::new(), Vec::new());
+        // The last branches are the likeliest to replace the rest, whose ancestors are then not read.
+        for write in writes.into_iter().rev() {
+            if current.iter().any(|(cut, _)| cut.has(write.place)) {
+                replaced.push(write);
+                continue;
+            }
+            let cut = journal.closure(&mut self.home.rows, write.place)?.ancestors;
+            let below = current.extract_if(.., |(_, other)| cut.has(other.place));
+            replaced.extend(below.map(|(_, other)| other));
+            current.push((cut, write));
+        }
+        current.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
+        let mut kept = Vec::new();
+        for (_, write) in &current {
+            let mut is_dismissed = false;
+            for (cut, other) in &current {
+                is_dismissed |= other.dismisses(journal, &mut self.home.rows, write)?
+                    || other.replaces_original(journal, &mut self.home.rows, cut, write)?;
+            }
+            if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
+        }
+        Ok((kept, replaced))
+    }
+}
+
+/// The puts among a key's `current` writes. Of several copies of one save, which never replace each
+/// other, only the latest counts.
+pub(in crate::node) fn distinct_puts(journal: &Journal, current: &[Write]) -> Vec<Write> {
+    let puts = current.iter().filter(|write| write.bytes.is_some());
+    let has_later_copy = |write: &Write| {
+        let mut copies = puts.clone().filter(|it| it.original == write.original);
+        write.original.is_some() && copies.any(|it| it.head(journal) > write.head(journal))
+    };
+    puts.clone().filter(|write| !has_later_copy(write)).cloned().collect()
+}
+
+/// Contexts that start with this are the library's own.
+pub(in crate::node::owner) const RESERVED: &str = "kinfold:";
+
+pub(in crate::node) fn check_key(context: &str, name: &str) -> Result<()> {
+    let why = if name.is_empty() || name.len() > KEY_BYTES_MAX {
+        format!("a key's name must have 1 to {KEY_BYTES_MAX} bytes, and this has {}", name.len())
+    } else if context.len() > NAME_BYTES_MAX || context.contains('\0') {
+        format!("a context may have at most {NAME_BYTES_MAX} bytes, and no NUL")
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(why))
+}

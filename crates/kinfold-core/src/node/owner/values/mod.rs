@@ -1,0 +1,18 @@
+//! A device's writes, index and reads.
+
+pub(in crate::node) mod body;
+mod conditional;
+mod history;
+pub(in crate::node) mod index;
+pub(in crate::node) mod indexing;
+mod orphans;
+mod read;
+pub(in crate::node) mod reader;
+pub(in crate::node) mod rescue;
+mod stale;
+mod unreadable;
+mod unsettled;
+pub(in crate::node) mod upload;
+pub(in crate::node) mod wards;
+pub(in crate::node) mod write;
+pub(in crate::node) mod writes;

@@ -1,0 +1,177 @@
+//! Reading the owner's data.
+
+use super::body::{Mutation, Value};
+use super::index::RESERVED;
+use super::writes::Keys;
+use crate::journal::Journal;
+use crate::limits::LISTED_VERSIONS_MAX;
+use crate::node::Owner;
+use crate::node::owner::keys::stray::KeyCheck;
+use crate::rows::Table;
+use crate::{Busy, Entry, Error, Head, Key, Phase, Result, Scope, Version};
+
+impl Owner<'_> {
+    /// Fails unless this device may show its data, and binds the view that it is about to show.
+    pub(in crate::node) fn check_readable(&mut self, journal: &mut Journal) -> Result<()> {
+        let (phase, record) =
+            (self.net.phase(self.home, journal)?, self.home.keeper.record(journal.id)?);
+        let readable =
+            matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
+        if !readable || !record.device.ready || record.behind || record.is_stale() {
+            let is_ready = record.device.ready && !record.behind;
+            self.reader(journal).has_refused |= is_ready;
+            return Err(self.net.inactive(self.home, journal, phase)?);
+        }
+        self.index_waiting(journal)?;
+        if self.reader(journal).key_check == KeyCheck::Due
+            || !self.reader(journal).has_all_shown
+            || !journal.root.local.indexed.covers(&journal.root.settled)
+        {
+            self.gather_keys(journal)?;
+            self.index(journal)?;
+        }
+        // Facts that wait for their key only leave it as far back as one that has not fetched them.
+        if !self.has_indexed_all_shown(journal)? {
+            self.reader(journal).has_refused = true;
+            let why = "this phone was removed before it had the keys to some saves, so it can give \
+                       its data only as stale";
+            return Err(match phase {
+                Phase::Removed => Error::Refused(why.into()),
+                _ => Error::Busy(Busy::Keys),
+            });
+        }
+        if self.reader(journal).orphaned.is_none() {
+            self.note_orphaned(journal)?;
+        }
+        self.home.bind_view(journal)
+    }
+
+    /// Tells the app when reads that were refused work again, also those of values that stay the same.
+    pub(in crate::node::owner) fn tell_if_readable(&mut self, journal: &mut Journal) -> Result<()> {
+        if !self.reader(journal).has_refused {
+            return Ok(());
+        }
+        match self.check_readable(journal) {
+            Ok(()) => {
+                self.reader(journal).has_refused = false;
+                self.home.emit(crate::Event::Changed(None));
+                Ok(())
+            }
+            Err(error @ Error::Disk(_)) => Err(error),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// Whether the index has been whole at some time since it was made, or the data folder put back.
+    fn has_indexed_all_shown(&mut self, journal: &Journal) -> Result<bool> {
+        let row = journal.key(Table::IndexShown);
+        if !self.reader(journal).has_all_shown {
+            if self.home.rows.get::<()>(&row)?.is_none() {
+                // It has shown nothing from an epoch whose commit it lacks, or it would be behind.
+                if !self.can_show(journal, &journal.root.settled)? {
+                    return Ok(false);
+                }
+                self.home.rows.put(&row, &())?;
+            }
+            self.reader(journal).has_all_shown = true;
+        }
+        Ok(true)
+    }
+
+    /// Has reads wait for a whole index, since this one may lack what they have shown.
+    pub(in crate::node) fn doubt_index(&mut self, journal: &Journal) -> Result<()> {
+        self.reader(journal).has_all_shown = false;
+        self.home.rows.delete(&journal.key(Table::IndexShown))
+    }
+
+    pub(in crate::node) fn contexts_in(
+        &mut self,
+        journal: &mut Journal,
+        scope: Scope,
+    ) -> Result<Vec<String>> {
+        let (mut from, mut contexts) = (String::new(), Vec::new());
+        while let Some(Key { context, .. }) =
+            Keys::at(journal, &from, "").key(&mut self.home.rows)?
+        {
+            from = format!("{context}\0");
+            if !context.starts_with(RESERVED)
+                && !self.entries(journal, &context, "", None, 1, scope)?.is_empty()
+            {
+                contexts.push(context);
+            }
+        }
+        Ok(contexts)
+    }
+
+    pub(in crate::node) fn entries(
+        &mut self,
+        journal: &Journal,
+        context: &str,
+        prefix: &str,
+        after: Option<&str>,
+        count: usize,
+        scope: Scope,
+    ) -> Result<Vec<Entry>> {
+        let after = after.filter(|after| *after >= prefix);
+        let mut keys = Keys::at(journal, context, after.unwrap_or(prefix));
+        if after.is_some() {
+            keys.skip();
+        }
+        let mut entries = Vec::new();
+        while entries.len() < count
+            && let Some(key) = keys.key(&mut self.home.rows)?
+            && key.context == context
+            && key.name.starts_with(prefix)
+        {
+            let newest = keys.newest(&mut self.home.rows)?;
+            let mut versions =
+                self.reduce(journal, &key, newest, scope, LISTED_VERSIONS_MAX + 1)?;
+            let more = scope == Scope::History && versions.len() > LISTED_VERSIONS_MAX;
+            versions.truncate(versions.len() - usize::from(more));
+            entries.extend((!versions.is_empty()).then_some(Entry { key, versions, more }));
+            keys.skip();
+        }
+        Ok(entries)
+    }
+
+    pub(in crate::node) fn value(
+        &mut self,
+        journal: &Journal,
+        version: &Version,
+    ) -> Result<Vec<u8>> {
+        let mut value =
+            Vec::with_capacity(version.bytes.min(crate::limits::VALUE_BYTES_MAX) as usize);
+        for index in 0.. {
+            let more = (value.len() as u64) < version.bytes;
+            match more.then(|| self.chunk(journal, &version.save, index)).transpose()?.flatten() {
+                Some(chunk) => value.extend(chunk),
+                None => break,
+            }
+        }
+        Ok(value)
+    }
+
+    pub(in crate::node) fn chunk(
+        &mut self,
+        journal: &Journal,
+        save: &Head,
+        index: u64,
+    ) -> Result<Option<Vec<u8>>> {
+        let place = self.find_save(journal, save)?.ok_or_else(gone)?;
+        let plain = self.plaintext(journal, place)?.ok_or_else(gone)?;
+        match Mutation::decode(&plain).ok_or_else(gone)?.value {
+            Value::Deleted => Err(gone()),
+            Value::Whole(bytes) => Ok((index == 0 && !bytes.is_empty()).then(|| bytes.to_vec())),
+            Value::Chunks { spans, .. } => {
+                let mut seqs = spans.iter().flat_map(|span| span.first..span.end());
+                let Some(seq) = seqs.nth(index as usize) else { return Ok(None) };
+                let place = journal.below(place, seq).ok_or_else(gone)?;
+                self.plaintext(journal, place)?.map(Some).ok_or_else(gone)
+            }
+        }
+    }
+}
+
+pub(in crate::node::owner) fn gone() -> Error {
+    Error::NotFound("this phone no longer holds that value".into())
+}

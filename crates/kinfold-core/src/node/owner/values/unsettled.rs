@@ -1,0 +1,230 @@
+//! The saves of seats that have left: which are still on their way, and which are orphans (R5).
+//!
+//! No guardian will acknowledge an orphan, so a recovery would not restore it. It stays until its
+//! key is written again, and the owner chooses whether that keeps it or discards it.
+
+mod old_discards;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use super::body::Mutation;
+use super::index::{RESERVED, check_key};
+use super::writes::Write;
+use crate::journal::{Cut, Journal, Place};
+use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
+use crate::node::Owner;
+use crate::node::home::record::{DeviceRecord, advance};
+use crate::{Error, Event, Key, Orphan, PeerKey, Result, Scope};
+
+impl Owner<'_> {
+    /// Tells the app of the keys whose writes have become orphans or have stopped being so.
+    pub(in crate::node::owner) fn note_orphaned(&mut self, journal: &Journal) -> Result<()> {
+        let facts = self.orphaned_facts(journal)?.into_iter();
+        let now = BTreeMap::from_iter(facts.map(|(branch, seqs)| (branch, *seqs.start())));
+        let record = self.home.keeper.record(journal.id)?;
+        let (is_ready, is_news) = (record.device.ready, journal.epoch.removal >= record.chain);
+        let before = self.reader(journal).orphaned.replace(now.clone());
+        let Some(before) = before.or(is_news.then(BTreeMap::new)).filter(|_| is_ready) else {
+            return Ok(());
+        };
+        let places = journal.branches().flat_map(|(tip, _)| {
+            let [one, other] =
+                [&before, &now].map(|it| it.get(&tip.branch).copied().unwrap_or(tip.seq + 1));
+            (one.min(other)..one.max(other)).map(move |seq| Place { seq, ..tip })
+        });
+        let places = Vec::from_iter(places.take(CHANGED_KEYS_MAX + 1));
+        if places.len() > CHANGED_KEYS_MAX {
+            self.home.emit(Event::Changed(None));
+            return Ok(());
+        }
+        let mut keys = Vec::new();
+        for place in places {
+            keys.extend(self.key_at(journal, place)?);
+        }
+        if !keys.is_empty() {
+            self.home.emit(Event::Changed(Some(keys)));
+        }
+        Ok(())
+    }
+
+    /// The facts of this phone's earlier seats that its present seat has yet to settle or repeat.
+    pub(in crate::node) fn carried_facts(&mut self, journal: &Journal) -> Result<u64> {
+        let mut carried = Cut::default();
+        for head in &self.home.keeper.record(journal.id)?.device.written {
+            if !journal.epoch.has_device(head.log.seat)
+                && let Some(place) = journal.find(&mut self.home.rows, head)?
+            {
+                carried.raise(place);
+            }
+        }
+        let facts = carried.places().map(|Place { branch, seq }| {
+            seq.saturating_sub(
+                journal.root.settled.get(branch).max(journal.root.branches[branch].start),
+            )
+        });
+        Ok(if self.home.device(journal).is_some() { facts.sum() } else { 0 })
+    }
+
+    /// For each of its logs whose tip the data folder lacks, has the vault remember the last fact that
+    /// it does hold. A new key adopts only what the phone knows to be its own, and a fact that comes
+    /// after the seat has left may be a thief's.
+    pub(in crate::node) fn remember_held_part(&mut self, journal: &Journal) -> Result<()> {
+        let mut written = self.home.keeper.record(journal.id)?.device.written.clone();
+        for lost in journal.not_held(&mut self.home.rows, &written)? {
+            if written.iter().any(|it| it.log == lost.log && it.seq > lost.seq) {
+                written.retain(|it| *it != lost);
+            }
+            let branches = journal.branches().filter(|(_, it)| it.tip.log == lost.log);
+            if let [(place, branch)] = Vec::from_iter(branches)[..]
+                && place.seq < lost.seq
+                && journal.epoch.has_device(lost.log.seat)
+                && !journal.root.settled.has(place)
+                && !written.contains(&branch.tip)
+            {
+                written.retain(|it| it.log != lost.log || it.seq > place.seq);
+                written.push(branch.tip);
+            }
+        }
+        self.home.keeper.record_mut(journal.id)?.device.written = written;
+        Ok(())
+    }
+
+    /// Has the vault remember each of this phone's own logs in which an orphan stands. No peer need
+    /// hold those, so their loss with the data folder would otherwise go unnoticed.
+    pub(in crate::node::owner) fn remember_orphans(&mut self, journal: &Journal) -> Result<()> {
+        let DeviceRecord { written, orphaned, .. } = &self.home.keeper.record(journal.id)?.device;
+        let mut tips = journal.not_held(&mut self.home.rows, orphaned)?;
+        let known = Vec::from_iter(written.iter().chain(&tips).map(|head| head.log));
+        let phone = PeerKey(self.home.keeper.phone().public());
+        for (branch, seqs) in self.orphaned_facts(journal)? {
+            let tip = journal.root.branches[branch].tip;
+            if !known.contains(&tip.log)
+                && self.author(journal, tip.log.seat)?.0 == phone
+                && (journal.root.local.indexed.get(branch) < tip.seq
+                    || !self.orphans_in(journal, (branch, seqs), 0, 1)?.is_empty())
+            {
+                advance(&mut tips, &[tip]);
+            }
+        }
+        tips.sort_unstable();
+        if tips != self.home.keeper.record(journal.id)?.device.orphaned {
+            self.home.keeper.record_mut(journal.id)?.device.orphaned = tips;
+        }
+        Ok(())
+    }
+
+    /// How many orphans this phone holds, up to [`ORPHANS_COUNTED_MAX`]. A fact that it cannot open
+    /// yet may be one, so it counts, unless the phone has been removed and will get no more keys.
+    pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
+        if self.home.own_journal() != Some(journal.id)
+            || unsettled_of_the_departed(journal).is_empty()
+        {
+            return Ok(0);
+        }
+        self.index_waiting(journal)?;
+        let mut count = self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64;
+        if self.home.keeper.record(journal.id)?.retired {
+            return Ok(count);
+        }
+        for (branch, seqs) in self.orphaned_facts(journal)? {
+            count += seqs.end() - journal.root.local.indexed.get(branch).max(seqs.start() - 1);
+        }
+        Ok(count.min(ORPHANS_COUNTED_MAX as u64))
+    }
+
+    /// Each branch of a seat that has left, with the positions in it that are not live.
+    fn orphaned_facts(&mut self, journal: &Journal) -> Result<Vec<(usize, RangeInclusive<u64>)>> {
+        let mut facts = unsettled_of_the_departed(journal);
+        if !facts.is_empty() {
+            let live = self.live(journal)?;
+            for (branch, seqs) in &mut facts {
+                *seqs = (live.get(*branch) + 1).max(*seqs.start())..=*seqs.end();
+            }
+            facts.retain(|(_, seqs)| !seqs.is_empty());
+        }
+        Ok(facts)
+    }
+
+    /// The current writes of the orphan's key, and the orphan's own. It must still be one.
+    pub(in crate::node) fn split_orphan(
+        &mut self,
+        journal: &Journal,
+        orphan: &Orphan,
+    ) -> Result<(Vec<Write>, Write)> {
+        check_key(&orphan.key.context, &orphan.key.name)?;
+        self.check_all_opened(journal)?;
+        let newest = self.newest(journal, &orphan.key)?;
+        let (current, orphans) = self.current(journal, &orphan.key, newest, Scope::Latest)?;
+        let write = orphans.into_iter().find(|write| write.fact == orphan.save.fact);
+        Ok((current, write.ok_or(Error::Conflict)?))
+    }
+
+    pub(in crate::node) fn find_orphans(
+        &mut self,
+        journal: &Journal,
+        after: Option<Place>,
+        count: usize,
+    ) -> Result<Vec<(Key, Write)>> {
+        let mut found = Vec::new();
+        for (branch, seqs) in self.orphaned_facts(journal)? {
+            let first = match after {
+                Some(after) if after.branch > branch => continue,
+                Some(after) if after.branch == branch => after.seq + 1,
+                _ => 0,
+            };
+            found.extend(self.orphans_in(journal, (branch, seqs), first, count - found.len())?);
+        }
+        Ok(found)
+    }
+
+    /// Up to `count` orphans among the orphaned facts of one branch, from position `first` on.
+    fn orphans_in(
+        &mut self,
+        journal: &Journal,
+        (branch, seqs): (usize, RangeInclusive<u64>),
+        first: u64,
+        count: usize,
+    ) -> Result<Vec<(Key, Write)>> {
+        let passed = self.without_orphans(journal).get(branch);
+        let (mut found, mut is_clear) = (Vec::new(), first == 0);
+        for seq in first.max(passed + 1).max(*seqs.start())..=*seqs.end() {
+            let place = Place { branch, seq };
+            if found.len() >= count || !journal.root.local.indexed.has(place) {
+                break;
+            }
+            let orphan = self.orphan_at(journal, place)?;
+            is_clear &= orphan.is_none();
+            if is_clear {
+                self.without_orphans(journal).raise(place);
+            }
+            found.extend(orphan);
+        }
+        Ok(found)
+    }
+
+    /// The app's key that the fact at `place` writes, if any.
+    fn key_at(&mut self, journal: &Journal, place: Place) -> Result<Option<Key>> {
+        let plain = self.plaintext(journal, place)?.unwrap_or_default();
+        let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
+        Ok(key.filter(|Key { context, name }| {
+            !context.starts_with(RESERVED) && check_key(context, name).is_ok()
+        }))
+    }
+
+    fn orphan_at(&mut self, journal: &Journal, place: Place) -> Result<Option<(Key, Write)>> {
+        let Some(key) = self.key_at(journal, place)? else { return Ok(None) };
+        let newest = self.newest(journal, &key)?;
+        let (_, orphans) = self.current(journal, &key, newest, Scope::Latest)?;
+        Ok(orphans.into_iter().find(|write| write.place == place).map(|write| (key, write)))
+    }
+}
+
+/// Each branch of a seat that has left, with the positions in it that are not settled.
+fn unsettled_of_the_departed(journal: &Journal) -> Vec<(usize, RangeInclusive<u64>)> {
+    let departed = journal.branches().filter(|(_, b)| !journal.epoch.has_device(b.tip.log.seat));
+    let unsettled = departed.map(|(tip, branch)| {
+        (tip.branch, journal.root.settled.get(tip.branch).max(branch.start) + 1..=tip.seq)
+    });
+    unsettled.filter(|(_, seqs)| !seqs.is_empty()).collect()
+}

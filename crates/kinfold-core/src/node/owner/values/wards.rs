@@ -1,0 +1,141 @@
+//! Remembering, in the owner's own journal, whose journals this phone holds.
+//!
+//! A person who loses their phone loses their seats too. These notes say whom to ask for new ones.
+//! They also hold each seat's revocation, signed in advance, for the person's other devices to
+//! deliver once this phone has been removed.
+
+use serde::{Deserialize, Serialize};
+
+use super::body::Value;
+use super::write::Lost;
+use super::writes::{Keys, Write, visit_older};
+use crate::crypto::Signature;
+use crate::ids::{decode, encode};
+use crate::journal::Journal;
+use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
+use crate::node::Owner;
+use crate::node::home::record::Record;
+use crate::node::revocations::Rationed;
+use crate::statement::{Body, Statement};
+use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, SeatKey, token};
+
+pub(in crate::node) const CONTEXT: &str = "kinfold:wards";
+/// The bits of a note's digest that stand for its mailboxes. The others stand for its seats.
+const MAILBOX_BITS: u64 = u32::MAX as u64;
+
+/// What one phone notes about one journal that it holds.
+#[derive(Serialize, Deserialize)]
+pub(in crate::node) struct Note {
+    pub invitation: Invitation,
+    pub revocations: Vec<(SeatKey, Signature)>,
+}
+
+impl Owner<'_> {
+    /// Writes a note for each journal in which this phone's seats or mailboxes have changed, and
+    /// deletes the notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
+    pub(in crate::node::owner) fn note_wards(&mut self, journal: &mut Journal) -> Result<()> {
+        let records = self.home.keeper.records().iter().filter(|_| journal.root.chain > 0);
+        let changed = records.filter(|(id, record)| record.noted != self.note_digest(**id, record));
+        for id in changed.map(|(id, _)| *id).collect::<Vec<JournalId>>() {
+            let record = self.home.keeper.record(id)?;
+            let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
+            let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
+            let mailboxes = self.net.mailboxes_to_name(self.home, id);
+            let invitation = Invitation { mailboxes, ..record.invitation(id, record.role) };
+            let note = encode(&Note { invitation, revocations });
+            let noted = self.note_digest(id, record);
+            let key = Key::new(CONTEXT, format!("{id}/{}", self.home.card()?.contact.key));
+            let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
+            match self.write_mutation(journal, &key, Lane::Main, value, Lost::Dismiss) {
+                Ok(_) => self.home.keeper.record_mut(id)?.noted = noted,
+                Err(error @ Error::Disk(_)) => return Err(error),
+                // It is tried again on the next wake.
+                Err(_) => break,
+            }
+        }
+        self.seal(journal)
+    }
+
+    /// Changes with all that makes it worth writing a journal's note again. It has none once it is left.
+    fn note_digest(&self, id: JournalId, record: &Record) -> Option<u64> {
+        let seats = seats_digest(record)?;
+        let mailboxes = (self.net.mailboxes_of(self.home, id), &record.mailboxes);
+        Some(seats | Hash::of("kinfold 1 ward mailboxes", &mailboxes).short() & MAILBOX_BITS)
+    }
+
+    /// Has the notes written again, because they may be gone or in another journal.
+    pub(in crate::node) fn renew_notes(&mut self) -> Result<()> {
+        for id in self.home.journals() {
+            if self.home.keeper.record(id)?.noted.is_some() {
+                self.home.keeper.record_mut(id)?.noted = Some(0);
+            }
+        }
+        Ok(())
+    }
+
+    pub(in crate::node) fn revocation(&self, id: JournalId, seat: SeatKey) -> Result<Statement> {
+        Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.home.keeper.secret(seat)?))
+    }
+
+    /// Visits the notes that removed devices wrote, each with its device's number. A thief may have
+    /// overwritten or deleted them, or added many more, so replaced ones count and each device's
+    /// oldest come first.
+    pub(in crate::node) fn visit_removed_notes(
+        &mut self,
+        journal: &Journal,
+        mut visit: impl FnMut(u32, Note),
+    ) -> Result<()> {
+        let (mut keys, mut saves) = (Keys::at(journal, CONTEXT, ""), Rationed::new(WARD_NOTES_MAX));
+        while let Some(key) = keys.key(&mut self.home.rows)?.filter(|key| key.context == CONTEXT) {
+            for newest in keys.newest(&mut self.home.rows)? {
+                let (place, log) =
+                    (newest.place, journal.root.branches[newest.place.branch].tip.log);
+                let mut keep = |write: Write| {
+                    if write.bytes.is_some_and(|bytes| bytes <= WARD_NOTE_BYTES_MAX) {
+                        let save = Head { log, seq: write.place.seq, fact: write.fact };
+                        saves.insert(log.seat, (log.stream, save.seq, save.fact), save);
+                    }
+                    true
+                };
+                if journal.removal_of(&mut self.home.rows, log.seat)?.is_some() {
+                    keep(newest);
+                    visit_older(journal, &mut self.home.rows, &key, place, keep)?;
+                }
+            }
+            keys.skip();
+        }
+        for (device, save) in saves.into_values() {
+            match self.chunk(journal, &save, 0) {
+                Ok(bytes) => bytes
+                    .and_then(|bytes| Note::read(&bytes))
+                    .into_iter()
+                    .for_each(|note| visit(device, note)),
+                Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Note {
+    /// 0.5.0 noted only an invitation.
+    pub(in crate::node) fn read(bytes: &[u8]) -> Option<Self> {
+        let old =
+            || Some(Self { invitation: token::from_version_1(bytes)?, revocations: Vec::new() });
+        decode(bytes).or_else(old)
+    }
+}
+
+impl Record {
+    /// Whether the owner's own journal has a note of this record's seats as they are now.
+    pub(in crate::node) fn is_noted(&self) -> bool {
+        self.noted.map(|it| it & !MAILBOX_BITS) == seats_digest(self)
+    }
+}
+
+fn seats_digest(record: &Record) -> Option<u64> {
+    let Record { role, owner, contacts, card_key, seats, .. } = record;
+    let digest = || Hash::of("kinfold 1 ward note", &(role, owner, contacts, card_key, seats));
+    (*role != Role::Device && !record.retired).then(|| digest().short() & !MAILBOX_BITS)
+}

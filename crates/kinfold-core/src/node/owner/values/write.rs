@@ -1,0 +1,474 @@
+//! Saving: turning puts and deletes into facts. Those of one flush share a signature.
+
+mod spare;
+mod stuck;
+
+use std::collections::BTreeMap;
+
+use super::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation, Value};
+use super::index::{RESERVED, check_key};
+use super::writes::Write;
+use crate::crypto::{Peppers, Signature};
+use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
+use crate::journal::{Journal, Lineage, Place, Room, Starter};
+use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
+use crate::node::Owner;
+use crate::node::home::record::advance;
+use crate::proposal::Span;
+use crate::roster::Device;
+use crate::rows::missing;
+use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Phase, Result, SeatKey};
+
+/// More than a chunk costs against the quota besides its part of the value.
+const CHUNK_OVERHEAD_BYTES: u64 = 2 * FACT_OVERHEAD_BYTES;
+/// More than the fact costs that gives chunks their key.
+const LAST_FACT_BYTES_MAX: u64 = 2 << 10;
+
+/// What a write does to this phone's own lost saves of its key, should they turn up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::node) enum Lost {
+    /// It came after them, and replaces them.
+    Dismiss,
+    /// It replaces only what was shown, so they stay beside it.
+    Keep,
+}
+
+/// The facts that wait for their signature.
+pub(in crate::node) struct Unsigned {
+    seat: SeatKey,
+    run: Run,
+    ids: Vec<FactId>,
+    after: Option<Place>,
+    lineage: Lineage,
+    weight_bytes: u64,
+}
+
+impl Owner<'_> {
+    /// Fails unless a value of `bytes` fits whole, so that no chunk is written in vain.
+    pub(in crate::node) fn check_value_fits(&self, journal: &Journal, bytes: u64) -> Result<()> {
+        let chunks =
+            if bytes > CHUNK_BYTES as u64 { bytes.div_ceil(CHUNK_BYTES as u64) } else { 0 };
+        // Past the quota, each chunk also pays for its row's position in each branch.
+        let chunk_bytes =
+            CHUNK_OVERHEAD_BYTES + pepper_bytes(journal) + journal.root.branches.len() as u64;
+        let parents_bytes = journal.live_branches().count() as u64 * FACT_OVERHEAD_BYTES;
+        let beside_bytes =
+            chunks * chunk_bytes + chunks.min(1) * (parents_bytes + LAST_FACT_BYTES_MAX);
+        self.check_room(journal, bytes + beside_bytes, 0).map(drop)
+    }
+
+    pub(in crate::node::owner) fn write_base(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+        base: Base,
+        parents: Vec<Head>,
+    ) -> Result<()> {
+        let log = self.own_log(journal, device, Lane::Main)?;
+        self.append(journal, device, log, parents, Some(base), |_, _| Vec::new())?;
+        self.seal(journal)
+    }
+
+    pub(in crate::node) fn write_mutation(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        lane: Lane,
+        value: Value<'_>,
+        lost: Lost,
+    ) -> Result<Head> {
+        let (parents, dismissed) = self.place_write(journal, key, lane, lost)?;
+        // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
+        let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
+        let is_delete = matches!(value, Value::Deleted);
+        let plain = Mutation::encode(key, value, self.home.now.wall_s, dismissed.as_ref());
+        if must_fit
+            && self.used_bytes(journal) + weight_bytes(journal, &plain)
+                > self.home.config.limits.journal_bytes_max
+        {
+            return self.write_beyond_quota(journal, key, &plain, parents);
+        }
+        if is_delete && let Some(spare) = self.spare_near_quota(journal, &parents)? {
+            let head = self.write_in(journal, spare, journal.root.room, false, &plain, parents)?;
+            // The next save can name it only once it is stored.
+            return self.seal(journal).map(|()| head);
+        }
+        self.write_fact(journal, lane, false, &plain, parents, 0)
+    }
+
+    /// Adds a chunk to the `spans` of a value of `key`. The first names the value's parents. So a
+    /// repair parks a value whole, and leaves no chunks behind that would count beside its copy (R14).
+    pub(in crate::node) fn write_chunk(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        spans: &mut Vec<Span>,
+        chunk: &[u8],
+    ) -> Result<()> {
+        let parents = match spans.is_empty() {
+            true => self.place_write(journal, key, Lane::Bulk, Lost::Keep)?.0,
+            false => Vec::new(),
+        };
+        Span::extend(spans, self.write_fact(journal, Lane::Bulk, true, chunk, parents, 0)?.seq);
+        Ok(())
+    }
+
+    /// The parents of the next write of `key` in `lane`, and what it dismisses.
+    fn place_write(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        lane: Lane,
+        lost: Lost,
+    ) -> Result<(Vec<Head>, Option<Dismissed>)> {
+        if self.state.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
+            self.seal(journal)?;
+        }
+        self.index_waiting(journal)?;
+        let mut parents = self.seen(journal)?;
+        // If those heads are all the tips, and no log has ended, the key's writes add nothing.
+        let is_above_all = parents.len() >= journal.root.branches.len()
+            && journal.epoch.removal == 0
+            && journal.branches().all(|(_, branch)| branch.tip.log.device_stream() == 0);
+        let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
+        let dismissed = self.dismissed(journal, &writes, lost)?;
+        parents.extend(self.replaced(journal, key, writes, &parents)?);
+        Ok((parents, dismissed))
+    }
+
+    pub(in crate::node) fn seal(&mut self, journal: &mut Journal) -> Result<()> {
+        if self.state.unsigned.is_some() {
+            self.sign_run(journal)?;
+            self.index(journal)?;
+        }
+        Ok(())
+    }
+
+    fn sign_run(&mut self, journal: &mut Journal) -> Result<()> {
+        let Some(Unsigned { seat, mut run, ids, after, lineage, .. }) = self.state.unsigned.take()
+        else {
+            return Ok(());
+        };
+        let head = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
+        run.signature = self.home.keeper.secret(seat)?.sign(&head.digest(journal.id));
+        journal.append(&mut self.home.rows, run, ids, after, lineage)?;
+        advance(&mut self.home.keeper.record_mut(journal.id)?.device.written, &[head]);
+        Ok(())
+    }
+
+    /// Fails unless this phone can show all that it holds and a save would replace.
+    pub(in crate::node) fn check_shows_replaced(&mut self, journal: &mut Journal) -> Result<()> {
+        self.index_waiting(journal)?;
+        // The log that it is writing is indexed as it is sealed.
+        let own = self.state.unsigned.as_ref().map(|unsigned| unsigned.run.log);
+        let indexed = &journal.root.local.indexed;
+        if journal.branches().all(|(tip, it)| indexed.has(tip) || Some(it.tip.log) == own) {
+            return Ok(());
+        }
+        self.writer(journal)?;
+        self.seal(journal)?;
+        self.gather_keys(journal)?;
+        self.index(journal)?;
+        self.check_all_opened(journal)
+    }
+
+    pub(in crate::node) fn write_fact(
+        &mut self,
+        journal: &mut Journal,
+        lane: Lane,
+        chunk: bool,
+        plain: &[u8],
+        parents: Vec<Head>,
+        slack_bytes: u64,
+    ) -> Result<Head> {
+        let device = self.writer(journal)?;
+        let room = self.check_room(journal, plain.len() as u64, slack_bytes)?;
+        let log = self.own_log(journal, &device, lane)?;
+        self.write_in(journal, log, room, chunk, plain, parents)
+    }
+
+    /// Writes a fact in one of this device's logs, which leaves the journal with `room`.
+    fn write_in(
+        &mut self,
+        journal: &mut Journal,
+        log: LogId,
+        room: Room,
+        chunk: bool,
+        plain: &[u8],
+        parents: Vec<Head>,
+    ) -> Result<Head> {
+        let device = self.writer(journal)?;
+        // Key `e + 1` is that of epoch `e`, so a seat that has left has none above `removal`.
+        let is_secret = |number: &u64| journal.root.chain == 0 || *number > journal.epoch.removal;
+        let key_number =
+            journal.root.local.newest_key.filter(is_secret).ok_or(Error::Busy(Busy::Keys))?;
+        let key = self.data_key(journal, key_number)?.ok_or_else(missing)?;
+        journal.root.room = room;
+        let (id, envelope) = (journal.id, Envelope { key_number, chunk });
+        self.append(journal, &device, log, parents, None, |log, seq| {
+            envelope.close(&key, id, log, seq, plain)
+        })
+    }
+
+    /// This phone's seat, if it may save now. One that is catching up may not: it would miss its own
+    /// earlier writes, a removal, or most of what counts against the quota (R14).
+    pub(in crate::node) fn writer(&mut self, journal: &Journal) -> Result<Device> {
+        match (self.net.phase(self.home, journal)?, self.home.device(journal)) {
+            (Phase::Draft | Phase::Active | Phase::Halted, Some(device)) => Ok(device),
+            (Phase::SeatLost, _) => Err(Error::Refused(Busy::SeatLost.to_string())),
+            (phase, _) => Err(self.net.inactive(self.home, journal, phase)?),
+        }
+    }
+
+    fn own_log(&self, journal: &Journal, device: &Device, lane: Lane) -> Result<LogId> {
+        Ok(LogId {
+            seat: device.number,
+            stream: self.home.keeper.record(journal.id)?.device.stream,
+            lane,
+        })
+    }
+
+    fn used_bytes(&self, journal: &Journal) -> u64 {
+        journal.root.bytes
+            + self.state.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
+    }
+
+    /// The journal's room after a save of `bytes`.
+    pub(in crate::node::owner) fn check_room(
+        &self,
+        journal: &Journal,
+        bytes: u64,
+        slack_bytes: u64,
+    ) -> Result<Room> {
+        let used_bytes = self.used_bytes(journal);
+        let (limits, weight_bytes) =
+            (&self.home.config.limits, bytes + FACT_OVERHEAD_BYTES + pepper_bytes(journal));
+        let quota_bytes = limits.journal_bytes_max;
+        if used_bytes + weight_bytes <= quota_bytes.saturating_add(slack_bytes) {
+            return Ok(journal.root.room);
+        }
+        let room =
+            journal.room_after_save(weight_bytes, limits.recovery_bytes_max() + slack_bytes, 0);
+        room.ok_or(Error::Full { used_bytes, quota_bytes })
+    }
+
+    /// What this phone wrote from seats that it gave up itself for a new one. What it wrote before
+    /// another device removed it or seated it afresh may be a thief's, and is not adopted.
+    pub(in crate::node::owner) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
+        let mut heads = Vec::new();
+        let Some(device) = self.home.device(journal) else { return Ok(heads) };
+        for head in &self.home.keeper.record(journal.id)?.device.written {
+            if let Some(tenure) = journal.tenure(&mut self.home.rows, head.log.seat)?
+                && tenure.left.is_some()
+                && journal.has_replaced(&mut self.home.rows, &device, tenure.key)?
+                && journal.find(&mut self.home.rows, head)?.is_some()
+            {
+                heads.push(*head);
+            }
+        }
+        Ok(heads)
+    }
+
+    /// The heads that every write names: the main lanes of the current devices, and what this phone
+    /// wrote from an earlier seat.
+    pub(in crate::node::owner) fn seen(&mut self, journal: &Journal) -> Result<Vec<Head>> {
+        let mut heads = Vec::new();
+        for (tip, _) in journal.live_branches().filter(|(_, it)| it.tip.log.lane == Lane::Main) {
+            if !self.is_replaced_base(journal, tip)? {
+                heads.extend(self.last_to_follow(journal, tip)?);
+            }
+        }
+        heads.extend(self.adopted(journal)?);
+        Ok(heads)
+    }
+
+    /// The heads that a write of `key` names besides `seen`, given the key's newest `writes`. The
+    /// unsettled ones of a seat that has left are left out, so that they do not settle (R11).
+    fn replaced(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        mut writes: Vec<Write>,
+        seen: &[Head],
+    ) -> Result<Vec<Head>> {
+        if writes.iter().any(|write| journal.is_retired(write.place)) {
+            // Naming a write takes a row to be read, and an old key has one in many retired logs.
+            let below = journal.find_held(&mut self.home.rows, seen)?.ancestors;
+            writes.retain(|write| !below.has(write.place));
+        }
+        let mut heads = Vec::new();
+        for write in writes {
+            let log = journal.root.branches[write.place.branch].tip.log;
+            let live = journal.epoch.has_device(log.seat);
+            let write = if live { Some(write) } else { self.settled_write(journal, key, &write)? };
+            heads.extend(write.map(|write| Head { log, seq: write.place.seq, fact: write.fact }));
+        }
+        Ok(heads)
+    }
+
+    /// What a write dismisses, given its key's newest `writes`: those that it cannot name as parents,
+    /// all that those dismissed, since a compaction may drop them, and this phone's own lost saves,
+    /// which may yet turn up.
+    fn dismissed(
+        &mut self,
+        journal: &Journal,
+        writes: &[Write],
+        own: Lost,
+    ) -> Result<Option<Dismissed>> {
+        let lost = if own == Lost::Dismiss { self.lost_logs(journal)? } else { Vec::new() };
+        let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
+        let held = held.filter(|(log, _)| !journal.epoch.has_device(log.seat));
+        let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
+        let is_settled = |log, seq| {
+            let mut tips = journal.branches().filter(|(_, it)| it.tip.log == log).peekable();
+            tips.peek().is_some()
+                && tips.all(|(tip, _)| journal.root.settled.has(Place { seq, ..tip }))
+        };
+        let mut logs = BTreeMap::new();
+        for (log, seq) in held.chain(earlier).chain(lost.into_iter().rev().take(DISMISSED_MAX / 2))
+        {
+            // A thief's list must not crowd out the orphans that this write can name.
+            let fits = logs.len() < DISMISSED_MAX || writes.len() > DISMISSED_MAX;
+            if (fits || logs.contains_key(&log)) && !is_settled(log, seq) {
+                let last = logs.entry(log).or_default();
+                *last = seq.max(*last);
+            }
+        }
+        Ok((logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect()))
+    }
+
+    /// This phone's logs of which it lacks the end, each with a position that covers all of it.
+    /// Those that matter most come last.
+    fn lost_logs(&mut self, journal: &Journal) -> Result<Dismissed> {
+        let written = &self.home.keeper.record(journal.id)?.device.written;
+        // A backup may bring back the parked saves for which a rescue has lowered or dropped the tip.
+        let rescued =
+            self.home.keeper.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
+        let mut ends = BTreeMap::from_iter(rescued.map(|(log, it)| (*log, it.real_tip)));
+        for head in written {
+            let end = ends.entry(head.log).or_default();
+            *end = head.seq.max(*end);
+        }
+        let mut lost = Vec::new();
+        for (log, end) in ends.into_iter().filter(|(log, end)| journal.highest(*log) < *end) {
+            if journal.removal_of(&mut self.home.rows, log.seat)?.is_none() {
+                // A rescue has lowered such a tip, so a lost save may be at any later position.
+                let is_lowered =
+                    written.iter().any(|it| it.log == log && it.fact == FactId::default());
+                lost.push((log, if is_lowered { u32::MAX.into() } else { end }));
+            }
+        }
+        lost.sort_by_key(|(log, _)| written.iter().rposition(|it| it.log == *log));
+        Ok(lost)
+    }
+
+    fn append(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+        log: LogId,
+        heads: Vec<Head>,
+        base: Option<Base>,
+        body: impl FnOnce(LogId, u64) -> Vec<u8>,
+    ) -> Result<Head> {
+        let known = match self.state.unsigned.as_ref().filter(|unsigned| unsigned.run.log == log) {
+            Some(unsigned) => Some(&unsigned.lineage),
+            None => journal
+                .branches()
+                .find(|(_, b)| b.tip.log == log)
+                .map(|(_, branch)| &branch.lineage),
+        };
+        // Only the last in each branch, or a base that names every closing's heads may not fit.
+        let mut parents = BTreeMap::new();
+        for head in heads.into_iter().filter(|head| head.log != log) {
+            let place = journal.find(&mut self.home.rows, &head)?.ok_or_else(missing)?;
+            if !known.is_some_and(|known| known.ancestors.has(place)) {
+                let last = parents.entry(place.branch).or_insert(head);
+                *last = head.max(*last);
+            }
+        }
+        let parents: Vec<Head> = parents.into_values().collect();
+        let continues = |u: &Unsigned| u.run.log == log && u.run.has_room(u.weight_bytes, 1);
+        let mut unsigned = match self
+            .state
+            .unsigned
+            .take_if(|u| continues(u) && parents.is_empty() && base.is_none())
+        {
+            Some(unsigned) => unsigned,
+            None => {
+                // A save needs no index of its own log, so the last run's seal indexes them all.
+                match self.state.unsigned.as_ref().is_some_and(|u| u.run.log == log) {
+                    true => self.sign_run(journal)?,
+                    false => self.seal(journal)?,
+                }
+                self.start_run(journal, device.seat.key, log, parents, base)?
+            }
+        };
+        let seq = unsigned.run.first + unsigned.ids.len() as u64;
+        let body = body(log, seq);
+        unsigned.weight_bytes += body.len() as u64 + FACT_OVERHEAD_BYTES;
+        unsigned.run.bodies.push(FactBody::Held(body));
+        let fact = unsigned.run.next_id(journal.id, &unsigned.ids);
+        unsigned.ids.push(fact);
+        self.state.unsigned = Some(unsigned);
+        Ok(Head { log, seq, fact })
+    }
+
+    fn start_run(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+        log: LogId,
+        parents: Vec<Head>,
+        base: Option<Base>,
+    ) -> Result<Unsigned> {
+        let tip = journal.branches().find(|(_, branch)| branch.tip.log == log);
+        if tip.is_none()
+            && !journal.has_room_for_branch(&mut self.home.rows, log.seat, Starter::Here)?
+        {
+            let why = "this device can start no more logs: replace its key, after a guardian \
+                       change if that is refused";
+            return Err(Error::Refused(why.into()));
+        }
+        let (first, previous) =
+            tip.map_or((1, FactId::default()), |(_, b)| (b.tip.seq + 1, b.tip.fact));
+        let run = Run {
+            log,
+            first,
+            previous,
+            parents,
+            base,
+            bodies: Vec::new(),
+            signature: Signature::NONE,
+        };
+        let after = tip.map(|(place, _)| place);
+        let lineage = journal.lineage_of(&mut self.home.rows, &run, after)?.ok_or_else(missing)?;
+        Ok(Unsigned { seat, run, ids: Vec::new(), after, lineage, weight_bytes: 0 })
+    }
+}
+
+fn weight_bytes(journal: &Journal, plain: &[u8]) -> u64 {
+    plain.len() as u64 + FACT_OVERHEAD_BYTES + pepper_bytes(journal)
+}
+
+/// The most that peppers add to a fact.
+fn pepper_bytes(journal: &Journal) -> u64 {
+    let epoch = &journal.epoch;
+    if epoch.may_have_peppers() { Peppers::overhead_bytes(epoch.quorum()) as u64 } else { 0 }
+}
+
+pub(in crate::node) fn check_own_key(key: &Key) -> Result<()> {
+    if key.context.starts_with(RESERVED) {
+        return Err(Error::Invalid(format!("contexts that start with {RESERVED:?} are reserved")));
+    }
+    check_key(&key.context, &key.name)
+}
+
+pub(in crate::node) fn check_length(bytes: u64) -> Result<()> {
+    if bytes > VALUE_BYTES_MAX {
+        return Err(Error::Invalid(format!(
+            "the value is over the limit of {VALUE_BYTES_MAX} bytes"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! Deleting in a full journal (R16).
+//!
+//! Devices that save at the same time can together pass the quota by any amount, and what does not
+//! fit then blocks its log. So these writes go in a spare log, for which holders keep room, and descend
+//! only from what is settled.
+
+use super::weight_bytes;
+use crate::journal::{Cut, Journal, Place, Room, Starter};
+use crate::node::Owner;
+use crate::node::owner::values::writes::Write;
+use crate::{Error, Head, Key, Lane, LogId, Result};
+
+impl Owner<'_> {
+    /// Saves the write `plain` of `key`, which would otherwise name `parents`.
+    pub(super) fn write_beyond_quota(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        plain: &[u8],
+        mut parents: Vec<Head>,
+    ) -> Result<Head> {
+        let device = self.writer(journal)?;
+        let main = self.own_log(journal, &device, Lane::Main)?;
+        if self.state.unsigned.as_ref().is_none_or(|unsigned| unsigned.run.log != main.spare()) {
+            self.seal(journal)?;
+        }
+        if self.may_write_in(journal, main.spare())? {
+            let (settled, has_pending) = self.settled_parents(journal, key, main.spare())?;
+            self.spare_room(
+                journal,
+                (1 + u64::from(has_pending)) * 2 * weight_bytes(journal, plain),
+            )?;
+            let room = self.spare_room(journal, weight_bytes(journal, plain))?;
+            let head = self.write_in(journal, main.spare(), room, false, plain, settled)?;
+            if !has_pending {
+                return Ok(head);
+            }
+            // The key's pending writes are replaced by a second write, which waits behind them.
+            self.seal(journal)?;
+            parents.push(head);
+        }
+        let room = self.spare_room(journal, weight_bytes(journal, plain))?;
+        self.write_in(journal, main, room, false, plain, parents)
+    }
+
+    /// The spare log, if a delete with `parents` belongs there though it fits the quota: other devices
+    /// may be using up the rest. One that follows a pending save stays behind that, in the main log.
+    /// Below half of the quota, that risk is not worth another log.
+    pub(super) fn spare_near_quota(
+        &mut self,
+        journal: &Journal,
+        parents: &[Head],
+    ) -> Result<Option<LogId>> {
+        if journal.root.bytes < self.home.config.limits.journal_bytes_max / 2
+            || self.state.unsigned.is_some()
+        {
+            return Ok(None);
+        }
+        let device = self.writer(journal)?;
+        let spare = self.own_log(journal, &device, Lane::Main)?.spare();
+        for head in parents.iter().filter(|head| head.log != spare) {
+            if !journal
+                .find(&mut self.home.rows, head)?
+                .is_some_and(|it| journal.root.settled.has(it))
+            {
+                return Ok(None);
+            }
+        }
+        Ok(self.may_write_in(journal, spare)?.then_some(spare))
+    }
+
+    pub(super) fn spare_room(&self, journal: &Journal, weight_bytes: u64) -> Result<Room> {
+        let (used_bytes, quota_bytes) =
+            (self.used_bytes(journal), self.home.config.limits.journal_bytes_max);
+        let room = self.home.quota().room_after_delete(journal, weight_bytes);
+        room.ok_or(Error::Full { used_bytes, quota_bytes })
+    }
+
+    /// A seat's first fact must name what the phone wrote from the seat before, and a spare log cannot.
+    pub(super) fn may_write_in(&mut self, journal: &Journal, spare: LogId) -> Result<bool> {
+        let is_first = journal.branches().all(|(_, branch)| branch.tip.log.seat != spare.seat);
+        Ok(journal.highest(spare) > 0
+            || (journal.has_room_for_branch(&mut self.home.rows, spare.seat, Starter::Here)?
+                && (!is_first || self.adopted(journal)?.is_empty())))
+    }
+
+    /// Settled heads that are above all settled writes of `key`, and whether it has others outside `spare`.
+    fn settled_parents(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        spare: LogId,
+    ) -> Result<(Vec<Head>, bool)> {
+        let (mut heads, mut has_pending) = (Vec::new(), false);
+        for newest in self.newest(journal, key)? {
+            has_pending |=
+                !journal.root.settled.has(newest.place) && newest.head(journal).log != spare;
+            let Some(write) = self.settled_write(journal, key, &newest)? else { continue };
+            heads.push(self.head_above(journal, &write, &journal.root.settled)?);
+        }
+        Ok((heads, has_pending))
+    }
+
+    /// A head in `cut` that is above `write`. With the whole of a main lane named, the next deletes
+    /// can share this one's run.
+    pub(super) fn head_above(
+        &mut self,
+        journal: &Journal,
+        write: &Write,
+        cut: &Cut,
+    ) -> Result<Head> {
+        let Place { branch, seq } = write.place;
+        let seq = if write.head(journal).log.lane == Lane::Main { cut.get(branch) } else { seq };
+        journal.head_at(&mut self.home.rows, Place { branch, seq })
+    }
+}

@@ -1,0 +1,116 @@
+//! Deletes that were made before the device knew that its journal was full (R16).
+//!
+//! They wait in the main log behind saves that no holder has room for, and only they can make that
+//! room. So each is made again in the spare log, where it replaces just the settled values that it
+//! replaced before.
+
+use super::weight_bytes;
+use crate::journal::{Cut, Journal, Place};
+use crate::node::Owner;
+use crate::node::owner::values::body::{Mutation, Value};
+use crate::roster::Device;
+use crate::rows::missing;
+use crate::{Error, Head, Key, Lane, LogId, Result, Scope};
+
+/// A delete is looked at again this often, since the value that it replaces may have settled.
+const LOOK_EVERY_S: u64 = 3600;
+
+impl Owner<'_> {
+    pub(in crate::node::owner) fn repeat_stuck_deletes(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+    ) -> Result<()> {
+        let spare = self.own_log(journal, device, Lane::Main)?.spare();
+        if !self.home.quota().is_overfilled(journal)
+            || self.writer(journal).is_err()
+            || !self.may_write_in(journal, spare)?
+            || !self.sees_newer_writes(journal)?
+        {
+            return Ok(());
+        }
+        self.seal(journal)?;
+        let hour = self.home.steady_s() / LOOK_EVERY_S;
+        let looked = std::mem::replace(
+            &mut self.reader(journal).deletes_looked_at,
+            (hour, journal.whole_cut()),
+        );
+        let mut passed = journal.root.settled.clone();
+        if looked.0 == hour {
+            passed.join(&looked.1);
+        }
+        match self.repeat_deletes_after(journal, spare, &passed) {
+            Err(error @ Error::Disk(_)) => Err(error),
+            // Those that do fit bring back room for the rest.
+            _ => self.seal(journal),
+        }
+    }
+
+    fn repeat_deletes_after(
+        &mut self,
+        journal: &mut Journal,
+        spare: LogId,
+        passed: &Cut,
+    ) -> Result<()> {
+        let tips = Vec::from_iter(journal.branches().map(|(tip, it)| (tip, it.tip, it.start)));
+        let spare_tips = tips.iter().map(|(_, head, _)| *head).filter(|head| head.log == spare);
+        let mut below =
+            journal.find_held(&mut self.home.rows, &Vec::from_iter(spare_tips))?.ancestors;
+        for (tip, Head { log, .. }, start) in tips {
+            if log.seat != spare.seat || log.lane != Lane::Main || log.is_spare() {
+                continue;
+            }
+            for seq in passed.get(tip.branch).max(start) + 1..=tip.seq {
+                self.repeat_delete(journal, Place { seq, ..tip }, spare, &mut below)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats the fact at `place`, if it is a delete that would free a value. `below` is what the
+    /// next fact in `spare` descends from in any case.
+    fn repeat_delete(
+        &mut self,
+        journal: &mut Journal,
+        place: Place,
+        spare: LogId,
+        below: &mut Cut,
+    ) -> Result<()> {
+        let plain = self.plaintext(journal, place)?.unwrap_or_default();
+        let Some(Mutation { context, name, value: Value::Deleted, saved_s, dismissed, .. }) =
+            Mutation::decode(&plain)
+        else {
+            return Ok(());
+        };
+        let (key, mut seen) =
+            (Key::new(context, name), journal.closure(&mut self.home.rows, place)?.ancestors);
+        let newest = self.newest(journal, &key)?;
+        let (mut values, _) = self.current(journal, &key, newest.clone(), Scope::Settled)?;
+        values.retain(|write| write.bytes.is_some() && seen.has(write.place));
+        for write in &newest {
+            if write.head(journal).log.is_spare() {
+                let replaced = journal.closure(&mut self.home.rows, write.place)?.ancestors;
+                values.retain(|value| !replaced.has(value.place));
+            }
+            // It must not replace a write that the first delete never saw.
+            if self.write_within(journal, &key, write, below)?.is_some_and(|it| !seen.has(it.place))
+            {
+                return Ok(());
+            }
+        }
+        if values.is_empty() {
+            return Ok(());
+        }
+        seen.meet(&journal.root.settled);
+        let parents = values.iter().map(|write| self.head_above(journal, write, &seen));
+        let parents = parents.collect::<Result<Vec<_>>>()?;
+        below
+            .join(&journal.find_all(&mut self.home.rows, &parents)?.ok_or_else(missing)?.ancestors);
+        let (saved_s, dismissed) =
+            (saved_s.unwrap_or(self.home.now.wall_s), dismissed.unwrap_or_default());
+        let plain = Mutation::encode(&key, Value::Deleted, saved_s, Some(&dismissed));
+        let room = self.spare_room(journal, weight_bytes(journal, &plain))?;
+        self.write_in(journal, spare, room, false, &plain, parents)?;
+        self.announce(journal, None)
+    }
+}

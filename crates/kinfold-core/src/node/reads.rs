@@ -1,0 +1,171 @@
+//! The calls that read the owner's data.
+
+use super::Node;
+use super::owner::values::index::check_key;
+use super::seats::holds_data;
+use crate::journal::Journal;
+use crate::{Busy, Entry, Error, Head, Key, Result, SaveState, Scope, Version};
+
+impl Node {
+    /// Up to `count` values that `key` has had, replaced and deleted ones too, latest first. Fewer
+    /// means the end. To go on, pass the last one's `save` as `after`.
+    pub fn history(
+        &mut self,
+        key: &Key,
+        after: Option<&Head>,
+        count: usize,
+    ) -> Result<Vec<Version>> {
+        check_key(&key.context, &key.name)?;
+        self.reading(|node, journal| {
+            let newest = node.owner().newest(journal, key)?;
+            let writes = node.owner().earlier_puts(journal, key, newest, after, count)?;
+            node.owner().versions(journal, writes)
+        })
+    }
+
+    /// The values of `key`, the preferred one first. Empty if it has none.
+    pub fn get(&mut self, key: &Key, scope: Scope) -> Result<Vec<Version>> {
+        check_key(&key.context, &key.name)?;
+        self.reading(|node, journal| {
+            let newest = node.owner().newest(journal, key)?;
+            node.owner().reduce(journal, key, newest, scope, usize::MAX)
+        })
+    }
+
+    /// Up to `count` keys of `context` that start with `prefix` and come after `after`, in order.
+    pub fn list(
+        &mut self,
+        context: &str,
+        prefix: &str,
+        after: Option<&str>,
+        count: usize,
+        scope: Scope,
+    ) -> Result<Vec<Entry>> {
+        check_key(context, if prefix.is_empty() { "/" } else { prefix })?;
+        self.reading(|node, journal| {
+            node.owner().entries(journal, context, prefix, after, count, scope)
+        })
+    }
+
+    /// The contexts that have a key with a value, in order.
+    pub fn contexts(&mut self) -> Result<Vec<String>> {
+        self.contexts_within(Scope::Latest)
+    }
+
+    /// The contexts in which [`Self::list`] finds a key with `scope`, in order.
+    pub fn contexts_within(&mut self, scope: Scope) -> Result<Vec<String>> {
+        self.reading(|node, journal| node.owner().contexts_in(journal, scope))
+    }
+
+    /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
+    pub fn read_chunk(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
+        self.reading(|node, journal| node.owner().chunk(journal, &version.save, index))
+    }
+
+    /// A whole value.
+    pub fn read(&mut self, version: &Version) -> Result<Vec<u8>> {
+        self.reading(|node, journal| node.owner().value(journal, version))
+    }
+
+    /// How safe a save is. Within one log, saves are acknowledged in order.
+    pub fn save_state(&mut self, save: &Head) -> Result<SaveState> {
+        self.with(self.home.own()?, |node, journal| {
+            let record = node.home.keeper.record(journal.id)?;
+            let shown =
+                record.shown.iter().any(|head| head.log == save.log && head.seq >= save.seq);
+            let own = record.device.written.iter().any(|head| head.log == save.log);
+            // It may have called the save acknowledged, and must not take that back.
+            if record.is_stale() {
+                let phase = node.net.phase(&node.home, journal)?;
+                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+            }
+            if record.behind {
+                // A position proves nothing: the save may be from an identity that was abandoned.
+                let is_known = record.shown.contains(save)
+                    || journal.find(&mut node.home.rows, save)?.is_some();
+                return match (own, shown) {
+                    // Its own logs cannot have forked, or it would have lost its seat.
+                    (true, true) if is_known => Ok(SaveState::Acknowledged),
+                    (true, false) => Ok(SaveState::Pending),
+                    _ => Err(Error::Busy(Busy::CatchingUp)),
+                };
+            }
+            let Some(place) = journal.find(&mut node.home.rows, save)? else {
+                let unsure = record.device.unsure || !record.device.ready;
+                return Ok(if unsure { SaveState::Pending } else { SaveState::Lost });
+            };
+            Ok(match node.owner().state_at(journal, place)? {
+                SaveState::Acknowledged if !shown => {
+                    node.home.bind_view(journal).map(|()| SaveState::Acknowledged)?
+                }
+                state => state,
+            })
+        })
+    }
+
+    pub(super) fn reading<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.with(self.home.own()?, |node, journal| {
+            node.owner().check_readable(journal)?;
+            read(node, journal)
+        })
+    }
+
+    /// Up to `count` keys of all contexts that come after `after`, with whatever values this phone
+    /// holds. They may be older than ones that it has shown, and keys may be missing.
+    ///
+    /// This is for a device that has lost its seat, or that cannot catch up, when other reads fail.
+    pub fn list_stale(&mut self, after: Option<&Key>, count: usize) -> Result<Vec<Entry>> {
+        self.reading_stale(|node, journal| {
+            let mut entries = Vec::new();
+            for context in node.owner().contexts_in(journal, Scope::Latest)? {
+                if after.is_none_or(|after| after.context <= context) {
+                    let name = after.filter(|it| it.context == context).map(|it| it.name.as_str());
+                    let left = count - entries.len();
+                    entries.extend(node.owner().entries(
+                        journal,
+                        &context,
+                        "",
+                        name,
+                        left,
+                        Scope::Latest,
+                    )?);
+                }
+            }
+            node.owner().add_stranded(journal, entries, after, count)
+        })
+    }
+
+    /// Piece `index` of a value from [`Self::list_stale`], or `None` past its end.
+    pub fn read_stale(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
+        self.reading_stale(|node, journal| {
+            match journal.find(&mut node.home.rows, &version.save)? {
+                Some(_) => node.owner().chunk(journal, &version.save, index),
+                None => node.owner().stranded_chunk(journal, &version.save, index),
+            }
+        })
+    }
+
+    fn reading_stale<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.with(self.home.own()?, |node, journal| {
+            let record = node.home.keeper.record(journal.id)?;
+            // A new device gets the data whole or not at all.
+            let was_device = node.home.device(journal).is_none() && holds_data(journal);
+            if !record.is_stale() && !record.device.ready && !was_device {
+                let phase = node.net.phase(&node.home, journal)?;
+                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+            }
+            if !journal.root.local.indexed.covers(&journal.root.settled) {
+                node.owner().gather_keys(journal)?;
+                node.owner().index(journal)?;
+            }
+            node.owner().index_waiting(journal)?;
+            read(node, journal)
+        })
+    }
+}

@@ -1,0 +1,135 @@
+//! Asking for a recovery (R12).
+
+use super::home::record::{Intent, Record};
+use super::{Home, Node};
+use crate::roster::Epoch;
+use crate::{
+    Busy, Error, JournalId, OperationId, PeerKey, RecoveryLink, Request, Result, Role, SeatKey,
+};
+
+impl Node {
+    /// What a guardian gives an owner who has lost every device.
+    pub fn recovery_link(&mut self, journal: JournalId) -> Result<RecoveryLink> {
+        self.home.keeper.record(journal)?;
+        self.check_not_deleted(journal)?;
+        self.with(journal, |node, journal| {
+            let epoch = &journal.epoch;
+            if journal.root.chain < node.home.keeper.record(journal.id)?.chain.max(1) {
+                return Err(Error::Busy(Busy::CatchingUp));
+            }
+            let mut contacts = node.home.contacts(journal)?;
+            contacts.retain(|contact| epoch.circle.seats().any(|seat| seat.phone() == contact.key));
+            let record = node.home.keeper.record(journal.id)?;
+            Ok(RecoveryLink {
+                journal: journal.id,
+                identity: epoch.identity,
+                owner: record.owner.clone(),
+                generation: epoch.generation,
+                threshold: epoch.circle.threshold,
+                bytes: journal.root.bytes,
+                contacts,
+                card_key: record.card_key.clone(),
+                mailboxes: node.net.mailboxes_to_name(&node.home, journal.id),
+            })
+        })
+    }
+
+    /// Asks to become the identity's only device. Each guardian must be handed the request.
+    pub fn recover(&mut self, link: &RecoveryLink) -> Result<(OperationId, Request)> {
+        if let Some(seat) = self.home.requested_seat(link.journal) {
+            // The phone may have been in other hands since it last asked.
+            self.with(link.journal, |node, journal| {
+                node.owner().note_awaited_again(journal, seat)
+            })?;
+        }
+        Self::check_mailboxes(&link.mailboxes)?;
+        if self.home.keeper.own().request_for(link.journal).is_some() {
+            self.net.learn_mailboxes(&mut self.home, link.journal, &link.mailboxes)?;
+        }
+        let open = self.home.keeper.own().open.first().map(|operation| operation.id);
+        if let Some((id, request)) = open.zip(self.home.keeper.own().request_for(link.journal))
+            && request.generation >= link.generation
+        {
+            return Ok((id, request.clone()));
+        }
+        if self.home.own_journal() == Some(link.journal)
+            && self.with(link.journal, |node, journal| Ok(node.home.device(journal).is_some()))?
+        {
+            // Its base may name facts for which no guardian that is left has room (R16).
+            let why = match self.home.keeper.record(link.journal)?.device.ready {
+                true => "this phone is already a device of that identity",
+                false => {
+                    "this phone is already a device of that identity, and is fetching its data. If \
+                     that does not end though the guardians wake, abandon the identity and ask again"
+                }
+            };
+            return Err(Error::Refused(why.into()));
+        }
+        if self.home.keeper.record(link.journal).is_ok() {
+            let phone = PeerKey(self.home.keeper.phone().public());
+            self.with(link.journal, |_, journal| {
+                match journal.epoch.generation >= link.generation {
+                    true => check_not_holder(&journal.epoch, phone).map_err(Error::Refused),
+                    false => Ok(()),
+                }
+            })?;
+        }
+        // A device that lost only its data folder gets everything back without a recovery.
+        let refetches = |r: &Record| r.behind && r.device.ready && !r.seats.is_empty();
+        if self.home.keeper.record(link.journal).is_ok_and(refetches)
+            && !self.with(link.journal, |node, journal| {
+                node.net.only_awaits_seat(&node.home, journal)
+            })?
+        {
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
+        self.expect_seat(
+            link.journal,
+            Role::Device,
+            &link.owner,
+            Some(link.identity),
+            &link.contacts,
+            &link.card_key,
+        )?;
+        self.net.learn_mailboxes(&mut self.home, link.journal, &link.mailboxes)?;
+        self.home.refuse_all("a newer request replaced it");
+        let seat = self.new_seat(link.journal)?;
+        let request = Request::new(link, seat.clone(), self.home.keeper.secret(seat.key)?);
+        let Record { device, invited, .. } = self.home.keeper.record_mut(link.journal)?;
+        device.ready = false;
+        // A seat in the genesis, which an invitation may yet bring, can have no base.
+        device.needs_base |= invited.is_none();
+        let intent = Intent::Recover {
+            request: request.clone(),
+            threshold: link.threshold,
+            expected_bytes: link.bytes,
+        };
+        let id = self.owner().queue(intent);
+        self.home.keeper.own_mut().recovery = Some(id);
+        self.await_seat(link.journal, Role::Device, seat.key)?;
+        Ok((id, request))
+    }
+
+    /// This phone's newest recovery, open or finished.
+    pub fn recovery(&self) -> Option<OperationId> {
+        self.home.keeper.own().recovery
+    }
+}
+
+impl Home {
+    /// The seat that this phone's open request asks for in journal `id`.
+    pub(in crate::node) fn requested_seat(&self, id: JournalId) -> Option<SeatKey> {
+        self.keeper.own().request_for(id).map(|request| request.seat.key)
+    }
+}
+
+/// Says why no request of `phone` can win in the generation of `epoch`. A holder that has resigned
+/// is in the roster until a guardian change.
+pub(in crate::node) fn check_not_holder(epoch: &Epoch, phone: PeerKey) -> Result<(), String> {
+    match epoch.circle.seats().any(|seat| seat.phone() == phone) {
+        true => Err("the roster names this phone as a guardian or friend, so it cannot be a \
+                     device too: recover on another phone"
+            .into()),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,170 @@
+//! The calls that save the owner's data.
+
+use std::collections::BTreeSet;
+
+use super::Node;
+use super::owner::values::body::Value;
+use super::owner::values::upload::{Spool, Upload, cut_into_chunks, spool_key};
+use super::owner::values::write::{Lost, check_length, check_own_key};
+use crate::limits::CHUNK_BYTES;
+use crate::proposal::Span;
+use crate::rows::missing;
+use crate::{Busy, Error, Head, Key, Lane, Result, Scope};
+
+impl Node {
+    /// Saves a value, unless the latest versions of `key` differ from the saves in `replaces`.
+    /// None stands for a key that must have no value.
+    pub fn put_if(&mut self, key: &Key, value: &[u8], replaces: &[Head]) -> Result<Head> {
+        let upload = self.begin_put_if(key, replaces)?;
+        self.finish_put_with(upload, value)
+    }
+
+    /// Deletes `key`, unless its latest versions differ from the saves in `replaces`.
+    pub fn delete_if(&mut self, key: &Key, replaces: &[Head]) -> Result<Head> {
+        self.check_unchanged(key, replaces)?;
+        check_own_key(key)?;
+        self.mutate(key, Lane::Main, Value::Deleted, Lost::Keep)
+    }
+
+    /// Fails unless a write of `key` that came next would replace exactly the saves in `replaces`.
+    pub(super) fn check_unchanged(&mut self, key: &Key, replaces: &[Head]) -> Result<()> {
+        // The key may have a large value of this phone's own, which is still to come back.
+        if self.home.keeper.record(self.home.own()?)?.device.awaits_large {
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
+        let latest: BTreeSet<_> = self.get(key, Scope::Latest)?.iter().map(|v| v.save).collect();
+        if latest != replaces.iter().copied().collect() {
+            return Err(Error::Conflict);
+        }
+        self.reading(|node, journal| node.owner().check_all_opened(journal))
+    }
+
+    /// Starts to save a value of any length up to the limit.
+    pub fn begin_put(&mut self, key: &Key) -> Result<Upload> {
+        check_own_key(key)?;
+        let (journal, key, buffer) = (self.home.own_journal(), key.clone(), Vec::new());
+        Ok(Upload { journal, key, replaces: None, bytes: 0, buffer, spool: None, failed: None })
+    }
+
+    /// The same for a save that fails, now or as it finishes, where [`Self::put_if`] would.
+    pub fn begin_put_if(&mut self, key: &Key, replaces: &[Head]) -> Result<Upload> {
+        self.check_unchanged(key, replaces)?;
+        Ok(Upload { replaces: Some(replaces.to_vec()), ..self.begin_put(key)? })
+    }
+
+    /// Adds `bytes` to the value. After an error, the upload only repeats it.
+    pub fn write(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
+        let written = self.grow(upload, bytes).and_then(|()| {
+            cut_into_chunks(&mut upload.buffer, bytes, |chunk| {
+                self.owner().spool(&mut upload.spool, chunk)
+            })
+        });
+        written.inspect_err(|error| (upload.failed, upload.spool) = (Some(error.clone()), None))
+    }
+
+    /// Saves the value under its key.
+    pub fn finish_put(&mut self, upload: Upload) -> Result<Head> {
+        self.finish_put_with(upload, &[])
+    }
+
+    /// The same after adding `bytes`, which is quicker because they need no spool.
+    pub fn finish_put_with(&mut self, mut upload: Upload, bytes: &[u8]) -> Result<Head> {
+        self.grow(&mut upload, bytes)?;
+        if let Some(replaces) = &upload.replaces {
+            self.check_unchanged(&upload.key, replaces)?;
+        }
+        let lost = if upload.replaces.is_some() { Lost::Keep } else { Lost::Dismiss };
+        if upload.bytes <= CHUNK_BYTES as u64 {
+            upload.buffer.extend_from_slice(bytes);
+            return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer), lost);
+        }
+        let mut spans = Vec::new();
+        if let Some(Spool { id, key, chunks }) = &upload.spool {
+            for index in 0..*chunks {
+                let row = spool_key(**id).number(index);
+                let (_, cipher) =
+                    self.home.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
+                let chunk = key.decrypt(&index.to_be_bytes(), &cipher).ok_or_else(missing)?;
+                self.home.rows.delete_range(&row, &row.clone().next())?;
+                self.add_chunk(&upload.key, &mut spans, &chunk)?;
+            }
+            self.home.rows.has_dropped = true;
+        }
+        cut_into_chunks(&mut upload.buffer, bytes, |chunk| {
+            self.add_chunk(&upload.key, &mut spans, chunk)
+        })?;
+        self.add_chunk(&upload.key, &mut spans, &upload.buffer)?;
+        self.mutate(&upload.key, Lane::Bulk, Value::Chunks { bytes: upload.bytes, spans }, lost)
+    }
+
+    /// Counts `bytes` into the value, if this phone could still save all of it.
+    fn grow(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
+        upload.failed.clone().map_or(Ok(()), Err)?;
+        let is_here = |spool: &Spool| self.state.spools.open.iter().any(|(id, _)| *id == *spool.id);
+        if upload.journal.is_some_and(|id| Some(id) != self.home.own_journal())
+            || !upload.spool.as_ref().is_none_or(is_here)
+        {
+            return Err(Error::Refused("this save was interrupted: start it again".into()));
+        }
+        upload.bytes += bytes.len() as u64;
+        if upload.bytes > CHUNK_BYTES as u64 {
+            self.with_unsealed(self.home.own()?, |node, journal| {
+                node.owner().writer(journal)?;
+                node.owner().check_shows_replaced(journal)
+            })?;
+            self.check_fits(upload.bytes)?;
+        }
+        Ok(())
+    }
+
+    fn add_chunk(&mut self, key: &Key, spans: &mut Vec<Span>, chunk: &[u8]) -> Result<()> {
+        self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().write_chunk(journal, key, spans, chunk)
+        })
+    }
+
+    /// Saves a value. It is durable here after the flush, and pending until it is acknowledged.
+    pub fn put(&mut self, key: &Key, value: &[u8]) -> Result<Head> {
+        check_own_key(key)?;
+        if value.len() <= CHUNK_BYTES {
+            return self.mutate(key, Lane::Main, Value::Whole(value), Lost::Dismiss);
+        }
+        let upload = self.begin_put(key)?;
+        self.finish_put_with(upload, value)
+    }
+
+    /// Refuses a length that is past the limit or the quota, as saving such a value would.
+    pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
+        check_length(bytes)?;
+        self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().check_value_fits(journal, bytes)
+        })
+    }
+
+    /// Deletes the values of `key` that this device holds. A concurrent put survives.
+    pub fn delete(&mut self, key: &Key) -> Result<Head> {
+        check_own_key(key)?;
+        self.mutate(key, Lane::Main, Value::Deleted, Lost::Dismiss)
+    }
+
+    /// Signs and stores the facts that wait for it.
+    pub(super) fn seal_own(&mut self) -> Result<()> {
+        match self.home.own_journal().filter(|_| self.state.unsigned.is_some()) {
+            Some(id) => self.with_unsealed(id, |node, journal| node.owner().seal(journal)),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn mutate(
+        &mut self,
+        key: &Key,
+        lane: Lane,
+        value: Value<'_>,
+        lost: Lost,
+    ) -> Result<Head> {
+        self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().check_shows_replaced(journal)?;
+            node.owner().write_mutation(journal, key, lane, value, lost)
+        })
+    }
+}

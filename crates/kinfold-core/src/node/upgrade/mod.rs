@@ -1,0 +1,6 @@
+//! What knows the formats of earlier releases.
+
+#[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
+pub(super) mod contents_2;
+#[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
+pub(super) mod contents_3;

@@ -1,0 +1,43 @@
+//! The calls that begin a wake and say what it came to.
+
+use super::Node;
+use super::net::channel::{Channel, State};
+use super::net::evidence::TopicEvidence;
+use crate::{Cause, Outcome, PeerKey, Shortfall};
+
+impl Node {
+    /// Forgets what peers have shown so far, and asks each of them again. Going online does the
+    /// same, so this is for a wake that begins while the phone is online already.
+    pub fn begin_wake(&mut self) {
+        self.net.wake_began_ms = Some(self.home.now.monotonic_ms);
+        self.net.alone = None;
+        for id in Vec::from_iter(self.net.topics.keys().copied()) {
+            let topic = self.net.topics.entry(id).or_default();
+            topic.evidence = TopicEvidence::default();
+            let asked =
+                topic.channels.iter_mut().filter(|channel| !matches!(channel.state, State::New));
+            asked.for_each(Channel::ask_afresh);
+            self.net.stirred.insert(id);
+        }
+        if self.net.errands.round.take().is_some() {
+            self.home.due.extend(self.home.own_journal());
+        }
+        self.net.dial_afresh(&mut self.home);
+    }
+
+    /// What the present wake has come to. Ask after a flush.
+    pub fn outcome(&self) -> Outcome {
+        self.net.judge_wake(&self.home).0
+    }
+
+    /// The mailboxes that it is not level with, where another peer has made up for that. News that
+    /// only they hold has not arrived.
+    pub fn excused(&self) -> Vec<Shortfall> {
+        self.net.judge_wake(&self.home).1
+    }
+
+    /// Reports why a dial of `peer` failed, if the runtime knows more than that it did.
+    pub fn note_fault(&mut self, peer: PeerKey, cause: Cause) {
+        self.net.peers.get_mut(&peer).into_iter().for_each(|it| it.evidence.fault = Some(cause));
+    }
+}
