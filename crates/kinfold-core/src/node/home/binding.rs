@@ -4,8 +4,8 @@
 //! vault's stamp before it. So a node that opens can tell a crash between the two writes, which it
 //! completes, from an old data folder or an old vault.
 
-mod eras;
-mod landmarks;
+pub(in crate::node) mod eras;
+pub(in crate::node) mod landmarks;
 pub(in crate::node) mod moving;
 
 use std::collections::BTreeMap;
@@ -24,12 +24,12 @@ use crate::clock::Clock;
 use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
 use crate::ids::{decode, encode, encode_into};
 use crate::node::DAY_S;
-use crate::node::upgrade::{contents_2, contents_3};
+use crate::node::upgrade::{contents_2, contents_3, contents_4};
 use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Time, Vault, VaultContents};
 
 /// The version of the vault's contents.
-const VAULT_VERSION: u32 = 4;
+const VAULT_VERSION: u32 = 5;
 /// On how many days a phone with a stale vault asks for the seats that it has forgotten.
 const SEARCH_DAYS: u8 = 30;
 /// Earlier releases did not note what a change signed. It is taken to be this many statements.
@@ -55,8 +55,8 @@ pub(in crate::node) struct Keeper {
     own_named: Option<JournalId>,
     /// The next change names the own journal, even if there is none.
     must_name_own: bool,
-    /// The store's copy of the last change is still that of an earlier release.
-    has_old_binding: bool,
+    /// The format of the store's copy of the last change.
+    binding_version: u32,
     /// The store had no copy of its last change when it was opened.
     had_no_binding: bool,
     unbound_changed: bool,
@@ -126,11 +126,11 @@ pub(in crate::node) struct Stamp {
 /// The records that one change replaced, and all of [`Own`].
 #[derive(Deserialize)]
 pub(in crate::node) struct Parts {
-    records: Vec<(JournalId, Record)>,
-    own: Own,
+    pub records: Vec<(JournalId, Record)>,
+    pub own: Own,
     /// For each of those records, its version before the change.
-    versions: Vec<u64>,
-    reached: Reached,
+    pub versions: Vec<u64>,
+    pub reached: Reached,
 }
 
 /// One change to [`Bound`], as the store has it.
@@ -222,7 +222,7 @@ impl Keeper {
                 return Err(Error::Invalid(why));
             }
         };
-        if version < VAULT_VERSION {
+        if version < 4 {
             keeper.note_closings();
         }
         let copied = keeper.unbound.moving.take_is_copy() || copied;
@@ -253,7 +253,7 @@ impl Keeper {
             return self.store_bound().map(|()| (Standing::InStep, Doubts::new()));
         }
         let is_held = |id, seat| self.record(id).is_ok_and(|it| it.seats.contains(seat));
-        let has_no_seats = self.has_old_binding
+        let has_no_seats = self.has_old_binding()
             && records.iter().all(|(_, it)| it.seats.is_empty())
             && records.iter().any(|(id, it)| it.lost.iter().any(|seat| is_held(*id, seat)));
         let doubts = records.into_iter().zip(versions).map(|((id, it), was)| (id, (it.seats, was)));
@@ -271,20 +271,21 @@ impl Keeper {
     /// The store's copy of the last change. Its parts hold names and card keys, so they are
     /// encrypted, and only the vault that wrote them can read them.
     fn read_binding(&mut self, rows: &mut Rows) -> Result<Option<Binding>> {
-        for version in [VAULT_VERSION, 3] {
+        for version in [VAULT_VERSION, 4, 3] {
             let row = rows.get::<(Stamp, Stamp, ByteBuf)>(&binding_key(version))?;
             if let Some((before, after, cipher)) = row {
-                self.has_old_binding = version != VAULT_VERSION;
+                self.binding_version = version;
                 let plain = self.local_key().decrypt(&encode(&after), &cipher).map(Erased);
                 let parts = plain.and_then(|plain| match version {
                     VAULT_VERSION => decode(&plain.0),
+                    4 => contents_4::read_parts(&plain.0),
                     _ => contents_3::read_parts(&plain.0),
                 });
                 return Ok(Some(Binding { before, after, parts }));
             }
         }
         let old = rows.get::<contents_2::Binding>(&binding_key_2())?;
-        self.has_old_binding = old.is_some();
+        self.binding_version = if old.is_some() { 2 } else { VAULT_VERSION };
         Ok(old.map(Binding::from))
     }
 
@@ -312,10 +313,12 @@ impl Keeper {
             self.reached.forget(before.count);
             let parts = Erased(encode(&(records, &self.bound.own, versions, &self.reached)));
             let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
-            if std::mem::take(&mut self.has_old_binding) {
-                unbind(rows)?;
-                // An earlier release named no journal.
+            if self.has_old_binding() {
+                // Those releases named no journal.
                 self.own_named = None;
+            }
+            if std::mem::replace(&mut self.binding_version, VAULT_VERSION) != VAULT_VERSION {
+                unbind(rows)?;
             }
             // A new vault leaves the row of a restored store as it is.
             if std::mem::take(&mut self.must_name_own) || self.own_named != self.bound.own.journal {
@@ -370,9 +373,9 @@ impl Keeper {
         self.clock_changed |= self.clock().is_well_past(self.clock_stored);
     }
 
-    /// Whether the store's last change is an earlier release's, which may not show whose it is.
+    /// Whether the store's last change is from before 0.7.0, and so may not show whose it is.
     pub fn has_old_binding(&self) -> bool {
-        self.has_old_binding
+        self.binding_version < 4
     }
 
     /// Whether the store could not say what its last change signed, as after damage to that row.
@@ -508,7 +511,7 @@ impl Keeper {
             encoded: BTreeMap::new(),
             changed: BTreeMap::new(),
             own_changed: false,
-            has_old_binding: false,
+            binding_version: VAULT_VERSION,
             had_no_binding: false,
             unbound_changed: false,
             clock_changed: false,
@@ -567,6 +570,7 @@ fn read_contents(version: u32, bytes: &[u8]) -> Option<(Unbound, Bound)> {
     match version {
         1 | 2 => contents_2::read(version, bytes),
         3 => contents_3::read(bytes),
+        4 => contents_4::read(bytes),
         _ => decode(bytes),
     }
 }

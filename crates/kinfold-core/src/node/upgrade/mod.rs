@@ -4,3 +4,5 @@
 pub(super) mod contents_2;
 #[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 pub(super) mod contents_3;
+#[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
+pub(super) mod contents_4;

@@ -20,7 +20,7 @@ fn era(count: u64) -> u64 {
 
 /// The highest count that is known of each era, with the one that was noted last at the end.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Reached(Vec<u64>);
+pub(in crate::node) struct Reached(Vec<u64>);
 
 impl Reached {
     pub fn note(&mut self, count: u64) {

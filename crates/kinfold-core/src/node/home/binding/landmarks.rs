@@ -15,7 +15,7 @@ const CLOSINGS_MAX: usize = 16;
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::node) struct Landmarks {
     /// Digests of a guardian's last closings, newest first. They take the same room at any age.
-    closings: [[u8; 4]; CLOSINGS_MAX],
+    pub closings: [[u8; 4]; CLOSINGS_MAX],
     /// A device's seat and a stream. Its parked saves of all before those have been counted as
     /// made again, so a backup that brings them back hides no loss.
     pub rescued_below: (u32, u32),
