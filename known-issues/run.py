@@ -3,7 +3,7 @@
 
 A case exits with 0 if the right thing happens, with 1 if its bug shows, and with 2 if this
 machine cannot set it up. Some bugs show only in most runs, so no verdict fails this script. It
-fails if README.md's known issues do not name exactly the cases that there are.
+fails if docs/known-issues.md does not name exactly the cases that there are.
 """
 
 import argparse
@@ -51,9 +51,9 @@ def run(options: argparse.Namespace, case: Path) -> str:
 
 
 def described() -> set[str]:
-    """The cases that the tables under README.md's known issues name in their last column."""
-    section = (HERE.parent / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    cells = re.findall(r"\|([^|\n]*)\|$", section, re.MULTILINE)
+    """The cases that the tables in docs/known-issues.md name in their last column."""
+    page = (HERE.parent / "docs/known-issues.md").read_text()
+    cells = re.findall(r"\|([^|\n]*)\|$", page, re.MULTILINE)
     return {name for cell in cells for name in re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+)+)`", cell)}
 
 
@@ -69,7 +69,7 @@ def main() -> int:
 
     cases = sorted(HERE.glob("cases/*/*"))
     if odd := {case.stem for case in cases} ^ described():
-        sys.exit(f"the cases and README.md's known issues differ in: {', '.join(sorted(odd))}")
+        sys.exit(f"the cases and docs/known-issues.md differ in: {', '.join(sorted(odd))}")
     if unknown := set(options.names) - {case.stem for case in cases}:
         parser.error(f"no such case: {', '.join(sorted(unknown))}")
     wanted = [case for case in cases if not options.names or case.stem in options.names]
