@@ -21,6 +21,8 @@ NEVER = "never be acknowledged"
 NO_LOGS = "can start no more logs"
 # A seat has 32 logs. It starts two, and two more after each harm to its disk.
 LOGS_SPENT_HARMS = 16
+# Up to this release, a repair saved writes again by itself. Later ones leave them as orphans (R14).
+LAST_THAT_COPIES = [0, 7, 0]
 
 
 @dataclass(eq=False)
@@ -68,6 +70,7 @@ class Checker:
                     self.facts[write.fact] = write
                     if call["out"]["state"] == "acknowledged":
                         write.acknowledged_s = call["end"]
+        self.copies: dict[str, Write] = {}
         self.unknown: list[str] = []
         self.views = [(call, self._shown(call)) for call in self.answers["list"]]
         self.acknowledged = [w for w in self.facts.values() if w.acknowledged_s < math.inf]
@@ -86,10 +89,10 @@ class Checker:
                     yield f"{write} was acknowledged after its device was removed"
         for end in self.events["restored"]:
             gets = [call for call in self.answers["get"] if call["node"] == end["node"]]
-            read = {call["out"]["version"]["fact"] for call in gets}
+            read = {self._known(call["out"]["version"]["fact"]) for call in gets}
             views = [shown for view, shown in self.views if view["node"] == end["node"]]
             for write in set().union(*views[-1].values()):
-                if write.fact not in read:
+                if write not in read:
                     yield f"{write} is listed after the disaster, but was not read"
 
     def forward(self) -> Iterator[str]:
@@ -279,7 +282,8 @@ class Checker:
         )
         figures |= {name: len(self.events[name]) for name in ("archive", "told", "too_few_yeses")}
         figures |= {name: len(self.answers[name]) for name in ("sync", "wait")}
-        figures |= {name: len(self.events[name]) for name in ("put_back", "deleted")}
+        figures |= {name: len(self.events[name]) for name in ("put_back", "deleted", "detour")}
+        figures["copies"] = len(self.copies)
         figures["busy"] = max((event["count"] for event in self.events["busy"]), default=0)
         for kind in ("phone", "relay", "crowd"):
             if peaks := [e["peak_bytes"] >> 20 for e in self.events["memory"] if _kind(e) == kind]:
@@ -367,7 +371,7 @@ class Checker:
     def _identify(self, call: Entry, key: str, version: Entry) -> Write | None:
         """A put that failed halfway gave no fact, so it is known by its key and size."""
         writes = self.writes[call["owner"], key]
-        known = self.facts.get(version["fact"])
+        known = self._known(version["fact"])
         for write in [known] if known else reversed(writes):
             is_fit = (
                 write.call.get("bytes") == version["bytes"] and write.call["start"] < call["end"]
@@ -379,6 +383,33 @@ class Checker:
                     write.fact = version["fact"]
                     self.facts[version["fact"]] = write
                     return write
+        return None if known else self._original(call, key, version)
+
+    def _known(self, fact: str) -> Write | None:
+        return self.facts.get(fact) or self.copies.get(fact)
+
+    def _original(self, call: Entry, key: str, version: Entry) -> Write | None:
+        """The put that a repair has saved again as `version`. From now on the two count as one.
+
+        The same phone made both, and its disk was harmed before the put was seen acknowledged.
+        """
+        programs = self.events["program"]
+        if not programs or programs[-1]["version"] > LAST_THAT_COPIES:
+            return None
+        faults = (f for f in self.events["fault"] if f["node"] == version["device_name"])
+        harms = [fault["end"] for fault in faults if fault["kind"] in HARMS]
+        read = (get["out"] for get in self.answers["get"])
+        digests = {out["digest"] for out in read if out["version"]["fact"] == version["fact"]}
+        for write in reversed(self.writes[call["owner"], key]):
+            put, until = write.call, min(call["end"], write.acknowledged_s)
+            is_same = put["node"] == version["device_name"] and put.get("bytes") == version["bytes"]
+            if (
+                is_same
+                and digests <= {put["digest"]}
+                and any(put["start"] < t < until for t in harms)
+            ):
+                self.copies[version["fact"]] = write
+                return write
         return None
 
     def _operations(self) -> Iterator[tuple[Entry, Entry]]:

@@ -44,6 +44,13 @@ def change_bytes(record: Checker, _: list[Entry]) -> None:
     record.answers["get"][-1]["out"]["digest"] = "0"
 
 
+def copy_an_acknowledged_save(record: Checker, _: list[Entry]) -> None:
+    direct = {w.fact for w in record.acknowledged if w.acknowledged_s == w.call["end"]}
+    listed = (one for view in record.answers["list"] for one in view["out"]["keys"])
+    versions = (version for one in listed if "once/" in one["key"] for version in one["versions"])
+    next(version for version in versions if version["fact"] in direct)["fact"] = "a copy"
+
+
 def go_backward(record: Checker, entries: list[Entry]) -> None:
     view = record.answers["list"][-1]
     entries.append(view | {"start": view["end"] + 1, "end": view["end"] + 2, "out": {"keys": []}})
@@ -139,6 +146,7 @@ LIES: Lies = [
     (acknowledge_without_quorum, "durable"),
     (lose_a_value, "recovery"),
     (change_bytes, "forward"),
+    (copy_an_acknowledged_save, "forward"),
     (go_backward, "forward"),
     (show_an_old_epoch, "forward"),
     (forget_history, "forward"),

@@ -17,6 +17,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from . import callers
 from .record import Entry, Record
 from .wire import Wire
 
@@ -62,6 +63,7 @@ class Node:
         self.vault_restored_s = -1.0
         self.slept_s = 0
         self.faulting = threading.RLock()
+        self.pids: set[int] = set()
         self._command = command
         self._process: subprocess.Popen[bytes] | None = None
         self._users = 0
@@ -80,6 +82,7 @@ class Node:
                 self._process = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env
                 )
+                self.pids.add(self._process.pid)
 
     def send(self, number: signal.Signals) -> None:
         if process := self._process:
@@ -89,6 +92,7 @@ class Node:
         process, self._process = self._process, None
         if process is None:
             return
+        self.pids.discard(process.pid)
         if process.poll() is not None:
             self.world.record.add("died", node=self.name, code=process.returncode)
             return
@@ -161,9 +165,10 @@ class Relay(Node):
         self.key = contact.split("@")[0]
         self.wires: list[Wire] = []
 
-    def lay_wire(self) -> Wire:
+    def lay_wire(self, phone: Node) -> Wire:
         """A path to it for one phone, and no other."""
-        self.wires.append(wire := Wire(self.port))
+        wire = Wire(self.port, phone.name, phone.pids, self.wires, self.world.record)
+        self.wires.append(wire)
         return wire
 
     def read_metrics(self) -> dict[str, int]:
@@ -185,7 +190,7 @@ class Phone(Node):
         self.owner = owner
         self.last_error = ""
         self._cut_s = 0.0
-        self._wires = {relay.key: relay.lay_wire() for relay in world.relays if is_new}
+        self._wires = {relay.key: relay.lay_wire(self) for relay in world.relays if is_new}
         if is_new:
             relays = (f"--relay={key}@127.0.0.1:{wire.port}" for key, wire in self._wires.items())
             self.insist("init", name, *relays)
@@ -194,7 +199,9 @@ class Phone(Node):
 
     def stand_in(self, name: str) -> "Phone":
         """A client for another home, which is not made yet and is never served."""
-        return Phone(self.world, name, self.owner, is_new=False)
+        other = Phone(self.world, name, self.owner, is_new=False)
+        other.pids, other.slept_s = self.pids, self.slept_s
+        return other
 
     def journal(self) -> Entry:
         """The status of the one journal that it has, if any."""
@@ -205,7 +212,7 @@ class Phone(Node):
         """Runs the client, and kills it if it has not ended by then."""
         command = [*self.program, "--home", str(self.home), *words]
         with suppress(subprocess.TimeoutExpired):
-            subprocess.run(command, capture_output=True, timeout=after_s, check=False)
+            self._run(command, b"", after_s)
 
     def cut(self) -> None:
         for wire in self._wires.values():
@@ -248,7 +255,7 @@ class Phone(Node):
             entry: Entry = {"start": self.world.record.now(), "out": None}
             command = [*self.program, *options]
             try:
-                ran = self._run_measured(command) if is_measured else _run(command, value)
+                ran = self._run_measured(command) if is_measured else self._run(command, value)
                 entry |= {"code": ran.returncode, "error": ran.stderr.decode()[-400:]}
                 if ran.returncode == 0:
                     entry["out"] = out = summarize(json.loads(ran.stdout.splitlines()[-1]))
@@ -273,10 +280,28 @@ class Phone(Node):
         until(f"{self.name} answers `{' '.join(words)[:40]}`", is_answered)
         return answers[0]
 
+    @contextmanager
+    def _client(self, command: list[str]) -> Iterator[subprocess.Popen[bytes]]:
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe) as process:
+            self.pids.add(process.pid)
+            try:
+                yield process
+            finally:
+                process.kill()
+                self.pids.discard(process.pid)
+
+    def _run(
+        self, command: list[str], value: bytes, timeout_s: float = PATIENCE_S
+    ) -> subprocess.CompletedProcess[bytes]:
+        with self._client(command) as process:
+            out, error = process.communicate(value, timeout_s)
+            return subprocess.CompletedProcess(command, process.returncode, out, error)
+
     def _run_measured(self, command: list[str]) -> subprocess.CompletedProcess[bytes]:
         """Records the client's peak as last seen. `wait4` would count this program's in it."""
-        deadline, peak, pipe = time.monotonic() + PATIENCE_S, 0, subprocess.PIPE
-        with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe) as process:
+        deadline, peak = time.monotonic() + PATIENCE_S, 0
+        with self._client(command) as process:
             try:
                 while time.monotonic() < deadline:
                     with suppress(subprocess.TimeoutExpired):
@@ -285,19 +310,28 @@ class Phone(Node):
                     peak = max(peak, _peak_bytes(process.pid))
                 raise subprocess.TimeoutExpired(command, PATIENCE_S)
             finally:
-                process.kill()
                 if peak:
                     self.world.record.add("memory", node=self.name, peak_bytes=peak)
 
 
 class World:
     def __init__(self, binary: str, folder: Path, is_narrow: bool) -> None:
-        self.binary, self.folder = binary, folder
+        if not callers.can_be_found():
+            raise SystemExit("cuts would leak: the kernel does not answer `sock_diag` for TCP")
+        self.folder = folder
         self.limits = NARROW_LIMITS if is_narrow else ""
         self._adding = threading.Lock()
         self.record = Record(folder / "record.jsonl")
         self.relays: list[Relay] = []
         self.phones: list[Phone] = []
+        self.install(binary)
+
+    def install(self, binary: str) -> None:
+        """Whatever starts from now on runs this program."""
+        self.binary = binary
+        said = subprocess.check_output([binary, "--version"], text=True)
+        self.version = [int(number) for number in re.findall(r"\d+", said)[:3]]
+        self.record.add("program", version=self.version)
 
     def add_relays(self, count: int, limits: str = "") -> None:
         self.relays.extend(Relay(self, f"relay-{index}", limits) for index in range(count))
@@ -322,19 +356,13 @@ class World:
                 node.shut()
             for node in nodes:
                 stack.enter_context(node.stopped())
-            self.binary = binary
+            self.install(binary)
             self.record.add("upgraded")
 
     def close(self) -> None:
         for node in (*self.phones, *self.relays):
             node.is_gone = True
             node.kill()
-
-
-def _run(command: list[str], value: bytes) -> subprocess.CompletedProcess[bytes]:
-    return subprocess.run(
-        command, input=value, capture_output=True, timeout=PATIENCE_S, check=False
-    )
 
 
 def _peak_bytes(pid: int) -> int:

@@ -1,4 +1,8 @@
-"""One phone's path to one relay: a proxy that can swallow bytes or delay them."""
+"""One phone's path to one relay: a proxy that can swallow bytes or delay them.
+
+A token names its sender's addresses, and a phone turns to those when its own are silent. So a call
+goes over the wire of the phone that made it, whichever wire's port it came to.
+"""
 
 import select
 import socket
@@ -8,11 +12,21 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
 
+from . import callers
+from .record import Record
+
+# A process can call before the thread that started it has noted its id.
+FIND_CALLER_S = 2
+
 
 class Wire:
     """A cut one swallows bytes, and drops its sockets when mended. A slow one loses nothing."""
 
-    def __init__(self, port: int) -> None:
+    def __init__(
+        self, port: int, phone: str, pids: set[int], wires: list["Wire"], record: Record
+    ) -> None:
+        """`pids` are the phone's processes, and `wires` all that lead to this relay."""
+        self._phone, self._pids, self._wires, self._record = phone, pids, wires, record
         self._target = ("127.0.0.1", port)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._spoiled: set[socket.socket] = set()
@@ -34,10 +48,21 @@ class Wire:
     def _accept(self) -> None:
         while True:
             near, _ = self._listener.accept()
-            threading.Thread(target=self._carry, args=(near,), daemon=True).start()
+            threading.Thread(target=self._answer, args=(near,), daemon=True).start()
+
+    def _answer(self, near: socket.socket) -> None:
+        deadline = time.monotonic() + FIND_CALLER_S
+        with near, suppress(OSError):
+            while (inode := callers.far_inode(near)) and time.monotonic() < deadline:
+                for wire in (self, *self._wires):
+                    if callers.hold(wire._pids.copy(), inode):
+                        if wire is not self:
+                            self._record.add("detour", node=wire._phone, to=self._phone)
+                        return wire._carry(near)
+                time.sleep(0.01)
 
     def _carry(self, near: socket.socket) -> None:
-        with near, suppress(OSError), socket.create_connection(self._target) as far:
+        with suppress(OSError), socket.create_connection(self._target) as far:
             back = threading.Thread(target=self._pump, args=(far, near), daemon=True)
             back.start()
             self._pump(near, far)
