@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::{LazyLock, OnceLock};
 
+use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signer, SigningKey, Verifier, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -103,14 +104,21 @@ impl Signature {
 #[must_use]
 pub fn is_signed(key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
     let signature = ed25519_dalek::Signature::from_bytes(signature);
-    !SMALL_ORDER.contains(signature.r_bytes())
+    is_well_formed(&signature)
         && VerifyingKey::from_bytes(key)
             .is_ok_and(|key| !key.is_weak() && key.verify(message, &signature).is_ok())
 }
 
+/// Whether R has a large order, and S is below the group's. ed25519-dalek checks S too, but any crate
+/// in an app can turn that off with the feature `legacy_compatibility`.
+fn is_well_formed(signature: &ed25519_dalek::Signature) -> bool {
+    !SMALL_ORDER.contains(signature.r_bytes())
+        && Scalar::from_canonical_bytes(*signature.s_bytes()).is_some().into()
+}
+
 #[cfg(test)]
 mod tests {
-    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use curve25519_dalek::EdwardsPoint;
     use ring::digest::{SHA512, digest};
 
     use super::*;
@@ -152,6 +160,20 @@ mod tests {
             assert!(key.verify_strict(&message, &lax).is_err());
             assert!(!Signature(Public(lax.to_bytes())).verify(key.as_bytes(), &Hash(message)));
         }
+    }
+
+    #[test]
+    fn a_signature_whose_s_is_not_reduced_is_refused_whatever_the_librarys_features() {
+        let secret = SigningSecret::from_bytes([1; 32]);
+        let mut bytes = secret.sign(&Hash([1; 32])).0.0;
+        assert!(is_well_formed(&bytes.into()));
+        // Adds the group's order, which is one more than the scalar -1.
+        let mut carry = 1;
+        for (byte, order) in bytes[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+            [*byte, carry] = (u16::from(*byte) + u16::from(order) + u16::from(carry)).to_le_bytes();
+        }
+        assert!(!is_well_formed(&bytes.into()));
+        assert!(!is_signed(&secret.public(), &[1; 32], &bytes));
     }
 
     #[test]
