@@ -77,6 +77,18 @@ pub trait Vault: Send {
 
     /// Replaces the blob atomically, and returns once that survives a power loss.
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError>;
+
+    /// Fails if the vault lies where it could not notice being put back from a copy (R15). The phone
+    /// then takes no new seat.
+    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// Whether the blob goes into the library's own file, which flushes the drive. After a write to
+    /// any other vault, the phone flushes the drive itself.
+    fn is_file(&self) -> bool {
+        false
+    }
 }
 
 /// What a vault holds when it is opened.

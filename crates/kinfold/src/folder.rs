@@ -5,17 +5,23 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kinfold_core::DiskError;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock, renameat};
+use rustix::io::Errno;
+
+use crate::drive::Drive;
+
+/// How often an opening that waits tries the lock.
+const LOCK_POLL: Duration = Duration::from_millis(10);
 
 /// A folder, locked until this is dropped or the process dies.
 pub(crate) struct Folder {
     path: PathBuf,
     lock: File,
-    /// The folder itself, once a sync has needed it.
-    handle: OnceLock<File>,
+    drive: Arc<Drive>,
 }
 
 impl Folder {
@@ -24,22 +30,35 @@ impl Folder {
         let path = std::path::absolute(path).at(path)?;
         create_folders(&path).at(&path)?;
         let lock = open_private(&path.join("lock")).at(&path)?;
-        Self::lock(path, lock)
+        Self::lock(path, lock, Duration::ZERO)
     }
 
-    /// The same with the lock on the folder itself, so that it gets no file.
-    pub(crate) fn open_bare(path: &Path) -> Result<Self, DiskError> {
+    /// The same with the lock on the folder itself, so that it gets no file. It waits up to `patience`
+    /// for another holder to let go.
+    pub(crate) fn open_bare(path: &Path, patience: Duration) -> Result<Self, DiskError> {
         let path = std::path::absolute(path).at(path)?;
         let lock = create_folders(&path).and_then(|()| File::open(&path)).at(&path)?;
-        Self::lock(path, lock)
+        Self::lock(path, lock, patience)
     }
 
-    fn lock(path: PathBuf, lock: File) -> Result<Self, DiskError> {
-        match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => Ok(Self { path, lock, handle: OnceLock::new() }),
-            Err(rustix::io::Errno::WOULDBLOCK) => Err(DiskError::InUse(path.display().to_string())),
-            Err(error) => Err(io::Error::from(error)).at(&path),
+    fn lock(path: PathBuf, lock: File, patience: Duration) -> Result<Self, DiskError> {
+        let start = Instant::now();
+        loop {
+            match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
+                Ok(()) => {
+                    return Ok(Self { drive: Arc::new(Drive::new(path.clone())), path, lock });
+                }
+                Err(Errno::WOULDBLOCK) if start.elapsed() < patience => {
+                    std::thread::sleep(LOCK_POLL)
+                }
+                Err(Errno::WOULDBLOCK) => return Err(DiskError::InUse(path.display().to_string())),
+                Err(error) => return Err(io::Error::from(error)).at(&path),
+            }
         }
+    }
+
+    pub(crate) fn drive(&self) -> &Arc<Drive> {
+        &self.drive
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -58,7 +77,7 @@ impl Folder {
 
     /// Renames a file, replacing any of the new name, and makes that survive a power loss.
     pub(crate) fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
-        let handle = self.handle()?;
+        let handle = self.drive.folder().at(&self.path)?;
         renameat(handle, from, handle, to).map_err(io::Error::from).at(&self.path)?;
         self.sync()
     }
@@ -71,18 +90,9 @@ impl Folder {
         }
     }
 
-    /// Makes the folder's list of files survive a power loss.
+    /// Makes the folder's list of files survive a power loss, and flushes the drive.
     pub(crate) fn sync(&self) -> Result<(), DiskError> {
-        self.handle()?.sync_all().at(&self.path)
-    }
-
-    fn handle(&self) -> Result<&File, DiskError> {
-        match self.handle.get() {
-            Some(handle) => Ok(handle),
-            None => {
-                File::open(&self.path).map(|file| self.handle.get_or_init(|| file)).at(&self.path)
-            }
-        }
+        self.drive.flush().at(&self.path)
     }
 }
 
@@ -127,7 +137,7 @@ pub(crate) fn unless_full(result: Result<(), DiskError>) -> Result<(), DiskError
 
 /// Whether a read met a bad sector, or failed the file system's own checksum.
 pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
-    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// Opens a file to read and write. A missing one is made, readable by its owner alone. That is the

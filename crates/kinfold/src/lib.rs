@@ -19,6 +19,7 @@
 //! # Ok(phone.close().await?) }
 //! ```
 
+mod drive;
 mod driver;
 mod files;
 mod folder;

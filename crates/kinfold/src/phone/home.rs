@@ -1,15 +1,18 @@
 //! A phone's folder, and what else outlives the reopening of its node.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use kinfold_core::{Config, DiskError, Event, Node, Vault, VaultContents};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
 use super::Notice;
+use super::fence::Fenced;
+use crate::drive::Drive;
 use crate::driver::Start;
-use crate::folder::{Folder, check_name, folder_in_home};
+use crate::folder::{At, Folder, check_name, folder_in_home};
 use crate::net::Credentials;
 use crate::store::FileStore;
 use crate::vault::FileVault;
@@ -17,6 +20,9 @@ use crate::{Hook, RelayList, Result};
 
 /// The newest signed relay list, in the home folder.
 pub const LIST_FILE: &str = "relays.toml";
+/// An opening waits this long for the home. One that was cancelled, or a phone that was dropped, holds it
+/// until its thread has finished with the disk.
+const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Home {
     /// An absolute path, since the working directory may change.
@@ -38,20 +44,19 @@ impl Home {
         match &self.lock {
             // If the home has gone, a new phone must not take this one's place unasked.
             Some(locked) => check_name(&self.folder, locked.lock_file())?,
-            None => self.lock = Some(Folder::open_bare(&self.folder)?),
+            None => self.lock = Some(Folder::open_bare(&self.folder, LOCK_WAIT)?),
         }
-        let open_vault = || -> Result<Box<dyn Vault>, DiskError> {
-            Ok(match &self.vault {
+        let open_vault = || -> Result<_, DiskError> {
+            Ok(Fenced::new(match &self.vault {
                 Some(vault) => Box::new(vault.clone()),
                 None => Box::new(FileVault::open(&folder_in_home(&self.folder, "vault")?)?),
-            })
+            }))
         };
-        // Loading the vault raises its file's format, which 0.5.0 refuses.
-        let mut loaded = None;
-        let fence = || Loaded::new(open_vault()?).map(|vault| loaded = Some(Box::new(vault) as _));
+        let mut fenced = None;
+        let fence = || open_vault()?.fence().map(|vault| fenced = Some(vault));
         let data = folder_in_home(&self.folder, "data")?;
         let store = FileStore::open_fencing(&data, self.cache_bytes, fence)?;
-        let vault = loaded.map_or_else(open_vault, Ok)?;
+        let vault = Box::new(fenced.map_or_else(open_vault, Ok)?);
         let Start { relays, seed, now, repair } = start;
         let config = Config { relays, ..self.config.clone() };
         let node = Node::open_phone(Box::new(store), vault, config, seed, now, repair)?;
@@ -83,43 +88,35 @@ impl Home {
 
 /// The app's vault, lent to each node in turn.
 #[derive(Clone)]
-pub struct AppVault(Arc<Mutex<Box<dyn Vault>>>);
+pub struct AppVault {
+    vault: Arc<Mutex<Box<dyn Vault>>>,
+    home: PathBuf,
+    drive: Arc<Drive>,
+}
 
 impl AppVault {
-    pub fn new(vault: Box<dyn Vault>) -> Self {
-        Self(Arc::new(Mutex::new(vault)))
+    pub fn new(vault: Box<dyn Vault>, home: &Path) -> Self {
+        let drive = Arc::new(Drive::new(home.into()));
+        Self { vault: Arc::new(Mutex::new(vault)), home: home.into(), drive }
     }
 }
 
 impl Vault for AppVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
-        self.0.lock().load()
+        self.vault.lock().load()
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        self.0.lock().store(blob)
-    }
-}
-
-/// A vault that was loaded before its node asked, and is not asked twice.
-struct Loaded {
-    contents: Option<VaultContents>,
-    vault: Box<dyn Vault>,
-}
-
-impl Loaded {
-    fn new(mut vault: Box<dyn Vault>) -> Result<Self, DiskError> {
-        Ok(Self { contents: Some(vault.load()?), vault })
-    }
-}
-
-impl Vault for Loaded {
-    fn load(&mut self) -> Result<VaultContents, DiskError> {
-        self.contents.take().map_or_else(|| self.vault.load(), Ok)
+        self.vault.lock().store(blob)?;
+        // On Android, neither an app's file nor its preferences flush the drive.
+        if self.is_file() { Ok(()) } else { self.drive.flush().at(&self.home) }
     }
 
-    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        self.contents = None;
-        self.vault.store(blob)
+    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
+        self.vault.lock().check_fit_for_seats()
+    }
+
+    fn is_file(&self) -> bool {
+        self.vault.lock().is_file()
     }
 }

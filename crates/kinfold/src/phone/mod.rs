@@ -2,6 +2,7 @@
 
 mod data;
 mod events;
+mod fence;
 mod home;
 mod moving;
 mod options;
@@ -66,11 +67,11 @@ impl Phone {
             meter: Arc::new(Meter::new()),
         };
         let home = Home {
+            vault: options.vault.map(|vault| AppVault::new(vault, &home)),
             folder: home,
             lock: None,
             config,
             cache_bytes: options.cache_bytes,
-            vault: options.vault.map(AppVault::new),
             on_event: options.on_event,
             notices: broadcast::Sender::new(events::NOTICES_MAX),
             damage: Arc::default(),

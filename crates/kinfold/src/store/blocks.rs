@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::sectors::Sectors;
 use super::space::Extent;
-use crate::folder::{At, check_name, lay_out, open_private};
+use crate::drive::Drive;
+use crate::folder::{At, Folder, check_name, lay_out, open_private};
 
 /// No write shares a block with anything else, so a torn one harms no neighbour.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -29,6 +30,7 @@ pub(super) struct Address {
 pub(super) struct Blocks {
     file: File,
     path: PathBuf,
+    drive: Arc<Drive>,
     sectors: Arc<Sectors>,
 }
 
@@ -48,9 +50,10 @@ impl Address {
 }
 
 impl Blocks {
-    pub fn open(path: PathBuf, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
+    pub fn open(folder: &Folder, name: &str, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
+        let path = folder.path().join(name);
         let file = open_private(&path).at(&path)?;
-        Ok(Self { file, path, sectors })
+        Ok(Self { file, path, drive: folder.drive().clone(), sectors })
     }
 
     /// The bytes at `address`.
@@ -91,7 +94,7 @@ impl Blocks {
     }
 
     pub fn sync(&self) -> Result<(), DiskError> {
-        self.file.sync_data().at(&self.path)
+        self.drive.sync(&self.file).at(&self.path)
     }
 
     /// Fails if the file has been deleted or replaced.

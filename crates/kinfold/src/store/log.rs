@@ -110,10 +110,10 @@ impl Log {
     }
 
     /// Removes the bytes of earlier records. It must just have [restarted](Self::restart).
-    pub fn erase(&self) -> Result<(), DiskError> {
+    pub fn erase(&self, folder: &Folder) -> Result<(), DiskError> {
         self.paths.iter().try_for_each(|path| {
             let file = open_private(path).at(path)?;
-            file.set_len(0).and_then(|()| file.sync_data()).at(path)
+            file.set_len(0).and_then(|()| folder.drive().sync(&file)).at(path)
         })
     }
 
@@ -135,7 +135,7 @@ impl Log {
             // A commit syncs only the file, so its name must be on disk before its first byte.
             folder.sync()?;
         }
-        write_from(file, &self.records, start).and_then(|()| file.sync_data()).at(path)?;
+        write_from(file, &self.records, start).and_then(|()| folder.drive().sync(file)).at(path)?;
         check_name(path, file)?;
         let start = self.uncopied.take().map_or(start, |uncopied| uncopied.min(start));
         match open_private(copy).and_then(|file| write_from(&file, &self.records, start)).at(copy) {

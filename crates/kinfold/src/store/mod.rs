@@ -245,7 +245,7 @@ impl FileStore {
         self.is_merged = false;
         if std::mem::take(&mut self.is_salvaged) {
             if self.sectors.bad().is_some() {
-                self.log.erase()?;
+                self.log.erase(&self.folder)?;
                 self.sectors.forget(&self.folder)?;
             }
             salvage::forget(&self.folder)?;
@@ -388,7 +388,7 @@ impl Store for FileStore {
             }
             if is_done {
                 store.tree.trim()?;
-                store.log.erase()?;
+                store.log.erase(&store.folder)?;
             }
             Ok(is_done)
         })
@@ -423,7 +423,7 @@ fn scan(
 fn create(folder: &Folder, sectors: &Arc<Sectors>) -> Result<(), DiskError> {
     let import = Import::begin(folder, sectors)?;
     folder.remove(UNFINISHED)?;
-    let mut tree = Tree::open(folder.path().join(UNFINISHED), sectors.clone(), 0)?;
+    let mut tree = Tree::open(folder, UNFINISHED, sectors.clone(), 0)?;
     tree.header.import = import;
     tree.checkpoint()?;
     // After a kill, the mark makes the next opening sync the name before it commits under it.
@@ -441,7 +441,7 @@ fn read(
     cache_bytes: usize,
     is_marked: bool,
 ) -> Result<(Tree, Log, Recent, Result<(), DiskError>), DiskError> {
-    let mut tree = Tree::open(folder.path().join(TREE), sectors.clone(), cache_bytes)?;
+    let mut tree = Tree::open(folder, TREE, sectors.clone(), cache_bytes)?;
     let state = tree.read_header();
     readable(state.clone())?;
     let (mut log, recent) = Log::open(folder, sectors, tree.header.edition)?;

@@ -1,7 +1,6 @@
 //! The rows as of the last checkpoint: a B+ tree whose pages are never changed in place.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use kinfold_core::{DiskError, Visitor};
@@ -11,6 +10,7 @@ use super::header::Header;
 use super::page::{Child, Page, encode, malformed};
 use super::sectors::Sectors;
 use super::space::{Extent, Space};
+use crate::folder::Folder;
 
 /// A row of this size has a page to itself, which is not cached.
 pub(super) const LARGE_BYTES: usize = 32 << 10;
@@ -52,12 +52,13 @@ struct Cache {
 impl Tree {
     /// Opens the file. The tree is empty until [`Self::read_header`].
     pub fn open(
-        path: PathBuf,
+        folder: &Folder,
+        name: &str,
         sectors: Arc<Sectors>,
         cache_bytes: usize,
     ) -> Result<Self, DiskError> {
         Ok(Self {
-            blocks: Blocks::open(path, sectors)?,
+            blocks: Blocks::open(folder, name, sectors)?,
             header: Header { log_bytes_max: LOG_BYTES_MIN, ..Header::default() },
             saved: None,
             is_settled: true,

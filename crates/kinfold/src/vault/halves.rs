@@ -1,6 +1,6 @@
 //! The vault's file: two halves that each hold the newest blob, and then only zeros.
 //!
-//! One half is synced before the other is touched. So a torn write leaves a whole blob, a flipped bit
+//! One half is flushed before the other is touched. So a torn write leaves a whole blob, a flipped bit
 //! costs nothing, and no key that was erased stays in the file.
 
 use std::cmp::Reverse;
@@ -11,32 +11,38 @@ use std::path::Path;
 use kinfold_core::DiskError;
 use kinfold_core::crypto::Erased;
 
-use super::origin::Origin;
+use super::origin::Place;
 use super::slot::Slot;
-use crate::folder::{At, lay_out, without_read_ahead};
+use crate::drive::Drive;
+use crate::folder::{At, lay_out, unless_full, without_read_ahead};
 
-/// Halves are whole blocks, so that a write to one never touches the other.
-const BLOCK_BYTES: usize = 4096;
+/// Halves are whole blocks, so that the loss of one never hits both. The largest blocks are those of
+/// F2FS under Android's pages of 16 KiB.
+const BLOCK_BYTES_MAX: usize = 16 << 10;
+/// A write covers whole blocks of the usual size, so that none has to be read first.
+const BLOCK_BYTES: usize = 4 << 10;
 
 pub(super) struct Halves {
     pub file: File,
-    pub origin: Origin,
+    pub place: Place,
     half_bytes: usize,
+    /// Both halves hold only zeros from here on, which a write can leave alone.
+    used_bytes: usize,
     /// The half with the newest slot, and its bytes, unless both halves are known to hold them.
     unmatched: Option<(usize, Erased)>,
 }
 
 impl Halves {
     /// Takes a file that has just been made.
-    pub fn new(file: File, path: &Path) -> Result<Self, DiskError> {
-        let origin = Origin::of(&file).at(path)?;
-        Ok(Self { file, origin, half_bytes: 0, unmatched: None })
+    pub fn new(file: File, drive: &Drive, path: &Path) -> Result<Self, DiskError> {
+        let place = Place::of(&file, drive).at(path)?;
+        Ok(Self { file, place, half_bytes: 0, used_bytes: 0, unmatched: None })
     }
 
     /// Opens the file whose name has the serial number `named`, and reads its newest sound slot.
-    pub fn read(path: &Path, named: u64) -> Result<(Self, Slot), DiskError> {
+    pub fn read(drive: &Drive, path: &Path, named: u64) -> Result<(Self, Slot), DiskError> {
         let file = File::options().read(true).write(true).open(path);
-        let mut halves = Self::new(file.and_then(without_read_ahead).at(path)?, path)?;
+        let mut halves = Self::new(file.and_then(without_read_ahead).at(path)?, drive, path)?;
         halves.half_bytes = halves.file.metadata().at(path)?.len() as usize / 2;
         let (mut sound, mut failure) = (Vec::new(), None);
         for half in [0, 1] {
@@ -54,49 +60,67 @@ impl Halves {
         failure.filter(|_| !has_named).map_or(Ok(()), Err)?;
         let damaged = || DiskError::Damaged(format!("{} fails its checksum", path.display()));
         let (half, bytes, slot) = newest.ok_or_else(damaged)?;
+        halves.used_bytes = bytes.0.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
         // A slot that is ahead of the name may be readable and yet not on disk.
         halves.unmatched = (!are_equal || slot.serial > named).then_some((half, bytes));
         Ok((halves, slot))
     }
 
     /// Makes both halves hold the newest slot on disk.
-    pub fn mend(&mut self, path: &Path) -> Result<(), DiskError> {
+    pub fn mend(&mut self, drive: &Drive, path: &Path) -> Result<(), DiskError> {
         if let Some((half, bytes)) = &self.unmatched {
-            self.write_both(*half, &bytes.0).at(path)?;
+            self.write_both(drive, *half, &bytes.0).and_then(|()| drive.flush()).at(path)?;
         }
         self.unmatched = None;
         Ok(())
     }
 
-    /// Replaces the blob. After an error, the file must be read again.
-    pub fn write(&mut self, path: &Path, serial: u64, blob: &[u8]) -> Result<(), DiskError> {
-        self.mend(path)?;
-        if Slot::length(blob) > self.half_bytes {
-            self.grow((Slot::length(blob) * 5 / 4).next_multiple_of(BLOCK_BYTES)).at(path)?;
+    /// Replaces the blob. The caller flushes the drive before the next write. After an error, the
+    /// file must be read again.
+    pub fn write(
+        &mut self,
+        drive: &Drive,
+        path: &Path,
+        serial: u64,
+        blob: &[u8],
+    ) -> Result<(), DiskError> {
+        self.mend(drive, path)?;
+        let slot_bytes = Slot::length(blob);
+        if slot_bytes > self.half_bytes {
+            self.grow(slot_bytes * 5 / 4).at(path)?;
+        } else if !self.half_bytes.is_multiple_of(BLOCK_BYTES_MAX) {
+            // Format 3 had smaller blocks.
+            unless_full(self.grow(self.half_bytes).at(path))?;
         }
-        let bytes = Slot::encode(serial, self.origin.mark(), blob, self.half_bytes)?;
+        let written_bytes = self.used_bytes.max(slot_bytes).next_multiple_of(BLOCK_BYTES);
+        let bytes = Slot::encode(serial, self.place, blob, written_bytes.min(self.half_bytes))?;
+        self.used_bytes = slot_bytes;
         // The first half goes last, since only it stays in place as the file grows.
-        self.write_both(1, &bytes.0).at(path)
+        self.write_both(drive, 1, &bytes.0).at(path)
     }
 
-    /// The file grows in place. A new file would leave this one whole, and able to sign, wherever a
-    /// backup has a hard link to it.
-    fn grow(&mut self, half_bytes: usize) -> std::io::Result<()> {
+    /// The file grows in place. A new file would leave this one whole wherever a backup has a hard
+    /// link to it.
+    fn grow(&mut self, half_bytes_min: usize) -> std::io::Result<()> {
+        let half_bytes = half_bytes_min.next_multiple_of(BLOCK_BYTES_MAX);
         let (before, after) = (self.offset(2), 2 * half_bytes as u64);
         self.file.set_len(after)?;
         // Real blocks, not a hole, so that later writes fit on a full disk.
-        if let Err(error) = lay_out(&self.file, before..after) {
+        if let Err(error) = lay_out(&self.file, before.next_multiple_of(BLOCK_BYTES as u64)..after)
+        {
             return self.file.set_len(before).and(Err(error));
         }
+        // What was the second half now lies in the middle.
+        self.used_bytes += self.half_bytes;
         self.half_bytes = half_bytes;
         Ok(())
     }
 
-    fn write_both(&self, first: usize, bytes: &[u8]) -> std::io::Result<()> {
-        [first, 1 - first].into_iter().try_for_each(|half| {
-            self.file.write_all_at(bytes, self.offset(half))?;
-            self.file.sync_data()
-        })
+    fn write_both(&self, drive: &Drive, first: usize, bytes: &[u8]) -> std::io::Result<()> {
+        let write = |half| {
+            self.file.write_all_at(bytes, self.offset(half)).and_then(|()| self.file.sync_data())
+        };
+        write(first).and_then(|()| drive.flush()).and_then(|()| write(1 - first))
     }
 
     fn offset(&self, half: usize) -> u64 {

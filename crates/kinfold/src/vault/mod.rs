@@ -5,9 +5,10 @@
 //!
 //! - Copied over the folder, it lies beside the newer file under its older name.
 //! - In place of the newer file, it has another origin than the one written in it.
-//! - As a hard link, it is the newer file under an older name, since that file is never replaced.
+//! - As a hard link, it lies in another folder than the one written in it. Linked back into that folder,
+//!   it is the newer file under an older name, since that file is never replaced.
 //!
-//! Renaming a parent folder, changing owners, modes or times, rebooting and updating the system
+//! Renaming the folder or a parent, changing owners, modes or times, rebooting and updating the system
 //! change none of that.
 
 mod halves;
@@ -22,12 +23,15 @@ use kinfold_core::{DiskError, Vault, VaultContents};
 
 use self::halves::Halves;
 pub(crate) use self::origin::{Mark, Origin};
+use self::origin::{Place, tells_copies};
 pub use self::sealed::SealedVault;
 use self::slot::{FORMAT, Slot};
 use crate::folder::{At, Folder, check_name, open_private, unless_full};
 
 const PREFIX: &str = "vault.";
 const UNFINISHED: &str = "unfinished";
+/// The first format whose file is never replaced.
+const FORMAT_IN_PLACE: u32 = 3;
 
 /// A [`Vault`] in one folder, in the clear. On a phone, use a [`SealedVault`].
 pub struct FileVault {
@@ -43,7 +47,7 @@ struct Found {
     names: Vec<u64>,
     /// The highest serial number in a name or a slot.
     serial: u64,
-    /// The newest file, if its slot was written into that very file.
+    /// The newest file, if its slot was written into that very file, in this very folder.
     original: Option<Halves>,
     /// Whether the name is known to be on disk. A process may have died before it synced that.
     is_synced: bool,
@@ -75,36 +79,37 @@ impl FileVault {
             self.folder.remove(&name_of(names.remove(0)))?;
         }
         let Some(&named) = names.last() else { return Ok((Found::default(), None)) };
-        let (halves, slot) = Halves::read(&self.path(named), named)?;
-        let (origin, lock) = (halves.origin, self.folder.lock_file());
+        let (halves, slot) = Halves::read(self.folder.drive(), &self.path(named), named)?;
+        let (Place { file, folder }, lock) = (halves.place, self.folder.lock_file());
         let is_original = match slot.format {
-            ..FORMAT if self.is_converted()? => false,
-            1 => origin.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?,
-            _ => origin.made(slot.mark),
+            ..FORMAT_IN_PLACE if self.is_converted()? => false,
+            1 => file.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?,
+            _ => file.made(slot.mark) && slot.folder_mark.is_none_or(|mark| folder.made(mark)),
         };
         let (serial, original) = (named.max(slot.serial), is_original.then_some(halves));
         Ok((Found { names, serial, original, is_synced: false }, Some(slot)))
     }
 
-    /// Whether the folder has held today's format. Its lock is then as many bytes long as that
+    /// Whether the folder has held [`FORMAT_IN_PLACE`] or a later one. Its lock is then as many bytes long as that
     /// number, also in a snapshot of hard links that was made before.
     fn is_converted(&self) -> Result<bool, DiskError> {
-        Ok(self.folder.lock_file().metadata().at(self.folder.path())?.len() >= FORMAT.into())
+        Ok(self.folder.lock_file().metadata().at(self.folder.path())?.len()
+            >= FORMAT_IN_PLACE.into())
     }
 
     fn note_converted(&self) -> Result<(), DiskError> {
         if self.is_converted()? {
             return Ok(());
         }
-        unless_full(self.folder.lock_file().set_len(FORMAT.into()).at(self.folder.path()))
+        unless_full(self.folder.lock_file().set_len(FORMAT_IN_PLACE.into()).at(self.folder.path()))
     }
 
     /// Writes `blob` to a new file, which replaces the file named by `named`.
     fn write_new(&self, named: u64, serial: u64, blob: &[u8]) -> Result<Halves, DiskError> {
         let path = self.folder.path().join(UNFINISHED);
         self.folder.remove(UNFINISHED)?;
-        let mut halves = Halves::new(open_private(&path).at(&path)?, &path)?;
-        halves.write(&path, serial, blob)?;
+        let mut halves = Halves::new(open_private(&path).at(&path)?, self.folder.drive(), &path)?;
+        halves.write(self.folder.drive(), &path, serial, blob)?;
         self.folder.rename(UNFINISHED, &name_of(named)).map(|()| halves)
     }
 
@@ -140,14 +145,14 @@ impl Vault for FileVault {
             return Ok(VaultContents::Copied(std::mem::take(&mut slot.blob)));
         };
         if slot.serial > named {
-            halves.mend(&self.path(named))?;
+            halves.mend(self.folder.drive(), &self.path(named))?;
             self.finish(halves, named, slot.serial)?;
         } else {
-            unless_full(halves.mend(&self.path(named)))?;
+            unless_full(halves.mend(self.folder.drive(), &self.path(named)))?;
             self.found = Some(Found { original: Some(halves), ..found });
         }
         match slot.format {
-            // At once, so that an older program cannot go on beside a store that has been converted.
+            // At once, so that it is bound to its folder, and no older program goes on beside this one.
             ..FORMAT => unless_full(self.store(&slot.blob))?,
             _ => self.note_converted()?,
         }
@@ -166,12 +171,30 @@ impl Vault for FileVault {
         let serial = serial.checked_add(1).ok_or(DiskError::Full)?;
         let (&named, copies) = names.split_last().unwrap_or((&serial, &[]));
         let halves = match original {
-            Some(mut halves) => halves.write(&self.path(named), serial, blob).map(|()| halves)?,
+            Some(mut halves) => halves
+                .write(self.folder.drive(), &self.path(named), serial, blob)
+                .map(|()| halves)?,
             None => self.write_new(named, serial, blob)?,
         };
         copies.iter().try_for_each(|copy| self.folder.remove(&name_of(*copy)))?;
         self.finish(halves, named, serial)?;
         self.note_converted()
+    }
+
+    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
+        let dir = self.folder.path();
+        if tells_copies(dir, self.folder.drive()).at(dir)? {
+            return Ok(());
+        }
+        Err(DiskError::Failed(format!(
+            "the file system of {} uses inodes again, and tells neither a file's birth time nor its \
+             generation, so an old copy of the vault could sign; keep the home on another file system",
+            dir.display()
+        )))
+    }
+
+    fn is_file(&self) -> bool {
+        true
     }
 }
 

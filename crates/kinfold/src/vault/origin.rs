@@ -3,12 +3,48 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use itertools::Itertools;
+
+use crate::drive::{Drive, FileSystem};
 
 /// How a slot stores an [`Origin`]: three numbers, in little-endian.
 pub(crate) type Mark = [u8; 24];
 
 /// Copying a vault's file takes less than this.
 const COPYING_NS_MAX: u64 = 40_000_000;
+/// So many files are made and deleted in turn, to see whether a freed inode is used again.
+const PROBES: usize = 16;
+
+/// The origins of a file and of its folder. No hard link can be made to a folder, so a snapshot of
+/// links lies in another.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub file: Origin,
+    pub folder: Origin,
+}
+
+impl Place {
+    pub(super) fn of(file: &File, drive: &Drive) -> io::Result<Self> {
+        let mut folder = Origin::of(drive.folder()?)?;
+        if drive.file_system()? == FileSystem::Overlay {
+            folder.inode = 0;
+        }
+        Ok(Self { file: Origin::of(file)?, folder })
+    }
+}
+
+/// Whether a file in `dir` can be told from a copy that has taken its place.
+pub(super) fn tells_copies(dir: &Path, drive: &Drive) -> io::Result<bool> {
+    let probe = || Origin::of(&tempfile::tempfile_in(dir)?);
+    if !matches!(probe()?, Origin { birth_ns: 0, generation: 0, .. }) {
+        return Ok(true);
+    }
+    // Other programs can take the freed inodes first, so the probes may miss a reuse.
+    let inodes: Vec<_> = (0..PROBES).map(|_| probe().map(|it| it.inode)).try_collect()?;
+    Ok(drive.file_system()? != FileSystem::ExtOrXfs && inodes.iter().all_unique())
+}
 
 /// What the file system gave a file when it made it. No copy can choose any of it.
 ///
@@ -16,6 +52,7 @@ const COPYING_NS_MAX: u64 = 40_000_000;
 /// also keep the other two. APFS, F2FS and tmpfs do not soon use an inode again.
 #[derive(Clone, Copy)]
 pub(crate) struct Origin {
+    /// 0 where the number does not last.
     inode: u64,
     /// Nanoseconds since 1970, or 0 where the platform does not tell.
     birth_ns: u64,
@@ -37,11 +74,13 @@ impl Origin {
     }
 
     /// Whether `mark` was written by this file. An update of the system may start or stop telling
-    /// a birth time or a generation, so each counts only if it was known then and is known now.
+    /// a number, so each counts only if it was known then and is known now.
     pub(crate) fn made(self, mark: Mark) -> bool {
         let [inode, birth_ns, generation] = numbers(mark);
         let agree = |then: u64, now: u64| then == now || then == 0 || now == 0;
-        inode == self.inode && agree(birth_ns, self.birth_ns) && agree(generation, self.generation)
+        agree(inode, self.inode)
+            && agree(birth_ns, self.birth_ns)
+            && agree(generation, self.generation)
     }
 
     /// The same for format 1. Its mark holds the inode, and the seconds and nanoseconds of the

@@ -88,9 +88,12 @@ impl SealedVault {
     }
 
     fn seal(&mut self, context: &[u8], blob: &[u8]) -> Result<(), DiskError> {
-        let unloaded = || DiskError::Failed("the vault was not loaded first".into());
         let sealed = [SEALED, &self.key.encrypt(context, blob)].concat();
-        self.file.as_mut().ok_or_else(unloaded)?.store(&sealed)
+        self.file()?.store(&sealed)
+    }
+
+    fn file(&mut self) -> Result<&mut FileVault, DiskError> {
+        self.file.as_mut().ok_or_else(|| DiskError::Failed("the vault was not loaded first".into()))
     }
 }
 
@@ -128,6 +131,14 @@ impl Vault for SealedVault {
             self.earlier = None;
         }
         self.seal(&[], blob)
+    }
+
+    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
+        self.file()?.check_fit_for_seats()
+    }
+
+    fn is_file(&self) -> bool {
+        true
     }
 }
 

@@ -1,19 +1,21 @@
 //! One blob as it lies in the vault's file.
 //!
-//! In order, with numbers in little-endian: [`MAGIC`], the format (4 bytes), the blob's length (4),
-//! its serial number (8), the [`Mark`] of the file's origin (24), the blob, and an XXH3 of all
-//! that (8).
+//! In order, with numbers in little-endian: [`MAGIC`], the format (4 bytes), the body's length (4),
+//! its serial number (8), the [`Mark`] of the file's origin (24), the body, and an XXH3 of all
+//! that (8). The body is the blob, and then the mark of the folder's origin (24). That mark lies there so
+//! that earlier releases find the checksum, and say that they are too old.
 
 use kinfold_core::DiskError;
 use kinfold_core::crypto::Erased;
 use xxhash_rust::xxh3::xxh3_64;
 use zeroize::Zeroizing;
 
-use super::origin::Mark;
+use super::origin::{Mark, Place};
 
 const MAGIC: &[u8; 8] = b"KFVAULT\n";
-/// Format 1 differs in its mark. Format 2 differs only in that its file may have been replaced.
-pub(super) const FORMAT: u32 = 3;
+/// Format 3 has no mark of the folder. A file of format 2 may also have been replaced, and format 1 has
+/// another kind of mark.
+pub(super) const FORMAT: u32 = 4;
 const HEADER_BYTES: usize = 48;
 const CHECKSUM_BYTES: usize = 8;
 
@@ -21,13 +23,15 @@ pub(super) struct Slot {
     pub(super) format: u32,
     pub(super) serial: u64,
     pub(super) mark: Mark,
+    /// `None` before format 4.
+    pub(super) folder_mark: Option<Mark>,
     pub(super) blob: Zeroizing<Vec<u8>>,
 }
 
 /// What a slot says of itself, before its checksum is checked.
 struct Header {
     format: u32,
-    blob_bytes: usize,
+    body_bytes: usize,
     serial: u64,
     mark: Mark,
 }
@@ -35,27 +39,28 @@ struct Header {
 impl Slot {
     /// The bytes that `blob` takes on disk.
     pub(super) fn length(blob: &[u8]) -> usize {
-        HEADER_BYTES + blob.len() + CHECKSUM_BYTES
+        HEADER_BYTES + blob.len() + size_of::<Mark>() + CHECKSUM_BYTES
     }
 
-    /// The slot, and then zeros up to `half_bytes`.
+    /// The slot, and then zeros up to `padded_bytes`.
     pub(super) fn encode(
         serial: u64,
-        mark: Mark,
+        place: Place,
         blob: &[u8],
-        half_bytes: usize,
+        padded_bytes: usize,
     ) -> Result<Erased, DiskError> {
-        let length = u32::try_from(blob.len()).map_err(|_| DiskError::Full)?;
-        let mut bytes = Vec::with_capacity(half_bytes);
+        let length = u32::try_from(blob.len() + size_of::<Mark>()).map_err(|_| DiskError::Full)?;
+        let mut bytes = Vec::with_capacity(padded_bytes);
         bytes.extend_from_slice(MAGIC);
         bytes.extend_from_slice(&FORMAT.to_le_bytes());
         bytes.extend_from_slice(&length.to_le_bytes());
         bytes.extend_from_slice(&serial.to_le_bytes());
-        bytes.extend_from_slice(&mark);
+        bytes.extend_from_slice(&place.file.mark());
         bytes.extend_from_slice(blob);
+        bytes.extend_from_slice(&place.folder.mark());
         let checksum = xxh3_64(&bytes);
         bytes.extend_from_slice(&checksum.to_le_bytes());
-        bytes.resize(half_bytes, 0);
+        bytes.resize(padded_bytes, 0);
         Ok(Erased(bytes))
     }
 
@@ -64,7 +69,7 @@ impl Slot {
     pub(super) fn decode(half: &[u8]) -> Result<Option<Self>, DiskError> {
         let sound = Header::parse(half).and_then(|header| {
             let (checked, rest) =
-                half.split_at_checked(HEADER_BYTES.checked_add(header.blob_bytes)?)?;
+                half.split_at_checked(HEADER_BYTES.checked_add(header.body_bytes)?)?;
             rest.starts_with(&xxh3_64(checked).to_le_bytes()).then_some((header, checked))
         });
         let Some((Header { format, serial, mark, .. }, checked)) = sound else { return Ok(None) };
@@ -73,7 +78,18 @@ impl Slot {
                 "the vault has format {format}, and this version of Kinfold reads format {FORMAT}"
             )));
         }
-        Ok(Some(Self { format, serial, mark, blob: checked[HEADER_BYTES..].to_vec().into() }))
+        let body = &checked[HEADER_BYTES..];
+        let parts = match format {
+            ..4 => Some((body, None)),
+            _ => body.split_last_chunk().map(|(blob, mark)| (blob, Some(*mark))),
+        };
+        Ok(parts.map(|(blob, folder_mark)| Self {
+            format,
+            serial,
+            mark,
+            folder_mark,
+            blob: blob.to_vec().into(),
+        }))
     }
 }
 
@@ -84,7 +100,7 @@ impl Header {
         let (serial, rest) = rest.split_first_chunk()?;
         Some(Self {
             format: u32::from_le_bytes(*format),
-            blob_bytes: u32::from_le_bytes(*length) as usize,
+            body_bytes: u32::from_le_bytes(*length) as usize,
             serial: u64::from_le_bytes(*serial),
             mark: *rest.first_chunk()?,
         })

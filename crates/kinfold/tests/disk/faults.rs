@@ -156,7 +156,7 @@ fn a_vault_keeps_its_blob_and_is_never_taken_for_a_copy() {
             VaultContents::Copied(_) => panic!("an error was taken for a copy"),
         };
         start();
-        for (seed, bytes) in (0..).zip([10, 20, 5000, 30, 9000, 40]) {
+        for (seed, bytes) in (0..).zip([10, 20, 5000, 30, 17_000, 40]) {
             let Some(found) = unless_failed(load(&mut vault)) else { continue };
             assert!(blobs.contains(&found));
             blobs = vec![found, Some(pattern(seed, bytes))];
@@ -208,7 +208,7 @@ fn a_depot_keeps_its_mailboxes() {
 
 #[test]
 fn a_bad_sector_in_one_half_of_the_vault_costs_nothing() {
-    for offset in [0, 4096] {
+    for offset in [0, 16 << 10] {
         let (disk, dir) = (Disk::new(), tempdir().unwrap());
         let mut vault = FileVault::open(dir.path()).unwrap();
         vault.store(b"blob").unwrap();

@@ -44,7 +44,8 @@ fn store(dir: &Path, blob: &[u8]) {
 fn keeps_the_newest_blob_as_it_grows_and_shrinks() {
     let dir = tempdir().unwrap();
     assert_eq!(load(dir.path()), Found::Empty);
-    for (seed, length) in [0, 10, 4040, 4041, 3000, 100_000, 5, 6, 200_000].into_iter().enumerate()
+    for (seed, length) in
+        [0, 10, 4016, 4017, 16_304, 16_305, 3000, 100_000, 5, 6, 200_000].into_iter().enumerate()
     {
         let blob = pattern(seed as u64, length);
         store(dir.path(), &blob);
@@ -99,16 +100,93 @@ fn a_hard_link_never_brings_an_older_blob_back() {
             store(&dir, b"old");
             shell(home.path(), "cp -al vault backup");
             (1..=stores_since).for_each(|seed| store(&dir, &pattern(seed, length)));
-            shell(home.path(), "cp -al vault later; rm -r vault; mv backup vault");
+            shell(home.path(), "cp -al vault later; rm vault/vault.*; ln backup/vault.* vault");
             // One store behind, the name is that of a store which was cut short.
             let expected = if stores_since == 1 { Found::Current } else { Found::Copied };
             (0..2).for_each(|_| assert!(load(&dir) == expected(pattern(stores_since, length))));
 
             store(&dir, b"afresh");
             assert_eq!(load(&dir), Found::Current(b"afresh".into()));
-            shell(home.path(), "rm -r vault; mv later vault");
+            shell(home.path(), "rm vault/vault.*; ln later/vault.* vault");
             assert_eq!(load(&dir), Found::Current(b"afresh".into()), "no link keeps the old seats");
         }
+    }
+}
+
+#[test]
+fn a_snapshot_of_hard_links_is_a_copy_and_using_it_leaves_the_original_alone() {
+    for stores_since in 0..3 {
+        let home = tempdir().unwrap();
+        let (dir, snapshot) = (home.path().join("vault"), home.path().join("snapshot"));
+        store(&dir, b"live");
+        shell(home.path(), "cp -al vault snapshot");
+        (0..stores_since).for_each(|_| store(&dir, b"live"));
+        assert_eq!(load(&snapshot), Found::Copied(b"live".into()));
+        (0..3).for_each(|_| store(&snapshot, b"afresh"));
+        assert_eq!(load(&snapshot), Found::Current(b"afresh".into()));
+        assert_eq!(load(&dir), Found::Current(b"live".into()));
+    }
+}
+
+#[test]
+fn the_loss_of_any_block_of_16_kib_costs_nothing() {
+    const BLOCK_BYTES: usize = 16 << 10;
+    let dir = tempdir().unwrap();
+    store_in_format(3, dir.path(), b"blob");
+    for (serial, blob) in (3..).zip([b"blob".into(), pattern(0, 20_000), pattern(1, 40_000)]) {
+        store(dir.path(), &blob);
+        let file = dir.path().join(format!("vault.{serial}"));
+        let sound = fs::read(&file).unwrap();
+        for start in (0..sound.len()).step_by(BLOCK_BYTES) {
+            let mut bytes = sound.clone();
+            bytes[start..].iter_mut().take(BLOCK_BYTES).for_each(|byte| *byte = 0);
+            fs::write(&file, bytes).unwrap();
+            assert!(load(dir.path()) == Found::Current(blob.clone()), "at {start}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_cut_to_any_length_is_mended() {
+    for bytes in [1001, 5000, 16 << 10, 20_001] {
+        let dir = tempdir().unwrap();
+        store(dir.path(), b"older");
+        truncate(&dir.path().join("vault.1"), bytes);
+        store(dir.path(), b"newer");
+        flip_bit(&dir.path().join("vault.2"), 0);
+        assert_eq!(load(dir.path()), Found::Current(b"newer".into()), "{bytes} bytes");
+    }
+}
+
+/// Writes `vault.1` as 0.6.0 did with format 2, and 0.7.0 with format 3: in halves of 4 KiB, and with no
+/// mark of the folder.
+fn store_in_format(format: u8, dir: &Path, blob: &[u8]) {
+    drop(FileVault::open(dir).unwrap());
+    let made = tempfile::tempdir_in(dir).unwrap();
+    store(made.path(), blob);
+    let file = made.path().join("vault.1");
+    let mut half = fs::read(&file).unwrap();
+    half.truncate(48 + blob.len());
+    half[8] = format;
+    half[12..16].copy_from_slice(&(blob.len() as u32).to_le_bytes());
+    half.extend(xxhash_rust::xxh3::xxh3_64(&half).to_le_bytes());
+    half.resize(4096, 0);
+    fs::write(&file, half.repeat(2)).unwrap();
+    fs::rename(file, dir.join("vault.1")).unwrap();
+    truncate(&dir.join("lock"), if format == 3 { 3 } else { 0 });
+}
+
+#[test]
+fn an_earlier_format_is_bound_to_its_folder_at_its_first_opening() {
+    for format in [2, 3] {
+        let home = tempdir().unwrap();
+        let dir = home.path().join("vault");
+        store_in_format(format, &dir, SECRET);
+        shell(home.path(), "cp -al vault snapshot");
+        assert_eq!(load(&dir), Found::Current(SECRET.into()));
+        assert_eq!(load(&home.path().join("snapshot")), Found::Copied(SECRET.into()));
+        store(&dir, b"short");
+        assert!(!shows_the_secret(&dir), "the second half of format {format} is left");
     }
 }
 
@@ -129,7 +207,7 @@ fn damage_to_one_half_costs_nothing_and_is_mended() {
     store(dir.path(), b"newer");
     let file = dir.path().join("vault.2");
     let half = length(&file) / 2;
-    for bit in 0..61 * 8 {
+    for bit in 0..85 * 8 {
         let bits = [bit, half * 8 + bit];
         for bit in bits {
             flip_bit(&file, bit);
@@ -152,7 +230,7 @@ fn damage_never_passes_an_older_blob_as_current() {
     store(dir.path(), b"newer");
     let (file, half) = (dir.path().join("vault.2"), older.len() / 2);
     let both = [&fs::read(&file).unwrap()[..half], &older[half..]].concat();
-    for bit in 0..61 * 8 {
+    for bit in 0..85 * 8 {
         fs::write(&file, &both).unwrap();
         flip_bit(&file, bit);
         assert_eq!(load(dir.path()), Found::Copied(b"older".into()));
@@ -237,22 +315,9 @@ fn a_file_of_format_1_outlives_new_metadata_and_still_notices_a_copy() {
 fn link_to_a_replaced_file(is_upgraded: bool) -> Found {
     let home = tempdir().unwrap();
     let dir = home.path().join("vault");
-    let store_in_format_2 = |blob: &[u8]| {
-        let made = home.path().join("made");
-        store(&made, blob);
-        let mut bytes = fs::read(made.join("vault.1")).unwrap();
-        let end = 48 + blob.len();
-        bytes[8] = 2;
-        let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[..end]);
-        bytes[end..end + 8].copy_from_slice(&checksum.to_le_bytes());
-        bytes[4096..].fill(0);
-        fs::write(made.join("vault.1"), bytes).unwrap();
-        shell(home.path(), "mv made/vault.1 vault; rm -r made");
-    };
-    drop(FileVault::open(&dir).unwrap());
-    store_in_format_2(b"older");
+    store_in_format(2, &dir, b"older");
     shell(home.path(), "cp -al vault backup");
-    store_in_format_2(b"newer");
+    store_in_format(2, &dir, b"newer");
     if is_upgraded {
         assert_eq!(load(&dir), Found::Current(b"newer".into()));
     }
@@ -273,10 +338,10 @@ fn known_issue_a_link_to_a_replaced_vault_that_comes_back_before_the_upgrade_is_
     assert_eq!(found, Found::Copied(b"older".into()), "the link passes for the vault");
 }
 
-/// The snapshot is the live file under another name, and nothing shows which name is the live one.
+/// Before format 4, nothing shows which of a file's two names is the live one.
 #[test]
 #[should_panic(expected = "the live vault is taken for a copy")]
-fn known_issue_opening_a_snapshot_of_hard_links_costs_the_live_phone_its_seats() {
+fn known_issue_a_snapshot_of_hard_links_that_is_upgraded_first_costs_the_live_phone_its_seats() {
     let home = tempdir().unwrap();
     let dir = home.path().join("vault");
     store_in_format_1(&dir, true);

@@ -21,6 +21,7 @@ use std::path::{Path, PathBuf};
 use kinfold::store::{FileDepot, FileStore};
 use kinfold::vault::{FileVault, SealedVault};
 use kinfold::{Phone, PhoneOptions};
+use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{Bin, Depot, DiskError, Key, Node, Phase, Scope, Store, Vault, VaultContents};
 use serde_json::{Value, json};
 
@@ -227,8 +228,7 @@ impl Vault for Unwritable {
 }
 
 #[tokio::test]
-#[should_panic(expected = "0.5.0 can read the vault, and finds no store")]
-async fn known_issue_a_store_of_an_earlier_release_counts_until_an_apps_own_vault_is_converted() {
+async fn a_store_of_an_earlier_release_counts_until_an_apps_own_vault_is_converted() {
     let home = tempfile::tempdir().unwrap();
     copy_folder(&fixtures().join("0.5.0/owner"), home.path());
     let contents = FileVault::open(&home.path().join("vault")).unwrap().load().unwrap();
@@ -240,6 +240,49 @@ async fn known_issue_a_store_of_an_earlier_release_counts_until_an_apps_own_vaul
         home.path().join("data/store").exists(),
         "0.5.0 can read the vault, and finds no store"
     );
+}
+
+/// An app's own vault, which takes one write and no more.
+struct WrittenOnce(Box<dyn Vault>, bool);
+
+impl Vault for WrittenOnce {
+    fn load(&mut self) -> Result<VaultContents, DiskError> {
+        self.0.load()
+    }
+
+    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
+        match std::mem::replace(&mut self.1, true) {
+            true => Err(DiskError::Failed("no second write".into())),
+            false => self.0.store(blob),
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_that_stops_once_it_has_shut_an_earlier_release_out_goes_on() {
+    for (is_copy, phase) in [(false, Phase::Active), (true, Phase::SeatLost)] {
+        let (home, app) = (tempfile::tempdir().unwrap(), MemoryDisk::default());
+        copy_folder(&fixtures().join("0.5.0/owner"), home.path());
+        let contents = FileVault::open(&home.path().join("vault")).unwrap().load().unwrap();
+        let VaultContents::Copied(blob) = contents else { panic!("a fixture is a copy") };
+        app.vault().store(&blob).unwrap();
+        if is_copy {
+            app.restore_everything(&app.snapshot());
+        }
+        let open = |vault| {
+            Phone::open(PhoneOptions { online: false, vault, ..PhoneOptions::new(home.path()) })
+        };
+        if let Ok(phone) = open(Some(Box::new(WrittenOnce(app.vault(), false)))).await {
+            phone.kill().await;
+        }
+        assert!(!home.path().join("data/store").exists());
+        let Ok(VaultContents::Current(fenced)) = app.vault().load() else { panic!("no vault") };
+        assert!(fenced[0] > 2, "0.5.0 reads the formats 1 and 2");
+
+        let phone = open(Some(app.vault())).await.unwrap();
+        let journal = phone.own_journal().await.unwrap().unwrap();
+        assert_eq!(phone.status(journal).await.unwrap().phase, phase);
+    }
 }
 
 const OWN_JOURNAL: [u8; 7] = [0, 0, 0, 0, 0, 1, 0];

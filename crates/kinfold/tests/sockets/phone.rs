@@ -343,7 +343,7 @@ async fn an_idle_put_that_met_a_disk_error_fails_no_later_put() {
     assert_eq!(results, [Ok(()), Ok(()), Ok(())]);
 }
 
-/// A vault whose loading says that it has begun, and lasts until the test ends.
+/// A vault whose loading says that it has begun, and lasts until it is told to end.
 struct Slow(tokio::sync::mpsc::UnboundedSender<()>, std::sync::mpsc::Receiver<()>);
 
 impl Vault for Slow {
@@ -359,10 +359,9 @@ impl Vault for Slow {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "the cancelled opening still has the home"]
-async fn known_issue_an_opening_waits_for_one_that_was_cancelled() {
+async fn an_opening_waits_for_one_that_was_cancelled() {
     let home = tempfile::tempdir().unwrap();
-    let ((began, mut has_begun), (_until, end)) =
+    let ((began, mut has_begun), (until, end)) =
         (tokio::sync::mpsc::unbounded_channel(), std::sync::mpsc::channel());
     let mut options = PhoneOptions::new(home.path());
     options.vault = Some(Box::new(Slow(began, end)));
@@ -370,6 +369,9 @@ async fn known_issue_an_opening_waits_for_one_that_was_cancelled() {
         _ = Phone::open(options) => unreachable!("its vault is still loading"),
         _ = has_begun.recv() => {}
     }
-    let again = Phone::open(PhoneOptions::new(home.path())).await;
-    assert!(again.is_ok(), "the cancelled opening still has the home");
+    let mut again = std::pin::pin!(Phone::open(PhoneOptions::new(home.path())));
+    let early = tokio::time::timeout(Duration::from_millis(100), &mut again).await;
+    assert!(early.is_err(), "it did not wait");
+    drop(until);
+    assert!(again.await.is_ok(), "the cancelled opening still has the home");
 }
