@@ -2,7 +2,7 @@
 //! line is escaped here and nowhere else.
 
 use std::fmt::Write as _;
-use std::io::{self, Write as _};
+use std::io::{self, IsTerminal, Write as _};
 use std::time::{Duration, SystemTime};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -81,6 +81,19 @@ impl Output {
         if !self.json && !self.quiet {
             complain(&escape(hint));
         }
+    }
+
+    /// Whether a person reads and types here, so that a question stops no script.
+    pub fn has_person(self) -> bool {
+        let streams =
+            [io::stdin().is_terminal(), io::stdout().is_terminal(), io::stderr().is_terminal()];
+        !self.json && streams == [true; 3]
+    }
+
+    /// Asks on standard error, and returns the line that is typed.
+    pub fn ask(self, question: &str) -> Result<String> {
+        write!(io::stderr(), "{} ", escape(question))?;
+        Ok(io::stdin().lines().next().transpose()?.unwrap_or_default())
     }
 
     /// Prints `failure` on standard error.

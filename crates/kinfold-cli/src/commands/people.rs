@@ -128,7 +128,7 @@ pub struct Admit {
     /// The text, a file, or - for standard input
     #[arg(required = true)]
     acceptance: Vec<String>,
-    /// The code that the other phone showed. A device must have it
+    /// The code that the other phone showed. A device must have it. Without it, a terminal asks
     #[arg(long)]
     code: Option<String>,
     /// Refuse it unless it comes from the phone with this contact card
@@ -159,7 +159,7 @@ impl Admit {
             let message = format!("this acceptance is to be a {}", word(acceptance.role()));
             return Err(Kind::Invalid.because(message));
         }
-        if card.is_some_and(|card| card.contact.key != acceptance.phone()) {
+        if card.as_ref().is_some_and(|card| card.contact.key != acceptance.phone()) {
             return Err(Kind::Refused.because("the acceptance is not from that card's phone"));
         }
         match self.code {
@@ -170,11 +170,25 @@ impl Admit {
                 let message = "a device can read everything, so pass --code with the code it shows";
                 return Err(Kind::Invalid.because(message));
             }
+            None if card.is_none() && globals.output.has_person() => confirm(globals, &acceptance)?,
             _ => {}
         }
         let mut phone = globals.phone()?;
         phone.admit(acceptance.clone())?;
         Ok((phone, acceptance))
+    }
+}
+
+/// Anyone who has seen an invitation can accept it under any name, so only the code shows who did.
+fn confirm(globals: &Globals, acceptance: &Acceptance) -> Result<()> {
+    let (name, role, code) = (acceptance.name(), word(acceptance.role()), acceptance.code());
+    let answer = globals.output.ask(&format!(
+        "Call {name:?}, who would be a {role}. Does their phone show the code {code}? [y/N]"
+    ))?;
+    let answer = answer.trim().to_lowercase();
+    match ["y", "yes"].contains(&&*answer) || input::same_code(&answer, &code) {
+        true => Ok(()),
+        false => Err(Kind::Refused.because("the code was not confirmed, so nobody was admitted")),
     }
 }
 

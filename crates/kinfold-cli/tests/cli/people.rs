@@ -1,8 +1,12 @@
 //! What people type and paste, what they are called, and a guardian whose phone is stolen.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{Read, Write};
 
+use kinfold_cli::Kind;
 use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
+use rustix::fs::{Mode, OFlags};
+use rustix::pty::{self, OpenptFlags};
 use serde_json::Value;
 
 use crate::support::{World, member, str};
@@ -100,4 +104,44 @@ fn seven_guardians_need_five_for_a_quorum_unless_the_owner_says_otherwise() {
             threshold
         );
     }
+}
+
+/// Runs a command on a terminal at which `typed` is typed. Returns whether it succeeded, and the screen.
+fn on_a_terminal(world: &World, arguments: &[&str], typed: &str) -> (bool, String) {
+    let mut ours = File::from(pty::openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap());
+    pty::unlockpt(&ours).unwrap();
+    let path = pty::ptsname(&ours, Vec::new()).unwrap();
+    let flags = OFlags::RDWR | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let end = || rustix::fs::open(&path, flags, Mode::empty()).unwrap();
+    let mut command = world.command(OWNER);
+    let mut child =
+        command.args(arguments).stdin(end()).stdout(end()).stderr(end()).spawn().unwrap();
+    drop(command);
+    ours.write_all(typed.as_bytes()).unwrap();
+    let mut screen = Vec::new();
+    // Reading ends in an error once the other end is closed.
+    ours.read_to_end(&mut screen).ok();
+    (child.wait().unwrap().success(), String::from_utf8(screen).unwrap())
+}
+
+#[test]
+fn on_a_terminal_admit_asks_for_the_code_unless_it_was_given() {
+    let world = World::draft();
+    world.add_phone("bob").unwrap();
+    let (acceptance, code) = world.accept(OWNER, "bob", "guardian").unwrap();
+    for answer in ["\n", "no\n", "0000 0000 0000 0000 0000\n"] {
+        let (is_admitted, screen) = on_a_terminal(&world, &["admit", &acceptance], answer);
+        assert!(!is_admitted && screen.contains(&format!("the code {code}?")), "{screen}");
+    }
+    world.fails(Kind::NotFound, OWNER, &["found", "--without", "bob"]);
+    for answer in ["y", &code] {
+        assert!(on_a_terminal(&world, &["admit", &acceptance], &format!("{answer}\n")).0);
+    }
+    let card = text(&world.ok("bob", &["card"])["card"]);
+    for proof in [&["--code", &code][..], &["--card", &card], &["--json"]] {
+        let arguments = [&["admit", &acceptance], proof].concat();
+        let (is_admitted, screen) = on_a_terminal(&world, &arguments, "no\n");
+        assert!(is_admitted && !screen.contains("[y/N]"), "{screen}");
+    }
+    assert!(world.plain(OWNER, &["admit", &acceptance], b"").status.success());
 }
