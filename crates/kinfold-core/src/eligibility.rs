@@ -21,3 +21,22 @@ impl Support {
         self.approvals + if self.is_accepted { self.revoked_approvals } else { 0 } >= threshold
     }
 }
+
+/// What a guardian has heard from the guardians whom a proposed deal gives shares (R10).
+#[derive(Clone, Copy, Debug)]
+pub struct Readiness {
+    /// Whether one has said that its share does not open.
+    pub has_refusal: bool,
+    /// Whether one who stays has said nothing.
+    pub has_silence: bool,
+    /// Whether a guardian has accepted the deal. It may then have won, and must not lack approvals.
+    pub is_accepted: bool,
+}
+
+impl Readiness {
+    /// Whether the guardian may approve the deal. `is_week_over` says whether it has held the
+    /// proposal for 7 days, and has fetched since.
+    pub fn allows_approval(self, is_week_over: bool) -> bool {
+        self.is_accepted || (!self.has_refusal && (!self.has_silence || is_week_over))
+    }
+}

@@ -115,11 +115,17 @@ pub const CHALLENGE_EVERY_S: u64 = 20 * 3600;
 /// The oldest proof on which `health` says that the owner could recover: 3 days. A daily wake hears
 /// the answers to yesterday's challenge, so this leaves a guardian a day to spare.
 pub const PROOF_AGE_S_MAX: u64 = 3 * 24 * 3600;
-/// On how many days online a device delivers the revocations of a phone that was removed.
-pub const REVOKING_DAYS: u8 = 30;
-/// The most notes of removed phones that it reads for that, oldest first, and the most revocations
-/// that it takes from them. With their addresses, those take 6 MiB at worst.
+/// For how many days an invitation can be accepted, admitted and used.
+pub const INVITATION_DAYS: u8 = 30;
+/// How long a deal waits for a guardian's seal key, and then for its word on its share: 7 days.
+pub const DEAL_PATIENCE_S: u64 = 7 * 24 * 3600;
+/// On how many days online a device delivers a removed phone's revocations in each wake. A seat that
+/// the phone had accepted may be proposed for half of them, and agreed on in the other half.
+pub const REVOKING_DAYS: u8 = 2 * INVITATION_DAYS;
+/// The most notes of removed phones that it takes in one wake. Further ones have their turn in later wakes.
 pub const WARD_NOTES_MAX: usize = 1024;
+/// A turn also ends at this many bytes of notes. An honest one has about 600.
+pub const WARD_NOTES_BYTES_FULL: u64 = 1 << 20;
 /// The largest such note. No honest phone writes a larger one.
 pub const WARD_NOTE_BYTES_MAX: u64 = 16 << 10;
 /// The most proposals of one device in one epoch. Further ones are taken only if a vote names them.

@@ -6,9 +6,11 @@
 //! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
 
 mod closings;
+mod deals;
 mod epochs;
 mod folders;
 mod handovers;
+mod invitations;
 mod mailbox;
 mod model;
 mod moves;

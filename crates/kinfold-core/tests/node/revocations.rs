@@ -209,8 +209,8 @@ fn it_is_delivered_again_after_the_mailboxes_were_wiped_and_in_the_end_once_a_da
         world.wake(&[BOBS_OTHER]);
         world.frames.iter().any(|(_, _, frame)| frame.windows(32).any(|bytes| bytes == ward.0))
     };
-    let days = Vec::from_iter((0..40).map(|_| [2 * 24 * 3600, 0].map(&mut delivers)));
-    assert_eq!(days, [vec![[true, true]; 29], vec![[true, false]; 11]].concat());
+    let days = Vec::from_iter((0..70).map(|_| [2 * 24 * 3600, 0].map(&mut delivers)));
+    assert_eq!(days, [vec![[true, true]; 59], vec![[true, false]; 11]].concat());
 }
 
 #[test]
@@ -339,8 +339,7 @@ fn a_seat_that_is_given_long_after_the_removal_is_revoked_too() {
 }
 
 #[test]
-#[should_panic(expected = "it still counts")]
-fn known_issue_a_seat_that_is_given_long_after_the_removal_is_revoked_in_the_next_wake() {
+fn a_seat_that_is_given_long_after_the_removal_is_revoked_in_the_next_wake() {
     assert!(is_a_late_seat_revoked(0), "it still counts");
 }
 
