@@ -58,6 +58,7 @@ pub use relay::{
     RelayNode, Stint, StoreDepot, TEND_MS, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
+pub use rows::BORDER_KEY;
 pub use token::{
     Acceptance, Card, Invitation, MoveKey, MoveReceipt, MoveRequest, RecoveryLink, Request,
 };

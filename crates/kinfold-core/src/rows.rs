@@ -16,7 +16,11 @@ use crate::{DiskError, Error, KeyRange, Result, Store, Visitor};
 /// The version of this layout.
 pub(crate) const STORE_VERSION: u32 = 3;
 
+/// The first key after the node's own rows. A device keeps each pending run on both sides of it.
+pub const BORDER_KEY: [u8; 5] = [0, 0, 0, 0, 1];
+
 #[derive(Clone, Copy)]
+#[allow(dead_code)]
 pub(crate) enum Table {
     /// Number 0: the layout's version.
     Version = 0,
@@ -115,6 +119,14 @@ pub(crate) enum Table {
     /// and the last deal for whose handovers it no longer waits.
     /// On a guardian: the last deal for which it has given its handover.
     Handovers = 71,
+    /// What the orphans of each branch weigh.
+    Orphaned = 90,
+    /// On a device: how far each log of its earlier seats is known to have no orphan.
+    WithoutOrphans = 91,
+    /// Number 0, on a device, by journal id: a summary of its parked writes, and their index.
+    ParkedWrites = 92,
+    /// Number 0, on a device, by journal id, log and last position: a pending run once more.
+    SecondCopy = 93,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

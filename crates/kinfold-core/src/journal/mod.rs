@@ -14,6 +14,7 @@ mod letters;
 mod liars;
 mod logs;
 mod mailbox;
+mod orphaned;
 mod poll;
 mod rebuild;
 mod retired;
@@ -53,6 +54,7 @@ pub(crate) struct Journal {
     /// What was stored since the node last looked.
     pub news: Vec<News>,
     retired: retired::Retired,
+    orphaned: orphaned::Orphaned,
     /// Whether `root` differs from its row.
     pub dirty: bool,
     /// What that row and the roster's take.
@@ -79,7 +81,7 @@ pub(crate) struct Root {
     pub shelved: u64,
     /// Heads that closings name and this replica lacks.
     pub waiting: u64,
-    /// What the facts held cost against a quota.
+    /// What the facts held weigh, with their orphans.
     pub bytes: u64,
     /// What the rows of the commits, rosters and statements take.
     pub chain_bytes: u64,
@@ -180,18 +182,30 @@ impl Journal {
                     DiskError::Damaged("a journal's summary contradicts itself".into()).into()
                 );
             }
+            journal.load_orphaned(rows)?;
         }
         Ok(journal)
     }
 
     pub fn empty(id: JournalId) -> Self {
-        let (root, epoch, news, retired) = Default::default();
-        Self { id, root, epoch, news, retired, dirty: false, summary_bytes: 0, roster_bytes: None }
+        let (root, epoch, news, retired, orphaned, roster_bytes) = Default::default();
+        Self {
+            id,
+            root,
+            epoch,
+            news,
+            retired,
+            orphaned,
+            dirty: false,
+            summary_bytes: 0,
+            roster_bytes,
+        }
     }
 
     pub fn save(&mut self, rows: &mut Rows) -> Result<()> {
         if std::mem::take(&mut self.dirty) && self.root.number != 0 {
             rows.put(&Self::root_key(self.id), self.folded_root().as_ref().unwrap_or(&self.root))?;
+            self.save_orphaned(rows)?;
         }
         Ok(())
     }

@@ -184,7 +184,7 @@ impl Journal {
     /// forgets that, and a replica that catches up may get those saves ahead of the older ones.
     pub fn recount_room(&mut self, rows: &mut Rows, limits: &Limits) -> Result<()> {
         let room = self.root.room;
-        let over_bytes = self.root.bytes.saturating_sub(limits.journal_bytes_max);
+        let over_bytes = self.used_bytes(limits).saturating_sub(limits.journal_bytes_max);
         let (most_bytes, mut bytes) = (over_bytes.min(limits.recovery_bytes_max()), 0);
         for (tip, branch) in self.branches().filter(|_| room.recoveries > 0) {
             let tenure = self.tenure(rows, branch.tip.log.seat)?;

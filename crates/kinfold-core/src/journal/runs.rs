@@ -148,6 +148,7 @@ impl Journal {
         let first = segment.run.first;
         self.news.push(News::Facts(segment.run, segment.index.ids));
         self.credit_arrived(rows, first, last)?;
+        self.weigh_orphans(rows)?;
         Ok(last)
     }
 

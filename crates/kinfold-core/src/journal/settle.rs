@@ -194,6 +194,7 @@ impl Journal {
                 self.root.settled.join(&closure.ancestors);
                 self.news.push(News::Settled);
                 self.dirty = true;
+                self.weigh_orphans(rows)?;
             }
         }
         Ok(())

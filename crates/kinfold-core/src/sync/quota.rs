@@ -73,18 +73,20 @@ impl<'a> Quota<'a> {
             let rows_left = row_bytes.saturating_sub(journal.size(rows).fact_bytes);
             weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
         };
+        let orphaned_bytes = journal.root.bytes - journal.used_bytes(limits);
         let [weight_bytes, recovery_bytes] =
             [quota_bytes, limits.recovery_bytes_max()].map(|bytes| self.for_holders(bytes));
         // However small the quota, a base names each branch once, and again in each closing.
         let heads = (journal.root.branches.len() + 1) * (HOLDERS_MAX + 2);
         let base_bytes = quota_bytes.max(heads as u64 * FACT_OVERHEAD_BYTES);
         let base_bytes = base_bytes.min(STATEMENT_BYTES_MAX as u64);
-        // The reserve holds all that each source may have taken on a device's word.
+        // The reserve holds all that each source may have taken on a device's word, and its orphans.
         let spare_bytes = quota_bytes / 4;
         let own_bytes = base_bytes + spare_bytes;
         let beyond_bytes = (recovery_bytes.saturating_add(own_bytes))
             .saturating_mul(journal.root.room.recoveries)
-            .saturating_add(own_bytes);
+            .saturating_add(own_bytes)
+            .saturating_add(if journal.epoch.removal > 0 { quota_bytes } else { 0 });
         let all =
             |bytes: u64| bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64);
         let disk_bytes = self
@@ -96,8 +98,11 @@ impl<'a> Quota<'a> {
         // No agreement needs orphans, so they leave room for all that one does, and for other journals.
         let orphan_bytes = reserve(2).min(self.total_left(rows, limits.total_bytes_max / 4 * 3));
         Admission {
-            room_bytes: left(weight_bytes, quota_bytes.saturating_mul(ROW_QUOTAS))
-                .min(total_room_bytes),
+            room_bytes: left(
+                weight_bytes.saturating_add(orphaned_bytes),
+                quota_bytes.saturating_add(orphaned_bytes).saturating_mul(ROW_QUOTAS),
+            )
+            .min(total_room_bytes),
             reserve_bytes: reserve(1).min(disk_bytes),
             orphan_bytes: if self.is_relay { 0 } else { orphan_bytes },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
@@ -122,7 +127,7 @@ impl<'a> Quota<'a> {
 
     /// Whether the journal has more facts than a holder takes on a device's word.
     pub fn is_overfilled(&self, journal: &Journal) -> bool {
-        journal.root.bytes > self.for_holders(self.limits.journal_bytes_max)
+        journal.used_bytes(self.limits) > self.for_holders(self.limits.journal_bytes_max)
     }
 
     /// Holders allow a little more than devices write, so that saves made at the same time fit.
