@@ -101,8 +101,11 @@ fn messages() {
             key: crate::PeerKey([2; 32]),
             address: Some("relay:1".into()),
         }]),
+        Message::NeedsUpgrade(crate::wire::Side::Sender),
     ];
-    insta::assert_snapshot!(listing(&[header]) + &listing(&messages));
+    let mut frame = header.to_vec();
+    [Message::Missed, Message::Holds([4; 8])].iter().for_each(|it| it.write(&mut frame));
+    insta::assert_snapshot!(format!("frame\n  {}\n{}", hex::encode(frame), listing(&messages)));
 }
 
 #[test]

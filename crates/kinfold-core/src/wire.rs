@@ -4,11 +4,13 @@
 //! lacks, and ends with exactly one of `Holds`, `Done`, `Denied`, `Unadmitted` and `Busy`. The phone then *gives*
 //! what the peer lacks. While the link lasts, both push small news unasked.
 
+mod framing;
+
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::framing::Unfinished;
 use crate::chain::Beginning;
 use crate::fact::Run;
-use crate::ids::encode_into;
 use crate::journal::Holding;
 use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
@@ -16,7 +18,7 @@ use crate::statement::{Section, Statement};
 use crate::{Head, JournalId, LogId, Pass, Request, SeatKey, Turns};
 
 /// The version of this format. It starts every frame.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 
 /// The most sums of pages of shelves in one answer.
 pub(crate) const PAGE_SUMS_MAX: usize = 256;
@@ -48,6 +50,7 @@ pub(crate) type Digest = [u8; 8];
 /// two things share a tag.
 pub(crate) type Tag = [u8; 4];
 
+/// Each kind's number is its place here, so a new one goes at the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// [`Journal::write_runs`](crate::journal::Journal::write_runs) writes this one from stored bytes.
@@ -111,6 +114,22 @@ pub(crate) enum Message {
     /// From a relay, before `Unadmitted`: relays that have left the list, and that would sign a pass
     /// if they held the journal before passes.
     Former(Vec<crate::Contact>),
+    /// Ends an answer, and all talk of the journal on this link: this side does not know a message
+    /// of the other's.
+    NeedsUpgrade(Side),
+}
+
+/// One end of a link, as the message that names it sees them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Side {
+    Sender,
+    Receiver,
+}
+
+impl Side {
+    pub fn other(self) -> Self {
+        if self == Self::Sender { Self::Receiver } else { Self::Sender }
+    }
 }
 
 /// The most relays in a [`Message::Former`].
@@ -256,13 +275,16 @@ impl Header {
             credit_kib: u16::from_le_bytes([e, f]),
         };
         let mut messages = Vec::new();
-        while !rest.is_empty() {
-            let message: Message;
-            (message, rest) = postcard::take_from_bytes(rest).ok()?;
-            let fits = message.is_well_formed() && messages.len() < FRAME_MESSAGES_MAX;
-            messages.push(fits.then_some(message)?);
+        for _ in 0..FRAME_MESSAGES_MAX {
+            if rest.is_empty() {
+                break;
+            }
+            let message;
+            (message, rest) = Message::read(rest)?;
+            message.as_ref().is_none_or(Message::is_well_formed).then_some(())?;
+            messages.extend(message);
         }
-        Some((header, messages))
+        rest.is_empty().then_some((header, messages))
     }
 }
 
@@ -270,8 +292,9 @@ impl Message {
     /// The first byte of [`Self::Run`].
     pub const RUN: u8 = 0;
 
-    pub fn write(&self, out: &mut Vec<u8>) {
-        encode_into(out, self);
+    /// Whether its loss would cost nothing but time. A peer that does not know it may then skip it.
+    fn is_hint(&self) -> bool {
+        matches!(self, Self::Missed)
     }
 
     /// Whether it is a part of a journal.

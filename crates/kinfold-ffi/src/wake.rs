@@ -37,8 +37,10 @@ pub enum Cause {
     NotARelay,
     /// What answers at the relay's address has another key.
     AnotherKey,
-    /// The relay speaks another version of the wire format.
+    /// The peer runs an older release, and needs an upgrade before the two can sync.
     AnotherVersion,
+    /// The peer runs a newer release, and this app needs an upgrade before the two can sync.
+    NeedsUpgrade,
     /// The relay gives the journal no mailbox without a pass, and took none that this phone has.
     NoPass,
     /// The relay's operator has banned the journal.

@@ -42,8 +42,10 @@ pub enum Cause {
     NotARelay,
     /// What answers at the relay's address has another key.
     AnotherKey,
-    /// The relay speaks another version of the wire format.
+    /// The peer runs an older release, and needs an upgrade before the two can sync.
     AnotherVersion,
+    /// The peer runs a newer release, and this app needs an upgrade before the two can sync.
+    NeedsUpgrade,
     /// The relay gives the journal no mailbox without a pass, and took none that this phone has.
     NoPass,
     /// The relay's operator has banned the journal.
@@ -83,7 +85,10 @@ impl fmt::Display for Shortfall {
         match self.cause {
             Cause::NotARelay => write!(f, "what answers for {peer} is not a relay"),
             Cause::AnotherKey => write!(f, "what answers for {peer} has another key"),
-            Cause::AnotherVersion => write!(f, "{peer} speaks another version of the wire format"),
+            Cause::AnotherVersion => {
+                write!(f, "{peer} is older than this app, and needs an upgrade")
+            }
+            Cause::NeedsUpgrade => write!(f, "this app is older than {peer}, and needs an upgrade"),
             Cause::NoPass => {
                 write!(f, "{peer} needs a pass from its operator before it holds this journal")
             }

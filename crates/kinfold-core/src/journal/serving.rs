@@ -10,7 +10,7 @@ use crate::fact::{Base, FACT_OVERHEAD_BYTES};
 use crate::ids::encode_into;
 use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_FULL};
 use crate::rows::{Rows, Table, missing};
-use crate::wire::Message;
+use crate::wire::{Message, Unfinished};
 use crate::{FactId, Head, Lane, LogId, Result};
 
 /// The encoded sizes of a [`FactId`] and of a signature.
@@ -89,6 +89,7 @@ impl Journal {
     ) -> Result<Option<Place>> {
         let tip = self.root.branches[next.branch].tip;
         let (mut count_at, mut count, mut signature) = (None, 0, [0; SIGNATURE_BYTES]);
+        let mut message = None;
         let mut add = |stored: Stored| -> Result<bool> {
             let (seq, mut bodies) = (next.seq + count as u64, stored.bodies);
             let skipped = seq.checked_sub(stored.first).map(|skipped| skipped as usize);
@@ -105,6 +106,7 @@ impl Journal {
                 if !theirs.covers(&self.unfold(&decode::<Folded>(stored.ancestors)?.0)?) {
                     return Ok(false);
                 }
+                message = Some(Unfinished::begin(out));
                 out.push(Message::RUN);
                 if skipped == 0 {
                     out.extend_from_slice(stored.start);
@@ -132,10 +134,11 @@ impl Journal {
         if goes_on? || next.seq + count as u64 > tip.seq + 1 {
             return Err(missing());
         }
-        let Some(at) = count_at else { return Ok(None) };
+        let Some((at, message)) = count_at.zip(message) else { return Ok(None) };
         // The count is known only now, so it always takes two bytes.
         out[at..at + 2].copy_from_slice(&[count as u8 | 0x80, (count >> 7) as u8]);
         out.extend_from_slice(&signature);
+        message.finish(out, false);
         Ok(Some(Place { seq: next.seq + count as u64 - 1, ..next }))
     }
 }

@@ -147,7 +147,7 @@ impl Mailbox {
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Filled(witness) => mailbox.on_filled(replica, caller, witness)?,
-                    Message::Full { is_final: false } => {}
+                    Message::Full { is_final: false } | Message::NeedsUpgrade(_) => {}
                     Message::Pass(pass) => {
                         if mailbox.lacks_pass(&replica.journal, caller.relay) {
                             mailbox.pass =

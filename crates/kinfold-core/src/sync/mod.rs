@@ -15,6 +15,7 @@ mod seatings;
 mod session;
 mod shelves;
 mod transfer;
+mod versions;
 
 pub(crate) use self::access::{Access, Reader};
 pub(crate) use self::chunks::{chunks_to_send, is_recovering, unwanted};

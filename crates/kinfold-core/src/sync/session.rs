@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::gate::{Permit, TURN_MS};
+use super::versions::{Mismatches, Sifted};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
@@ -37,6 +38,7 @@ pub(crate) struct Session {
     pub heard_ms: u64,
     gate: Arc<Gate>,
     named: BTreeMap<[u8; 4], JournalId>,
+    mismatches: Mismatches,
     sending: Sending,
     receiving: Receiving,
     line: VecDeque<Waiting>,
@@ -106,7 +108,7 @@ impl Session {
             period: (now_ms, 0),
             ..Receiving::default()
         };
-        let (parked, named, line) = Default::default();
+        let (parked, named, mismatches, line) = Default::default();
         let gate = gate.clone();
         Self {
             peer,
@@ -114,6 +116,7 @@ impl Session {
             heard_ms: now_ms,
             gate,
             named,
+            mismatches,
             sending,
             receiving,
             line,
@@ -151,6 +154,15 @@ impl Session {
                     Some((_, messages)) => messages.push(message),
                     None => batches.push((None, vec![message])),
                 },
+            }
+        }
+        let Sifted { batches, replies } =
+            self.mismatches.sift(batches, self.named.values().copied())?;
+        self.line.retain(|waiting| !self.mismatches.has(waiting.id));
+        for (id, reply) in replies {
+            match id {
+                Some(id) => self.send(id, &reply),
+                None => self.send_general(&reply),
             }
         }
         Some(batches)

@@ -263,8 +263,14 @@ fn a_long_fetch_gets_one_receipt_and_not_one_for_each_frame() {
     assert_eq!(world.counters(4).vault_writes, before + 1);
 }
 
+/// A message with its length before it.
+fn message(bytes: &[u8]) -> Vec<u8> {
+    [&postcard::to_allocvec(&(2 * bytes.len())).unwrap(), bytes].concat()
+}
+
 fn frame_about(journal: JournalId, messages: &[u8]) -> Vec<u8> {
-    [&EMPTY_FRAME[..], &postcard::to_allocvec(&(FOR, journal)).unwrap(), messages].concat()
+    let naming = message(&postcard::to_allocvec(&(FOR, journal)).unwrap());
+    [&EMPTY_FRAME[..], &naming, messages].concat()
 }
 
 /// Wakes guardian 2, which `liar` reaches before anyone else has answered.
@@ -287,10 +293,10 @@ fn a_peer_that_offers_facts_and_sends_none_cannot_hold_up_the_rest() {
     let (journal, save) = (world.journal, world.put(OWNER, "photo", &bytes(1, 200_000)));
     world.only(&[OWNER, 3, 4]);
     meet_liar(&mut world, 6);
-    lie(&mut world, journal, &BARE_ASK);
+    lie(&mut world, journal, &message(&BARE_ASK));
     let offer = postcard::to_allocvec(&(HAS, vec![Head { seq: 99, ..save }], 0u64)).unwrap();
     for turn in 0..6 {
-        lie(&mut world, journal, &offer);
+        lie(&mut world, journal, &message(&offer));
         world.run_for(1_000);
         assert!(turn > 0 || !world.acked(OWNER, save), "the liar never had the turn");
     }
@@ -313,7 +319,11 @@ fn a_relay_that_answers_with_nothing_and_asks_to_be_asked_again_cannot_hold_up_t
         for turn in 0..6 {
             world.run_for(1_000);
             assert!(turn > 0 || !world.acked(OWNER, save), "the liar never had the turn");
-            lie(&mut world, journal, &[&[HOLDS][..], &[0; 8], &[MISSED]].concat());
+            lie(
+                &mut world,
+                journal,
+                &[message(&[HOLDS, 0, 0, 0, 0, 0, 0, 0, 0]), message(&[MISSED])].concat(),
+            );
         }
         assert!(world.acked(OWNER, save), "about another: {is_about_another}");
     }
@@ -321,9 +331,9 @@ fn a_relay_that_answers_with_nothing_and_asks_to_be_asked_again_cannot_hold_up_t
 
 /// Decoded, each would take hundreds of bytes.
 #[test]
-fn a_frame_of_a_million_tiny_messages_ends_its_link() {
+fn a_frame_of_half_a_million_tiny_messages_ends_its_link() {
     let mut world = World::new(1);
-    let frame = frame_about(world.journal, &vec![MISSED; 1_000_000]);
+    let frame = frame_about(world.journal, &message(&[MISSED]).repeat(500_000));
     let relay = world.peers[PHONES].relay.as_mut().unwrap();
     relay.link_up(LIAR, PeerKey([9; 32]));
     relay.handle_frame(LIAR, &frame).unwrap();
@@ -333,7 +343,7 @@ fn a_frame_of_a_million_tiny_messages_ends_its_link() {
 #[test]
 fn a_peer_that_asks_on_and_on_without_reading_is_dropped() {
     let mut world = World::new(1);
-    let frame = frame_about(world.journal, &BARE_ASK.repeat(8_000));
+    let frame = frame_about(world.journal, &message(&BARE_ASK).repeat(8_000));
     let relay = world.peers[PHONES].relay.as_mut().unwrap();
     relay.link_up(LIAR, PeerKey([9; 32]));
     let is_dropped = |_: &usize| {

@@ -99,7 +99,11 @@ impl Network {
                         node.note_fault(peer, Cause::Unreachable);
                         node.dial_hung_up(peer);
                     }
-                    _ if !self.host.directory.lists(peer) => node.dial_failed(peer),
+                    Cause::NotARelay | Cause::AnotherKey | Cause::Busy | Cause::Unreachable
+                        if !self.host.directory.lists(peer) =>
+                    {
+                        node.dial_failed(peer)
+                    }
                     Cause::Busy => node.dial_refused(peer),
                     cause => {
                         node.note_fault(peer, cause);

@@ -185,6 +185,32 @@ async fn a_dialler_whose_rank_is_not_taken_hears_busy() {
 }
 
 #[tokio::test]
+async fn a_refusal_of_the_wire_version_says_which_side_is_older() {
+    let [ann, bob, cy] = [1, 2, 3].map(|seed| Peer::new(seed).network.host.credentials.clone());
+    let cases = [
+        (WIRE_VERSION - 1, &bob, Cause::AnotherVersion),
+        (WIRE_VERSION + 1, &bob, Cause::NeedsUpgrade),
+        (u8::MAX, &bob, Cause::NeedsUpgrade),
+        (WIRE_VERSION + 1, &cy, Cause::AnotherKey),
+    ];
+    for (version, shown, cause) in cases {
+        let key = rustls::server::AlwaysResolvesServerRawPublicKeys::new(shown.signer.clone());
+        let mut config = (**tls::acceptor(Arc::new(key)).unwrap().config()).clone();
+        config.alpn_protocols = vec![tls::protocol(version)];
+        let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = Some(listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                drop(acceptor.accept(stream).await);
+            }
+        });
+        let refused = tls::connect(&ann, &Contact { key: bob.key, address }, DialRank(0)).await;
+        assert_eq!(refused.map(drop).map_err(|error| tls::fault(&error)), Err(cause));
+    }
+}
+
+#[tokio::test]
 async fn a_key_that_the_dialler_cannot_sign_for_is_refused() {
     let [ann, mut bob, cy] = [1, 2, 3].map(Peer::new);
     let mut signer = (*cy.network.host.credentials.signer).clone();

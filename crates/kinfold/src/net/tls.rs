@@ -22,8 +22,6 @@ use zeroize::Zeroizing;
 
 use super::traffic::Metered;
 
-/// The version of the wire format, as an ALPN protocol.
-static PROTOCOL: LazyLock<String> = LazyLock::new(|| format!("kinfold/{WIRE_VERSION}"));
 /// What precedes an Ed25519 public key in DER (RFC 8410).
 const PUBLIC_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// What precedes an Ed25519 secret key in PKCS #8.
@@ -70,6 +68,28 @@ pub fn server_name(key: PeerKey) -> String {
 
 /// Dials `peer`. Our own key is shown only once the peer has proved its key.
 pub async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> io::Result<Socket> {
+    match handshake(own, peer, rank, [WIRE_VERSION].into_iter()).await {
+        // Any web server may send that alert, and it names no version. So the peer is offered them
+        // all, and proves its key along with its choice.
+        Err(error) if is_refused_protocol(&error) => {
+            let others = (1..=u8::MAX).filter(|version| *version != WIRE_VERSION);
+            handshake(own, peer, rank, [WIRE_VERSION].into_iter().chain(others)).await
+        }
+        result => result,
+    }
+}
+
+/// The peer has proved its key, and speaks this version of the wire format instead of ours.
+#[derive(Debug, thiserror::Error)]
+#[error("the peer speaks wire version {0}, and this release speaks {WIRE_VERSION}")]
+struct OtherVersion(u8);
+
+async fn handshake(
+    own: &Credentials,
+    peer: &Contact,
+    rank: DialRank,
+    versions: impl Iterator<Item = u8>,
+) -> io::Result<Socket> {
     let address = peer.address.as_deref().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let stream = Metered::new(super::addresses::connect(address).await?)?;
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
@@ -80,7 +100,8 @@ pub async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> io::R
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
             own.signer.clone(),
         )));
-    config.alpn_protocols = vec![PROTOCOL.as_bytes().into(), format!("rank/{}", rank.0).into()];
+    config.alpn_protocols =
+        versions.map(protocol).chain([format!("rank/{}", rank.0).into()]).collect();
     config.resumption = Resumption::disabled();
     let name = ServerName::try_from(server_name(peer.key)).map_err(io::Error::other)?;
     // Boxed, so that a connection's task does not keep room for its handshake.
@@ -89,13 +110,20 @@ pub async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> io::R
     Ok(socket)
 }
 
+fn is_refused_protocol(error: &io::Error) -> bool {
+    let alert = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
+    error.get_ref().and_then(|error| error.downcast_ref()) == Some(&alert)
+}
+
 /// What a failed [`connect`] says about whoever is at the address.
 pub fn fault(error: &io::Error) -> Cause {
     use rustls::Error::{AlertReceived, InvalidCertificate};
+    if let Some(OtherVersion(theirs)) = error.get_ref().and_then(|error| error.downcast_ref()) {
+        return if *theirs < WIRE_VERSION { Cause::AnotherVersion } else { Cause::NeedsUpgrade };
+    }
     match error.get_ref().and_then(|error| error.downcast_ref()) {
         None => Cause::Unreachable,
         Some(InvalidCertificate(CertificateError::NotValidForName)) => Cause::AnotherKey,
-        Some(AlertReceived(AlertDescription::NoApplicationProtocol)) => Cause::AnotherVersion,
         Some(AlertReceived(AlertDescription::AccessDenied)) => Cause::Busy,
         Some(_) => Cause::NotARelay,
     }
@@ -114,20 +142,27 @@ pub fn acceptor(resolver: Arc<dyn ResolvesServerCert>) -> io::Result<TlsAcceptor
         .map_err(io::Error::other)?
         .with_client_cert_verifier(Arc::new(AnyKey))
         .with_cert_resolver(resolver);
-    config.alpn_protocols = vec![PROTOCOL.as_bytes().into()];
+    config.alpn_protocols = vec![protocol(WIRE_VERSION)];
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
 }
 
-/// The peer's key. Fails if it named no wire version, which rustls lets pass.
+/// The peer's key. Fails if it named another wire version or none, which rustls lets pass.
 pub fn proved_key(socket: &Socket) -> io::Result<PeerKey> {
     let (_, session) = socket.get_ref();
-    if session.alpn_protocol() != Some(PROTOCOL.as_bytes()) {
-        return Err(io::Error::other(rustls::Error::NoApplicationProtocol));
+    match session.alpn_protocol().and_then(wire_version) {
+        Some(WIRE_VERSION) => {}
+        Some(theirs) => return Err(io::Error::other(OtherVersion(theirs))),
+        None => return Err(io::Error::other(rustls::Error::NoApplicationProtocol)),
     }
     let key = session.peer_certificates().and_then(|keys| parse_key(keys.first()?));
     key.ok_or_else(|| io::Error::other("the peer proved no key"))
+}
+
+/// A version of the wire format, as an ALPN protocol.
+pub fn protocol(version: u8) -> Vec<u8> {
+    format!("kinfold/{version}").into()
 }
 
 /// The wire version that an ALPN protocol names.

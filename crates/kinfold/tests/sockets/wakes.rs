@@ -71,12 +71,12 @@ async fn a_wake_names_what_is_at_the_address_of_its_relay() {
     let cluster = Cluster::start(1).await;
     let (ann, relay) = (owner(&cluster).await, cluster.relays[0].contact());
     let at = |address| Contact { address, ..relay.clone() };
-    // The fatal TLS alert `no_application_protocol`, as a relay of another version sends it.
+    // The fatal TLS alert `no_application_protocol`, which a web server sends with no proof of a key.
     let alert = b"\x15\x03\x03\x00\x02\x02\x78";
     let cases = [
         (Cause::Unreachable, at(listen().await.1)),
         (Cause::NotARelay, at(answering(b"HTTP/1.1 400 Bad Request\r\n\r\n").await)),
-        (Cause::AnotherVersion, at(answering(alert).await)),
+        (Cause::NotARelay, at(answering(alert).await)),
         (Cause::AnotherKey, Contact { key: PeerKey([7; 32]), ..relay.clone() }),
     ];
     for (cause, contact) in cases {

@@ -3,7 +3,6 @@
 use super::refusals::commit;
 use super::*;
 use crate::chain::Commit;
-use crate::ids::encode;
 use crate::limits::{EPOCH_PROPOSALS_MAX, Limits, SEAT_BRANCHES_MAX};
 use crate::proposal::{Compaction, Span};
 use crate::statement::Stance;
@@ -370,7 +369,9 @@ fn compaction(heads: Vec<Head>) -> Change {
 }
 
 fn frame(people: &People, message: Message) -> Vec<u8> {
-    [Header::begin(people.id), encode(&message)].concat()
+    let mut frame = Header::begin(people.id);
+    message.write(&mut frame);
+    frame
 }
 
 fn secret(byte: u8) -> SigningSecret {

@@ -100,7 +100,13 @@ pub(super) fn rewrite(
     let mut rewritten =
         Header { received_bytes: received_bytes as u32, ..header }.encode().to_vec();
     let journal = super::story().journal;
-    while let Ok((mut message, after)) = postcard::take_from_bytes::<Message>(rest) {
+    while let Some((message, after)) = Message::read(rest) {
+        // One of an unknown kind stays as it is.
+        let Some(mut message) = message.filter(|it| !matches!(it, Message::NeedsUpgrade(_))) else {
+            rewritten.extend(&rest[..rest.len() - after.len()]);
+            rest = after;
+            continue;
+        };
         // A scene may begin after the frame that named the journal in full.
         if matches!(message, Message::ForKnown(name) if name == short_name(journal)) {
             message = Message::For(journal);
