@@ -197,11 +197,35 @@ BUGS: dict[str, list[Edit]] = {
     "both-phones-sign": [
         Edit(
             "node/home/binding/moving.rs",
-            "self.blank(Moving::Left { to, key, vault }, rng)",
-            "self.unbound.moving = Moving::Left { to, key, vault }; self.is_spent = true; "
+            "self.blank(Moving::Leaving { to, packed, unlock }, Vec::new(), rng)",
+            "self.unbound.moving = Moving::Leaving { to, packed, unlock }; self.is_spent = true; "
+            "self.store_vault()",
+        ),
+        Edit(
+            "node/home/binding/moving.rs",
+            "self.blank(Moving::Finished { gone, unlock }, Vec::new(), rng)",
+            "self.unbound.moving = Moving::Finished { gone, unlock }; self.is_spent = true; "
             "self.store_vault()",
         ),
         Edit("node/mod.rs", "self.home.check_not_moving()?; let tick", "let tick"),
+    ],
+    # R19: a copy of a frozen phone can still give the key, though its original may have cancelled.
+    "copy-keeps-the-key": [Edit("node/home/binding.rs", "keeper = keeper.thawed()?;", "")],
+    # R19: every parcel of a phone has the same lock.
+    "parcels-share-a-key": [
+        Edit(
+            "node/home/binding/moving.rs",
+            "MoveKey(DataKey::generate(rng))",
+            "MoveKey(self.local_key().clone())",
+        )
+    ],
+    # R19: the new phone gives its receipt whatever its data folder holds.
+    "receipt-without-the-parcel": [
+        Edit(
+            "node/mending/moving.rs",
+            "self.check_whole(receipt.parcel).map(|()| receipt)",
+            "Ok(receipt)",
+        )
     ],
     # R19: a copy of the new phone takes the same parcel again, seats and all.
     "parcel-taken-twice": [
@@ -256,7 +280,8 @@ BUGS: dict[str, list[Edit]] = {
 }
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
-KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves"}
+KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keeps-the-key": "moves"}
+KINDS |= {"parcels-share-a-key": "moves", "receipt-without-the-parcel": "moves"}
 KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 

@@ -81,7 +81,9 @@ suspend fun move(old: Phone, new: Phone): Phone {
     check(parseMoveRequest(request.text).code == request.code)
     old.moveOut(request.text)
     var index = 0UL
-    while (!new.moveIn(checkNotNull(old.parcelPage(index)))) index++
+    while (true) new.moveIn(old.parcelPage(index++) ?: break)
+    // Up to here `old.moveCancel()` would undo the move.
+    new.moveUnlock(old.moveFinish(new.moveReceipt().text))
     check(old.situation() is Situation.MovedOut && new.situation() is Situation.InUse)
     old.shutdown()
     return new

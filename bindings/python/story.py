@@ -79,15 +79,18 @@ async def approve(guardian: Phone, recovery: kinfold.Recovery) -> None:
 
 
 async def move(folder: Path, old: Phone, name: str) -> Phone:
-    """The request goes by hand, and the pages over any link that the app has between the phones."""
+    """The request, the receipt and the key go by hand, and the pages over any link."""
     new = await open_phone(folder, f"{name}'s new phone")
     assert isinstance(await new.situation(), kinfold.Situation.NEW)
     request = await new.request_move()
     assert kinfold.parse_move_request(request.text).code == request.code  # The user compares it.
     await old.move_out(request.text)
     index = 0
-    while (page := await old.parcel_page(index)) is not None and not await new.move_in(page):
+    while (page := await old.parcel_page(index)) is not None:
+        await new.move_in(page)
         index += 1
+    receipt = await new.move_receipt()  # Up to here `old.move_cancel()` would undo the move.
+    await new.move_unlock(await old.move_finish(receipt.text))
     assert isinstance(await new.situation(), kinfold.Situation.IN_USE)
     assert isinstance(await old.situation(), kinfold.Situation.MOVED_OUT)
     await old.shutdown()

@@ -71,6 +71,20 @@ func approve(_ guardian: Phone, _ recovery: Recovery) async throws {
     }
 }
 
+func move(_ old: Phone, to new: Phone) async throws {
+    try await old.moveOut(request: new.requestMove().text)
+    var index: UInt64 = 0
+    while let page = try await old.parcelPage(index: index) {
+        _ = try await new.moveIn(page: page)
+        index += 1
+    }
+    // Up to here `old.moveCancel()` would undo the move.
+    let key = try await old.moveFinish(receipt: new.moveReceipt().text)
+    try await new.moveUnlock(key: key)
+    try check(await new.situation() == .inUse, "the new phone carries on")
+    try await old.shutdown()
+}
+
 func story(_ folder: URL) async throws {
     let owner = try await open(folder, "Ada")
     var guardians: [Phone] = []
@@ -96,7 +110,9 @@ func story(_ folder: URL) async throws {
         try await lost.shutdown()
         try FileManager.default.removeItem(at: folder.appendingPathComponent(name))
     }
-    let left = Array(guardians.dropFirst(2))
+    let moved = try await open(folder, "Flo's new phone")
+    try await move(guardians[4], to: moved)
+    let left = [guardians[2], guardians[3], moved]
     print("the owner's phone and two guardians are gone")
 
     let phone = try await open(folder, "Ada's new phone")

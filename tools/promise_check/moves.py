@@ -16,6 +16,7 @@ EVENT = "moving"
 REFUSED = 4
 KILL_AFTER_S = (0.002, 0.08)
 KILLS_MAX = 3
+CANCEL_CHANCE = 1 / 3
 
 
 def move(phone: Phone, draw: random.Random) -> None:
@@ -30,7 +31,8 @@ def move(phone: Phone, draw: random.Random) -> None:
         has_moved = bool(_journals(before))
         if has_moved:
             phone.world.record.add("fault", kind="move", node=phone.name)
-            _hand_over(old, new, draw)
+            _change_mind(old, new, draw)
+            hand_over(old, new, draw)
             old.call("put", "after/move", value=b"never", event="moved_out")
             left, after = _status(old), _status(new)
             phone.world.record.add("moved", node=phone.name, before=before, left=left, after=after)
@@ -53,14 +55,33 @@ def violations(events: dict[str, list[Entry]]) -> Iterator[str]:
                 yield f"{where(event)} was {old['phase']} for {old['owner']}, and arrived {phase}"
     for call in events["moved_out"]:
         if call["code"] != REFUSED:
-            yield f"{where(call)}: a save after moving out gave {call['code']}"
+            yield f"{where(call)}: a call that the move forbids gave {call['code']}"
     if not events["moved"]:
         yield "no phone moved"
 
 
-def _hand_over(old: Phone, new: Phone, draw: random.Random) -> None:
+def hand_over(old: Phone, new: Phone, draw: random.Random) -> None:
+    """Makes a whole move. A parcel of 0.7.0 or earlier gives no receipt, and needs no key."""
+    if receipt := _copy(old, new, draw):
+        key = _step(old, draw, "finish", receipt)["key"]
+        _step(new, draw, "unlock", key)
+
+
+def _change_mind(old: Phone, new: Phone, draw: random.Random) -> None:
+    """Now and then copies everything, and cancels. The receipt must then be of no use."""
+    if draw.random() < CANCEL_CHANCE and (receipt := _copy(old, new, draw)):
+        old.call("put", "amid/move", value=b"never", event="moved_out")
+        _step(old, draw, "cancel")
+        old.call("move", "finish", receipt, event="moved_out")
+        if draw.random() < 1 / 2:
+            _step(new, draw, "cancel")
+
+
+def _copy(old: Phone, new: Phone, draw: random.Random) -> str | None:
+    """Takes the old phone's parcel to the new one, and returns the receipt."""
     asked = new.call("move", "request", event=EVENT)
-    parcels = (old.home / f"parcel-{number}" for number in itertools.count())
+    names = (old.home / f"parcel-{number}" for number in itertools.count())
+    parcels = (name for name in names if not name.exists())
     out = ("move", "out", asked["request"], "--code", asked["code"], "--parcel")
     for _ in range(draw.randint(0, KILLS_MAX)):
         old.interrupt(draw.uniform(*KILL_AFTER_S), *out, str(next(parcels)))
@@ -69,11 +90,21 @@ def _hand_over(old: Phone, new: Phone, draw: random.Random) -> None:
     for _ in range(draw.randint(0, KILLS_MAX)):
         new.interrupt(draw.uniform(*KILL_AFTER_S), "move", "in", str(parcel))
 
+    answers: list[Any] = []
+
     def has_moved_in() -> bool:
-        new.call("move", "in", str(parcel), event=EVENT)
-        return _status(new)["situation"] not in ("new", "moving_in")
+        answers[:] = [new.call("move", "in", str(parcel), event=EVENT) or {}]
+        return bool(answers[0]) or _status(new)["situation"] == "in_use"
 
     until(f"{new.name} moves in", has_moved_in)
+    receipt: str | None = answers[0].get("receipt")
+    return receipt
+
+
+def _step(phone: Phone, draw: random.Random, *words: str) -> Any:
+    for _ in range(draw.randint(0, KILLS_MAX)):
+        phone.interrupt(draw.uniform(*KILL_AFTER_S), "move", *words)
+    return phone.insist("move", *words, event=EVENT)
 
 
 def _status(phone: Phone) -> Any:

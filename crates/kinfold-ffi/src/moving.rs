@@ -20,8 +20,12 @@ pub enum Situation {
     Restored { identity: Option<IdentityId> },
     /// A move to it was interrupted. Give it the parcel again.
     MovingIn,
-    /// It has moved to another phone, and can only give out the parcel.
+    /// It has moved to another phone, and can only give out the parcel and the key that unlocks that.
     MovedOut,
+    /// It is frozen for a move to another phone, until `move_finish` or `move_cancel`.
+    MovingOut,
+    /// It has taken a whole parcel, and waits for `move_unlock`.
+    Locked,
 }
 
 /// A new phone's wish to take the place of an old one.
@@ -31,6 +35,16 @@ pub struct MoveRequest {
     pub text: String,
     /// The short code that both phones show.
     pub code: String,
+}
+
+/// A new phone's word that it has the whole parcel on its disk.
+#[derive(uniffi::Record)]
+pub struct MoveReceipt {
+    /// What to show to the old phone.
+    pub text: String,
+    /// False if the new phone was put back from a copy, so that it would get the data and no seats.
+    /// Then offer to cancel on both phones, and to start again.
+    pub keeps_seats: bool,
 }
 
 /// On the old phone: shows a request's code, without using the request.
@@ -51,8 +65,9 @@ impl Phone {
         Ok(self.0.request_move().await?.into())
     }
 
-    /// On the old phone: gives all its keys to the phone that made the request. Nothing undoes that,
-    /// so have the user compare the code first. It may be repeated with the same request.
+    /// On the old phone: freezes it for a move to the phone that made the request, until
+    /// `move_finish` or `move_cancel`. Have the user compare the code first. It may be repeated
+    /// with the same request.
     pub async fn move_out(&self, request: String) -> Result<()> {
         Ok(self.0.move_out(&parse(&request)?).await?)
     }
@@ -63,10 +78,40 @@ impl Phone {
         Ok(self.0.parcel_page(index).await?.map(Bytes))
     }
 
-    /// On the new phone: takes the pages of a parcel in turn, and says whether that was the last.
-    /// This phone is then the old one, with its `key`. Page 0 starts again.
+    /// On the new phone: takes the pages of a parcel in turn. Page 0 starts again. After the last,
+    /// call `move_receipt`. Says whether the move is over, which happens only with a parcel of
+    /// 0.7.0 or earlier.
     pub async fn move_in(&self, page: Bytes) -> Result<bool> {
         Ok(self.0.move_in(&page.0).await?)
+    }
+
+    /// On a locked phone: reads all that it has taken, and gives the receipt for the old phone.
+    pub async fn move_receipt(&self) -> Result<MoveReceipt> {
+        let receipt = self.0.move_receipt().await?;
+        Ok(MoveReceipt { text: receipt.to_string(), keeps_seats: receipt.keeps_seats })
+    }
+
+    /// On the old phone: erases its keys for good, and gives the key that unlocks the new one.
+    /// It may be repeated.
+    pub async fn move_finish(&self, receipt: String) -> Result<String> {
+        Ok(self.0.move_finish(&parse(&receipt)?).await?.to_string())
+    }
+
+    /// On a phone that has finished its move: that key again.
+    pub async fn move_key(&self) -> Result<String> {
+        Ok(self.0.move_key().await?.to_string())
+    }
+
+    /// On the new phone: ends the move. This phone is then the old one, with its `key`. It may be
+    /// repeated.
+    pub async fn move_unlock(&self, key: String) -> Result<()> {
+        Ok(self.0.move_unlock(&parse(&key)?).await?)
+    }
+
+    /// Gives up a move, and says whether there was one. An old phone that has not finished goes on
+    /// as before. A new phone drops what it has taken.
+    pub async fn move_cancel(&self) -> Result<bool> {
+        Ok(self.0.move_cancel().await?)
     }
 }
 

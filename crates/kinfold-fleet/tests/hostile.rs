@@ -13,11 +13,20 @@ fn the_promises_hold() {
 
 #[test]
 fn they_hold_on_the_other_kinds_of_seed() {
+    let moves = [
+        "moved_in",
+        "move_interrupted",
+        "move_put_back",
+        "move_new_lost",
+        "move_cancelled",
+        "move_void_parcel",
+        "copy_online",
+    ];
     for (kind, moves) in [
         (Kind::Liars, &["lie_forks", "lie_take_back"][..]),
         (Kind::Narrow, &["recovered"]),
         (Kind::Disks, &["relapse"]),
-        (Kind::Moves, &["moved_in", "move_interrupted", "move_put_back", "copy_online"]),
+        (Kind::Moves, &moves),
         (Kind::Deletes, &["deleted"]),
     ] {
         hold(kind, 0..30, moves);

@@ -22,6 +22,9 @@ impl ShowStatus {
             let status = journal_of(&mut phone, self.owner.as_deref())?;
             return Ok(Report::new(&status).lines(journal(&status)));
         }
+        if let Some(report) = moving::frozen_status(&mut phone)? {
+            return Ok(report);
+        }
         let (card, relays, own) = (phone.card()?, phone.relays()?, phone.own_journal()?);
         let (own, held): (Vec<_>, Vec<_>) =
             statuses(&mut phone)?.into_iter().partition(|status| Some(status.journal) == own);

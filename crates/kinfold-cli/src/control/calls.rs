@@ -100,8 +100,13 @@ calls! { session, phone;
     request_move() -> MoveRequest = phone.request_move();
     move_out(request: MoveRequest) -> () = phone.move_out(&request);
     parcel_page(index: u64) -> Option<ByteBuf> =
-        phone.call(move |node| Ok(node.parcel_page(index)?.map(ByteBuf::from)));
-    move_in(page: ByteBuf) -> bool = phone.move_in(&page);
+        async { phone.parcel_page(index).await.map(|page| page.map(ByteBuf::from)) };
+    move_in(page: ByteBuf) -> Taken = phone.take_page(&page);
+    move_receipt() -> MoveReceipt = phone.move_receipt();
+    move_finish(receipt: MoveReceipt) -> MoveKey = phone.move_finish(&receipt);
+    move_key() -> MoveKey = phone.move_key();
+    move_unlock(key: MoveKey) -> () = phone.move_unlock(&key);
+    move_cancel() -> bool = phone.move_cancel();
 
     own_journal() -> Option<JournalId> = phone.own_journal();
     journals() -> Vec<JournalId> = phone.journals();

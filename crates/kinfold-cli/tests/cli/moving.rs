@@ -14,6 +14,13 @@ fn move_out(world: &World, old: &str, new: &str, file: &str) -> std::path::PathB
     parcel
 }
 
+/// The rest of a move. Returns what the new phone says at its end.
+fn move_in(world: &World, old: &str, new: &str, parcel: &std::path::Path) -> serde_json::Value {
+    let receipt = text(&world.ok(new, &["move", "in", str(parcel)])["receipt"]);
+    let key = text(&world.ok(old, &["move", "finish", &receipt])["key"]);
+    world.ok(new, &["move", "unlock", &key])
+}
+
 #[test]
 fn three_guardians_move_while_the_owner_is_away() {
     let mut world = World::founded(1);
@@ -27,7 +34,7 @@ fn three_guardians_move_while_the_owner_is_away() {
             world.start(new).unwrap();
         }
         let parcel = move_out(&world, old, new, &format!("{old}.parcel"));
-        world.ok(new, &["move", "in", str(&parcel)]);
+        move_in(&world, old, new, &parcel);
         assert_eq!(world.ok(old, &["status"])["situation"], "moved_out");
     }
     world.start(moved[0]).unwrap();
@@ -57,12 +64,12 @@ fn a_mistake_in_a_move_loses_nothing() {
     assert_eq!(world.value(OWNER, "note"), b"pending");
 
     let parcel = move_out(&world, OWNER, "new", "parcel");
-    assert!(world.fails(Kind::Refused, OWNER, &["create"]).contains("moved"));
+    assert!(world.fails(Kind::Refused, OWNER, &["create"]).contains("frozen"));
     let whole = fs::read(&parcel).unwrap();
     fs::write(&parcel, &whole[..whole.len() - 1]).unwrap();
     assert!(world.fails(Kind::Invalid, "new", &["move", "in", str(&parcel)]).contains("cut short"));
     assert_eq!(world.ok("new", &["status"])["situation"], "moving_in");
-    world.ok("new", &["move", "in", str(&move_out(&world, OWNER, "new", "second"))]);
+    move_in(&world, OWNER, "new", &move_out(&world, OWNER, "new", "second"));
     assert_eq!(world.value("new", "note"), b"pending");
 }
 
@@ -80,18 +87,46 @@ fn a_home_without_its_vault_says_that_it_is_restored() {
 }
 
 #[test]
-fn a_move_warns_of_unsafe_saves_and_says_when_the_seats_are_lost() {
+fn a_copy_of_the_new_phone_says_that_it_gets_no_seats() {
     let world = World::draft();
-    world.ok(OWNER, &["put", "note", "pending"]);
     world.add_phone("new").unwrap();
-    let (asked, parcel) = (world.ok("new", &["move", "request"]), world.home("parcel"));
-    let (request, code) = (text(&asked["request"]), text(&asked["code"]));
-    let left =
-        world.ok(OWNER, &["move", "out", &request, "--code", &code, "--parcel", str(&parcel)]);
-    assert_eq!(left["has_unsafe_saves"], true);
+    let parcel = move_out(&world, OWNER, "new", "parcel");
     copy(&world.home("new"), &world.home("twin"));
+    assert_eq!(world.ok("twin", &["move", "in", str(&parcel)])["keeps_seats"], false);
     for (phone, lost) in [("new", 0), ("twin", 1)] {
-        let arrived = world.ok(phone, &["move", "in", str(&parcel)]);
+        let arrived = move_in(&world, OWNER, phone, &parcel);
         assert_eq!(arrived["seats_lost"].as_array().unwrap().len(), lost);
     }
+}
+
+#[test]
+fn a_frozen_phone_names_both_ways_on_and_goes_on_after_a_cancel() {
+    let mut world = World::draft();
+    world.ok(OWNER, &["put", "note", "pending"]);
+    world.add_phone("new").unwrap();
+    let parcel = move_out(&world, OWNER, "new", "parcel");
+    let taken = world.ok("new", &["move", "in", str(&parcel)]);
+    assert_eq!(world.ok("new", &["move", "receipt"]), taken);
+    assert_eq!(world.ok("new", &["status"])["situation"], "locked");
+    assert!(world.fails(Kind::Refused, "new", &["get", "note"]).contains("`move unlock`"));
+    // First by itself, and then through `serve`.
+    world.kill(OWNER).unwrap();
+    for _ in 0..2 {
+        assert_eq!(world.ok(OWNER, &["status"])["situation"], "moving_out");
+        for words in
+            ["get note", "put note x", "sync", "requests", "scrub", "health", "move finish"]
+        {
+            let why = world.fails(Kind::Refused, OWNER, &Vec::from_iter(words.split(' ')));
+            assert!(why.contains("`move finish`") && why.contains("`move cancel`"), "{why}");
+        }
+        world.start(OWNER).unwrap();
+    }
+    assert_eq!(world.ok(OWNER, &["move", "cancel"])["cancelled"], true);
+    world.fails(Kind::Refused, OWNER, &["move", "finish", &text(&taken["receipt"])]);
+    assert_eq!(world.value(OWNER, "note"), b"pending");
+
+    move_in(&world, OWNER, "new", &move_out(&world, OWNER, "new", "second"));
+    world.fails(Kind::Refused, OWNER, &["move", "cancel"]);
+    world.ok("new", &["move", "unlock", &text(&world.ok(OWNER, &["move", "finish"])["key"])]);
+    assert_eq!(world.value("new", "note"), b"pending");
 }

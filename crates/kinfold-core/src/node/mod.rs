@@ -40,7 +40,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use self::guardian::Guardian;
 use self::home::timers::Timer;
 use self::home::{Home, Totals};
-pub use self::mending::moving::Taken;
+pub use self::mending::parcel::Taken;
 use self::net::Net;
 pub use self::owner::Upload;
 use self::owner::{Owner, OwnerState};
@@ -73,7 +73,7 @@ pub struct Node {
     /// Cached journals whose summary is not yet in the store.
     unsaved: BTreeSet<JournalId>,
     net: Net,
-    parcel: mending::moving::Parcel,
+    parcel: mending::parcel::Parcel,
 }
 
 impl Node {

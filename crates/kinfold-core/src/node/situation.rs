@@ -24,15 +24,24 @@ pub enum Situation {
     },
     /// A move to it was interrupted. Give it the parcel again.
     MovingIn,
-    /// It has moved to another phone, and can only give out the parcel.
+    /// It has moved to another phone, and can only give out the parcel and the key that unlocks that.
     MovedOut,
+    /// It is frozen for a move to another phone, until that is finished or cancelled.
+    MovingOut,
+    /// It has taken a whole parcel, and waits for the key that unlocks it.
+    Locked,
 }
 
 impl Node {
     /// What this phone is. Ask it before offering to create an identity.
     pub fn situation(&mut self) -> Result<Situation> {
         match self.home.keeper.moving() {
-            Moving::Left { .. } => return Ok(Situation::MovedOut),
+            Moving::Leaving { .. } => return Ok(Situation::MovingOut),
+            Moving::Left(_) | Moving::Finished { .. } => return Ok(Situation::MovedOut),
+            Moving::Locked { packed, .. } => {
+                let is_whole = Some(packed.parcel) == self.whole_parcel()?;
+                return Ok(if is_whole { Situation::Locked } else { Situation::MovingIn });
+            }
             Moving::Arriving(_) => return Ok(Situation::MovingIn),
             _ => {}
         }

@@ -1,6 +1,6 @@
 //! Moving a phone to another (R19), and a phone that is restored without its vault.
 
-use kinfold_core::memory::{Fault, MemoryDisk, Point};
+use kinfold_core::memory::{Fault, MemoryDisk, Point, Snapshot};
 use kinfold_core::*;
 
 use crate::world::*;
@@ -26,6 +26,7 @@ fn parcel(world: &mut World, old: usize) -> Result<Vec<Vec<u8>>> {
     (0..).map_while(|index| world.call(old, |node| node.parcel_page(index)).transpose()).collect()
 }
 
+/// Says whether the new phone now has the whole parcel.
 fn take(world: &mut World, new: usize, pages: &[Vec<u8>]) -> Result<bool> {
     let mut taken = Taken::More;
     for page in pages {
@@ -34,7 +35,7 @@ fn take(world: &mut World, new: usize, pages: &[Vec<u8>]) -> Result<bool> {
             taken = step(world, new, |node| node.move_in(page))?;
         }
     }
-    Ok(taken == Taken::Done)
+    Ok(taken == Taken::Whole)
 }
 
 fn leave(world: &mut World, old: usize, new: usize) -> Result<Vec<Vec<u8>>> {
@@ -48,8 +49,45 @@ fn finish(world: &mut World, old: usize, new: usize) -> Result<()> {
     if situation(world, new) != Situation::InUse {
         let pages = leave(world, old, new)?;
         assert!(take(world, new, &pages)?);
+        let key = erase(world, old, new)?;
+        unlock(world, new, &key)?;
     }
     Ok(())
+}
+
+/// Has the old phone erase its keys for the new one's receipt.
+fn erase(world: &mut World, old: usize, new: usize) -> Result<MoveKey> {
+    let receipt = world.call(new, Node::move_receipt)?;
+    step(world, old, |node| node.move_finish(&receipt))?;
+    world.call(old, |node| node.move_key())
+}
+
+fn unlock(world: &mut World, new: usize, key: &MoveKey) -> Result<()> {
+    step(world, new, |node| node.move_unlock(key))
+}
+
+fn cancel(world: &mut World, phone: usize) -> Result<bool> {
+    step(world, phone, Node::move_cancel)
+}
+
+/// A whole parcel goes to the new phone, and the old one stays frozen.
+fn copy(world: &mut World, old: usize, new: usize) -> Vec<Vec<u8>> {
+    let pages = leave(world, old, new).unwrap();
+    assert!(take(world, new, &pages).unwrap());
+    pages
+}
+
+fn put_back(world: &mut World, phone: usize, copy: &Snapshot) {
+    world.peers[phone].disk.restore_everything(copy);
+    world.restart(phone);
+}
+
+#[track_caller]
+fn refusal<T: std::fmt::Debug>(result: Result<T>) -> String {
+    match result {
+        Err(Error::Refused(why)) => why,
+        other => panic!("{other:?}"),
+    }
 }
 
 fn situation(world: &mut World, phone: usize) -> Situation {
@@ -152,23 +190,35 @@ fn no_copy_of_either_phone_signs_after_a_move() {
     let (old, new, twin) = (GUARDIANS[0], SPARE[0], SPARE[1]);
     let before = world.peers[old].disk.snapshot();
     let pages = leave(&mut world, old, new).unwrap();
-    let asked = world.peers[new].disk.snapshot();
+    let [frozen, asked] = [old, new].map(|phone| world.peers[phone].disk.snapshot());
     assert!(!take(&mut world, new, &pages[..1]).unwrap());
     let arriving = world.peers[new].disk.snapshot();
     assert!(take(&mut world, new, &pages).unwrap());
-    assert!(matches!(take(&mut world, new, &pages), Err(Error::Refused(_))));
-    assert_eq!(world.status(new).phase, Phase::Active);
+    let locked = world.peers[new].disk.snapshot();
+    let receipt = world.call(new, Node::move_receipt).unwrap();
+    let key = erase(&mut world, old, new).unwrap();
+    unlock(&mut world, new, &key).unwrap();
+    refusal(take(&mut world, new, &pages));
+    assert_eq!((world.status(new).phase, receipt.keeps_seats), (Phase::Active, true));
 
-    for (copy, takes) in [(before, false), (asked, true), (arriving, true)] {
-        world.peers[twin].disk.restore_everything(&copy);
-        world.restart(twin);
-        assert_eq!(take(&mut world, twin, &pages).is_ok(), takes);
+    for copy in [before, frozen] {
+        put_back(&mut world, twin, &copy);
+        refusal(step(&mut world, twin, |node| node.move_finish(&receipt)));
+        refusal(parcel(&mut world, twin));
         assert_eq!(world.status(twin).phase, Phase::SeatLost);
     }
-    // A copy of the phone that has left is as good as the original.
-    world.peers[twin].disk.restore_everything(&world.peers[old].disk.snapshot());
-    world.restart(twin);
-    assert_eq!(situation(&mut world, twin), Situation::MovedOut);
+    for (copy, pages) in [(asked, &pages[..]), (arriving, &pages), (locked, &[])] {
+        put_back(&mut world, twin, &copy);
+        take(&mut world, twin, pages).unwrap();
+        assert!(!world.call(twin, Node::move_receipt).unwrap().keeps_seats);
+        unlock(&mut world, twin, &key).unwrap();
+        assert_eq!(world.status(twin).phase, Phase::SeatLost);
+    }
+    // A copy of the phone that has finished is as good as the original.
+    let finished = world.peers[old].disk.snapshot();
+    put_back(&mut world, twin, &finished);
+    refusal(cancel(&mut world, twin));
+    assert_eq!(world.call(twin, |node| node.move_key()), Ok(key));
     assert_eq!(parcel(&mut world, twin).unwrap().len(), pages.len());
 }
 
@@ -221,7 +271,7 @@ fn wrong_phones_and_wrong_pages_are_refused_and_nothing_is_lost() {
     }
     assert!(matches!(world.call(new, Node::create_identity), Err(Error::Refused(_))));
     let request = world.call(new, Node::request_move).unwrap();
-    assert!(take(&mut world, new, &pages).unwrap());
+    finish(&mut world, OWNER, new).unwrap();
     assert!(matches!(world.call(new, |node| node.move_out(&request)), Err(Error::Refused(_))));
     assert_eq!(world.get(new, "photo", Scope::Latest).unwrap(), [bytes(3, 1_200_000)]);
 }
@@ -270,7 +320,7 @@ fn a_backup_from_amid_a_move_is_made_whole_before_anything_rests_on_it() {
         let pages = leave(&mut world, old, new).unwrap();
         assert!(!take(&mut world, new, &pages[..2]).unwrap());
         let backup = world.peers[new].disk.snapshot();
-        assert!(take(&mut world, new, &pages).unwrap());
+        finish(&mut world, old, new).unwrap();
         world.peers[new].disk.restore_data(&backup);
         world.restart(new);
         assert_eq!(world.status(new).phase, Phase::CatchingUp);
@@ -352,6 +402,8 @@ fn no_seat_that_is_accepted_after_the_request_blocks_the_move() {
     assert!(matches!(take(&mut world, new, &pages), Err(Error::Refused(_))));
     world.call(new, |node| node.resign(invitation.journal)).unwrap();
     assert!(take(&mut world, new, &pages).unwrap());
+    let key = erase(&mut world, GUARDIANS[0], new).unwrap();
+    unlock(&mut world, new, &key).unwrap();
     assert_eq!(world.status(new).phase, Phase::Active);
 }
 
@@ -378,14 +430,145 @@ fn a_restored_phone_names_its_last_identity_even_after_a_repair() {
 }
 
 #[test]
-#[should_panic(expected = "this phone has moved to another")]
-fn known_issue_a_move_to_a_phone_that_is_lost_strands_the_old_ones_saves() {
-    let mut world = World::new(1);
+fn a_move_to_a_phone_that_is_lost_is_cancelled_and_strands_no_save() {
+    for takes in [false, true] {
+        let (mut world, [lost, next, ..]) = (World::new(1), SPARE);
+        world.only(&[]);
+        let (save, key) = (world.put(OWNER, "note", b"pending"), world.peers[OWNER].key);
+        let pages = leave(&mut world, OWNER, lost).unwrap();
+        assert!(!takes || take(&mut world, lost, &pages).unwrap());
+        world.peers[lost].disk = MemoryDisk::default();
+        world.restart(lost);
+        for why in [
+            refusal(leave(&mut world, OWNER, next)),
+            refusal(world.get(OWNER, "note", Scope::Latest)),
+            refusal(world.call(OWNER, Node::request_move)),
+            refusal(world.call(OWNER, |node| node.move_key())),
+            refusal(take(&mut world, OWNER, &pages)),
+        ] {
+            assert!(why.contains("`move finish`") && why.contains("`move cancel`"), "{why}");
+        }
+        assert_eq!([true, false].map(|_| cancel(&mut world, OWNER).unwrap()), [true, false]);
+        assert_eq!((world.peers[OWNER].key, world.status(OWNER).phase), (key, Phase::Active));
+        finish(&mut world, OWNER, next).unwrap();
+        world.only(&[&GUARDIANS[..], &[next]].concat());
+        assert!(world.acked(next, save));
+    }
+}
+
+#[test]
+fn a_cancelled_parcel_and_its_receipt_are_of_no_use() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    let void = copy(&mut world, OWNER, new);
+    let receipt = world.call(new, Node::move_receipt).unwrap();
+    cancel(&mut world, OWNER).unwrap();
+    refusal(step(&mut world, OWNER, |node| node.move_finish(&receipt)));
+    world.put(OWNER, "note", b"after the cancel");
+
+    leave(&mut world, OWNER, new).unwrap();
+    assert!(refusal(erase(&mut world, OWNER, new)).contains("another parcel"));
+    let pages = copy(&mut world, OWNER, new);
+    let key = erase(&mut world, OWNER, new).unwrap();
+    assert!(take(&mut world, new, &void).unwrap());
+    assert!(refusal(unlock(&mut world, new, &key)).contains("another parcel"));
+    assert!(take(&mut world, new, &pages).unwrap());
+    for _ in 0..2 {
+        unlock(&mut world, new, &key).unwrap();
+    }
+    assert_eq!(world.get(new, "note", Scope::Latest).unwrap(), [b"after the cancel"]);
+}
+
+#[test]
+fn a_cancel_that_fails_at_any_sync_can_be_repeated() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
     world.only(&[]);
     world.put(OWNER, "note", b"pending");
-    leave(&mut world, OWNER, SPARE[0]).unwrap();
-    world.peers[SPARE[0]].disk = MemoryDisk::default();
-    world.restart(SPARE[0]);
-    finish(&mut world, OWNER, SPARE[1]).unwrap();
-    assert_eq!(world.get(SPARE[1], "note", Scope::Latest).unwrap(), [b"pending"]);
+    copy(&mut world, OWNER, new);
+    for (phone, ends) in [(OWNER, Situation::InUse), (new, Situation::New)] {
+        let before = world.peers[phone].disk.snapshot();
+        for (after, lands) in (0..3).flat_map(|after| [(after, false), (after, true)]) {
+            let (disk, error) = (world.peers[phone].disk.clone(), DiskError::Full);
+            disk.restore_blocks(&before);
+            world.restart(phone);
+            disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands }));
+            drop(cancel(&mut world, phone));
+            disk.set_fault(None);
+            world.restart(phone);
+            cancel(&mut world, phone).unwrap();
+            assert_eq!(situation(&mut world, phone), ends);
+            assert_eq!(has_seat(&disk, world.journal), phone == OWNER);
+        }
+    }
+    assert_eq!(world.get(OWNER, "note", Scope::Latest).unwrap(), [b"pending"]);
+}
+
+#[test]
+fn a_new_phone_that_loses_any_row_gives_no_receipt_and_takes_no_key() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    world.only(&[]);
+    world.put(OWNER, "note", b"pending");
+    let pages = copy(&mut world, OWNER, new);
+    let key = erase(&mut world, OWNER, new).unwrap();
+    let disk = world.peers[new].disk.clone();
+    for pick in 0..=disk.size().0 as u64 {
+        match pick {
+            0 => disk.wipe(),
+            _ => drop(disk.rot(pick)),
+        }
+        world.restart(new);
+        assert!(world.call(new, Node::move_receipt).is_err());
+        assert!(refusal(unlock(&mut world, new, &key)).contains("parcel again"));
+        assert_eq!(situation(&mut world, new), Situation::MovingIn);
+        assert!(take(&mut world, new, &pages).unwrap());
+    }
+    unlock(&mut world, new, &key).unwrap();
+    assert_eq!(world.get(new, "note", Scope::Latest).unwrap(), [b"pending"]);
+}
+
+#[test]
+fn a_new_phone_that_cancels_too_late_takes_the_parcel_again() {
+    let (mut world, [new, other, ..]) = (World::new(1), SPARE);
+    world.only(&[]);
+    world.put(OWNER, "note", b"pending");
+    copy(&mut world, OWNER, new);
+    let key = erase(&mut world, OWNER, new).unwrap();
+    refusal(cancel(&mut world, OWNER));
+    assert!(cancel(&mut world, new).unwrap());
+    // A parcel for a later request does not make it forget the first.
+    copy(&mut world, GUARDIANS[0], new);
+    let pages = parcel(&mut world, OWNER).unwrap();
+    assert!(take(&mut world, new, &pages).unwrap());
+    refusal(unlock(&mut world, other, &key));
+    unlock(&mut world, new, &key).unwrap();
+    assert_eq!(world.status(new).phase, Phase::Active);
+    assert_eq!(world.get(new, "note", Scope::Latest).unwrap(), [b"pending"]);
+}
+
+#[test]
+fn a_new_phone_that_was_put_back_starts_again_and_keeps_the_seats() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    copy(&mut world, OWNER, new);
+    let locked = world.peers[new].disk.snapshot();
+    put_back(&mut world, new, &locked);
+    assert!(!world.call(new, Node::move_receipt).unwrap().keeps_seats);
+    assert_eq!([OWNER, new].map(|phone| cancel(&mut world, phone)), [Ok(true), Ok(true)]);
+    finish(&mut world, OWNER, new).unwrap();
+    assert_eq!(world.status(new).phase, Phase::Active);
+}
+
+#[test]
+fn rot_that_a_frozen_phone_has_met_is_mended_after_a_cancel() {
+    let (mut world, old) = (World::new(1), GUARDIANS[0]);
+    world.put(OWNER, "note", b"safe");
+    world.run();
+    for pick in 0..world.peers[old].disk.size().0 as u64 {
+        world.only(&[]);
+        leave(&mut world, old, SPARE[0]).unwrap();
+        world.peers[old].disk.rot(pick);
+        assert!(parcel(&mut world, old).is_err());
+        cancel(&mut world, old).unwrap();
+        world.only(&[OWNER, old]);
+        world.assert_equal(&[OWNER, old]);
+        assert_eq!(world.status(old).phase, Phase::Active);
+    }
 }

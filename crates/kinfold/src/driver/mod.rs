@@ -82,8 +82,14 @@ struct Down {
 }
 
 impl Driver {
-    /// The node, or why it is down.
+    /// The node, or why it is down or frozen.
     pub fn node(&mut self) -> Result<&mut Node> {
+        let node = self.node_amid_move()?;
+        node.check_not_frozen().map(|()| node)
+    }
+
+    /// The node, also while it waits for the next step of a move.
+    pub fn node_amid_move(&mut self) -> Result<&mut Node> {
         match &mut self.node {
             Ok(live) => Ok(&mut live.node),
             Err(down) => Err(down.error.clone().into()),
@@ -118,7 +124,7 @@ impl Driver {
     /// Puts the signed list of relays among what a move carries.
     pub fn pack_list(&mut self) -> Result<()> {
         match self.settings.directory.newer_than(0) {
-            Some((_, list)) => self.node()?.pack(&list),
+            Some((_, list)) => self.node_amid_move()?.pack(&list),
             None => Ok(()),
         }
     }

@@ -1,9 +1,9 @@
 //! Identities, rosters, operations and recovery.
 
 use kinfold_core::{
-    Acceptance, Card, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId,
-    Operation, OperationId, OperationState, Pass, PeerKey, Question, RecoveryLink,
-    RecoveryProgress, Request, Role, Status, View,
+    Acceptance, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId, Operation,
+    OperationId, OperationState, Pass, PeerKey, Question, RecoveryLink, RecoveryProgress, Request,
+    Role, Status, View,
 };
 
 use super::{Phone, forward};
@@ -11,8 +11,6 @@ use crate::Result;
 
 impl Phone {
     forward! {
-        /// This phone's name and contact.
-        fn card() -> Card;
         /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
         fn create_identity() -> JournalId;
         /// Gives up a draft, or an identity in which this phone has no seat, and its data with it.

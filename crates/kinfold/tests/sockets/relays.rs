@@ -162,10 +162,11 @@ async fn all_relays_are_replaced_under_load_by_signed_lists() {
     let new = open("ann-2").await;
     ann.move_out(&new.request_move().await.unwrap()).await.unwrap();
     for index in 0.. {
-        if new.move_in(&ann.parcel_page(index).await.unwrap().unwrap()).await.unwrap() {
-            break;
-        }
+        let Some(page) = ann.parcel_page(index).await.unwrap() else { break };
+        assert!(!new.move_in(&page).await.unwrap());
     }
+    let key = ann.move_finish(&new.move_receipt().await.unwrap()).await.unwrap();
+    new.move_unlock(&key).await.unwrap();
     assert_eq!(new.relays().await.unwrap(), all[2..]);
 }
 

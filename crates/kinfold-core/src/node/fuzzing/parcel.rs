@@ -11,9 +11,9 @@ use super::targets::{FRAME_END, allow_refusal, for_each_scene, pick_scene, resta
 use crate::crypto::{DataKey, Rng};
 use crate::ids::encode;
 use crate::memory::MemoryDisk;
-use crate::node::home::binding::moving::seal_vault;
-use crate::node::mending::moving::Place;
-use crate::{MoveRequest, Node, Result, Situation, Taken, VaultContents};
+use crate::node::home::binding::Packed;
+use crate::node::mending::parcel::{Place, VERSION};
+use crate::{MoveKey, MoveRequest, Node, Result, Situation, Taken, VaultContents};
 
 const PAGES: u8 = 0;
 const PLAINTEXTS: u8 = 1;
@@ -24,8 +24,9 @@ pub const PARCEL: Target = Target {
     seeds: || for_each_scene(15, |scene| seeds(scene).unwrap_or_default()),
     run: |input| match pick_scene(input) {
         Some((scene, [PAGES, pages @ ..])) => {
-            if let Ok(whole) = parcel(scene) {
-                take_changed(scene, split(pages), &whole).expect("a page made the phone fail");
+            if let Ok((whole, key)) = parcel(scene) {
+                take_changed(scene, split(pages), &whole, &key)
+                    .expect("a page made the phone fail");
             }
         }
         Some((scene, [PLAINTEXTS, plain @ ..])) => {
@@ -41,7 +42,7 @@ fn seeds(scene: &Scene) -> Result<Vec<Vec<u8>>> {
     };
     let rows = scene.disk.rows().map(|(key, value)| (ByteBuf::from(key), ByteBuf::from(value)));
     let plain = vec![blob, encode(&(Vec::from_iter(rows), true))];
-    let inputs = [(PAGES, parcel(scene)?), (PLAINTEXTS, plain)];
+    let inputs = [(PAGES, parcel(scene)?.0), (PLAINTEXTS, plain)];
     Ok(inputs.map(|(kind, parts)| [vec![kind], parts.join(FRAME_END)].concat()).into())
 }
 
@@ -49,22 +50,28 @@ fn take_changed<'a>(
     scene: &Scene,
     pages: impl Iterator<Item = &'a [u8]>,
     whole: &[Vec<u8>],
+    key: &MoveKey,
 ) -> Result<()> {
     let [disk, sound] = [asking(scene)?.0, asking(scene)?.0];
     assert!(take(scene, &sound, whole.iter())?, "the true parcel is refused");
     assert!(take(scene, &disk, pages)? || take(scene, &disk, whole.iter())?, "the move is stuck");
     assert!(disk.snapshot().rows().eq(sound.snapshot().rows()), "other rows have arrived");
+    scene.open(&disk, false)?.move_unlock(key)?;
     assert_eq!(scene.open(&disk, false)?.situation()?, Situation::InUse);
     Ok(())
 }
 
 fn take_forged<'a>(scene: &Scene, mut plain: impl Iterator<Item = &'a [u8]>) -> Result<MemoryDisk> {
     let ((disk, request), rng) = (asking(scene)?, &mut Rng::new([0; 32]));
-    let (key, place) = (DataKey::generate(rng), |index| Place { reading: 0, index });
-    let vault = [&encode(&key), plain.next().unwrap_or_default()].concat();
-    let mut pages = vec![place(0).page(&encode(&seal_vault(request, &vault, rng)?))];
-    pages.extend(plain.zip(1..).map(|(batch, index)| place(index).encrypted_page(&key, batch)));
-    take(scene, &disk, pages.iter()).map(|_| disk)
+    let (key, place) = (MoveKey(DataKey::generate(rng)), |index| Place { reading: 0, index });
+    let vault = plain.next().unwrap_or_default();
+    let (version, contents) = postcard::take_from_bytes(vault).unwrap_or_default();
+    let packed = Packed::new(version, contents, &key, rng);
+    let mut pages = vec![place(0).page(VERSION, &encode(&packed.seal(request, rng)?))];
+    let page = |(batch, index)| place(index).encrypted_page(VERSION, &packed.key, batch);
+    pages.extend(plain.zip(1..).map(page));
+    take(scene, &disk, pages.iter())?;
+    allow_refusal(scene.open(&disk, false)?.move_unlock(&key)).map(|_| disk)
 }
 
 /// A new phone that has made its request. It is the same each time.
@@ -75,15 +82,19 @@ fn asking(scene: &Scene) -> Result<(MemoryDisk, MoveRequest)> {
     node.close().map(|()| (disk, request))
 }
 
-/// The pages with which the scene's phone moves to that one.
-fn parcel(scene: &Scene) -> Result<Vec<Vec<u8>>> {
-    let disk = scene.disk.to_disk();
-    scene.open(&disk, false)?.move_out(&asking(scene)?.1)?;
-    let mut node = scene.open(&disk, false)?;
-    (0..).map_while(|index| node.parcel_page(index).transpose()).collect()
+/// The pages with which the scene's phone moves to that one, and the key that unlocks them.
+fn parcel(scene: &Scene) -> Result<(Vec<Vec<u8>>, MoveKey)> {
+    let (old, (new, request)) = (scene.disk.to_disk(), asking(scene)?);
+    scene.open(&old, false)?.move_out(&request)?;
+    let mut node = scene.open(&old, false)?;
+    let pages = (0..).map_while(|index| node.parcel_page(index).transpose());
+    let pages = pages.collect::<Result<Vec<_>>>()?;
+    take(scene, &new, pages.iter())?;
+    node.move_finish(&scene.open(&new, false)?.move_receipt()?)?;
+    Ok((pages, scene.open(&old, false)?.move_key()?))
 }
 
-/// Gives each page, also after one is refused. Says whether the move is done.
+/// Gives each page, also after one is refused. Says whether the parcel is whole.
 fn take(scene: &Scene, disk: &MemoryDisk, pages: impl Iterator<Item: AsRef<[u8]>>) -> Result<bool> {
     let give = |node: &mut Node, page: &[u8]| allow_refusal(node.move_in(page));
     let mut node = scene.open(disk, false)?;
@@ -93,7 +104,7 @@ fn take(scene: &Scene, disk: &MemoryDisk, pages: impl Iterator<Item: AsRef<[u8]>
             node = scene.open(disk, false)?;
             taken = give(&mut node, page.as_ref())?;
         }
-        if taken == Some(Taken::Done) {
+        if taken == Some(Taken::Whole) {
             return Ok(true);
         }
         node.flush()?;

@@ -17,7 +17,7 @@ use zeroize::{Zeroize, Zeroizing};
 
 use self::eras::Reached;
 pub(in crate::node) use self::landmarks::Landmarks;
-pub(in crate::node) use self::moving::{Asking, Moving, Opened};
+pub(in crate::node) use self::moving::{Asking, Moving, Packed};
 use super::record::{Grounds, Own, Record};
 use super::seal_keys::Given;
 use crate::clock::Clock;
@@ -227,6 +227,7 @@ impl Keeper {
         }
         let copied = keeper.unbound.moving.take_is_copy() || copied;
         if copied {
+            keeper = keeper.thawed()?;
             keeper.begin_search();
         }
         Ok((keeper, copied))

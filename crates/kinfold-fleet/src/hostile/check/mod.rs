@@ -2,6 +2,7 @@
 //! that a phone tells its user.
 
 mod bounded;
+pub(super) mod copies_first;
 mod durable;
 mod forward;
 mod health;

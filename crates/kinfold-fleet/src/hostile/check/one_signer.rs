@@ -14,13 +14,16 @@ use crate::hostile::trial::Stage;
 use crate::hostile::truth;
 use crate::sim::HostId;
 
+const TWO_PHONES: &str = "promise 3: two phones have one seat";
+
 /// Watches the spare hosts, which play the phones that moves have left behind.
 #[derive(Default)]
 pub(in crate::hostile) struct OneSigner {
     /// The spares that have been switched on.
     pub(in crate::hostile) spares: BTreeSet<HostId>,
-    /// The one that a move is on its way to. Its person takes it over before it is opened with keys.
-    pub(in crate::hostile) heir: Option<HostId>,
+    /// The one that a move is on its way to, and the old phone once it is told to cancel. Its person
+    /// takes it over before it is opened with keys.
+    pub(in crate::hostile) heirs: BTreeSet<HostId>,
     /// Whose disks held what, at each step until their keys were sealed.
     rightful: Vec<(HostId, Snapshot)>,
 }
@@ -38,9 +41,7 @@ impl OneSigner {
         journal: JournalId,
         durable: &Durable,
     ) -> Result<()> {
-        let has_none = |phase| matches!(phase, Phase::SeatLost | Phase::Removed | Phase::Deleted);
-        let has_seat = truth::status(disk, journal).is_some_and(|it| !has_none(it.phase));
-        ensure!(!has_seat || self.heir == Some(spare), "promise 3: two phones have one seat");
+        ensure!(!has_seat(disk, journal) || self.heirs.contains(&spare), TWO_PHONES);
         let mut new = truth::holdings(disk, journal, 0).facts;
         new.retain(|fact| !durable.was_held(*fact));
         for (_, disk) in self.rightful.iter().rev() {
@@ -49,6 +50,12 @@ impl OneSigner {
             }
         }
         ensure!(new.is_empty(), "promise 3: a phone that was left behind has signed {new:?}");
+        Ok(())
+    }
+
+    /// The two phones of a move never both have the seat, heirs or not.
+    pub(in crate::hostile) fn amid_move(disks: [&Snapshot; 2], journal: JournalId) -> Result<()> {
+        ensure!(!disks.iter().all(|disk| has_seat(&disk.to_disk(), journal)), TWO_PHONES);
         Ok(())
     }
 
@@ -69,4 +76,9 @@ impl OneSigner {
         ensure!(!matches!(saved, Some(Ok(_))), "promise 3: a phone that was left behind saves");
         Ok(())
     }
+}
+
+fn has_seat(disk: &MemoryDisk, journal: JournalId) -> bool {
+    let has_none = |phase| matches!(phase, Phase::SeatLost | Phase::Removed | Phase::Deleted);
+    truth::status(disk, journal).is_some_and(|it| !has_none(it.phase))
 }

@@ -1,17 +1,20 @@
 //! The vault's part in a move (R19). Each step replaces the whole vault in one write, so the keys
 //! are never usable in two.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
-use super::{Keeper, Unbound, VAULT_VERSION};
+use super::{Bound, Keeper, Unbound, VAULT_VERSION};
 use crate::crypto::{DataKey, Erased, Rng, Sealed, SigningSecret};
-use crate::ids::encode;
-use crate::{Error, MoveRequest, Result, Time};
+use crate::ids::{decode, encode};
+use crate::{Contact, Error, Hash, JournalId, MoveKey, MoveReceipt, MoveRequest, Result, Time};
 
-const CONTEXT: &[u8] = b"kinfold 1 move";
+const CONTEXT: &[u8] = b"kinfold 2 move";
 const WITHDRAWN_MAX: usize = 8;
 
-/// How far this vault has come in a move.
+/// How far this vault has come in a move. Earlier releases stored the first five variants.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::node) enum Moving {
     #[default]
@@ -22,8 +25,15 @@ pub(in crate::node) enum Moving {
     Arriving(Asking),
     /// It holds another phone's keys, which came for this request.
     Arrived { request: MoveRequest, is_copy: bool },
-    /// Its keys are sealed to another phone. The store waits to be read out, under `key`.
-    Left { to: MoveRequest, key: DataKey, vault: Sealed },
+    /// An earlier release has sealed its keys to another phone, with no lock.
+    Left(Gone),
+    /// It is frozen. Its keys are in `packed`, and it may still take them back.
+    Leaving { to: MoveRequest, packed: Packed, unlock: MoveKey },
+    /// It has erased its keys, so `unlock` may be shown.
+    Finished { gone: Gone, unlock: MoveKey },
+    /// It has taken a whole parcel, and waits for the key that unlocks it. That parcel `answers`
+    /// the `open` request or an earlier one.
+    Locked { open: Asking, answers: Asking, packed: Packed },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,23 +43,47 @@ pub(in crate::node) struct Asking {
     is_copy: bool,
 }
 
-/// The first page of a parcel, opened.
-pub(in crate::node) struct Opened {
+/// The old phone's vault, locked. The first page of a parcel is this, sealed to the request.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::node) struct Packed {
+    /// Encrypts the other pages.
     pub key: DataKey,
-    /// The version of the vault's contents in `blob`.
+    /// The hash of the key that unlocks it. It names this parcel, and is its receipt.
+    pub parcel: Hash,
+    /// Where each journal is kept, since the new phone's app may list other relays.
+    mailboxes: BTreeMap<JournalId, Vec<Contact>>,
+    /// The version of the vault's contents in `locked`.
     version: u32,
-    blob: Erased,
+    locked: ByteBuf,
+}
+
+/// What a phone keeps of its parcel once it can no longer open that.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::node) struct Gone {
+    pub to: MoveRequest,
+    /// Encrypts the other pages.
+    pub key: DataKey,
+    pub vault: Sealed,
 }
 
 impl Moving {
     /// Whether the store is not this vault's, so that only the move may touch it.
     pub fn is_frozen(&self) -> bool {
-        matches!(self, Self::Arriving(_) | Self::Left { .. })
+        !matches!(self, Self::No | Self::Asked(_) | Self::Arrived { .. })
     }
 
     pub fn asking(&self) -> Option<&Asking> {
         match self {
-            Self::Asked(asking) | Self::Arriving(asking) => Some(asking),
+            Self::Asked(open) | Self::Arriving(open) | Self::Locked { open, .. } => Some(open),
+            _ => None,
+        }
+    }
+
+    /// The request for which this phone has moved out.
+    pub fn destination(&self) -> Option<MoveRequest> {
+        match self {
+            Self::Leaving { to, .. } => Some(*to),
+            Self::Left(gone) | Self::Finished { gone, .. } => Some(gone.to),
             _ => None,
         }
     }
@@ -70,28 +104,46 @@ impl Moving {
 }
 
 impl Asking {
+    pub fn receipt(&self, packed: &Packed) -> MoveReceipt {
+        MoveReceipt { parcel: packed.parcel, keeps_seats: !self.is_copy }
+    }
+
     fn request(&self) -> MoveRequest {
         MoveRequest(self.secret.seal_key())
     }
+}
 
-    fn open(&self, vault: &Sealed) -> Result<Opened> {
-        let other = || Error::Invalid("this parcel is for another phone, or is damaged".into());
-        let plain = self.secret.open(CONTEXT, vault).ok_or_else(other)?;
-        match postcard::take_from_bytes::<(DataKey, u32)>(&plain) {
-            Ok(((key, version @ 3..=VAULT_VERSION), blob)) => {
-                Ok(Opened { key, version, blob: Erased(blob.to_vec()) })
-            }
-            _ => Err(Error::Invalid("the old phone has a newer Kinfold: update this one".into())),
-        }
+impl MoveKey {
+    /// The name of the one parcel that this key unlocks.
+    pub(in crate::node) fn parcel(&self) -> Hash {
+        Hash::of("kinfold 1 parcel", &self.0)
     }
 }
 
-/// What [`Asking::open`] opens.
-pub(in crate::node) fn seal_vault(to: MoveRequest, plain: &[u8], rng: &mut Rng) -> Result<Sealed> {
-    let unusable = || Error::Invalid("this move request has an unusable key".into());
-    to.0.seal(rng, CONTEXT, plain).ok_or_else(unusable)
+impl Packed {
+    /// Locks `contents`, which are a vault's of `version`.
+    pub fn new(version: u32, contents: &[u8], unlock: &MoveKey, rng: &mut Rng) -> Self {
+        Self {
+            key: DataKey::generate(rng),
+            parcel: unlock.parcel(),
+            mailboxes: BTreeMap::new(),
+            version,
+            locked: unlock.0.encrypt(CONTEXT, contents).into(),
+        }
+    }
+
+    pub fn seal(&self, to: MoveRequest, rng: &mut Rng) -> Result<Sealed> {
+        let unusable = || Error::Invalid("this move request has an unusable key".into());
+        to.0.seal(rng, CONTEXT, &Erased(encode(self)).0).ok_or_else(unusable)
+    }
+
+    fn unlock(&self, key: &MoveKey) -> Result<(Unbound, Bound)> {
+        let contents = key.0.decrypt(CONTEXT, &self.locked).map(Erased).ok_or_else(malformed)?;
+        super::read_contents(self.version, &contents.0).ok_or_else(malformed)
+    }
 }
 
+/// The old phone's steps.
 impl Keeper {
     pub fn moving(&self) -> &Moving {
         &self.unbound.moving
@@ -102,8 +154,48 @@ impl Keeper {
         self.is_spent
     }
 
+    /// Locks all that the vault holds with a fresh key, and keeps nothing else. Commit first.
+    pub fn freeze(
+        &mut self,
+        to: MoveRequest,
+        mailboxes: BTreeMap<JournalId, Vec<Contact>>,
+        rng: &mut Rng,
+    ) -> Result<()> {
+        let unlock = MoveKey(DataKey::generate(rng));
+        let contents = self.blob(&self.unbound);
+        let packed = Packed { mailboxes, ..Packed::new(VAULT_VERSION, &contents.0, &unlock, rng) };
+        packed.seal(to, rng)?;
+        self.blank(Moving::Leaving { to, packed, unlock }, Vec::new(), rng)
+    }
+
+    /// Keeps a frozen vault only as it is sealed to the new phone, which erases this phone's keys.
+    pub fn finish(&mut self, rng: &mut Rng) -> Result<()> {
+        let Moving::Leaving { to, packed, unlock } = self.moving().clone() else { return Ok(()) };
+        let gone = Gone { to, vault: packed.seal(to, rng)?, key: packed.key };
+        self.blank(Moving::Finished { gone, unlock }, Vec::new(), rng)
+    }
+
+    /// Makes a frozen vault what it was before, which erases the key that unlocks its parcel.
+    pub fn thaw(&mut self) -> Result<()> {
+        let Moving::Leaving { packed, unlock, .. } = self.moving() else { return Ok(()) };
+        let (unbound, bound) = packed.unlock(unlock)?;
+        self.replace(unbound, &bound)
+    }
+
+    /// The same for a copy, whose original may have cancelled and gone on. Nothing is stored, so
+    /// that the key goes in the write that takes the seats.
+    pub(super) fn thawed(self) -> Result<Self> {
+        let Moving::Leaving { packed, unlock, .. } = self.moving() else { return Ok(self) };
+        let (unbound, bound) = packed.unlock(unlock)?;
+        let stored = encode(&bound);
+        Ok(Self::with(self.vault, unbound, bound, stored))
+    }
+}
+
+/// The new phone's steps.
+impl Keeper {
     /// The open request, or else a new one. A request from before the vault was put back would cost
-    /// every seat, so it is not handed out again.
+    /// every seat, so it is not handed out again unless a parcel has come for it.
     pub fn ask(&mut self, rng: &mut Rng) -> MoveRequest {
         if matches!(self.moving(), Moving::Asked(asking) if asking.is_copy) {
             self.withdraw_request();
@@ -119,23 +211,30 @@ impl Keeper {
 
     /// Gives up the open request, and says whether there was one. Its parcel still opens.
     pub fn withdraw_request(&mut self) -> bool {
-        let Moving::Asked(asking) = &self.unbound.moving else { return false };
-        self.unbound.withdrawn.truncate(WITHDRAWN_MAX - 1);
-        self.unbound.withdrawn.insert(0, asking.clone());
+        let Moving::Asked(_) = self.moving() else { return false };
+        self.unbound.withdrawn = self.requests_but(None);
         (self.unbound.moving, self.unbound_changed) = (Moving::No, true);
         true
     }
 
     /// Opens the first page of a parcel, and returns the request that it answers too.
-    pub fn open_parcel(&self, vault: &Sealed) -> Result<(Asking, Opened)> {
-        let mut result = Err(Error::Refused(match self.moving() {
-            Moving::Arrived { .. } => "this phone has moved in already".into(),
-            _ => "this phone has not asked for a move".into(),
-        }));
-        for asking in self.unbound.withdrawn.iter().chain(self.moving().asking()) {
-            result = result.or_else(|_| Ok((asking.clone(), asking.open(vault)?)));
+    pub fn open_parcel(&self, vault: &Sealed) -> Result<(Asking, Packed)> {
+        let (asking, plain) = self.unseal(CONTEXT, vault)?;
+        let packed: Packed = decode(&plain.0).ok_or_else(malformed)?;
+        check_version(packed.version).map(|()| (asking, packed))
+    }
+
+    /// Opens what was sealed to any request that this vault remembers.
+    pub fn unseal(&self, context: &[u8], sealed: &Sealed) -> Result<(Asking, Erased)> {
+        let mut all = self.moving().asking().into_iter().chain(&self.unbound.withdrawn).peekable();
+        if all.peek().is_none() {
+            return Err(Error::Refused(match self.moving() {
+                Moving::Arrived { .. } => "this phone has moved in already".into(),
+                _ => "this phone has not asked for a move".into(),
+            }));
         }
-        result
+        all.find_map(|it| Some((it.clone(), Erased(it.secret.open(context, sealed)?.to_vec()))))
+            .ok_or_else(|| Error::Invalid("this parcel is for another phone, or is damaged".into()))
     }
 
     /// Whether this vault has made `request`.
@@ -145,43 +244,100 @@ impl Keeper {
     }
 
     pub(super) fn note_requests_copied(&mut self) {
-        if let Moving::Asked(asking) | Moving::Arriving(asking) = &mut self.unbound.moving {
-            asking.is_copy = true;
+        match &mut self.unbound.moving {
+            Moving::Asked(open) | Moving::Arriving(open) => open.is_copy = true,
+            Moving::Locked { open, answers, .. } => (open.is_copy, answers.is_copy) = (true, true),
+            _ => {}
         }
         self.unbound.withdrawn.iter_mut().for_each(|asking| asking.is_copy = true);
     }
 
-    /// Seals all that the vault holds to the other phone, and keeps nothing else. Commit first.
-    pub fn leave(&mut self, to: MoveRequest, rng: &mut Rng) -> Result<()> {
-        let key = DataKey::generate(rng);
-        let plain = self.blob(&(&key, VAULT_VERSION, &self.unbound));
-        let vault = seal_vault(to, &plain.0, rng)?;
-        self.blank(Moving::Left { to, key, vault }, rng)
+    /// Makes way for a parcel that `answers` a request. Once that is whole, give its `packed` vault.
+    pub fn receive(
+        &mut self,
+        answers: Asking,
+        packed: Option<Packed>,
+        rng: &mut Rng,
+    ) -> Result<()> {
+        let open = self.moving().asking().unwrap_or(&answers).clone();
+        match packed {
+            Some(packed) => self.keep_requests(Moving::Locked { open, answers, packed }, rng),
+            None => self.keep_requests(Moving::Arriving(open), rng),
+        }
     }
 
-    pub fn begin_arrival(&mut self, asking: Asking, rng: &mut Rng) -> Result<()> {
-        self.blank(Moving::Arriving(asking), rng)
+    /// Keeps nothing but `moving`, and the secrets of its other requests. An old phone may have
+    /// erased its keys for any of them.
+    pub fn keep_requests(&mut self, moving: Moving, rng: &mut Rng) -> Result<()> {
+        let others = self.requests_but(moving.request());
+        self.blank(moving, others, rng)
+    }
+
+    /// Takes the keys of a locked vault into use.
+    pub fn unlock(&mut self, key: &MoveKey, now: Time) -> Result<()> {
+        let Moving::Locked { answers, packed, .. } = self.moving().clone() else { return Ok(()) };
+        let (unbound, mut bound) = packed.unlock(key)?;
+        for (id, mailboxes) in packed.mailboxes {
+            bound.records.entry(id).and_modify(|record| record.mailboxes = mailboxes);
+        }
+        self.arrive(&answers, unbound, &bound, now)
+    }
+
+    /// The same for the `contents` of a vault that came with no lock.
+    pub fn take_contents(
+        &mut self,
+        asking: &Asking,
+        (version, contents): (u32, &[u8]),
+        now: Time,
+    ) -> Result<()> {
+        let (unbound, bound) = super::read_contents(version, contents).ok_or_else(malformed)?;
+        self.arrive(asking, unbound, &bound, now)
     }
 
     /// Takes the other phone's vault for its own, which erases the secret that opened it.
-    pub fn arrive(&mut self, asking: &Asking, opened: &Opened, now: Time) -> Result<()> {
-        let malformed = || Error::Invalid("this parcel is malformed".into());
-        let (mut unbound, bound) =
-            super::read_contents(opened.version, &opened.blob.0).ok_or_else(malformed)?;
-        unbound.moving = Moving::Arrived { request: asking.request(), is_copy: asking.is_copy };
-        unbound.withdrawn.clear();
-        unbound.clock = unbound.clock.map(|clock| clock.carried_to(now));
-        self.replace(unbound, encode(&bound))
+    fn arrive(
+        &mut self,
+        asking: &Asking,
+        mut old: Unbound,
+        bound: &Bound,
+        now: Time,
+    ) -> Result<()> {
+        old.moving = Moving::Arrived { request: asking.request(), is_copy: asking.is_copy };
+        old.withdrawn.clear();
+        old.clock = old.clock.map(|clock| clock.carried_to(now));
+        self.replace(old, bound)
     }
 
-    fn blank(&mut self, moving: Moving, rng: &mut Rng) -> Result<()> {
-        self.replace(Unbound { moving, ..Unbound::new(rng) }, encode(&super::Bound::default()))
+    /// The secrets of its last requests, newest first.
+    fn requests_but(&self, except: Option<MoveRequest>) -> Vec<Asking> {
+        let all = self.moving().asking().into_iter().chain(&self.unbound.withdrawn);
+        all.filter(|it| Some(it.request()) != except).take(WITHDRAWN_MAX).cloned().collect()
     }
 
-    fn replace(&mut self, unbound: Unbound, stored: Vec<u8>) -> Result<()> {
-        (self.unbound, self.stored, self.is_spent) = (unbound, stored, true);
+    fn blank(&mut self, moving: Moving, withdrawn: Vec<Asking>, rng: &mut Rng) -> Result<()> {
+        self.replace(Unbound { moving, withdrawn, ..Unbound::new(rng) }, &Bound::default())
+    }
+
+    fn replace(&mut self, unbound: Unbound, bound: &Bound) -> Result<()> {
+        (self.unbound, self.stored, self.is_spent) = (unbound, encode(bound), true);
         // Twice, because a vault may keep its last blob in case the next is torn.
         self.store_vault()?;
         self.store_vault()
     }
+}
+
+/// Fails unless this release reads vault contents of `version`.
+pub(in crate::node) fn check_version(version: u32) -> Result<()> {
+    match version {
+        3..=VAULT_VERSION => Ok(()),
+        _ => Err(newer()),
+    }
+}
+
+pub(in crate::node) fn newer() -> Error {
+    Error::Invalid("the old phone has a newer Kinfold: update this one".into())
+}
+
+fn malformed() -> Error {
+    Error::Invalid("this parcel is malformed".into())
 }
