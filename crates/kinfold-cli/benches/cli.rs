@@ -3,6 +3,9 @@
 //! `cargo bench -p kinfold-cli` prints medians in milliseconds. Each program figure is a whole
 //! process, from spawn to exit. All three columns read and write the same files, with real fsyncs.
 
+#[path = "../../kinfold/benches/size/mod.rs"]
+mod size;
+
 use std::error::Error;
 use std::fs::{self, File};
 use std::path::Path;
@@ -13,15 +16,20 @@ use kinfold::{Key, Phone, PhoneOptions, Scope};
 use kinfold_cli::cluster::{Cluster, Lifetime};
 use tokio::runtime::Runtime;
 
+use self::size::size;
+
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kinfold");
 /// Each value's name, length and number of runs. Together they fit in one journal's quota.
-const VALUES: [(&str, usize, usize); 3] =
-    [("256 B", 256, 101), ("1 MiB", 1 << 20, 11), ("32 MiB", 32 << 20, 5)];
-const FOLDER_FILES: usize = 5000;
+const VALUES: [(&str, usize, usize); 3] = [
+    ("256 B", 256, size(101, 1)),
+    ("1 MiB", 1 << 20, size(11, 1)),
+    ("32 MiB", 32 << 20, size(5, 1)),
+];
+const FOLDER_FILES: usize = size(5000, 50);
 const FOLDER_FILE_BYTES: usize = 2000;
-const FOLDER_RUNS: usize = 5;
+const FOLDER_RUNS: usize = size(5, 1);
 
 /// One way to reach a phone.
 trait Way {

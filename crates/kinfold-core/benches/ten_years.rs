@@ -8,6 +8,8 @@
 
 #[path = "../tests/node/life.rs"]
 mod life;
+#[path = "../../kinfold/benches/size/mod.rs"]
+mod size;
 #[allow(dead_code)]
 #[path = "../tests/node/world.rs"]
 mod world;
@@ -15,12 +17,13 @@ mod world;
 use kinfold_core::limits::Limits;
 
 use self::life::{Costs, Figures, Life, Workload};
+use self::size::size;
 
 fn main() {
     let mut numbers = std::env::args().filter_map(|argument| argument.parse().ok());
-    let years = numbers.next().unwrap_or(10);
+    let years = numbers.next().unwrap_or(size(10, 1));
     let workload = Workload {
-        live_bytes: 50_000_000,
+        live_bytes: size(50_000_000, 5_000_000),
         large_bytes: 1_000_000,
         small_bytes: 500,
         saves_a_wake: 10,
@@ -30,7 +33,7 @@ fn main() {
     };
     let (mut life, mut young) = (Life::new(workload), Life::new(workload));
     for year in 1..=years {
-        for _ in 0..365 {
+        for _ in 0..size(365, 45) {
             life.live_a_day();
             if year == years {
                 young.live_a_day();

@@ -5,6 +5,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod size;
+
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -15,6 +17,8 @@ use kinfold::store::FileDepot;
 use kinfold_core::crypto::Rng;
 use kinfold_core::{Bin, Depot, Hash, JournalId, Store};
 use tempfile::tempdir;
+
+use self::size::size;
 
 /// A backlog of three days.
 const BACKLOG_RUNS: u64 = 180;
@@ -45,7 +49,7 @@ fn main() {
 /// A week of a few journals, so that every rewrite and all cleaning count. A day has 60 saves, and
 /// four wakes of each of five guardians. Each save and each receipt is a commit of its own.
 fn trickle() {
-    const JOURNALS: u64 = 1_000;
+    const JOURNALS: u64 = size(1_000, 10);
     let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([0; 32]));
     let depot = open(dir.path());
     (0..JOURNALS).for_each(|journal| found(&*depot, journal, 0, rng));
@@ -77,8 +81,8 @@ fn trickle() {
 
 /// Saves all over 200,000 journals, each with five receipts.
 fn many() {
-    const JOURNALS: u64 = 200_000;
-    const SAVES: u64 = 100_000;
+    const JOURNALS: u64 = size(200_000, 1_000);
+    const SAVES: u64 = size(100_000, 500);
     let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([0; 32]));
     let depot = open(dir.path());
     (0..JOURNALS).for_each(|journal| found(&*depot, journal, 1, rng));
@@ -115,7 +119,7 @@ fn many() {
 }
 
 fn cold() {
-    const JOURNALS: u64 = 12_000;
+    const JOURNALS: u64 = size(12_000, 50);
     let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([0; 32]));
     let depot = open(dir.path());
     (0..JOURNALS).for_each(|journal| found(&*depot, journal, BACKLOG_RUNS, rng));
@@ -126,7 +130,7 @@ fn cold() {
 /// Three days' saves in a mailbox for each journal, or else in an inbox for each of the journal's five
 /// guardians and two other devices. Then each guardian of 30 journals reads its backlog, cold.
 fn inbox(fans_out: bool) {
-    const BANDS: u64 = 40;
+    const BANDS: u64 = size(40, 2);
     const JOURNALS: u64 = BANDS * 30;
     let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([0; 32]));
     let name = if fans_out { "inboxes" } else { "mailboxes" };

@@ -2,6 +2,8 @@
 //!
 //! `cargo bench -p kinfold --bench disk [-- large]`. The files go in `TMPDIR`, which must be on a real disk.
 
+mod size;
+
 use std::error::Error;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -14,6 +16,8 @@ use kinfold::vault::FileVault;
 use kinfold::{Store, Vault};
 use rustix::time::{ClockId, clock_gettime};
 use tempfile::tempdir;
+
+use self::size::size;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -67,7 +71,7 @@ fn phone() -> Result {
 
 /// A guardian's 1.5 GB in runs of one fact each, which is the most rows that it can have.
 fn large() -> Result {
-    const ROWS: u64 = 3_350_000;
+    const ROWS: u64 = size(3_350_000, 30_000);
     let dir = tempdir()?;
     let open = || FileStore::open(dir.path(), PHONE_CACHE_BYTES);
     let print_size = |rows: u64| -> Result {
@@ -93,7 +97,7 @@ fn large() -> Result {
     drop(store);
     print_size(ROWS)?;
     let tree = fs::File::options().write(true).open(dir.path().join("store-tree"))?;
-    tree.write_all_at(&[0; 8192], 1_000_000_000)?;
+    tree.write_all_at(&[0; 8192], size(1_000_000_000, 9_000_000))?;
     measure("large: scrub up to some damage", 1, |_| {
         Ok(open()?.visit(&[], &[u8::MAX], &mut |_, _| true).err().map(drop).ok_or("no damage")?)
     })?;
@@ -157,6 +161,7 @@ fn disk_bytes(dir: &Path) -> Result<u64> {
 
 /// Prints the mean time of a round, and the part of it that this thread spent on a core.
 fn measure(name: &str, rounds: u64, round: impl FnMut(u64) -> Result) -> Result {
+    let rounds = size(rounds, rounds.min(2));
     let cpu_s = || {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         time.tv_sec as f64 + time.tv_nsec as f64 / 1e9

@@ -10,11 +10,12 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, connect, found};
 use crate::process::{Process, Usage};
+use crate::size::size;
 use crate::{median, wake};
 
 const VALUE_BYTES: usize = 64;
 const BATCH_FACTS: u64 = 1000;
-const IDLE_WAKES: usize = 101;
+const IDLE_WAKES: usize = size(101, 3);
 
 /// Facts and epochs are in all, and contexts are for each friend.
 #[derive(Clone, Copy, Debug)]
@@ -24,8 +25,9 @@ struct History {
     contexts: u64,
 }
 
-const SHORT: History = History { facts: 50_000, epochs: 10, contexts: 10 };
-const LONG: History = History { facts: 5_000_000, epochs: 1000, contexts: 1000 };
+const SHORT: History = History { facts: size(50_000, 100), epochs: size(10, 1), contexts: 10 };
+const LONG: History =
+    History { facts: size(5_000_000, 3000), epochs: size(1000, 4), contexts: 1000 };
 
 pub async fn run(friends: u64) {
     let clusters = [build(friends, SHORT).await, build(friends, LONG).await];

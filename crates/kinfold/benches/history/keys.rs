@@ -10,13 +10,15 @@ use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
 use kinfold_core::{Config, Key, Node, Scope, Time};
 
+use crate::size::size;
+
 const CONTEXTS: [&str; 3] = ["", "photos", "a context with a longer name"];
 const LIST_KEYS: usize = 100;
 
 type Model = BTreeMap<Key, Vec<u8>>;
 
 pub fn run() {
-    for facts in [200, 200_000] {
+    for facts in [200, size(200_000, 1000)] {
         println!("after {facts} saves, microseconds for each");
         measure(facts);
     }
@@ -83,7 +85,7 @@ fn measure(facts: usize) {
 }
 
 fn time(what: &str, rounds: usize, each: usize, round: impl FnMut(usize)) {
-    let start = Instant::now();
+    let (rounds, start) = (size(rounds, rounds.min(20)), Instant::now());
     (0..rounds).for_each(round);
     println!("  {what:<24}{:>9.1}", start.elapsed().as_secs_f64() * 1e6 / (rounds * each) as f64);
 }

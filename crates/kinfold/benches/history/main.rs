@@ -11,6 +11,8 @@ mod cluster;
 mod guardian;
 mod keys;
 mod process;
+#[path = "../size/mod.rs"]
+mod size;
 
 use std::time::Duration;
 
@@ -18,17 +20,21 @@ use kinfold::crypto::Rng;
 use kinfold::{Key, Phone, SyncReport};
 use tokio::runtime::Builder;
 
+use self::size::size;
+
+const FACTS: usize = size(100_000, 3000);
+
 fn main() {
     let arguments: Vec<_> = std::env::args().skip(1).filter(|word| word != "--bench").collect();
     let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
     let pool = || Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
     match arguments[..] {
-        [] | ["catch-up"] => pool().block_on(catch_up::run(100_000, 2000, random_key)),
+        [] | ["catch-up"] => pool().block_on(catch_up::run(FACTS, 2000, random_key)),
         ["catch-up", facts] => {
             pool().block_on(catch_up::run(facts.parse().unwrap(), 2000, random_key))
         }
-        ["uneven"] => pool().block_on(catch_up::run(100_000, 2000, keys::uneven_key)),
-        ["single-saves"] => pool().block_on(catch_up::run(20_000, 1, random_key)),
+        ["uneven"] => pool().block_on(catch_up::run(FACTS, 2000, keys::uneven_key)),
+        ["single-saves"] => pool().block_on(catch_up::run(size(20_000, 50), 1, random_key)),
         ["keys"] => keys::run(),
         ["guardian", friends] => pool().block_on(guardian::run(friends.parse().unwrap())),
         [process::COMMAND, home, relay] => {

@@ -8,11 +8,12 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, eventually};
 use crate::process::{Process, Service, relay_contact, reserve_port};
+use crate::size::size;
 
 /// Each takes about 6 file descriptors.
-const PHONES: u64 = 2000;
+const PHONES: u64 = size(2000, 10);
 /// One round of probes.
-const IDLE: Duration = Duration::from_secs(60);
+const IDLE: Duration = Duration::from_secs(size(60, 1));
 
 pub async fn run() {
     let mut cluster = Cluster::start(0).await;
@@ -33,14 +34,14 @@ pub async fn run() {
         phones.push(phone);
     }
     eventually("all links", async || (relay.read().counters.links == PHONES).then_some(())).await;
-    sleep(Duration::from_secs(5)).await;
+    sleep(Duration::from_secs(size(5, 0))).await;
     let full = relay.read();
     sleep(IDLE).await;
     let idle = relay.read();
     assert_eq!(idle.counters.links, PHONES);
     println!(
         "{PHONES} phones cost a relay, each: {} B of memory, {:?} of CPU to connect, {:?} an idle minute",
-        (idle.resident_bytes - empty.resident_bytes) / PHONES,
+        idle.resident_bytes.saturating_sub(empty.resident_bytes) / PHONES,
         (full.cpu - empty.cpu) / PHONES as u32,
         (idle.cpu - full.cpu) / PHONES as u32,
     );

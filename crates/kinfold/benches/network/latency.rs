@@ -20,8 +20,9 @@ use std::time::{Duration, Instant};
 use kinfold::Key;
 
 use crate::cluster::{Cluster, acknowledged};
+use crate::size::size;
 
-const SAVES: usize = 1000;
+const SAVES: usize = size(1000, 5);
 /// Lets the two slower guardians finish before the next measurement.
 const REST: Duration = Duration::from_millis(5);
 

@@ -15,6 +15,8 @@ mod overload;
 mod process;
 mod proxy;
 mod recovery;
+#[path = "../size/mod.rs"]
+mod size;
 mod syncs;
 mod wake;
 

@@ -9,14 +9,15 @@ use tempfile::TempDir;
 
 use crate::cluster::{Cluster, PATIENCE, found};
 use crate::proxy::Link;
+use crate::size::size;
 use crate::syncs;
 
-const JOURNALS: usize = 30;
+const JOURNALS: usize = size(30, 3);
 const VALUE: [u8; 256] = [7; _];
-const ROUNDS: usize = 100;
+const ROUNDS: usize = size(100, 2);
 /// One round in this many goes over a slow link, on which the clock counts the round trips.
-const FAR_EVERY: usize = 25;
-const ROUND_TRIP: Duration = Duration::from_millis(600);
+const FAR_EVERY: usize = size(25, 2);
+const ROUND_TRIP: Duration = Duration::from_millis(size(600, 60));
 
 /// 30 owners with the same five guardians. The first owner and the first guardian are closed.
 struct Town {
@@ -97,12 +98,15 @@ pub async fn day() {
 pub async fn first_copy() {
     let town = Town::found().await;
     for owner in town.owners.iter().chain([&town.cluster.phone("owner-0").await]) {
-        let values = (0..9000).map(|index| (Key::new("", index.to_string()), vec![7; 1000]));
+        let values =
+            (0..size(9000, 3000)).map(|index| (Key::new("", index.to_string()), vec![7; 1000]));
         owner.put_many(values.collect()).await.unwrap();
         sync([owner]).await;
     }
-    let link = Link::new(100e6, Duration::from_millis(30)).lead_to(&town.cluster.contacts).await;
-    let wake = town.wake("guardian-0", &link, Vec::new(), Duration::from_secs(20)).await;
+    let link = Link::new(size(100e6, 10e6), Duration::from_millis(30))
+        .lead_to(&town.cluster.contacts)
+        .await;
+    let wake = town.wake("guardian-0", &link, Vec::new(), Duration::from_secs(size(20, 1))).await;
     println!(
         "the first 20 s of copying {JOURNALS} journals: {} MB, {} syncs, {} MB of flash",
         wake.bytes() / 1_000_000,

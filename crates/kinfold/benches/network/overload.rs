@@ -13,9 +13,10 @@ use tokio::time::{sleep, sleep_until};
 
 use crate::cluster::{Cluster, PATIENCE, found};
 use crate::process::{Process, Service, relay_contact, reserve_port};
+use crate::size::size;
 
-const OWNERS: usize = 200;
-const BACKLOG_FACTS: usize = 3000;
+const OWNERS: usize = size(200, 4);
+const BACKLOG_FACTS: usize = size(3000, 300);
 const FACTS: u64 = (OWNERS * BACKLOG_FACTS) as u64;
 /// The load as a multiple of the best throughput so far, and whether `transfers_max` is cut to 16.
 const TRIALS: [(f64, bool); 5] =
@@ -135,7 +136,7 @@ async fn check_survival(cluster: &Cluster, owners: &[Owner]) {
 async fn calls(cluster: &Cluster) {
     println!("puts of 4 KiB from the app, for 1 s\noffered/s  saved/s     busy");
     let mut offered_per_s = 4000;
-    while offered_per_s <= 512_000 {
+    while offered_per_s <= size(512_000, 4000) {
         let name = format!("writer-{offered_per_s}");
         let mut options = cluster.phone_options(&name);
         options.config.limits.journal_bytes_max = u64::MAX;

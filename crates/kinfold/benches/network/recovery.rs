@@ -10,8 +10,9 @@ use kinfold::{Contact, JournalId, OperationState, Phone, PhoneOptions, RelayOpti
 use crate::cluster::{PATIENCE, acknowledged, found, held, save, soon, value};
 use crate::process::{Process, Service, relay_contact, reserve_port};
 use crate::proxy::Link;
+use crate::size::size;
 
-const BYTES: usize = 50_000_000;
+const BYTES: usize = size(50_000_000, 500_000);
 
 /// A link's bits a second, and its round trip.
 type Shape = (f64, Duration);
@@ -23,7 +24,8 @@ pub async fn run() {
 
 async fn run_on(shape @ (bits_per_s, round_trip): Shape) {
     let mbit = bits_per_s / 1e6;
-    println!("50 MB on links of {mbit} Mbit/s and {round_trip:?}; bytes are the device's");
+    let mb = BYTES as f64 / 1e6;
+    println!("{mb} MB on links of {mbit} Mbit/s and {round_trip:?}; bytes are the device's");
     println!("{:40} seconds  of the link's  MB up  MB down", "");
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let folder = folder.path();

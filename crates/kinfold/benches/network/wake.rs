@@ -10,9 +10,10 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{Cluster, PATIENCE, connect, found, save};
 use crate::process;
 use crate::proxy::Link;
+use crate::size::size;
 
-const JOURNALS: usize = 30;
-const WAKES: u32 = 200;
+const JOURNALS: usize = size(30, 3);
+const WAKES: u32 = size(200, 2);
 const ROUND_TRIP: Duration = Duration::from_millis(400);
 
 pub async fn run() {

@@ -15,9 +15,10 @@ use crate::Server;
 use crate::load::Load;
 use crate::net::tls::{Credentials, acceptor, connect};
 use crate::process::{Service, report};
+use crate::size::size;
 
 const PAGE_BYTES: usize = 64 << 10;
-const TRIAL: Duration = Duration::from_secs(4);
+const TRIAL: Duration = Duration::from_millis(size(4000, 200));
 const AT_ONCE: usize = 8;
 
 /// The child's side.
@@ -33,8 +34,8 @@ pub async fn serve(service: Service) {
             tokio::spawn(async move {
                 let (mut socket, mut page) = (handshake.await?, vec![0; PAGE_BYTES]);
                 let (up, down) = (socket.read_u64().await?, socket.read_u64().await?);
-                for size in pages(down) {
-                    socket.write_all(&page[..size]).await?;
+                for bytes in pages(down) {
+                    socket.write_all(&page[..bytes]).await?;
                 }
                 socket.flush().await?;
                 socket.read_exact(&mut page[..up as usize]).await?;
@@ -78,8 +79,8 @@ async fn call(server: &Contact, [up, down]: [u64; 2]) -> io::Result<()> {
     let mut page = vec![0; PAGE_BYTES];
     socket.write_all(&[up, down].map(u64::to_be_bytes).concat()).await?;
     socket.flush().await?;
-    for size in pages(down) {
-        socket.read_exact(&mut page[..size]).await?;
+    for bytes in pages(down) {
+        socket.read_exact(&mut page[..bytes]).await?;
     }
     socket.write_all(&page[..up as usize]).await?;
     socket.flush().await?;

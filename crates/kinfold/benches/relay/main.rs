@@ -18,6 +18,8 @@ mod overload;
 #[allow(dead_code)]
 #[path = "../network/process.rs"]
 mod process;
+#[path = "../size/mod.rs"]
+mod size;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -33,12 +35,13 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use self::load::{Load, in_parallel};
 use self::process::{Process, Service, relay_contact, reserve_port};
+use self::size::size;
 
 /// The bands of 30 journals: all, and those with a backlog for each trial.
-const BANDS: usize = 6_667;
-const ONE_CORE_BANDS: usize = 300;
-const EIGHT_CORES_BANDS: usize = 1_200;
-const COLD_BANDS: usize = 600;
+const BANDS: usize = size(6_667, 8);
+const ONE_CORE_BANDS: usize = size(300, 1);
+const EIGHT_CORES_BANDS: usize = size(1_200, 2);
+const COLD_BANDS: usize = size(600, 2);
 /// A backlog of three days arrives in this many uploads, between those of all other journals.
 const UPLOADS: u64 = 12;
 const RELAY_CORES_MAX: usize = 8;
@@ -68,6 +71,8 @@ fn main() {
     }
     let allowed = sched_getaffinity(None).unwrap();
     let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+    // In a brief run the relay and the load may share cores.
+    let cores = cores.repeat(size(1, 2 * RELAY_CORES_MAX));
     assert!(cores.len() >= 2 * RELAY_CORES_MAX, "the load needs as many cores as the relay");
     pin(&cores[RELAY_CORES_MAX..]);
     let folder = tempfile::tempdir().unwrap();
@@ -179,10 +184,12 @@ impl Bench {
             let uploads = scope.spawn(|| {
                 let mut times = Vec::new();
                 for (turn, band) in (0..JOURNALS).cartesian_product(0..idle.len()) {
-                    if is_over.load(Relaxed) {
+                    // A brief storm can be over before the first upload.
+                    let is_over = is_over.load(Relaxed);
+                    if is_over && !times.is_empty() {
                         break;
                     }
-                    if self.load.is_storming() {
+                    if is_over || self.load.is_storming() {
                         let call = idle[band].save(|journal| (journal == turn).into());
                         times.push(self.load.make(&contact, call));
                     }

@@ -10,14 +10,15 @@ use tokio::time::timeout;
 
 use super::load::{below, in_parallel, make};
 use super::{Bench, Server};
+use crate::size::size;
 
-const BACKLOG_BANDS: usize = 300;
-const SAVING_BANDS: usize = 240;
+const BACKLOG_BANDS: usize = size(300, 2);
+const SAVING_BANDS: usize = size(240, 8);
 const WAKE: Duration = Duration::from_secs(60);
 /// The wake of one who saves, or who has no backlog.
 const SHORT_WAKE: Duration = Duration::from_secs(20);
 /// Guardians come for this long. Only the second half counts, when the waiting crowd is largest.
-const TRIAL: Duration = Duration::from_secs(80);
+const TRIAL: Duration = Duration::from_secs(size(80, 2));
 const OVERLOADS: [f64; 4] = [0.8, 1.5, 3.0, 10.0];
 const SAVES_PER_S: f64 = 20.0;
 /// Every this many saves, a guardian wakes to the few new facts of its 30 journals.
