@@ -285,6 +285,8 @@ impl Call {
     fn handle(&mut self, id: JournalId, message: Message) -> Result<(), String> {
         match (message, self.fetches.get_mut(&id)) {
             (Message::Statement(_) | Message::Has(_) | Message::Changed(_), _) => {}
+            // A relay that has been restarted says so. Each fetch is checked against the upload anyway.
+            (Message::Refilling { .. }, _) => {}
             (Message::Run(run), Some(fetch)) => {
                 let mut bodies = (run.first..).zip(&run.bodies);
                 if (run.log, run.first) != (LOG, fetch.next)

@@ -140,6 +140,15 @@ fn a_confirmed_upload_outlives_the_relays_process() {
 }
 
 #[test]
+fn a_puppet_fetches_from_a_relay_that_has_stood_still() {
+    let mailboxes = open(&MemoryDisk::default()).0;
+    let mut band = found(&mailboxes, 1);
+    make(&mailboxes, band.save(|_| 5)).unwrap();
+    [0, 60].iter().for_each(|s| mailboxes.expect_within(1, Time::at(NOW_S).after_sleep(*s)));
+    assert_eq!(make(&mailboxes, band.fetch(0)).unwrap().counters.facts_stored, 5);
+}
+
+#[test]
 fn a_second_link_is_not_shown_an_upload_before_it_is_synced() {
     let mailboxes = open(&MemoryDisk::default()).0;
     let mut band = found(&mailboxes, 1);
