@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use crate::chain::Beginning;
 use crate::crypto::SigningSecret;
 use crate::fact::Run;
-use crate::statement::{Body, Statement};
-use crate::wire::{Header, Message, short_name};
+use crate::statement::{Body, Envelope, Statement, Topic};
+use crate::wire::{Awaits, Header, Message, short_name};
 use crate::{Hash, Head, JournalId, Node, SeatKey};
 
 #[derive(Default)]
@@ -51,6 +51,22 @@ impl Forger {
     /// The secret of a seat of the story.
     pub fn secret(&self, seat: SeatKey) -> &SigningSecret {
         &self.seats[&seat].seat
+    }
+
+    /// A frame from a later release: an unknown hint, an envelope from each seat, and an unknown message.
+    pub fn later_frame(&self, id: JournalId) -> Vec<u8> {
+        let header = Header { awaits: Awaits::Now, received_bytes: 0, credit_kib: 0 };
+        let mut frame = header.encode().to_vec();
+        Message::For(id).write(&mut frame);
+        frame.extend([5, 100, 0]);
+        for (seat, device) in self.seats.keys().zip([None, self.devices.get(&0)].iter().cycle()) {
+            let envelope = Envelope { topic: Topic(9), device: device.copied(), letter: vec![7] };
+            Message::Statement(Statement::new(*seat, 0, 1, Body::Envelope(envelope)))
+                .write(&mut frame);
+        }
+        Message::For(id).write(&mut frame);
+        frame.extend([4, 100, 0]);
+        frame
     }
 
     fn sign_statement(&self, id: JournalId, statement: &mut Statement) {
@@ -100,7 +116,7 @@ pub(super) fn rewrite(
     let mut rewritten =
         Header { received_bytes: received_bytes as u32, ..header }.encode().to_vec();
     let journal = super::story().journal;
-    while let Some((message, after)) = Message::read(rest) {
+    while let Some((message, after)) = Message::read(rest).or_else(|| read_past_length(rest)) {
         // One of an unknown kind stays as it is.
         let Some(mut message) = message.filter(|it| !matches!(it, Message::NeedsUpgrade(_))) else {
             rewritten.extend(&rest[..rest.len() - after.len()]);
@@ -116,4 +132,10 @@ pub(super) fn rewrite(
         rest = after;
     }
     [&rewritten, rest].concat()
+}
+
+/// Takes no notice of the message's length, or it would not survive a fuzzer's insertions.
+fn read_past_length(bytes: &[u8]) -> Option<(Option<Message>, &[u8])> {
+    let ((_, message), rest) = postcard::take_from_bytes::<(usize, Message)>(bytes).ok()?;
+    Some((Some(message), rest))
 }

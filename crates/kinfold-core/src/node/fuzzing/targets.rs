@@ -23,7 +23,12 @@ const LINK: LinkId = LinkId(0);
 
 /// Frames from a peer that holds every key. None may make a node fail, then or after a restart.
 pub const FRAMES: Target = Target {
-    seeds: || for_each_scene(1, |scene| vec![scene.frames.join(FRAME_END)]),
+    seeds: || {
+        let later = [story().forger.later_frame(story().journal)];
+        let with_later = |scene: &Scene| vec![[&later, &scene.frames[..]].concat().join(FRAME_END)];
+        let plain = for_each_scene(1, |scene| vec![scene.frames.join(FRAME_END)]);
+        [plain, for_each_scene(7, with_later)].concat()
+    },
     run: |input| {
         if let Some((scene, frames)) = pick_scene(input) {
             receive(scene, frames).expect("a peer made the node fail");
