@@ -1,5 +1,8 @@
 //! Reading the frames that a node sends, for checkers and traces. Nothing here verifies them.
 
+mod narrator;
+
+pub use self::narrator::Narrator;
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
 use crate::ids::decode;

@@ -37,6 +37,7 @@ mod seats;
 mod space;
 mod stale;
 mod tokens;
+mod transcripts;
 mod turns;
 mod unsaid;
 mod upkeep;
