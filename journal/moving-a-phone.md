@@ -3,6 +3,8 @@
 **Decision:** a move hands over the keys themselves. The old phone replaces its vault, in one write,
 with a copy that is sealed to the new phone. Then it gives out its store. No journal hears of it.
 
+[A later change](a-move-copies-first.md) split that write in two, so that a move can be cancelled. What follows is the first design.
+
 ## The problem
 
 An app team's trial over a simulated year found two ordinary events with no good path. A guardian with

@@ -28,12 +28,7 @@ only after that phone's vault was put back, and goes on with the first one, whos
 **Cost.** A wait that began under 0.5.0 takes up to twice as long. If the new phone is put back after `move out`, `move out` must be repeated with the
 first request, which its refusal names. A backup from amid a move of 0.6.0 that ends inside a journal's index is noticed only when a read meets the gap.
 
-## Left open: K9
-
-If the new phone is lost before `move in`, both phones are lost, with their pending saves. No safe fix exists. The old phone cannot tell "lost
-before it arrived" from "arrived and signed", so any undo can give two signers (P3). `move out` now warns of saves that are not acknowledged.
-`known_issue_a_move_to_a_phone_that_is_lost_strands_the_old_ones_saves` and the case move-loses-both-phones show it. Keeping only the keys that
-read would let the old phone give out those saves, but a phone that has moved must have no keys (R19): it is sold or handed down.
+## Left open
 
 A backup that 0.6.0 made has no row that names its own journal, so a restore without the vault still guesses. It can name an identity that the phone had abandoned, and refuse `create`
 (`early-backup-guesses-identity`, found by reading the fix above). A backup from after this release has opened and closed the home is right. No cure was tried.

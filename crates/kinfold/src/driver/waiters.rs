@@ -144,6 +144,9 @@ impl Waiters {
         node: &mut Node,
         answers: &mut Vec<Answer>,
     ) -> Result<(), DiskError> {
+        if let Err(frozen) = node.check_not_frozen() {
+            self.refuse_all(&frozen, answers);
+        }
         if self.begin.take_if(|at| *at <= Instant::now()).is_some() {
             node.begin_wake();
         }
@@ -175,6 +178,16 @@ impl Waiters {
             }
         }
         Ok(())
+    }
+
+    /// A frozen phone shows no journal, so nothing that it says would answer a waiter truly.
+    fn refuse_all(&mut self, why: &Error, answers: &mut Vec<Answer>) {
+        let Self { saves, operations, catching_up, wakes, .. } = std::mem::take(self);
+        let saves = saves.into_values().flat_map(BTreeMap::into_values).flatten();
+        answers.extend(saves.map(|reply| answer(reply, Err(why.clone()))));
+        answers.extend(operations.into_iter().map(|(_, reply)| answer(reply, Err(why.clone()))));
+        answers.extend(catching_up.into_iter().map(|reply| answer(reply, Err(why.clone()))));
+        answers.extend(wakes.into_iter().map(|wake| answer(wake.reply, Err(why.clone()))));
     }
 
     /// The answers of wakes that are done or out of time.

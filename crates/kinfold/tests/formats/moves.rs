@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use kinfold::store::FileStore;
-use kinfold_core::{Answer, Phase, Role, Scope, Situation, Store, Taken, Time};
+use kinfold_core::{Answer, Error, Phase, Role, Scope, Situation, Store, Taken, Time};
 
 use crate::nodes::{NOW, Opening, exchange, open, open_at, open_relay};
 use crate::write::WAIT_S;
@@ -15,20 +15,25 @@ fn copy_of(fixture: &Path) -> tempfile::TempDir {
     folder
 }
 
-/// `moving-0.6.0` has a draft that has moved out, and the phone that asked for it.
+/// Each has a draft that has moved out, and the phone that asked for it. That of 0.7.0 has taken
+/// the first page.
 #[test]
 fn a_move_that_began_before_the_update_is_finished() {
-    let folder = copy_of(&fixtures().with_file_name("moving-0.6.0"));
-    let open = |name| open(&folder.path().join(name), Opening::InPlace);
-    let mut left = open("left");
-    let pages = Vec::from_iter((0..).map_while(|index| left.parcel_page(index).unwrap()));
-    assert_eq!(open("asking").move_in(&pages[0]), Ok(Taken::Again));
-    let mut asking = open("asking");
-    assert_eq!(pages.iter().map(|page| asking.move_in(page).unwrap()).last(), Some(Taken::Done));
-    drop(asking);
-    let mut arrived = open("asking");
-    let versions = arrived.get(&"note".into(), Scope::Latest).unwrap();
-    assert_eq!(arrived.read(&versions[0]).unwrap(), b"precious");
+    for (name, first) in [("moving-0.6.0", Taken::Again), ("moving-0.7.0", Taken::More)] {
+        let folder = copy_of(&fixtures().with_file_name(name));
+        let open = |name| open(&folder.path().join(name), Opening::InPlace);
+        let mut left = open("left");
+        assert!(matches!(left.move_cancel(), Err(Error::Refused(_))));
+        let pages = Vec::from_iter((0..).map_while(|index| left.parcel_page(index).unwrap()));
+        assert_eq!(open("asking").move_in(&pages[0]), Ok(first));
+        let mut asking = open("asking");
+        let taken = pages.iter().map(|page| asking.move_in(page).unwrap());
+        assert_eq!(taken.last(), Some(Taken::Done));
+        drop(asking);
+        let mut arrived = open("asking");
+        let versions = arrived.get(&"note".into(), Scope::Latest).unwrap();
+        assert_eq!(arrived.read(&versions[0]).unwrap(), b"precious");
+    }
 }
 
 #[test]

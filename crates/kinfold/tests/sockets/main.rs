@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cluster;
+mod moves;
 mod passes;
 mod phone;
 mod pushes;
