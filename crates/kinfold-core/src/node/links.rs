@@ -378,6 +378,9 @@ impl Node {
                 self.home.counters.busy_received += 1;
                 self.net.on_busy(&mut self.home, journal, link, retry_ms);
             }
+            Message::NeedsUpgrade(older) => {
+                self.net.on_needs_upgrade(&mut self.home, journal.id, link, older)
+            }
             first => {
                 let rest = std::iter::from_fn(|| rest.next_if(Message::is_goods));
                 self.net.take_goods(

@@ -64,3 +64,54 @@ impl Mismatches {
         self.0.get(&id).or(self.0.get(&None)).copied()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IDS: [JournalId; 2] = [JournalId([1; 32]), JournalId([2; 32])];
+    const UNKNOWN: Message = Message::NeedsUpgrade(Side::Receiver);
+
+    /// The batches and the replies, each under its journal's first byte.
+    fn sift(link: &mut Mismatches, batches: Vec<Batch>) -> [String; 2] {
+        let Sifted { batches, replies } = link.sift(batches, IDS.into_iter()).unwrap();
+        let name = |id: Option<JournalId>| id.map_or(0, |id| id.0[0]);
+        let batches = batches.iter().map(|(id, it)| format!("{} {it:?} ", name(*id)));
+        [
+            batches.collect(),
+            replies.iter().map(|(id, it)| format!("{} {it:?} ", name(*id))).collect(),
+        ]
+    }
+
+    #[test]
+    fn nothing_beside_or_after_an_unknown_message_is_believed() {
+        let (link, holds) = (&mut Mismatches::default(), || Message::Holds([0; 8]));
+        let first =
+            vec![(Some(IDS[0]), vec![holds(), UNKNOWN]), (Some(IDS[1]), vec![Message::Missed])];
+        assert_eq!(
+            sift(link, first),
+            ["1 [NeedsUpgrade(Receiver)] 2 [Missed] ", "1 NeedsUpgrade(Sender) "]
+        );
+        assert_eq!(
+            sift(link, vec![(Some(IDS[0]), vec![holds()])]),
+            ["1 [NeedsUpgrade(Receiver)] ", ""]
+        );
+    }
+
+    #[test]
+    fn one_that_names_no_journal_fails_them_all() {
+        let link = &mut Mismatches::default();
+        assert_eq!(
+            sift(link, vec![(None, vec![UNKNOWN])]),
+            ["1 [NeedsUpgrade(Receiver)] 2 [NeedsUpgrade(Receiver)] ", "0 NeedsUpgrade(Sender) "]
+        );
+        assert!(link.has(JournalId([3; 32])));
+    }
+
+    #[test]
+    fn a_peer_cannot_make_it_remember_journals_without_end() {
+        let batch = |number| (Some(JournalId(crate::Hash::of("id", &number).0)), vec![UNKNOWN]);
+        let batches = (0..=2 * LINK_CHANNELS_MAX).map(batch).collect();
+        assert!(Mismatches::default().sift(batches, IDS.into_iter()).is_none());
+    }
+}

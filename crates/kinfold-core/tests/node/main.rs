@@ -28,6 +28,8 @@ mod outdated;
 mod overload;
 mod phases;
 mod quiet;
+#[cfg(feature = "liar")]
+mod releases;
 mod removals;
 mod repairs;
 mod revocations;

@@ -4,6 +4,7 @@
 //! the `liar` feature only adds this module. Each lie stays within what the guarantees allow for.
 
 mod guardian;
+pub mod later;
 mod thief;
 
 use self::guardian::Guardian;

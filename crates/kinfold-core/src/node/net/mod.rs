@@ -22,6 +22,7 @@ mod refill;
 pub(super) mod relays;
 mod search;
 mod serve;
+mod versions;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};

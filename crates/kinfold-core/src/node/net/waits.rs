@@ -83,7 +83,10 @@ impl Net {
 
     /// Whether it has fetched, and still has a channel on which news would leave.
     pub fn is_in_touch(&self, id: JournalId) -> bool {
-        let declines = |it: &Channel| matches!(it.trouble, Some(Cause::Denied | Cause::Busy));
+        use Cause::{AnotherVersion, Busy, Denied, NeedsUpgrade};
+        let declines = |it: &Channel| {
+            matches!(it.trouble, Some(Denied | Busy | AnotherVersion | NeedsUpgrade))
+        };
         self.has_fetched(id) && !self.channels_of(id).all(declines)
     }
 
