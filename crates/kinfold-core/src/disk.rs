@@ -78,10 +78,10 @@ pub trait Vault: Send {
     /// Replaces the blob atomically, and returns once that survives a power loss.
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError>;
 
-    /// Fails if the vault lies where it could not notice being put back from a copy (R15). The phone
-    /// then takes no new seat.
-    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
-        Ok(())
+    /// Whether the vault could notice being put back from a copy, where it lies now (R15). If not, the
+    /// phone takes no new seat.
+    fn tells_copies(&mut self) -> Result<bool, DiskError> {
+        Ok(true)
     }
 
     /// Whether the blob goes into the library's own file, which flushes the drive. After a write to

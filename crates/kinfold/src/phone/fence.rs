@@ -56,7 +56,7 @@ impl Vault for Fenced {
         self.vault.store(blob)
     }
 
-    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
-        self.vault.check_fit_for_seats()
+    fn tells_copies(&mut self) -> Result<bool, DiskError> {
+        self.vault.tells_copies()
     }
 }

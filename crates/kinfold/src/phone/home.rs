@@ -112,8 +112,8 @@ impl Vault for AppVault {
         if self.is_file() { Ok(()) } else { self.drive.flush().at(&self.home) }
     }
 
-    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
-        self.vault.lock().check_fit_for_seats()
+    fn tells_copies(&mut self) -> Result<bool, DiskError> {
+        self.vault.lock().tells_copies()
     }
 
     fn is_file(&self) -> bool {

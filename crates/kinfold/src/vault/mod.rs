@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use kinfold_core::{DiskError, Vault, VaultContents};
 
 use self::halves::Halves;
-pub(crate) use self::origin::{Mark, Origin};
+pub(crate) use self::origin::Origin;
 use self::origin::{Place, tells_copies};
 pub use self::sealed::SealedVault;
 use self::slot::{FORMAT, Slot};
@@ -181,16 +181,8 @@ impl Vault for FileVault {
         self.note_converted()
     }
 
-    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
-        let dir = self.folder.path();
-        if tells_copies(dir, self.folder.drive()).at(dir)? {
-            return Ok(());
-        }
-        Err(DiskError::Failed(format!(
-            "the file system of {} uses inodes again, and tells neither a file's birth time nor its \
-             generation, so an old copy of the vault could sign; keep the home on another file system",
-            dir.display()
-        )))
+    fn tells_copies(&mut self) -> Result<bool, DiskError> {
+        tells_copies(&self.folder).at(self.folder.path())
     }
 
     fn is_file(&self) -> bool {

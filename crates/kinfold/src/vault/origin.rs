@@ -3,11 +3,11 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use itertools::Itertools;
 
 use crate::drive::{Drive, FileSystem};
+use crate::folder::Folder;
 
 /// How a slot stores an [`Origin`]: three numbers, in little-endian.
 pub(crate) type Mark = [u8; 24];
@@ -35,15 +35,10 @@ impl Place {
     }
 }
 
-/// Whether a file in `dir` can be told from a copy that has taken its place.
-pub(super) fn tells_copies(dir: &Path, drive: &Drive) -> io::Result<bool> {
-    let probe = || Origin::of(&tempfile::tempfile_in(dir)?);
-    if !matches!(probe()?, Origin { birth_ns: 0, generation: 0, .. }) {
-        return Ok(true);
-    }
-    // Other programs can take the freed inodes first, so the probes may miss a reuse.
-    let inodes: Vec<_> = (0..PROBES).map(|_| probe().map(|it| it.inode)).try_collect()?;
-    Ok(drive.file_system()? != FileSystem::ExtOrXfs && inodes.iter().all_unique())
+/// Whether a file in `folder` can be told from a copy that has taken its place.
+pub(super) fn tells_copies(folder: &Folder) -> io::Result<bool> {
+    let probe = || Ok(tempfile::tempfile_in(folder.path())?.metadata()?.ino());
+    Origin::of(folder.lock_file())?.is_unique(folder.drive().file_system()?, probe)
 }
 
 /// What the file system gave a file when it made it. No copy can choose any of it.
@@ -66,6 +61,20 @@ impl Origin {
         Ok(Self { inode, birth_ns: birth_ns(file), generation: generation(file) })
     }
 
+    /// Whether no later file gets this origin. `probe` makes and deletes a file, and gives its inode.
+    fn is_unique(
+        self,
+        system: FileSystem,
+        mut probe: impl FnMut() -> io::Result<u64>,
+    ) -> io::Result<bool> {
+        if self.birth_ns != 0 || self.generation != 0 {
+            return Ok(true);
+        }
+        // Other programs can take the freed inodes first, so the probes may miss a reuse.
+        let inodes: Vec<u64> = (0..PROBES).map(|_| probe()).try_collect()?;
+        Ok(system != FileSystem::ExtOrXfs && inodes.iter().all_unique())
+    }
+
     pub(crate) fn mark(self) -> Mark {
         let mut mark = Mark::default();
         let numbers = [self.inode, self.birth_ns, self.generation];
@@ -74,13 +83,11 @@ impl Origin {
     }
 
     /// Whether `mark` was written by this file. An update of the system may start or stop telling
-    /// a number, so each counts only if it was known then and is known now.
+    /// a birth time or a generation, so each counts only if it was known then and is known now.
     pub(crate) fn made(self, mark: Mark) -> bool {
         let [inode, birth_ns, generation] = numbers(mark);
         let agree = |then: u64, now: u64| then == now || then == 0 || now == 0;
-        agree(inode, self.inode)
-            && agree(birth_ns, self.birth_ns)
-            && agree(generation, self.generation)
+        inode == self.inode && agree(birth_ns, self.birth_ns) && agree(generation, self.generation)
     }
 
     /// The same for format 1. Its mark holds the inode, and the seconds and nanoseconds of the
@@ -159,6 +166,20 @@ mod tests {
             assert!(now.made(then.mark()));
             assert!(!Origin { inode: 1, ..now }.made(then.mark()));
         }
+    }
+
+    #[test]
+    fn an_inode_alone_is_enough_only_where_none_is_used_again() {
+        let is_unique = |origin: Origin, system, inodes| {
+            let mut inodes = (0..inodes).cycle();
+            origin.is_unique(system, || Ok(inodes.next().unwrap())).unwrap()
+        };
+        let bare = Origin { birth_ns: 0, generation: 0, ..WHOLE };
+        assert!(is_unique(bare, FileSystem::Other, 1000));
+        assert!(!is_unique(bare, FileSystem::Other, 5));
+        assert!(!is_unique(bare, FileSystem::ExtOrXfs, 1000));
+        assert!(is_unique(Origin { birth_ns: 1, ..bare }, FileSystem::ExtOrXfs, 1));
+        assert!(is_unique(Origin { generation: 1, ..bare }, FileSystem::ExtOrXfs, 1));
     }
 
     #[test]

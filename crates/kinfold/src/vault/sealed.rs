@@ -133,8 +133,8 @@ impl Vault for SealedVault {
         self.seal(&[], blob)
     }
 
-    fn check_fit_for_seats(&mut self) -> Result<(), DiskError> {
-        self.file()?.check_fit_for_seats()
+    fn tells_copies(&mut self) -> Result<bool, DiskError> {
+        self.file()?.tells_copies()
     }
 
     fn is_file(&self) -> bool {

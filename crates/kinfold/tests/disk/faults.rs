@@ -207,6 +207,19 @@ fn a_depot_keeps_its_mailboxes() {
 }
 
 #[test]
+fn an_error_never_makes_a_depot_take_its_folder_for_a_copy() {
+    fail_each_call(|disk, start| {
+        let dir = tempdir().unwrap();
+        let number = || FileDepot::open(dir.path())?.prepare(None);
+        let first = number();
+        start();
+        unless_failed(number());
+        disk.set_fault(None);
+        assert_eq!(number(), first);
+    });
+}
+
+#[test]
 fn a_bad_sector_in_one_half_of_the_vault_costs_nothing() {
     for offset in [0, 16 << 10] {
         let (disk, dir) = (Disk::new(), tempdir().unwrap());

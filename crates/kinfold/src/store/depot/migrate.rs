@@ -35,13 +35,13 @@ pub(crate) fn open_noted_mailboxes(
     cache_bytes: usize,
     places: usize,
 ) -> Result<Arc<Mailboxes>> {
-    let (folder, noted) = (data.join(FOLDER), note.and_then(stint::noted));
+    let (folder, noted) = (data.join(FOLDER), note.map_or(Ok(None), stint::noted)?);
     let open = || -> Result<_> {
         let depot = FileDepot::open(&folder)?;
-        depot.prepare(noted)?;
-        Ok(Mailboxes::new(Box::new(depot), limits.clone(), cache_bytes, places))
+        let number = depot.prepare(noted)?;
+        Ok((Mailboxes::new(Box::new(depot), limits.clone(), cache_bytes, places), number))
     };
-    let mut mailboxes = open()?;
+    let (mut mailboxes, mut number) = open()?;
     if FileStore::exists(data)? {
         tracing::info!("moving the mailboxes of 0.5.0");
         let open_old = || -> Result<_> {
@@ -55,17 +55,18 @@ pub(crate) fn open_noted_mailboxes(
             Err(Error::Disk(DiskError::Full)) => {
                 drop(mailboxes);
                 std::fs::remove_dir_all(&folder).at(&folder)?;
-                mailboxes = open()?;
+                (mailboxes, number) = open()?;
                 mailboxes.migrate_from_2(open_old()?)?;
             }
             result => result?,
         }
         FileStore::remove(data)?;
     }
-    if let Some(note) = note
+    if let Some((note, number)) = note.zip(number)
+        && Some(number) != noted
         && (noted.is_some() || mailboxes.journal_count()? > 0)
     {
-        stint::note(note, &folder);
+        stint::note(note, number);
     }
     Ok(mailboxes)
 }

@@ -93,15 +93,15 @@ impl FileDepot {
 
     /// Shows that the disk takes writes, which opening does not, and syncs what a killed process left.
     /// From now on it keeps a reserve, with which it can free a full disk. `noted` is the number of
-    /// the folder that the relay had last.
-    pub fn prepare(&self, noted: Option<u64>) -> Result<(), DiskError> {
+    /// the folder that the relay had last. Returns this folder's number, if it could be stored.
+    pub fn prepare(&self, noted: Option<u64>) -> Result<Option<u64>, DiskError> {
         let log = &self.shared.log;
-        let stint = stint::begin(&log.folder, noted)?;
+        let (stint, is_kept) = stint::begin(&log.folder, &log.sectors, noted)?;
         self.stint.get_or_init(|| stint);
         self.shared.lay_reserve(*self.saved.lock())?;
         // A replay steps over it.
         unless_full(log.append(&mut [0], |_, _| {}).map(drop))?;
-        log.sync()
+        log.sync().map(|()| is_kept.then_some(stint.folder))
     }
 }
 

@@ -27,7 +27,7 @@ const SEGMENT_BYTES_MAX: u64 = 128 << 20;
 
 pub(super) struct Segments {
     pub folder: Folder,
-    sectors: Arc<Sectors>,
+    pub sectors: Arc<Sectors>,
     /// By first position.
     all: RwLock<BTreeMap<u64, Arc<Segment>>>,
     /// The position of the next record.
